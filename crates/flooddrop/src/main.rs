@@ -1,0 +1,3 @@
+//! The `flooddrop` command line.
+
+fn main() {}
