@@ -1,0 +1,1 @@
+//! Conversion between raw frames and packet headers.

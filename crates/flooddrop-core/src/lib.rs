@@ -1,0 +1,56 @@
+//! The vocabulary of flooddrop: packet headers, matches, rules and policy.
+//!
+//! [`Match::matches`] is the reference matcher. Every faster classifier is tested against it.
+//!
+//! Types serialize to the documented text form in human-readable formats (JSON, TOML) and to a
+//! compact form in binary ones.
+//!
+//! ```
+//! use flooddrop_core::{Match, PacketHeader};
+//!
+//! let syn: Match = serde_json::from_str(r#"{"dst_addr": "192.0.2.0/24", "tcp_flags": "S/SA"}"#)?;
+//! let header: PacketHeader =
+//!     serde_json::from_str(r#"{"dst_addr": "192.0.2.1", "protocol": "tcp", "tcp_flags": "S"}"#)?;
+//! assert!(syn.matches(&header));
+//! # Ok::<(), serde_json::Error>(())
+//! ```
+
+mod error;
+mod field;
+mod filter_change;
+pub mod frame;
+mod header;
+mod header_format;
+mod identifier;
+mod link;
+mod match_format;
+mod matcher;
+pub mod number;
+mod policy;
+mod prefix;
+mod rendezvous;
+mod rule;
+mod sample;
+mod scalar;
+mod summary;
+pub mod tcp_flags;
+mod time;
+
+pub use error::ValueError;
+pub use field::{Field, ValueRange, protocol};
+pub use filter_change::FilterChange;
+pub use header::{Fragment, PacketHeader};
+pub use identifier::{Revision, RuleId, ServerId, SiteId};
+pub use link::{
+    ConnectionId, Endpoint, LinkCommand, LinkEvent, MAX_FRAME_BYTES, PeerIdentity, Role,
+};
+pub use matcher::Match;
+pub use policy::{EffectivePolicy, Mode, Policy, PrefixOverride, SiteOverride};
+pub use prefix::{Family, Prefix};
+pub use rendezvous::{get_rendezvous_score, rank_servers};
+pub use rule::{Action, Author, Evidence, Origin, Rule};
+pub use sample::{Sample, Verdict};
+pub use scalar::Scalar;
+pub use summary::MergeableSummary;
+pub use tcp_flags::TcpFlagsMatch;
+pub use time::MonotonicTime;

@@ -1,0 +1,187 @@
+//! Text and binary forms of a match.
+//!
+//! The binary form is a list of tagged conditions, so that a release can skip, and notice, a
+//! field that a later release added.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Field, Match, Prefix, Scalar, TcpFlagsMatch, ValueError, ValueRange};
+
+/// The tag that stands for an unknown field when a match is encoded again.
+const UNKNOWN_FIELD_TAG: u8 = u8::MAX;
+
+impl Match {
+    /// Adds the condition on the field called `name` from its text, such as `1024-65535`.
+    pub fn parse_field(&mut self, name: &str, text: &str) -> Result<(), ValueError> {
+        let parse_prefix = || {
+            text.parse()
+                .map_err(|error| ValueError::new(format!("{name}: {error}")))
+        };
+        let is_duplicate = match name {
+            "dst_addr" => self.dst_addr.replace(parse_prefix()?).is_some(),
+            "src_addr" => self.src_addr.replace(parse_prefix()?).is_some(),
+            "tcp_flags" => self.tcp_flags.replace(text.parse()?).is_some(),
+            _ => {
+                let field = Field::from_name(name).ok_or_else(|| {
+                    ValueError::new(format!(
+                        "unknown field `{name:.64}`, expected one of dst_addr, src_addr, tcp_flags, {}",
+                        Field::ALL.map(Field::name).join(", ")
+                    ))
+                })?;
+                let previous = self.get_range(field);
+                self.set_range(field, Some(field.parse_range(text)?));
+                previous.is_some()
+            }
+        };
+        if is_duplicate {
+            return Err(ValueError::new(format!("duplicate field `{name}`")));
+        }
+        Ok(())
+    }
+
+    /// Returns the name and text of each condition.
+    pub fn format_fields(&self) -> Vec<(&'static str, String)> {
+        let addresses = [("dst_addr", self.dst_addr), ("src_addr", self.src_addr)];
+        addresses
+            .into_iter()
+            .filter_map(|(name, prefix)| Some((name, prefix?.to_string())))
+            .chain(
+                self.iter_ranges()
+                    .map(|(field, range)| (field.name(), field.format_range(range))),
+            )
+            .chain(self.tcp_flags.map(|flags| ("tcp_flags", flags.to_string())))
+            .chain(
+                self.has_unknown_field
+                    .then(|| ("unknown_field", "never matches".to_owned())),
+            )
+            .collect()
+    }
+}
+
+impl FromStr for Match {
+    type Err = ValueError;
+
+    /// Parses `FIELD=VALUE` terms, separated by white space or commas. `any` is no condition.
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let mut parsed = Self::default();
+        let terms = text.split(|character: char| character.is_whitespace() || character == ',');
+        for term in terms.filter(|term| !matches!(*term, "" | "any")) {
+            let (name, value) = term.split_once('=').ok_or_else(|| {
+                ValueError::new(format!("{term:?} is not FIELD=VALUE, such as dst_port=443"))
+            })?;
+            parsed.parse_field(&name.to_ascii_lowercase().replace('-', "_"), value)?;
+        }
+        Ok(parsed)
+    }
+}
+
+impl fmt::Display for Match {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let terms: Vec<_> = self
+            .format_fields()
+            .iter()
+            .map(|(name, text)| format!("{name}={text}"))
+            .collect();
+        if terms.is_empty() {
+            formatter.pad("any")
+        } else {
+            formatter.pad(&terms.join(" "))
+        }
+    }
+}
+
+impl fmt::Debug for Match {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Match({self})")
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct BinaryMatch {
+    dst_addr: Option<Prefix>,
+    src_addr: Option<Prefix>,
+    tcp_flags: Option<(u8, u8)>,
+    /// The field's tag, the minimum, and the maximum less the minimum.
+    ranges: Vec<(u8, u32, u32)>,
+}
+
+impl Serialize for Match {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            let fields = self.format_fields().into_iter();
+            return serializer.collect_map(fields.map(|(name, text)| (name, Scalar(text))));
+        }
+        BinaryMatch {
+            dst_addr: self.dst_addr,
+            src_addr: self.src_addr,
+            tcp_flags: self.tcp_flags.map(|flags| (flags.value, flags.mask)),
+            ranges: self
+                .iter_ranges()
+                .map(|(field, range)| (field as u8, range.min, range.max.wrapping_sub(range.min)))
+                .chain(self.has_unknown_field.then_some((UNKNOWN_FIELD_TAG, 0, 0)))
+                .collect(),
+        }
+        .serialize(serializer)
+    }
+}
+
+/// Deserialization checks each value. Call [`Match::validate`] to check them together.
+impl<'de> Deserialize<'de> for Match {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let decoded = if deserializer.is_human_readable() {
+            deserialize_fields(deserializer)?
+        } else {
+            decode_binary(BinaryMatch::deserialize(deserializer)?).map_err(Error::custom)?
+        };
+        decoded.validate_families().map_err(Error::custom)?;
+        Ok(decoded)
+    }
+}
+
+fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
+    let mut decoded = Match::default();
+    (decoded.dst_addr, decoded.src_addr) = (binary.dst_addr, binary.src_addr);
+    decoded.tcp_flags = binary.tcp_flags.map(|(value, mask)| TcpFlagsMatch {
+        value: value & mask,
+        mask,
+    });
+    for (tag, min, width) in binary.ranges {
+        let range = ValueRange::new(min, min.wrapping_add(width));
+        if let Some(&field) = Field::ALL.get(usize::from(tag)) {
+            field.validate_range(range)?;
+            decoded.set_range(field, Some(range));
+        } else {
+            decoded.has_unknown_field = true;
+        }
+    }
+    Ok(decoded)
+}
+
+/// Reads a map from field names to values.
+pub(crate) fn deserialize_fields<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Match, D::Error> {
+    deserializer.deserialize_map(FieldsVisitor)
+}
+
+struct FieldsVisitor;
+
+impl<'de> Visitor<'de> for FieldsVisitor {
+    type Value = Match;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map of header fields")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Match, A::Error> {
+        let mut fields = Match::default();
+        while let Some((name, value)) = map.next_entry::<String, Scalar>()? {
+            fields.parse_field(&name, &value.0).map_err(Error::custom)?;
+        }
+        Ok(fields)
+    }
+}

@@ -1,0 +1,263 @@
+//! The fleet's policy: what to protect, and from what rate.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::number::{count, deserialize_optional_count, seconds};
+use crate::{Prefix, SiteId, ValueError};
+
+/// Whether rules drop packets.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Rules drop what they match.
+    #[default]
+    Enforce,
+    /// Rules only count what they would drop.
+    Observe,
+}
+
+/// Settings that differ at one site. An omitted setting is inherited.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteOverride {
+    /// The site.
+    pub site: SiteId,
+    /// Replaces [`Policy::mode`].
+    #[serde(default)]
+    pub mode: Option<Mode>,
+    /// Replaces [`Policy::threshold_pps`].
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    pub threshold_pps: Option<u64>,
+    /// Replaces [`Policy::threshold_bps`].
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    pub threshold_bps: Option<u64>,
+    /// Replaces [`Policy::overload_pps`].
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    pub overload_pps: Option<u64>,
+}
+
+/// Settings that differ for destinations in one prefix. An omitted setting is inherited.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PrefixOverride {
+    /// The destinations.
+    pub prefix: Prefix,
+    /// Replaces the site's packet threshold.
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    pub threshold_pps: Option<u64>,
+    /// Replaces the site's bit threshold.
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    pub threshold_bps: Option<u64>,
+    /// Replaces the site's mode.
+    #[serde(default)]
+    pub mode: Option<Mode>,
+}
+
+/// The settings that the rule log distributes to every server.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// The operator's address space. Automatic rules are confined to it.
+    pub protected_prefixes: Vec<Prefix>,
+    /// A flood is this many packets per second above the baseline of an address or prefix, summed
+    /// over one site.
+    #[serde(with = "count")]
+    pub threshold_pps: u64,
+    /// The same in bits per second. Either threshold suffices.
+    #[serde(deserialize_with = "deserialize_optional_count")]
+    pub threshold_bps: Option<u64>,
+    /// The passed rate of one server above which inseparable excess is rate-limited.
+    #[serde(with = "count")]
+    pub overload_pps: u64,
+    /// The most drop and rate-limit rules in the log.
+    pub rule_limit: u32,
+    /// How long an automatic rule lasts after its flood was last reported.
+    #[serde(rename = "rule_ttl_s", with = "seconds")]
+    pub rule_ttl: Duration,
+    /// How long detection ignores the traffic of a withdrawn automatic rule.
+    #[serde(rename = "suppress_s", with = "seconds")]
+    pub suppress_duration: Duration,
+    /// Whether rules drop packets.
+    pub mode: Mode,
+    /// Settings per site.
+    pub site_overrides: Vec<SiteOverride>,
+    /// Settings per destination prefix. They take precedence over those of a site, and the longest
+    /// prefix that has a setting wins.
+    pub prefix_overrides: Vec<PrefixOverride>,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            protected_prefixes: Vec::new(),
+            threshold_pps: 1_000_000,
+            threshold_bps: None,
+            overload_pps: 5_000_000,
+            rule_limit: 100_000,
+            rule_ttl: Duration::from_mins(1),
+            suppress_duration: Duration::from_mins(10),
+            mode: Mode::Enforce,
+            site_overrides: Vec::new(),
+            prefix_overrides: Vec::new(),
+        }
+    }
+}
+
+/// The settings in force for a site or a destination, after overrides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EffectivePolicy {
+    /// See [`Policy::threshold_pps`].
+    pub threshold_pps: u64,
+    /// See [`Policy::threshold_bps`].
+    pub threshold_bps: Option<u64>,
+    /// See [`Policy::overload_pps`].
+    pub overload_pps: u64,
+    /// See [`Policy::mode`].
+    pub mode: Mode,
+}
+
+impl Policy {
+    /// The most entries in each of the policy's lists.
+    pub const MAX_LIST_LENGTH: usize = 10_000;
+    /// The largest `rule_limit`.
+    pub const MAX_RULE_LIMIT: u32 = 1_000_000;
+
+    /// Returns whether one protected prefix covers `destination`.
+    pub fn is_protected(&self, destination: &Prefix) -> bool {
+        self.protected_prefixes
+            .iter()
+            .any(|prefix| prefix.covers(destination))
+    }
+
+    /// Returns the settings at `site` for destinations that have no prefix override.
+    pub fn resolve_site(&self, site: SiteId) -> EffectivePolicy {
+        let entry = self.site_overrides.iter().find(|entry| entry.site == site);
+        EffectivePolicy {
+            threshold_pps: entry
+                .and_then(|entry| entry.threshold_pps)
+                .unwrap_or(self.threshold_pps),
+            threshold_bps: entry
+                .and_then(|entry| entry.threshold_bps)
+                .or(self.threshold_bps),
+            overload_pps: entry
+                .and_then(|entry| entry.overload_pps)
+                .unwrap_or(self.overload_pps),
+            mode: entry.and_then(|entry| entry.mode).unwrap_or(self.mode),
+        }
+    }
+
+    /// Returns the settings at `site` for `destination`, from the overrides that cover all of it.
+    pub fn resolve_destination(&self, site: SiteId, destination: &Prefix) -> EffectivePolicy {
+        let mut covering: Vec<_> = self
+            .prefix_overrides
+            .iter()
+            .filter(|entry| entry.prefix.covers(destination))
+            .collect();
+        covering.sort_by_key(|entry| entry.prefix.length());
+        covering
+            .into_iter()
+            .fold(self.resolve_site(site), |inherited, entry| {
+                EffectivePolicy {
+                    threshold_pps: entry.threshold_pps.unwrap_or(inherited.threshold_pps),
+                    threshold_bps: entry.threshold_bps.or(inherited.threshold_bps),
+                    mode: entry.mode.unwrap_or(inherited.mode),
+                    ..inherited
+                }
+            })
+    }
+
+    /// Checks every setting against its limits.
+    pub fn validate(&self) -> Result<(), ValueError> {
+        const WEEK_S: f64 = 604_800.0;
+        for (key, length) in [
+            (
+                "the length of protected_prefixes",
+                self.protected_prefixes.len(),
+            ),
+            ("the length of site_overrides", self.site_overrides.len()),
+            (
+                "the length of prefix_overrides",
+                self.prefix_overrides.len(),
+            ),
+        ] {
+            check_range(key, &length, &(0..=Self::MAX_LIST_LENGTH))?;
+        }
+        check_range("rule_limit", &self.rule_limit, &(1..=Self::MAX_RULE_LIMIT))?;
+        check_range("rule_ttl_s", &self.rule_ttl.as_secs_f64(), &(1.0..=WEEK_S))?;
+        check_range(
+            "suppress_s",
+            &self.suppress_duration.as_secs_f64(),
+            &(0.0..=WEEK_S),
+        )?;
+        check_unique(
+            "site_overrides",
+            self.site_overrides.iter().map(|entry| entry.site),
+        )?;
+        check_unique(
+            "prefix_overrides",
+            self.prefix_overrides.iter().map(|entry| entry.prefix),
+        )?;
+        check_rates(
+            &"the fleet",
+            [
+                Some(self.threshold_pps),
+                self.threshold_bps,
+                Some(self.overload_pps),
+            ],
+        )?;
+        for entry in &self.site_overrides {
+            let rates = [entry.threshold_pps, entry.threshold_bps, entry.overload_pps];
+            check_rates(&format_args!("site {}", entry.site), rates)?;
+        }
+        for entry in &self.prefix_overrides {
+            check_rates(
+                &entry.prefix,
+                [entry.threshold_pps, entry.threshold_bps, None],
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: &T,
+    range: &RangeInclusive<T>,
+) -> Result<(), ValueError> {
+    range.contains(value).then_some(()).ok_or_else(|| {
+        ValueError::new(format!(
+            "{key} is {value}, but must be from {} to {}",
+            range.start(),
+            range.end()
+        ))
+    })
+}
+
+fn check_rates(scope: &dyn Display, rates: [Option<u64>; 3]) -> Result<(), ValueError> {
+    let keys = ["threshold_pps", "threshold_bps", "overload_pps"];
+    match rates.iter().position(|rate| *rate == Some(0)) {
+        Some(index) => Err(ValueError::new(format!(
+            "{} of {scope} is 0, but must be at least 1",
+            keys[index]
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_unique<T: Copy + Ord + Display>(
+    key: &str,
+    mut values: impl Iterator<Item = T>,
+) -> Result<(), ValueError> {
+    let mut seen = BTreeSet::new();
+    match values.find(|value| !seen.insert(*value)) {
+        Some(value) => Err(ValueError::new(format!("{key} lists {value} twice"))),
+        None => Ok(()),
+    }
+}

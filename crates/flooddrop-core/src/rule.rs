@@ -1,0 +1,113 @@
+//! Rules, and the evidence for automatic ones.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Match, PacketHeader, Prefix, RuleId, ServerId, SiteId};
+
+/// What happens to matching packets. `Allow` takes precedence over `Drop`, and `Drop` over
+/// `RateLimit`; rules have no other order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Pass, and leave out of detection. The rules with this action are the allowlist.
+    Allow,
+    /// Drop.
+    Drop,
+    /// Drop what exceeds a rate.
+    RateLimit {
+        /// The packets per second that each server passes.
+        pps: u64,
+    },
+}
+
+impl Action {
+    /// Returns the name used in the API.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Allow => "allow",
+            Self::Drop => "drop",
+            Self::RateLimit { .. } => "rate_limit",
+        }
+    }
+}
+
+/// Who is responsible for a rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// A holder of the API token. Such a rule is never merged.
+    Operator,
+    /// The detector.
+    Automatic,
+}
+
+/// Who made a change, where and why.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Author {
+    /// The site of `server`.
+    pub site: SiteId,
+    /// The agent that proposed the change or received the API request.
+    pub server: ServerId,
+    /// The user name that the API client gave.
+    pub user: Option<Arc<str>>,
+    /// The reason that the API client gave.
+    pub reason: Option<Arc<str>>,
+}
+
+/// What the detector measured when it derived a rule. Rates are totals of one site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The address or prefix whose excess was over the threshold.
+    pub victim: Option<Prefix>,
+    /// The packet rate to the victim.
+    pub rate_pps: u64,
+    /// The bit rate to the victim.
+    pub rate_bps: u64,
+    /// The normal packet rate to the victim.
+    pub baseline_pps: u64,
+    /// The packet threshold in force.
+    pub threshold_pps: u64,
+    /// The bit threshold in force.
+    pub threshold_bps: Option<u64>,
+    /// The interval over which the rates were measured.
+    pub window_ms: u32,
+    /// The current samples that the match was tested on.
+    pub sample_count: u64,
+    /// How many of `sample_count` matched.
+    pub matched_sample_count: u64,
+    /// The samples from before the flood that the match was tested on.
+    pub baseline_sample_count: u64,
+    /// How many of `baseline_sample_count` matched.
+    pub matched_baseline_sample_count: u64,
+    /// The estimated share of the victim's legitimate packets that match, in parts per million.
+    pub estimated_collateral_ppm: u32,
+    /// A few matching headers.
+    pub example_headers: Vec<PacketHeader>,
+}
+
+/// One version of a rule.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rule {
+    /// The identity, which also gives the scope.
+    pub id: RuleId,
+    /// 1 at creation, and one more with each change.
+    pub version: u32,
+    /// Who is responsible for the rule.
+    pub origin: Origin,
+    /// What happens to matching packets.
+    pub action: Action,
+    /// The packets that the rule applies to.
+    #[serde(rename = "match")]
+    pub matcher: Match,
+    /// When the rule was created. For a global rule this is log time.
+    pub created_at_unix_ms: u64,
+    /// When the rule expires unless renewed. Only the log compares this with a clock: servers
+    /// wait for the expiry's revision, and expire local rules on their monotonic clocks.
+    pub expires_at_unix_ms: Option<u64>,
+    /// Who wrote this version.
+    pub author: Author,
+    /// Why the detector derived the rule.
+    pub evidence: Option<Arc<Evidence>>,
+}
