@@ -1,0 +1,111 @@
+//! One node's keys: its certificate, its site's datagram keys and the hashes of the API tokens.
+
+use std::fmt;
+use std::path::Path;
+
+use flooddrop_core::{PeerIdentity, Role, ServerId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::file::check_format_version;
+use crate::{ConfigError, read_toml_file};
+
+/// A 32-byte key or hash, written in hexadecimal and never logged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Key(redacted)")
+    }
+}
+
+/// What an API token permits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// Requests that change nothing.
+    ReadOnly,
+    /// All requests.
+    Operator,
+}
+
+/// The BLAKE3 hashes of the valid API tokens. Nodes hold no token, so that a stolen disk cannot
+/// act as an operator.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenHashes {
+    /// The tokens with [`Access::Operator`].
+    pub operator: Vec<Key>,
+    /// The tokens with [`Access::ReadOnly`].
+    pub read_only: Vec<Key>,
+}
+
+impl TokenHashes {
+    /// Returns the hash under which `token` is listed.
+    pub fn hash_token(token: &str) -> Key {
+        Key(blake3::hash(token.as_bytes()).into())
+    }
+
+    /// Returns what `token` permits, comparing in constant time.
+    pub fn get_access(&self, token: &str) -> Option<Access> {
+        let hash = blake3::Hash::from(Self::hash_token(token).0);
+        [
+            (&self.operator, Access::Operator),
+            (&self.read_only, Access::ReadOnly),
+        ]
+        .into_iter()
+        .find(|(hashes, _)| hashes.iter().any(|expected| hash == expected.0))
+        .map(|(_, access)| access)
+    }
+}
+
+/// The content of a node's `credentials.toml`. During a key rotation each list has two entries.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    pub(crate) format_version: u32,
+    /// The certificates of the fleet's authorities, in PEM.
+    pub authority_pem: String,
+    /// The node's certificate, in PEM. It is also valid for the node's IP addresses.
+    pub certificate_pem: String,
+    /// The key of `certificate_pem`.
+    pub private_key_pem: String,
+    /// The keys of site datagrams. The first signs, and all verify. A replica has none.
+    pub site_keys: Vec<Key>,
+    /// The valid API tokens.
+    pub token_hashes: TokenHashes,
+}
+
+impl Credentials {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let credentials: Self = read_toml_file(path)?;
+        check_format_version(path, credentials.format_version)?;
+        Ok(credentials)
+    }
+}
+
+/// Returns the name by which a certificate states `identity`.
+pub fn format_dns_name(identity: PeerIdentity) -> String {
+    format!(
+        "{}-{}.site-{}.flooddrop.invalid",
+        identity.role.name(),
+        identity.server,
+        identity.site
+    )
+}
+
+/// Returns the identity that a certificate's name states.
+pub fn parse_dns_name(name: &str) -> Option<PeerIdentity> {
+    let (node, site) = name
+        .strip_suffix(".flooddrop.invalid")?
+        .split_once(".site-")?;
+    let (role_name, server) = node.split_once('-')?;
+    Some(PeerIdentity {
+        role: [Role::Agent, Role::Replica]
+            .into_iter()
+            .find(|role| role.name() == role_name)?,
+        site: SiteId(site.parse().ok()?),
+        server: ServerId(server.parse().ok()?),
+    })
+}

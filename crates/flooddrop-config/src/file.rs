@@ -1,0 +1,105 @@
+//! Reading and writing text files, with errors that name the file, the line and the key.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+
+use crate::ConfigError;
+
+/// The size limit of a text file. A million rules in JSON take less than half of it.
+const MAX_FILE_BYTES: u64 = 512 << 20;
+
+/// The version of the generated files' formats.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// Reads UTF-8 text to its end, without its byte order mark.
+pub fn read_text(reader: impl Read) -> io::Result<String> {
+    let text = io::read_to_string(reader.take(MAX_FILE_BYTES + 1))?;
+    if text.len() as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!(
+            "larger than the limit of {MAX_FILE_BYTES} bytes"
+        )));
+    }
+    Ok(text
+        .strip_prefix('\u{feff}')
+        .map(str::to_owned)
+        .unwrap_or(text))
+}
+
+/// Reads a UTF-8 file, without its byte order mark.
+pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
+    File::open(path)
+        .and_then(read_text)
+        .map_err(|error| ConfigError::new(path, error))
+}
+
+/// Parses `text`, the content of the TOML file at `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
+    let build_error = |key: &str, error: &toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|byte| *byte == b'\n')
+            .count();
+        let key = if key == "." {
+            String::new()
+        } else {
+            format!(", key `{key}`")
+        };
+        ConfigError::new(path, format!("line {line}{key}: {}", error.message()))
+    };
+    let deserializer = toml::Deserializer::parse(text).map_err(|error| build_error(".", &error))?;
+    serde_path_to_error::deserialize(deserializer)
+        .map_err(|error| build_error(&error.path().to_string(), error.inner()))
+}
+
+/// Reads and parses a TOML file.
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    parse_toml(path, &read_text_file(path)?)
+}
+
+/// Reads and parses a JSON file.
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    serde_json::from_str(&read_text_file(path)?).map_err(|error| ConfigError::new(path, error))
+}
+
+pub(crate) fn check_format_version(path: &Path, version: u32) -> Result<(), ConfigError> {
+    if version == FORMAT_VERSION {
+        return Ok(());
+    }
+    Err(ConfigError::new(
+        path,
+        format!("format_version is {version}, but this release reads {FORMAT_VERSION}"),
+    ))
+}
+
+/// Replaces a file by renaming a new one with the permission bits `mode` over it. Creates the
+/// parent directories. Does not sync.
+pub fn write_file_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), ConfigError> {
+    replace_file(path, mode, |file| file.write_all(content))
+}
+
+pub(crate) fn replace_file(
+    path: &Path,
+    mode: u32,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), ConfigError> {
+    let replace = || {
+        let parent = path
+            .parent()
+            .filter(|parent| !parent.as_os_str().is_empty())
+            .unwrap_or(Path::new("."));
+        fs::create_dir_all(parent)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(parent)?;
+        write_content(file.as_file_mut())?;
+        file.persist(path)?;
+        io::Result::Ok(())
+    };
+    replace().map_err(|error| ConfigError::new(path, error))
+}

@@ -1,0 +1,25 @@
+//! The files that configure a node, and [`provision`], which writes them for a fleet.
+
+mod agent;
+mod authority;
+mod credentials;
+mod directory;
+mod error;
+mod file;
+mod node;
+mod provision;
+mod replica;
+
+pub use agent::*;
+pub use authority::RotationStage;
+pub use credentials::{Access, Credentials, Key, TokenHashes, format_dns_name, parse_dns_name};
+pub use directory::{DirectoryHost, DirectorySite, FleetDirectory};
+pub use error::ConfigError;
+pub use file::{
+    parse_toml, read_json_file, read_text, read_text_file, read_toml_file, write_file_atomically,
+};
+pub use node::{Emulation, NodeConfig};
+pub use provision::{
+    FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, ProvisionedHost, SitePlan, provision,
+};
+pub use replica::*;
