@@ -1,0 +1,236 @@
+//! Executes [`LinkCommand`]s on real connections and reports [`LinkEvent`]s.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MAX_FRAME_BYTES};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Connection, FrameReceiver, FrameSender, Network, Service};
+
+/// A connection with more unsent bytes than this is closed.
+const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// When this many events are unread, connections stop reading their sockets.
+const MAX_QUEUED_EVENTS: usize = 256;
+/// How long a closed connection may go on sending its queue.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(200);
+
+enum Outgoing {
+    Frame(Bytes),
+    Flush,
+}
+
+impl Outgoing {
+    fn get_size(&self) -> usize {
+        size_of::<Self>()
+            + if let Self::Frame(frame) = self {
+                frame.len()
+            } else {
+                0
+            }
+    }
+}
+
+/// The driver's end of a connection's task. Dropping it closes the connection.
+struct SendQueue {
+    sender: mpsc::UnboundedSender<Outgoing>,
+    queued_bytes: Arc<AtomicUsize>,
+    _close_guard: oneshot::Sender<()>,
+}
+
+/// Runs the connections of one [`Service`], each in its own task, so that a slow peer delays no
+/// other. Must be used inside a Tokio runtime.
+pub struct LinkDriver {
+    network: Network,
+    service: Service,
+    /// `None` after an overflow, until the task reports `Closed`.
+    links: HashMap<ConnectionId, Option<SendQueue>>,
+    inbound_count: u64,
+    event_sender: mpsc::Sender<LinkEvent>,
+    events: mpsc::Receiver<LinkEvent>,
+}
+
+impl LinkDriver {
+    /// Creates a driver whose outbound connections ask for `service`.
+    pub fn new(network: Network, service: Service) -> Self {
+        let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        Self {
+            network,
+            service,
+            links: HashMap::new(),
+            inbound_count: 0,
+            event_sender,
+            events,
+        }
+    }
+
+    /// Takes over an accepted connection. [`LinkEvent::Connected`] follows.
+    pub fn adopt_connection(&mut self, connection: Connection) {
+        self.inbound_count += 1;
+        self.spawn_link(
+            ConnectionId::Inbound(self.inbound_count),
+            std::future::ready(Ok(connection)),
+        );
+    }
+
+    /// Starts `command`. Never blocks.
+    pub fn execute_command(&mut self, command: LinkCommand) {
+        match command {
+            LinkCommand::Connect(id, endpoint) => {
+                let (network, service) = (self.network.clone(), self.service);
+                self.spawn_link(id, async move { network.connect(endpoint, service).await });
+            }
+            LinkCommand::Send(id, frame) => self.enqueue_outgoing(id, Outgoing::Frame(frame)),
+            LinkCommand::Flush(id) => self.enqueue_outgoing(id, Outgoing::Flush),
+            LinkCommand::Close(id) => drop(self.links.remove(&id)),
+        }
+    }
+
+    /// Waits for the next event. Cancel-safe.
+    pub async fn next_event(&mut self) -> LinkEvent {
+        loop {
+            if let Some(event) = self
+                .events
+                .recv()
+                .await
+                .filter(|event| self.register_event(event))
+            {
+                return event;
+            }
+        }
+    }
+
+    /// Returns the next event, if one is ready.
+    pub fn poll_event(&mut self) -> Option<LinkEvent> {
+        loop {
+            let event = self.events.try_recv().ok()?;
+            if self.register_event(&event) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// Returns false for the event of a connection that the protocol logic has already closed.
+    fn register_event(&mut self, event: &LinkEvent) -> bool {
+        match event {
+            LinkEvent::Closed(id) => self.links.remove(id).is_some(),
+            LinkEvent::Connected(id, _) | LinkEvent::Frame(id, _) | LinkEvent::Flushed(id) => {
+                self.links.contains_key(id)
+            }
+        }
+    }
+
+    fn enqueue_outgoing(&mut self, id: ConnectionId, outgoing: Outgoing) {
+        let Some(Some(queue)) = self.links.get(&id) else {
+            return;
+        };
+        if queue
+            .queued_bytes
+            .fetch_add(outgoing.get_size(), Ordering::Relaxed)
+            > MAX_QUEUED_BYTES
+        {
+            tracing::warn!(?id, "closing a connection whose send queue overflowed");
+            self.links.insert(id, None);
+        } else {
+            // If the task has ended, its `Closed` event is on the way.
+            let _ = queue.sender.send(outgoing);
+        }
+    }
+
+    fn spawn_link(
+        &mut self,
+        id: ConnectionId,
+        connecting: impl Future<Output = io::Result<Connection>> + Send + 'static,
+    ) {
+        let (sender, queue) = mpsc::unbounded_channel();
+        let (close_guard, closed) = oneshot::channel();
+        let queued_bytes = Arc::new(AtomicUsize::new(0));
+        self.links.insert(
+            id,
+            Some(SendQueue {
+                sender,
+                queued_bytes: queued_bytes.clone(),
+                _close_guard: close_guard,
+            }),
+        );
+        let link = Link {
+            id,
+            events: self.event_sender.clone(),
+            queued_bytes,
+        };
+        tokio::spawn(async move {
+            let linger = async {
+                let _ = closed.await;
+                tokio::time::sleep(LINGER_TIMEOUT).await;
+            };
+            tokio::select! {
+                result = link.run_connection(connecting, queue) => tracing::debug!(?id, ?result, "connection ended"),
+                () = linger => {}
+            }
+            let _ = link.report_event(LinkEvent::Closed(id)).await;
+        });
+    }
+}
+
+/// The task's end of a connection.
+struct Link {
+    id: ConnectionId,
+    events: mpsc::Sender<LinkEvent>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Link {
+    async fn run_connection(
+        &self,
+        connecting: impl Future<Output = io::Result<Connection>>,
+        queue: mpsc::UnboundedReceiver<Outgoing>,
+    ) -> io::Result<()> {
+        let connection = connecting.await?;
+        self.report_event(LinkEvent::Connected(self.id, connection.peer))
+            .await?;
+        tokio::select! {
+            biased;
+            result = self.write_frames(connection.sender, queue) => result,
+            result = self.read_frames(connection.receiver) => result,
+        }
+    }
+
+    async fn read_frames(&self, mut receiver: FrameReceiver) -> io::Result<()> {
+        loop {
+            self.report_event(LinkEvent::Frame(self.id, receiver.receive().await?))
+                .await?;
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        mut sender: FrameSender,
+        mut queue: mpsc::UnboundedReceiver<Outgoing>,
+    ) -> io::Result<()> {
+        while let Some(outgoing) = queue.recv().await {
+            if let Outgoing::Frame(frame) = &outgoing {
+                sender.feed(frame).await?;
+                if queue.is_empty() {
+                    sender.flush().await?;
+                }
+            } else {
+                sender.flush().await?;
+                self.report_event(LinkEvent::Flushed(self.id)).await?;
+            }
+            self.queued_bytes
+                .fetch_sub(outgoing.get_size(), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn report_event(&self, event: LinkEvent) -> io::Result<()> {
+        self.events
+            .send(event)
+            .await
+            .map_err(|_| io::Error::other("the link driver was dropped"))
+    }
+}

@@ -1,0 +1,108 @@
+//! Accepts authenticated connections.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use crate::{Connection, Network};
+
+const ACCEPT_BACKLOG: u32 = 4096;
+/// Past this, the oldest handshake is abandoned, so idle sockets cannot exclude real peers.
+const MAX_PENDING_HANDSHAKES: usize = 2048;
+/// The pause after a failed `accept`, which usually means that file descriptors ran out.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Binds a TCP listener that a restarted process can bind again at once.
+pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .and_then(|()| socket.listen(ACCEPT_BACKLOG))
+        .map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })
+}
+
+/// A peer port. Handshakes run concurrently in the background. Dropping it closes the port.
+pub struct Listener {
+    connections: mpsc::Receiver<Connection>,
+    local_address: SocketAddr,
+}
+
+impl Listener {
+    pub(crate) fn bind(network: Network, address: SocketAddr) -> io::Result<Self> {
+        let listener = bind_tcp(address)?;
+        let local_address = listener.local_addr()?;
+        let (sender, connections) = mpsc::channel(64);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = accept_connections(&network, &listener, &sender) => {}
+                () = sender.closed() => {}
+            }
+        });
+        Ok(Self {
+            connections,
+            local_address,
+        })
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the next authenticated connection. Cancel-safe.
+    pub async fn accept(&mut self) -> Connection {
+        match self.connections.recv().await {
+            Some(connection) => connection,
+            // The accepting task ends early only when the runtime shuts down.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+async fn accept_connections(
+    network: &Network,
+    listener: &TcpListener,
+    sender: &mpsc::Sender<Connection>,
+) {
+    let mut handshakes = VecDeque::<AbortHandle>::new();
+    loop {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MAX_PENDING_HANDSHAKES
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+            network.count_refusal();
+        }
+        let (network, sender) = (network.clone(), sender.clone());
+        let handshake = tokio::spawn(async move {
+            match network.accept_socket(socket).await {
+                Ok(connection) => drop(sender.send(connection).await),
+                Err(error) => {
+                    network.count_refusal();
+                    tracing::debug!(%address, %error, "refused a peer connection");
+                }
+            }
+        });
+        handshakes.push_back(handshake.abort_handle());
+    }
+}

@@ -1,0 +1,134 @@
+//! One node's access to the other nodes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use flooddrop_config::{ConfigError, Credentials, NodeConfig, format_dns_name};
+use flooddrop_core::{Endpoint, PeerIdentity, Role};
+use rustls::ServerConfig;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::tls::{TlsConfigs, get_certificate_identity};
+use crate::{Connection, Emulator, Listener};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The protocol that a connection carries, negotiated by ALPN together with its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// The rule log's stream and requests.
+    Log,
+    /// Consensus. Only a replica's credential can open it.
+    Raft,
+    /// Status queries.
+    Query,
+}
+
+impl Service {
+    pub(crate) const ALL: [Self; 3] = [Self::Log, Self::Raft, Self::Query];
+
+    pub(crate) const fn get_alpn(self) -> &'static [u8] {
+        match self {
+            Self::Log => b"flooddrop-log/1",
+            Self::Raft => b"flooddrop-raft/1",
+            Self::Query => b"flooddrop-query/1",
+        }
+    }
+}
+
+/// Opens and accepts connections under one node's credentials. Clones share their state.
+#[derive(Clone)]
+pub struct Network {
+    identity: PeerIdentity,
+    tls: Arc<TlsConfigs>,
+    emulator: Emulator,
+    refused_count: Arc<AtomicU64>,
+}
+
+impl Network {
+    /// Checks `credentials` against the identity of `node`, and prepares TLS.
+    pub fn new(node: &NodeConfig, credentials: &Credentials) -> Result<Self, ConfigError> {
+        let tls = TlsConfigs::new(node.identity, credentials)
+            .map_err(|error| ConfigError::new(&node.credentials_file, error))?;
+        Ok(Self {
+            identity: node.identity,
+            tls: Arc::new(tls),
+            emulator: Emulator::new(node.identity, node.emulation.conditions_file.clone()),
+            refused_count: Arc::default(),
+        })
+    }
+
+    /// Returns the node's identity.
+    pub fn identity(&self) -> PeerIdentity {
+        self.identity
+    }
+
+    /// Returns the link emulator, which the node also applies to its datagrams.
+    pub fn emulator(&self) -> &Emulator {
+        &self.emulator
+    }
+
+    /// Returns the TLS configuration for the HTTP API, which asks for no client certificate.
+    pub fn get_api_tls_config(&self) -> Arc<ServerConfig> {
+        self.tls.api_server.clone()
+    }
+
+    /// Returns the number of connections refused for a failed handshake or an oversized frame.
+    pub fn get_refused_count(&self) -> u64 {
+        self.refused_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_refusal(&self) {
+        self.refused_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Listens at `address`. Must be called inside a Tokio runtime.
+    pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        Listener::bind(self.clone(), address)
+    }
+
+    /// Connects to `endpoint`, which must prove its identity within 10 s.
+    pub async fn connect(&self, endpoint: Endpoint, service: Service) -> io::Result<Connection> {
+        let name =
+            ServerName::try_from(format_dns_name(endpoint.identity)).map_err(io::Error::other)?;
+        let connector = TlsConnector::from(self.tls.clients[service as usize].clone());
+        let handshake = async {
+            self.emulator.wait_for_handshake(endpoint.identity).await;
+            let socket = TcpStream::connect(endpoint.address).await?;
+            socket.set_nodelay(true)?;
+            connector.connect(name, socket).await
+        };
+        let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??;
+        Ok(Connection::new(
+            self,
+            endpoint.identity,
+            service,
+            stream.into(),
+        ))
+    }
+
+    pub(crate) async fn accept_socket(&self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let acceptor = TlsAcceptor::from(self.tls.peer_server.clone());
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+        let session = stream.get_ref().1;
+        let peer = session
+            .peer_certificates()
+            .and_then(|chain| get_certificate_identity(chain.first()?))
+            .ok_or_else(|| io::Error::other("the peer's certificate names no node"))?;
+        let service = Service::ALL
+            .into_iter()
+            .find(|service| session.alpn_protocol() == Some(service.get_alpn()))
+            .filter(|service| *service != Service::Raft || peer.role == Role::Replica)
+            .ok_or_else(|| {
+                io::Error::other(format!("{peer} asked for no service that it may use"))
+            })?;
+        Ok(Connection::new(self, peer, service, stream.into()))
+    }
+}

@@ -1,0 +1,86 @@
+//! TLS 1.3 configurations built from a node's credentials.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use flooddrop_config::{Credentials, parse_dns_name};
+use flooddrop_core::PeerIdentity;
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::Service;
+
+pub(crate) struct TlsConfigs {
+    /// Indexed by [`Service`].
+    pub(crate) clients: [Arc<ClientConfig>; Service::ALL.len()],
+    pub(crate) peer_server: Arc<ServerConfig>,
+    pub(crate) api_server: Arc<ServerConfig>,
+}
+
+impl TlsConfigs {
+    pub(crate) fn new(
+        identity: PeerIdentity,
+        credentials: &Credentials,
+    ) -> Result<Self, Box<dyn Error>> {
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate_pem.as_bytes())
+            .map_err(|error| format!("certificate_pem: {error}"))?;
+        if get_certificate_identity(&certificate) != Some(identity) {
+            return Err(format!("certificate_pem was not issued to {identity}").into());
+        }
+        let key = PrivateKeyDer::from_pem_slice(credentials.private_key_pem.as_bytes())
+            .map_err(|error| format!("private_key_pem: {error}"))?;
+        let mut roots = RootCertStore::empty();
+        for authority in CertificateDer::pem_slice_iter(credentials.authority_pem.as_bytes()) {
+            roots.add(authority.map_err(|error| format!("authority_pem: {error}"))?)?;
+        }
+        let roots = Arc::new(roots);
+        #[expect(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds in seconds"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let versions = [&rustls::version::TLS13];
+
+        let server_builder = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)?;
+        let api_server = server_builder
+            .clone()
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut peer_server = server_builder
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        peer_server.alpn_protocols = Service::ALL
+            .map(|service| service.get_alpn().to_vec())
+            .into();
+        peer_server.send_tls13_tickets = 0;
+
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions)?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key)?;
+        client.resumption = Resumption::disabled();
+        let clients = Service::ALL.map(|service| {
+            client.alpn_protocols = vec![service.get_alpn().to_vec()];
+            Arc::new(client.clone())
+        });
+        Ok(Self {
+            clients,
+            peer_server: Arc::new(peer_server),
+            api_server: Arc::new(api_server),
+        })
+    }
+}
+
+/// Returns the identity that `certificate` states. The caller verifies the signature.
+pub(crate) fn get_certificate_identity(certificate: &CertificateDer<'_>) -> Option<PeerIdentity> {
+    webpki::EndEntityCert::try_from(certificate)
+        .ok()?
+        .valid_dns_names()
+        .find_map(parse_dns_name)
+}
