@@ -1,0 +1,130 @@
+//! pcap and pcapng files. The format is recognized by its magic number, never by the file name.
+
+mod frames;
+mod write;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use flooddrop_core::frame::{ParsedPacket, parse_frame};
+use flooddrop_core::{PacketHeader, protocol};
+
+pub use self::frames::{Frame, MAX_RECORD_BYTES, visit_frames};
+pub use self::write::write_pcap;
+use crate::sflow;
+
+/// The most packets that [`read_capture`] holds in memory, at 80 bytes each.
+pub const MAX_PACKETS: usize = 20_000_000;
+
+/// Why a capture is unreadable.
+#[derive(Debug, thiserror::Error)]
+pub enum CaptureError {
+    /// The file could not be opened.
+    #[error("cannot open the capture {path}: {cause}")]
+    Open {
+        /// The capture file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// A record is unreadable, malformed or past a limit.
+    #[error("{path}, offset {offset}: {cause}")]
+    Record {
+        /// The capture file.
+        path: PathBuf,
+        /// Where the record starts, in bytes.
+        offset: u64,
+        /// What is wrong with the record.
+        cause: String,
+    },
+}
+
+/// An IP packet in a capture, or in an sFlow datagram in a capture.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapturedPacket {
+    /// The time since the Unix epoch. Merged captures are not always in time order.
+    pub timestamp: Duration,
+    /// The packet's header.
+    pub header: PacketHeader,
+    /// The number of packets that this one stands for: an sFlow sample's sampling rate, or else 1.
+    pub weight: u32,
+}
+
+/// The traffic that a capture describes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Capture {
+    /// The IP packets in file order. Each sFlow datagram is replaced by the packets that it samples.
+    pub packets: Vec<CapturedPacket>,
+    /// The number of frames in the file.
+    pub frame_count: usize,
+    /// The frames that hold no IP packet.
+    pub skipped_frame_count: usize,
+    /// The frames that hold an sFlow version 5 datagram.
+    pub sflow_datagram_count: usize,
+    /// The flow samples in those datagrams, including any that hold no IP packet.
+    pub sflow_sample_count: usize,
+}
+
+/// Reads the pcap or pcapng file at `path`.
+pub fn read_capture(path: &Path) -> Result<Capture, CaptureError> {
+    let file = File::open(path).map_err(|cause| CaptureError::Open {
+        path: path.to_owned(),
+        cause,
+    })?;
+    read_capture_from(file, path)
+}
+
+/// Reads a pcap or pcapng stream. Errors call it `path`.
+pub fn read_capture_from(reader: impl Read, path: &Path) -> Result<Capture, CaptureError> {
+    let mut capture = Capture::default();
+    visit_frames(reader, path, |frame| capture.add_frame(&frame))?;
+    Ok(capture)
+}
+
+impl Capture {
+    fn add_frame(&mut self, frame: &Frame) -> Result<(), String> {
+        self.frame_count += 1;
+        let Some(packet) = frame
+            .link_type
+            .and_then(|link_type| parse_frame(link_type, frame.bytes))
+        else {
+            self.skipped_frame_count += 1;
+            return Ok(());
+        };
+        let mut add_packet = |header, weight| {
+            self.packets.push(CapturedPacket {
+                timestamp: frame.timestamp,
+                header,
+                weight,
+            });
+        };
+        if let Some(datagram) = decode_sflow(&packet) {
+            self.sflow_datagram_count += 1;
+            self.sflow_sample_count += datagram.samples.len() + datagram.skipped_sample_count;
+            for sample in datagram.samples {
+                add_packet(sample.header, sample.sampling_rate);
+            }
+        } else {
+            add_packet(packet.header, 1);
+        }
+        if self.packets.len() > MAX_PACKETS {
+            return Err(format!(
+                "more than {MAX_PACKETS} packets; split the file, for example with `editcap -c`"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Collectors often use another port than the registered one. There, a datagram counts as sFlow only
+/// if it holds a valid flow sample.
+fn decode_sflow(packet: &ParsedPacket) -> Option<sflow::Datagram> {
+    if packet.header.protocol != protocol::UDP {
+        return None;
+    }
+    sflow::decode_datagram(packet.payload)
+        .ok()
+        .filter(|datagram| packet.header.dst_port == sflow::PORT || !datagram.samples.is_empty())
+}

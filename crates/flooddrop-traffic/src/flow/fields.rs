@@ -1,0 +1,247 @@
+//! Validates a flow's `fields` table and `pcap` key, and compiles them to a [`HeaderSource`].
+
+use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use flooddrop_core::tcp_flags::parse_flags;
+use flooddrop_core::{Family, Field, PacketHeader, Prefix, protocol};
+use toml::Value;
+
+use super::distribution::Distribution;
+use super::{FlowDefinition, KeyError, ScenarioContext};
+use crate::capture::read_capture;
+use crate::generator::{Column, HeaderSource, Sampler};
+
+/// The destination addresses that a flow can produce.
+#[derive(Debug)]
+pub(super) enum Destinations {
+    Drawn(Family, Distribution),
+    Captured(HashSet<IpAddr>),
+}
+
+impl Destinations {
+    pub(super) fn contains(&self, header: &PacketHeader) -> bool {
+        match self {
+            Self::Drawn(family, distribution) => {
+                let (header_family, value) = split_address(header.destination());
+                *family == header_family && distribution.contains(value)
+            }
+            Self::Captured(addresses) => addresses.contains(&header.destination()),
+        }
+    }
+}
+
+/// Compiles the fields of one scenario's flows.
+pub(super) struct FieldCompiler<'a> {
+    context: &'a ScenarioContext<'a>,
+    /// Flows that spell a field alike share one sampler, which saves memory and cache.
+    samplers: HashMap<(Column, String), Arc<Sampler>>,
+}
+
+impl<'a> FieldCompiler<'a> {
+    pub(super) fn new(context: &'a ScenarioContext<'a>) -> Self {
+        Self {
+            context,
+            samplers: HashMap::new(),
+        }
+    }
+
+    pub(super) fn compile_flow(
+        &mut self,
+        definition: &FlowDefinition,
+    ) -> Result<(HeaderSource, Destinations), KeyError> {
+        check_field_names(definition)?;
+        let (mut family, mut destinations, mut protocols) = (None, None, None);
+        let mut columns = Vec::new();
+        for column in Column::ALL {
+            let entry = definition.fields.get_key_value(column.name());
+            let position = entry.map_or(&definition.name, |(key, _)| key);
+            let build_error =
+                |cause: String| KeyError::new(format!("fields.{}", column.name()), position, cause);
+            let is_applicable = protocols
+                .as_ref()
+                .is_none_or(|protocols| is_applicable(column, protocols));
+            let value = match entry {
+                Some((_, value)) if is_applicable => value.clone(),
+                Some(_) => {
+                    return Err(build_error(
+                        "the flow's `protocol` has no such field".into(),
+                    ));
+                }
+                None if definition.pcap.is_some() || !is_applicable => continue,
+                None => get_default(column, family)
+                    .ok_or_else(|| {
+                        build_error("missing; it is required unless `pcap` is set".into())
+                    })?
+                    .into(),
+            };
+            let distribution = Distribution::parse(&value, self.context.seed, &mut |value| {
+                parse_range(column, value, &mut family)
+            })
+            .map_err(build_error)?;
+            let sampler = self
+                .samplers
+                .entry((column, value.to_string()))
+                .or_insert_with(|| Sampler::new(&distribution).into());
+            columns.push((column, Arc::clone(sampler)));
+            match (column, family) {
+                (Column::DstAddr, Some(family)) => {
+                    destinations = Some(Destinations::Drawn(family, distribution));
+                }
+                (Column::Numeric(Field::Protocol), _) => protocols = Some(distribution),
+                _ => {}
+            }
+        }
+        let captured = self.read_headers(definition, family)?;
+        let destinations = destinations.unwrap_or_else(|| {
+            Destinations::Captured(captured.iter().map(PacketHeader::destination).collect())
+        });
+        Ok((HeaderSource::new(family, columns, captured), destinations))
+    }
+
+    /// Returns the headers of the flow's capture, of `family` if given, or none without a capture.
+    fn read_headers(
+        &self,
+        definition: &FlowDefinition,
+        family: Option<Family>,
+    ) -> Result<Vec<PacketHeader>, KeyError> {
+        let Some(pcap) = &definition.pcap else {
+            return Ok(Vec::new());
+        };
+        let path = self.context.path.with_file_name(pcap.get_ref());
+        let capture =
+            read_capture(&path).map_err(|error| KeyError::new("pcap", pcap, error.to_string()))?;
+        let headers: Vec<_> = capture
+            .packets
+            .iter()
+            .map(|packet| packet.header)
+            .filter(|header| family.is_none_or(|family| family == header.family()))
+            .collect();
+        if headers.is_empty() {
+            let cause = format!(
+                "{} holds no {} packet",
+                path.display(),
+                family.map_or("IP", get_family_name)
+            );
+            return Err(KeyError::new("pcap", pcap, cause));
+        }
+        Ok(headers)
+    }
+}
+
+fn check_field_names(definition: &FlowDefinition) -> Result<(), KeyError> {
+    let names = Column::ALL.map(Column::name);
+    match definition
+        .fields
+        .keys()
+        .find(|key| !names.contains(&key.get_ref().as_str()))
+    {
+        Some(key) => Err(KeyError::new(
+            format!("fields.{}", key.get_ref().escape_debug()),
+            key,
+            format!("unknown field, expected one of `{}`", names.join("`, `")),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Returns whether one of `protocols` has `column`.
+fn is_applicable(column: Column, protocols: &Distribution) -> bool {
+    let field = match column {
+        Column::DstAddr | Column::SrcAddr => return true,
+        Column::TcpFlags => return protocols.contains(protocol::TCP.into()),
+        Column::Numeric(field) => field,
+    };
+    (0..=u8::MAX)
+        .any(|number| field.exists_in_protocol(number) && protocols.contains(number.into()))
+}
+
+/// Returns the distribution of an omitted field, or `None` if the field is required.
+fn get_default(column: Column, family: Option<Family>) -> Option<&'static str> {
+    Some(match column {
+        Column::DstAddr | Column::Numeric(Field::Protocol) => return None,
+        Column::SrcAddr if family == Some(Family::V6) => "::/0",
+        Column::SrcAddr => "0.0.0.0/0",
+        Column::TcpFlags => "A",
+        Column::Numeric(Field::SrcPort | Field::DstPort) => "1024-65535",
+        Column::Numeric(Field::Length) => "64-1500",
+        Column::Numeric(Field::Ttl) => "44-60",
+        Column::Numeric(Field::TcpWindow) => "0-65535",
+        Column::Numeric(Field::IcmpType | Field::IcmpCode) => "0",
+        Column::Numeric(Field::Fragment) => "none",
+        Column::Numeric(Field::PayloadPrefix) => "0-0xffffffff",
+    })
+}
+
+/// Parses a constant, a range or a prefix. The flow's first address sets `family`, and all later
+/// ones must agree with it.
+fn parse_range(
+    column: Column,
+    value: &Value,
+    family: &mut Option<Family>,
+) -> Result<RangeInclusive<u128>, String> {
+    let text = match value {
+        Value::String(text) => text.clone(),
+        Value::Integer(integer) => integer.to_string(),
+        _ => return Err(format!("expected a string or an integer, found {value}")),
+    };
+    match column {
+        Column::DstAddr | Column::SrcAddr => {
+            let (found, range) = parse_address_range(&text)?;
+            let expected = *family.get_or_insert(found);
+            if found != expected {
+                let name = get_family_name(expected);
+                return Err(format!(
+                    "{text:?} is of another address family than the flow's other addresses, which are {name}"
+                ));
+            }
+            Ok(range)
+        }
+        Column::TcpFlags => {
+            let flags = parse_flags(&text).map_err(|error| error.to_string())?;
+            Ok(flags.into()..=flags.into())
+        }
+        Column::Numeric(field) => {
+            let range = field
+                .parse_range(&text)
+                .map_err(|error| error.to_string())?;
+            Ok(range.min.into()..=range.max.into())
+        }
+    }
+}
+
+fn parse_address_range(text: &str) -> Result<(Family, RangeInclusive<u128>), String> {
+    let Some((first, last)) = text.split_once('-') else {
+        let prefix = text.parse::<Prefix>().map_err(|error| error.to_string())?;
+        let shift = 128 - prefix.family().bit_count();
+        return Ok((
+            prefix.family(),
+            prefix.bits() >> shift..=(prefix.bits() | !prefix.mask()) >> shift,
+        ));
+    };
+    match [first, last].map(|address| address.trim().parse().map(split_address)) {
+        [Ok((family, first)), Ok((last_family, last))]
+            if family == last_family && first <= last =>
+        {
+            Ok((family, first..=last))
+        }
+        _ => Err(format!(
+            "{text:?} is not an ascending range of addresses of one family"
+        )),
+    }
+}
+
+/// Returns the family and the right-aligned value of `address`, in which neighbors differ by 1.
+fn split_address(address: IpAddr) -> (Family, u128) {
+    let (family, bits) = Family::split_address(address);
+    (family, bits >> (128 - family.bit_count()))
+}
+
+fn get_family_name(family: Family) -> &'static str {
+    match family {
+        Family::V4 => "IPv4",
+        Family::V6 => "IPv6",
+    }
+}

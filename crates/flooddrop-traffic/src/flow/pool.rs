@@ -1,0 +1,127 @@
+//! A fixed pool of distinct values scattered over a range, computed instead of stored.
+//!
+//! The value of rank `r` is a keyed permutation of the range applied to `r`, so a pool takes no
+//! memory and no start-up time, whatever its size.
+
+use std::ops::RangeInclusive;
+
+use crate::seed::derive_seed;
+
+/// An odd multiplier, and its inverse modulo 2^64.
+const MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
+const INVERSE_MULTIPLIER: u64 = 0xcfee_444d_8b59_a89b;
+const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
+
+/// Maps the ranks `0..count` to distinct values of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Pool {
+    first: u128,
+    /// The range is divided into at most 2^64 cells of `2^cell_bits` values. A rank selects a cell.
+    cell_bits: u32,
+    last_cell: u64,
+    /// Covers `last_cell`. The permutation works on this many bits.
+    mask: u64,
+    /// At least half of the bits of `mask`, which makes each xorshift its own inverse.
+    shift: u32,
+    key: u64,
+    count: u32,
+}
+
+#[expect(
+    clippy::cast_possible_truncation,
+    reason = "an offset shifted by cell_bits fits in 64 bits"
+)]
+impl Pool {
+    /// Creates a pool of `count` values. `range` must hold at least that many.
+    pub(super) fn new(seed: u64, range: &RangeInclusive<u128>, count: u32) -> Self {
+        let (first, last) = (*range.start(), *range.end());
+        let range_bits = ((last - first) | 1).ilog2() + 1;
+        let permuted_bits = range_bits.min(64);
+        let cell_bits = range_bits - permuted_bits;
+        Self {
+            first,
+            cell_bits,
+            // A partial last cell is left out.
+            last_cell: ((last - first - ((1 << cell_bits) - 1)) >> cell_bits) as u64,
+            mask: u64::MAX >> (64 - permuted_bits),
+            shift: permuted_bits.div_ceil(2),
+            key: derive_seed(seed, &[first, last, count.into()]),
+            count,
+        }
+    }
+
+    pub(crate) fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// Returns the value of `rank`, which must be below `count`.
+    #[inline]
+    pub(crate) fn get_value(&self, rank: u32) -> u128 {
+        // Cycle walking restricts a permutation of `0..=mask` to one of `0..=last_cell`.
+        let mut cell = self.permute(rank.into());
+        while cell > self.last_cell {
+            cell = self.permute(cell);
+        }
+        if self.cell_bits == 0 {
+            return self.first + u128::from(cell);
+        }
+        let low_bits = (cell ^ self.key).wrapping_mul(MULTIPLIER);
+        self.first + ((u128::from(cell) << 64 | u128::from(low_bits)) >> (64 - self.cell_bits))
+    }
+
+    pub(super) fn contains(&self, value: u128) -> bool {
+        let cell = value.wrapping_sub(self.first) >> self.cell_bits;
+        if cell > self.last_cell.into() {
+            return false;
+        }
+        let mut rank = self.invert(cell as u64);
+        while rank > self.last_cell {
+            rank = self.invert(rank);
+        }
+        rank < self.count.into() && self.get_value(rank as u32) == value
+    }
+
+    #[inline]
+    fn permute(&self, mut value: u64) -> u64 {
+        value = (value ^ self.key).wrapping_mul(MULTIPLIER) & self.mask;
+        value ^= value >> self.shift;
+        value = value.wrapping_mul(MULTIPLIER) & self.mask;
+        value ^ value >> self.shift
+    }
+
+    fn invert(&self, mut value: u64) -> u64 {
+        value ^= value >> self.shift;
+        value = value.wrapping_mul(INVERSE_MULTIPLIER) & self.mask;
+        value ^= value >> self.shift;
+        (value.wrapping_mul(INVERSE_MULTIPLIER) ^ self.key) & self.mask
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn values_are_distinct_in_range_and_recognized() {
+        let cases = [
+            (7..=7, 1),
+            (1024..=65535, 5000),
+            (0..=999, 1000),
+            (0..=u128::from(u32::MAX), 5000),
+            (0..=u128::from(u64::MAX), 5000),
+            (5..=(3 << 90), 5000),
+            (0..=u128::MAX, 5000),
+        ];
+        for (range, count) in cases {
+            let pool = Pool::new(1, &range, count);
+            let values: HashSet<u128> = (0..count).map(|rank| pool.get_value(rank)).collect();
+            assert_eq!(values.len(), count as usize);
+            for value in &values {
+                assert!(range.contains(value) && pool.contains(*value));
+                assert_eq!(pool.contains(value + 1), values.contains(&(value + 1)));
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Weighted choice in constant time from 32 random bits (Vose's alias method).
+//!
+//! `rand_distr`'s table consumes two random words per draw. This one takes half of one, which
+//! leaves the other half for the value inside the chosen segment.
+
+use std::hint::select_unpredictable;
+
+#[derive(Clone, Copy, Debug)]
+struct Slot {
+    threshold: u32,
+    alias: u32,
+}
+
+/// Draws an index with a probability that is proportional to its weight.
+#[derive(Clone, Debug)]
+pub(super) struct AliasTable {
+    slots: Box<[Slot]>,
+}
+
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "size limits keep indexes below 2^32, and thresholds are 32-bit fractions"
+)]
+impl AliasTable {
+    /// Builds the table. `weights` must be finite and non-negative, with a positive sum.
+    /// An index of weight zero is never drawn.
+    pub(super) fn new(weights: &[f64]) -> Self {
+        let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+        let mut loads: Vec<f64> = weights.iter().map(|weight| weight / mean).collect();
+        let mut slots: Box<[Slot]> = (0..weights.len() as u32)
+            .map(|alias| Slot {
+                threshold: 0,
+                alias,
+            })
+            .collect();
+        let (mut underfull, mut overfull): (Vec<usize>, Vec<usize>) =
+            (0..weights.len()).partition(|&index| loads[index] < 1.0);
+        while let (Some(index), Some(&alias)) = (underfull.pop(), overfull.last()) {
+            slots[index] = Slot {
+                threshold: (loads[index] * 2_f64.powi(32)) as u32,
+                alias: alias as u32,
+            };
+            loads[alias] -= 1.0 - loads[index];
+            if loads[alias] < 1.0 {
+                underfull.extend(overfull.pop());
+            }
+        }
+        Self { slots }
+    }
+
+    /// Maps uniformly distributed `random_bits` to an index.
+    #[inline]
+    pub(super) fn draw_index(&self, random_bits: u32) -> u32 {
+        let product = u64::from(random_bits) * self.slots.len() as u64;
+        let index = (product >> 32) as u32;
+        let slot = self.slots[index as usize];
+        select_unpredictable((product as u32) < slot.threshold, index, slot.alias)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frequencies_equal_weights_and_zero_weights_are_never_drawn() {
+        let weights = [0.0, 60.0, 32.0, 0.0, 4.0, 3.9, 0.1, 0.0];
+        let table = AliasTable::new(&weights);
+        let mut counts = [0_u32; 8];
+        for step in 0..1_u32 << 20 {
+            counts[table.draw_index(step << 12) as usize] += 1;
+        }
+        for (count, weight) in counts.into_iter().zip(weights) {
+            assert_eq!(count == 0, weight == 0.0);
+            assert!((f64::from(count) / f64::from(1 << 20) - weight / 100.0).abs() < 1e-5);
+        }
+    }
+}

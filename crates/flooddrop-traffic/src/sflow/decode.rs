@@ -1,0 +1,175 @@
+//! Decodes the flow samples of a datagram in place, and skips every other structure by its length.
+
+use std::net::IpAddr;
+
+use flooddrop_core::frame::{LinkType, parse_frame};
+use flooddrop_core::{Family, Field, PacketHeader};
+
+use super::{
+    ADDRESS_IPV4, ADDRESS_IPV6, ADDRESS_UNKNOWN, Datagram, FORMAT_FLOW_SAMPLE,
+    FORMAT_FLOW_SAMPLE_EXPANDED, FORMAT_SAMPLED_HEADER, FORMAT_SAMPLED_IPV4, FORMAT_SAMPLED_IPV6,
+    FlowSample, HEADER_ETHERNET, HEADER_IPV4, HEADER_IPV6, HEADER_MPLS, VERSION,
+};
+
+/// Why a datagram is not valid sFlow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SflowError {
+    /// The version field is not 5.
+    #[error("sFlow version {0} is not supported: expected version 5")]
+    UnsupportedVersion(u32),
+    /// The agent address is of no defined type.
+    #[error("sFlow agent address type {0} is invalid: expected 0, 1 or 2")]
+    InvalidAddressType(u32),
+    /// A field extends past the end of the datagram.
+    #[error("the sFlow datagram is truncated: expected {byte_count} bytes at offset {offset}")]
+    Truncated {
+        /// Where the field starts.
+        offset: usize,
+        /// The size of the field.
+        byte_count: usize,
+    },
+}
+
+/// Decodes an untrusted UDP payload, in time and memory proportional to its length.
+/// A malformed sample whose length is intact is skipped, and the other samples are kept.
+pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
+    let mut reader = XdrReader::new(bytes);
+    let version = reader.read_word()?;
+    if version != VERSION {
+        return Err(SflowError::UnsupportedVersion(version));
+    }
+    let agent_address = match reader.read_word()? {
+        ADDRESS_UNKNOWN => None,
+        ADDRESS_IPV4 => Some(reader.read_address(Family::V4)?),
+        ADDRESS_IPV6 => Some(reader.read_address(Family::V6)?),
+        address_type => return Err(SflowError::InvalidAddressType(address_type)),
+    };
+    let [sub_agent_id, sequence_number, _uptime_ms, sample_count] = reader.read_words()?;
+    let mut datagram = Datagram {
+        agent_address,
+        sub_agent_id,
+        sequence_number,
+        ..Datagram::default()
+    };
+    for _ in 0..sample_count {
+        let (format, body) = (reader.read_word()?, reader.read_opaque()?);
+        if matches!(format, FORMAT_FLOW_SAMPLE | FORMAT_FLOW_SAMPLE_EXPANDED) {
+            match decode_flow_sample(format, body) {
+                Ok(Some(sample)) if sample.sampling_rate > 0 => datagram.samples.push(sample),
+                _ => datagram.skipped_sample_count += 1,
+            }
+        }
+    }
+    Ok(datagram)
+}
+
+fn decode_flow_sample(format: u32, bytes: &[u8]) -> Result<Option<FlowSample>, SflowError> {
+    // The source ID and the two interfaces take one word each, or two in the expanded format.
+    let identifier_bytes = if format == FORMAT_FLOW_SAMPLE_EXPANDED {
+        8
+    } else {
+        4
+    };
+    let mut reader = XdrReader::new(bytes);
+    let _sequence_number_and_source = reader.read_bytes(4 + identifier_bytes)?;
+    let [sampling_rate, _sample_pool, _drops] = reader.read_words()?;
+    let _interfaces = reader.read_bytes(2 * identifier_bytes)?;
+    let (mut raw_header, mut decoded_header) = (None, None);
+    for _ in 0..reader.read_word()? {
+        let (format, body) = (reader.read_word()?, reader.read_opaque()?);
+        match format {
+            FORMAT_SAMPLED_HEADER => raw_header = decode_sampled_header(body)?,
+            FORMAT_SAMPLED_IPV4 => decoded_header = decode_sampled_ip(Family::V4, body).ok(),
+            FORMAT_SAMPLED_IPV6 => decoded_header = decode_sampled_ip(Family::V6, body).ok(),
+            _ => {}
+        }
+        if raw_header.is_some() {
+            break;
+        }
+    }
+    Ok(raw_header.or(decoded_header).map(|header| FlowSample {
+        header,
+        sampling_rate,
+    }))
+}
+
+fn decode_sampled_header(bytes: &[u8]) -> Result<Option<PacketHeader>, SflowError> {
+    let mut reader = XdrReader::new(bytes);
+    let [header_protocol, _frame_length, _stripped] = reader.read_words()?;
+    let link_type = match header_protocol {
+        HEADER_ETHERNET => LinkType::Ethernet,
+        HEADER_IPV4 | HEADER_IPV6 => LinkType::RawIp,
+        HEADER_MPLS => LinkType::Mpls,
+        _ => return Ok(None),
+    };
+    Ok(parse_frame(link_type, reader.read_opaque()?).map(|packet| packet.header))
+}
+
+fn decode_sampled_ip(family: Family, bytes: &[u8]) -> Result<PacketHeader, SflowError> {
+    let mut reader = XdrReader::new(bytes);
+    let [length, protocol] = reader.read_words()?;
+    let (source, destination) = (reader.read_address(family)?, reader.read_address(family)?);
+    let [src_port, dst_port, tcp_flags] = reader.read_words()?;
+    let mut header = PacketHeader::new(destination, 0);
+    header.src_addr = Family::split_address(source).1;
+    header.tcp_flags = tcp_flags.to_le_bytes()[0];
+    // For ICMP, the ports' "equivalents" are the type and the code.
+    for (field, value) in [
+        (Field::Protocol, protocol),
+        (Field::Length, length),
+        (Field::SrcPort, src_port),
+        (Field::DstPort, dst_port),
+        (Field::IcmpType, src_port),
+        (Field::IcmpCode, dst_port),
+    ] {
+        header.set_value(field, value);
+    }
+    Ok(header)
+}
+
+/// Reads XDR (RFC 4506) from a slice.
+struct XdrReader<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+}
+
+impl<'a> XdrReader<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, offset: 0 }
+    }
+
+    /// Reads `byte_count` bytes and skips their padding, which may be missing at the end.
+    fn read_bytes(&mut self, byte_count: usize) -> Result<&'a [u8], SflowError> {
+        let offset = self.offset;
+        let bytes = self
+            .bytes
+            .get(offset..)
+            .and_then(|rest| rest.get(..byte_count));
+        let bytes = bytes.ok_or(SflowError::Truncated { offset, byte_count })?;
+        self.offset += byte_count.next_multiple_of(4);
+        Ok(bytes)
+    }
+
+    fn read_words<const COUNT: usize>(&mut self) -> Result<[u32; COUNT], SflowError> {
+        let (words, _) = self.read_bytes(4 * COUNT)?.as_chunks();
+        Ok(std::array::from_fn(|index| {
+            u32::from_be_bytes(words[index])
+        }))
+    }
+
+    fn read_word(&mut self) -> Result<u32, SflowError> {
+        self.read_words().map(|[word]| word)
+    }
+
+    fn read_opaque(&mut self) -> Result<&'a [u8], SflowError> {
+        let byte_count = self.read_word()?;
+        self.read_bytes(byte_count as usize)
+    }
+
+    fn read_address(&mut self, family: Family) -> Result<IpAddr, SflowError> {
+        let bytes = self.read_bytes(usize::from(family.bit_count() / 8))?;
+        let mut octets = [0; 16];
+        octets[..bytes.len()].copy_from_slice(bytes);
+        Ok(family.build_address(u128::from_be_bytes(octets)))
+    }
+}
