@@ -1,0 +1,102 @@
+//! What the log streams to every server.
+
+use std::sync::Arc;
+
+use flooddrop_core::{Author, Match, Policy, Revision, Rule, RuleId, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::EncodedRule;
+
+/// Traffic that detection ignores, because an operator withdrew an automatic rule for it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Suppression {
+    /// The withdrawn rule, global or local. It also identifies the suppression.
+    pub id: RuleId,
+    /// The withdrawn rule's match.
+    #[serde(rename = "match")]
+    pub matcher: Match,
+    /// The log time at which the log ends the suppression.
+    pub expires_at_unix_ms: u64,
+    /// Who withdrew the rule.
+    pub author: Author,
+}
+
+/// One change to the log's state. Each takes exactly one revision.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Change {
+    /// The first version of a rule.
+    Create(EncodedRule),
+    /// The next version of a rule: an operator's edit, or a renewal.
+    Update(EncodedRule),
+    /// An operator ended a rule.
+    Withdraw {
+        /// The rule.
+        id: RuleId,
+        /// Who withdrew it.
+        author: Author,
+        /// The suppression that starts, if the rule was automatic.
+        suppression: Option<Box<Suppression>>,
+    },
+    /// Log time reached a rule's expiry.
+    Expire(RuleId),
+    /// An automatic rule ended because a new one, created earlier in the same batch, covers it.
+    Merge {
+        /// The rule that ended.
+        id: RuleId,
+        /// The rule that covers it.
+        merged_into: RuleId,
+    },
+    /// The policy was replaced.
+    Policy(Arc<Policy>, Author),
+    /// An operator withdrew a local rule.
+    Suppress(Box<Suppression>),
+    /// A suppression was cleared or has expired.
+    EndSuppression(RuleId),
+    /// A server's credential was revoked (`true`) or reinstated (`false`).
+    Revocation(ServerId, bool),
+    /// The log was created, or recovered after the loss of a majority.
+    Epoch {
+        /// The log's identity.
+        log_id: u64,
+        /// The epoch that starts.
+        epoch: u64,
+    },
+    /// An operator told diverged agents to replace their state with this log's.
+    Adopt {
+        /// The wall-clock time of the request.
+        unix_ms: u64,
+    },
+}
+
+/// A change as one server applied it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct AppliedChange {
+    /// The revision that the change took.
+    pub revision: Revision,
+    /// The change.
+    pub change: Change,
+    /// The version of the rule that the change replaced or ended.
+    pub previous: Option<EncodedRule>,
+}
+
+impl AppliedChange {
+    /// Returns the rule's new version, or the last version of a rule that ended.
+    pub fn get_rule(&self) -> Option<&EncodedRule> {
+        match &self.change {
+            Change::Create(rule) | Change::Update(rule) => Some(rule),
+            _ => self.previous.as_ref(),
+        }
+    }
+
+    /// Decodes the rule as the change's event shows it: an end counts as one more version.
+    pub fn decode_event_rule(&self) -> Option<Rule> {
+        let mut rule = self.get_rule()?.decode();
+        if !matches!(self.change, Change::Create(_) | Change::Update(_)) {
+            rule.version = rule.version.saturating_add(1);
+        }
+        if let Change::Withdraw { author, .. } = &self.change {
+            rule.author = author.clone();
+        }
+        Some(rule)
+    }
+}

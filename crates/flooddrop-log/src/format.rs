@@ -1,0 +1,35 @@
+//! The envelope of every frame, record, command and snapshot: a version byte, then postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of everything that this crate encodes.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// Bytes could not be decoded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    /// Another release wrote them.
+    #[error("rule log format version is {0}, but this release reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    /// They are truncated or corrupt.
+    #[error("malformed rule log data: {0}")]
+    Malformed(String),
+}
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    // The exact capacity matters: a snapshot is megabytes, and the history retains every batch.
+    let size = postcard::serialized_size(value).expect("every sequence has a known length");
+    let mut buffer = vec![FORMAT_VERSION; 1 + size];
+    postcard::to_slice(value, &mut buffer[1..]).expect("the buffer has the serialized size");
+    buffer.into()
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
+    match bytes {
+        [FORMAT_VERSION, body @ ..] => postcard::from_bytes_exact(body)
+            .map_err(|error| FormatError::Malformed(error.to_string())),
+        [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
+        [] => Err(FormatError::Malformed("the length is 0".to_owned())),
+    }
+}

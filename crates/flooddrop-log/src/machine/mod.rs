@@ -1,0 +1,341 @@
+//! The deterministic state machine that every replica runs.
+
+mod capacity;
+mod operator;
+mod proposal;
+mod reply_cache;
+mod tombstone;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{Author, Rule, RuleId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
+use self::capacity::RuleCounts;
+pub use self::operator::MAX_SUPPRESSIONS;
+use self::reply_cache::ReplyCache;
+use self::tombstone::Tombstones;
+use crate::format::{decode, encode};
+use crate::{
+    Change, Command, Effect, FormatError, Genesis, LogState, Operation, Outcome, Refusal,
+    RefusalKind, Reply, Submission,
+};
+
+/// A submission is refused this long after the log time that its author had seen. Replies and
+/// tombstones are therefore needed no longer than this.
+const MAX_SUBMISSION_AGE_MS: u64 = 20_000;
+const MAX_CACHED_REPLIES: usize = 1_000_000;
+const IDEMPOTENCY_KEY_RETENTION_MS: u64 = 24 * 3_600_000;
+const MAX_IDEMPOTENCY_KEYS: usize = 500_000;
+/// The longest user name or reason.
+const MAX_AUTHOR_TEXT_BYTES: usize = 1024;
+
+/// What a command did.
+#[derive(Debug)]
+pub struct AppliedCommand {
+    /// The batch for subscribers, unless nothing but the time changed.
+    pub record: Option<Bytes>,
+    /// The reply to each submission, in order.
+    pub replies: Vec<Reply>,
+}
+
+/// The log's state, and what only replicas need to decide on operations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StateMachine {
+    state: LogState,
+    last_rule_number: u64,
+    tombstones: Tombstones,
+    replies_by_request_id: ReplyCache,
+    replies_by_idempotency_key: ReplyCache,
+    /// Derived from the rules, as is `expiries`.
+    counts: RuleCounts,
+    expiries: BTreeSet<(u64, RuleId)>,
+    /// The changes of the command being applied.
+    batch: Vec<Change>,
+}
+
+/// A copy of a [`StateMachine`] without its indexes, to be encoded on another thread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineSnapshot {
+    state: LogState,
+    last_rule_number: u64,
+    tombstones: Tombstones,
+    replies_by_request_id: reply_cache::Entries,
+    replies_by_idempotency_key: reply_cache::Entries,
+}
+
+impl MachineSnapshot {
+    /// Encodes the input of [`StateMachine::decode`].
+    pub fn encode(&self) -> Bytes {
+        encode(self)
+    }
+}
+
+impl StateMachine {
+    /// Returns the state that subscribers see.
+    pub const fn state(&self) -> &LogState {
+        &self.state
+    }
+
+    /// Copies the state. Rules and cached replies are shared with the copy.
+    pub fn build_snapshot(&self) -> MachineSnapshot {
+        MachineSnapshot {
+            state: self.state.clone(),
+            last_rule_number: self.last_rule_number,
+            tombstones: self.tombstones.clone(),
+            replies_by_request_id: self.replies_by_request_id.entries().clone(),
+            replies_by_idempotency_key: self.replies_by_idempotency_key.entries().clone(),
+        }
+    }
+
+    /// Restores a state machine from [`MachineSnapshot::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let snapshot: MachineSnapshot = decode(bytes)?;
+        let mut machine = Self {
+            last_rule_number: snapshot.last_rule_number,
+            tombstones: snapshot.tombstones,
+            replies_by_request_id: snapshot.replies_by_request_id.into(),
+            replies_by_idempotency_key: snapshot.replies_by_idempotency_key.into(),
+            ..Self::default()
+        };
+        for rule in snapshot.state.rules().iter() {
+            machine.index_rule(&rule.decode());
+        }
+        machine.state = snapshot.state;
+        Ok(machine)
+    }
+
+    /// Applies a committed command: advances the time, expires rules, then runs each operation.
+    pub fn apply(&mut self, command: &Command) -> AppliedCommand {
+        let previous = self.state.cursor();
+        self.state.advance_time(command.time_ms);
+        if previous.is_empty() {
+            if let Some(genesis) = &command.genesis {
+                self.initialize_log(genesis, command.epoch);
+            }
+        } else if command.epoch > previous.epoch {
+            self.start_epoch(command.epoch);
+        }
+        self.expire_rules();
+        self.expire_suppressions();
+        let replies = command
+            .submissions
+            .iter()
+            .map(|submission| self.apply_submission(submission))
+            .collect();
+        let changes = std::mem::take(&mut self.batch);
+        let record = (!changes.is_empty()).then(|| self.state.finish_batch(previous, &changes));
+        AppliedCommand { record, replies }
+    }
+
+    fn initialize_log(&mut self, genesis: &Genesis, epoch: u64) {
+        let author = Author {
+            reason: Some("initial configuration".into()),
+            ..Author::default()
+        };
+        self.commit_change(Change::Epoch {
+            log_id: genesis.log_id.max(1),
+            epoch,
+        });
+        self.commit_change(Change::Policy(genesis.policy.clone(), author.clone()));
+        for spec in &genesis.rules {
+            self.insert_operator_rule(spec, &author);
+        }
+    }
+
+    fn start_epoch(&mut self, epoch: u64) {
+        // The lost end of the previous epoch may have issued rule IDs. The second bound separates
+        // two recoveries from one backup, given epochs that are Unix milliseconds.
+        const SKIPPED_RULE_IDS: u64 = 1_000_000_000;
+        self.last_rule_number = self
+            .last_rule_number
+            .saturating_add(SKIPPED_RULE_IDS)
+            .max(epoch.wrapping_mul(1000));
+        self.commit_change(Change::Epoch {
+            log_id: self.state.cursor().log_id,
+            epoch,
+        });
+    }
+
+    fn expire_rules(&mut self) {
+        while let Some(&(expiry_ms, id)) = self.expiries.first()
+            && expiry_ms <= self.state.time_ms()
+        {
+            self.expiries.pop_first();
+            self.commit_change(Change::Expire(id));
+        }
+    }
+
+    fn expire_suppressions(&mut self) {
+        let time_ms = self.state.time_ms();
+        self.end_suppressions(|suppression| suppression.expires_at_unix_ms <= time_ms);
+    }
+
+    fn apply_submission(&mut self, submission: &Submission) -> Reply {
+        if self.state.cursor().is_empty() {
+            return Err(RefusalKind::Unavailable.with_message("the rule log is not initialized"));
+        }
+        self.check_author(&submission.author)?;
+        let operation: Operation = decode(&submission.operation)?;
+        if !operation.needs_operator_token() {
+            // Idempotent by themselves, so they take no space in the reply cache.
+            return self.execute_operation(&operation, submission);
+        }
+        let time_ms = self.state.time_ms();
+        let cache = &mut self.replies_by_request_id;
+        cache.evict_entries(
+            time_ms.saturating_sub(MAX_SUBMISSION_AGE_MS),
+            MAX_CACHED_REPLIES,
+        );
+        if let Some(cached) = cache.get(submission.request_id) {
+            return cached.reply.clone();
+        }
+        // A diverged agent has seen nothing of this log, and must still be able to adopt it.
+        let may_be_duplicate = cache.has_evicted_since(submission.seen_time_ms)
+            || !self.is_recent(submission, MAX_SUBMISSION_AGE_MS);
+        if may_be_duplicate && !matches!(operation, Operation::AdoptLog { .. }) {
+            return Err(RefusalKind::Unavailable.with_message(format!(
+                "the request is over {MAX_SUBMISSION_AGE_MS} ms old, or from another epoch of the rule log"
+            )));
+        }
+        let reply = self.execute_once_per_key(&operation, submission);
+        // Refusals are cached too, or a delayed duplicate could save what the caller saw refused.
+        self.replies_by_request_id
+            .insert(submission.request_id, 0, time_ms, reply.clone());
+        reply
+    }
+
+    fn execute_once_per_key(&mut self, operation: &Operation, submission: &Submission) -> Reply {
+        let Some(key) = submission.idempotency_key else {
+            return self.execute_operation(operation, submission);
+        };
+        let (time_ms, fingerprint) = (self.state.time_ms(), xxh3_64(&submission.operation));
+        let cache = &mut self.replies_by_idempotency_key;
+        cache.evict_entries(
+            time_ms.saturating_sub(IDEMPOTENCY_KEY_RETENTION_MS),
+            MAX_IDEMPOTENCY_KEYS,
+        );
+        match cache.get(key) {
+            Some(cached) if cached.fingerprint == fingerprint => cached.reply.clone(),
+            Some(_) => Err(RefusalKind::IdempotencyConflict
+                .with_message("the Idempotency-Key was already used for a different request")),
+            None => {
+                let outcome = self.execute_operation(operation, submission)?;
+                self.replies_by_idempotency_key
+                    .insert(key, fingerprint, time_ms, Ok(outcome));
+                Ok(outcome)
+            }
+        }
+    }
+
+    fn execute_operation(&mut self, operation: &Operation, submission: &Submission) -> Reply {
+        let author = &submission.author;
+        match operation {
+            Operation::Barrier => Ok(self.build_outcome(None)),
+            Operation::Propose(proposal) => self.apply_proposal(proposal, submission),
+            Operation::Create(spec) => self.create_rule(spec, author),
+            Operation::Update(id, spec) => self.update_rule(*id, spec, author),
+            Operation::Withdraw(id) => self.withdraw_rule(*id, author),
+            Operation::Import(specs) => self.import_rules(specs, author),
+            Operation::SetPolicy { policy, if_match } => self.set_policy(policy, *if_match, author),
+            Operation::Suppress(id, matcher) => self.suppress_local_rule(*id, matcher, author),
+            Operation::ClearSuppression(id) => self.clear_suppressions(*id),
+            Operation::SetRevoked(server, is_revoked) => {
+                if self.state.revoked_servers().contains(server) != *is_revoked {
+                    self.commit_change(Change::Revocation(*server, *is_revoked));
+                }
+                Ok(self.build_outcome(None))
+            }
+            Operation::AdoptLog { unix_ms } => {
+                if *unix_ms > self.state.adopted_at_unix_ms() {
+                    self.commit_change(Change::Adopt { unix_ms: *unix_ms });
+                }
+                Ok(self.build_outcome(None))
+            }
+        }
+    }
+
+    fn check_author(&self, author: &Author) -> Result<(), Refusal> {
+        if self.state.revoked_servers().contains(&author.server) {
+            return Err(RefusalKind::Unauthorized
+                .with_message(format!("server {} is revoked", author.server)));
+        }
+        for (name, text) in [("user", &author.user), ("reason", &author.reason)] {
+            let length = text.as_deref().map_or(0, str::len);
+            if length > MAX_AUTHOR_TEXT_BYTES {
+                return Err(RefusalKind::Invalid.with_message(format!(
+                    "{name} has {length} bytes, but the limit is {MAX_AUTHOR_TEXT_BYTES}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the author had heard from this epoch within the last `max_age_ms`.
+    fn is_recent(&self, submission: &Submission, max_age_ms: u64) -> bool {
+        let (seen, own) = (submission.seen_cursor, self.state.cursor());
+        let age_ms = self.state.time_ms().checked_sub(submission.seen_time_ms);
+        (seen.log_id, seen.epoch) == (own.log_id, own.epoch)
+            && seen.revision <= own.revision
+            && age_ms.is_some_and(|age_ms| age_ms <= max_age_ms)
+    }
+
+    fn allocate_rule_id(&mut self) -> RuleId {
+        self.last_rule_number = self.last_rule_number.wrapping_add(1);
+        RuleId::Global(self.last_rule_number)
+    }
+
+    /// Returns the log time `duration` from now, rounded up.
+    fn compute_expiry_ms(&self, duration: Duration) -> u64 {
+        let duration_ms = u64::try_from(duration.as_nanos().div_ceil(1_000_000));
+        self.state
+            .time_ms()
+            .saturating_add(duration_ms.unwrap_or(u64::MAX))
+    }
+
+    fn build_outcome(&self, rule: Option<(RuleId, u32)>) -> Outcome {
+        Outcome {
+            revision: self.state.revision(),
+            rule,
+            effect: Effect::Applied,
+        }
+    }
+
+    /// Commits the first or the next version of a rule.
+    fn commit_rule(&mut self, rule: &Rule) -> Outcome {
+        let build_change = if rule.version == 1 {
+            Change::Create
+        } else {
+            Change::Update
+        };
+        self.commit_change(build_change(rule.into()));
+        self.index_rule(rule);
+        self.build_outcome(Some((rule.id, rule.version)))
+    }
+
+    fn index_rule(&mut self, rule: &Rule) {
+        self.counts.add_rule(rule);
+        self.expiries.extend(
+            rule.expires_at_unix_ms
+                .map(|expiry_ms| (expiry_ms, rule.id)),
+        );
+    }
+
+    /// Applies a change, adds it to the batch, and removes the version it replaced from the indexes.
+    fn commit_change(&mut self, change: Change) {
+        let applied = self.state.apply_change(change);
+        if let Some(previous) = applied.previous.map(|rule| rule.decode()) {
+            self.counts.remove_rule(&previous);
+            if let Some(expiry_ms) = previous.expires_at_unix_ms {
+                self.expiries.remove(&(expiry_ms, previous.id));
+            }
+            self.tombstones
+                .record_change(&applied.change, previous, &self.state);
+        }
+        self.batch.push(applied.change);
+    }
+}
