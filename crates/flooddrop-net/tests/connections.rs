@@ -1,0 +1,254 @@
+//! Authentication, framing, key rotation and emulation on real loopback sockets.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use flooddrop_config::{
+    Access, AgentConfig, AgentSettings, Emulation, FleetPlan, HostPlan, ReplicaConfig,
+    RotationStage, SitePlan, provision,
+};
+use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, ServerId, SiteId};
+use flooddrop_net::{
+    Conditions, Connection, Cut, Direction, LinkDriver, Listener, Network, Selector, Service,
+};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+/// An agent at site 0 and a replica at site 1.
+struct Fleet {
+    agent: Network,
+    replica: Network,
+    rotation_stage: RotationStage,
+}
+
+fn provision_fleet(directory: &TempDir, advance_rotation: bool) -> Fleet {
+    let conditions_file = directory.path().join("conditions.json");
+    Conditions::default().save(&conditions_file).unwrap();
+    let build_site = |port: u16, agent| SitePlan {
+        name: format!("site{port}"),
+        hosts: vec![HostPlan {
+            name: format!("host{port}"),
+            agent,
+            peer_address: (Ipv4Addr::LOCALHOST, port).into(),
+            api_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            data_directory: directory.path().join("data"),
+            runtime_directory: directory.path().join("runtime"),
+            emulation: Emulation {
+                conditions_file: Some(conditions_file.clone()),
+                clock_offset_ms: 0,
+            },
+        }],
+    };
+    let sites = vec![
+        build_site(1, Some(AgentSettings::default())),
+        build_site(2, None),
+    ];
+    let fleet = provision(
+        &FleetPlan {
+            sites,
+            advance_rotation,
+            ..FleetPlan::default()
+        },
+        directory.path(),
+    )
+    .unwrap();
+    let nodes = [
+        AgentConfig::load(&fleet.hosts[0].config_file).unwrap().node,
+        ReplicaConfig::load(&fleet.hosts[1].config_file)
+            .unwrap()
+            .node,
+    ];
+    let [agent, replica] = nodes.map(|node| {
+        let credentials = node.load_credentials().unwrap();
+        let access = [&*fleet.token, &fleet.read_token, ""]
+            .map(|token| credentials.token_hashes.get_access(token));
+        assert_eq!(
+            access,
+            [Some(Access::Operator), Some(Access::ReadOnly), None]
+        );
+        Network::new(&node, &credentials).unwrap()
+    });
+    Fleet {
+        agent,
+        replica,
+        rotation_stage: fleet.rotation_stage,
+    }
+}
+
+fn create_fleet() -> (TempDir, Fleet) {
+    let directory = TempDir::new().unwrap();
+    let fleet = provision_fleet(&directory, false);
+    (directory, fleet)
+}
+
+fn start_listener(network: &Network) -> (Listener, Endpoint) {
+    let listener = network.listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let endpoint = Endpoint {
+        identity: network.identity(),
+        address: listener.local_address(),
+    };
+    (listener, endpoint)
+}
+
+/// Returns the client's and the server's end, or `None` if either refuses the other.
+async fn connect_pair(
+    client: &Network,
+    server: &Network,
+    service: Service,
+) -> Option<(Connection, Connection)> {
+    let (mut listener, endpoint) = start_listener(server);
+    let mut outbound = client.connect(endpoint, service).await.ok()?;
+    tokio::select! {
+        inbound = listener.accept() => Some((outbound, inbound)),
+        _ = outbound.receiver.receive() => None,
+    }
+}
+
+#[tokio::test]
+async fn the_driver_delivers_frames_of_all_sizes_in_order() {
+    let (_directory, fleet) = create_fleet();
+    let (mut listener, endpoint) = start_listener(&fleet.replica);
+    let (mut driver, id) = (
+        LinkDriver::new(fleet.agent.clone(), Service::Log),
+        ConnectionId::Outbound(7),
+    );
+    let frames = [0, 1, 16_370, 3, 16_384, 70_000, 9 << 20, 2]
+        .map(|length| (0..=250).cycle().take(length).collect::<Bytes>());
+    driver.execute_command(LinkCommand::Connect(id, endpoint));
+    for frame in &frames {
+        driver.execute_command(LinkCommand::Send(id, frame.clone()));
+    }
+    driver.execute_command(LinkCommand::Flush(id));
+
+    let mut inbound = listener.accept().await;
+    assert_eq!(
+        (inbound.peer, inbound.service),
+        (fleet.agent.identity(), Service::Log)
+    );
+    for frame in &frames {
+        assert!(
+            inbound.receiver.receive().await.unwrap() == frame,
+            "frame of {} bytes",
+            frame.len()
+        );
+    }
+    assert_eq!(
+        driver.next_event().await,
+        LinkEvent::Connected(id, endpoint.identity)
+    );
+    assert_eq!(driver.next_event().await, LinkEvent::Flushed(id));
+    drop(inbound);
+    assert_eq!(driver.next_event().await, LinkEvent::Closed(id));
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_is_closed() {
+    let (_directory, fleet) = create_fleet();
+    let (_idle_peer, inbound) = connect_pair(&fleet.agent, &fleet.replica, Service::Log)
+        .await
+        .unwrap();
+    let mut driver = LinkDriver::new(fleet.replica, Service::Log);
+    driver.adopt_connection(inbound);
+    let LinkEvent::Connected(id, _) = driver.next_event().await else {
+        panic!("expected Connected")
+    };
+    let frame = Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..100 {
+        driver.execute_command(LinkCommand::Send(id, frame.clone()));
+    }
+    assert_eq!(driver.next_event().await, LinkEvent::Closed(id));
+}
+
+#[tokio::test]
+async fn foreign_credentials_wrong_roles_and_wrong_identities_are_refused() {
+    let ((_directory, fleet), (_other_directory, other)) = (create_fleet(), create_fleet());
+    assert!(
+        connect_pair(&fleet.replica, &fleet.replica, Service::Raft)
+            .await
+            .is_some()
+    );
+    assert!(
+        connect_pair(&fleet.agent, &fleet.replica, Service::Raft)
+            .await
+            .is_none()
+    );
+    assert_eq!(fleet.replica.get_refused_count(), 1);
+    assert!(
+        connect_pair(&other.agent, &fleet.replica, Service::Log)
+            .await
+            .is_none()
+    );
+
+    let (_listener, mut endpoint) = start_listener(&fleet.replica);
+    endpoint.identity.server = ServerId(99);
+    assert!(fleet.agent.connect(endpoint, Service::Log).await.is_err());
+}
+
+#[tokio::test]
+async fn adjacent_rotation_stages_connect_and_retired_keys_do_not() {
+    let (directory, original) = create_fleet();
+    let mut agents = vec![original.agent];
+    for expected in [
+        RotationStage::Introduced,
+        RotationStage::Activated,
+        RotationStage::Complete,
+    ] {
+        let next = provision_fleet(&directory, true);
+        assert_eq!(next.rotation_stage, expected);
+        let previous = agents.last().unwrap();
+        assert!(
+            connect_pair(previous, &next.replica, Service::Query)
+                .await
+                .is_some()
+        );
+        assert!(
+            connect_pair(&next.replica, previous, Service::Query)
+                .await
+                .is_some()
+        );
+        agents.push(next.agent);
+    }
+    // This client trusts the new authority, so it is the server that refuses.
+    assert!(
+        connect_pair(&agents[1], &agents[3], Service::Query)
+            .await
+            .is_none()
+    );
+    assert_eq!(agents[3].get_refused_count(), 1);
+}
+
+#[tokio::test]
+async fn a_one_way_cut_stalls_one_direction_until_it_heals() {
+    let (directory, fleet) = create_fleet();
+    let conditions_file = directory.path().join("conditions.json");
+    let (mut agent, mut replica) = connect_pair(&fleet.agent, &fleet.replica, Service::Log)
+        .await
+        .unwrap();
+    let cut = Cut {
+        inside: vec![Selector::Site(SiteId(0))],
+        outside: None,
+        direction: Direction::Outbound,
+    };
+    Conditions {
+        wan_rtt_ms: 100.0,
+        datagram_loss: 0.0,
+        cuts: vec![cut],
+    }
+    .save(&conditions_file)
+    .unwrap();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+
+    let start = Instant::now();
+    agent.sender.send(b"stalled").await.unwrap();
+    replica.sender.send(b"delayed").await.unwrap();
+    assert_eq!(agent.receiver.receive().await.unwrap(), "delayed");
+    assert!(start.elapsed() >= Duration::from_millis(50));
+    assert!(
+        timeout(Duration::from_millis(200), replica.receiver.receive())
+            .await
+            .is_err()
+    );
+    Conditions::default().save(&conditions_file).unwrap();
+    assert_eq!(replica.receiver.receive().await.unwrap(), "stalled");
+}
