@@ -2,13 +2,16 @@
 
 mod agent;
 mod authority;
+mod control_allowlist;
 mod credentials;
 mod directory;
 mod error;
 mod file;
+mod inventory;
 mod node;
 mod provision;
 mod replica;
+mod service;
 
 pub use agent::*;
 pub use authority::RotationStage;
@@ -18,6 +21,7 @@ pub use error::ConfigError;
 pub use file::{
     parse_toml, read_json_file, read_text, read_text_file, read_toml_file, write_file_atomically,
 };
+pub use inventory::{AGENT_API_PORT, InitOptions, provision_inventory};
 pub use node::{Emulation, NodeConfig};
 pub use provision::{
     FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, ProvisionedHost, SitePlan, provision,
