@@ -54,6 +54,14 @@ impl Submission {
             operation: encode(operation),
         }
     }
+
+    /// Returns an upper bound on the submission's size in a command.
+    pub(crate) fn estimate_encoded_bytes(&self) -> usize {
+        let texts = [&self.author.user, &self.author.reason]
+            .into_iter()
+            .flatten();
+        size_of::<Self>() + self.operation.len() + texts.map(|text| text.len()).sum::<usize>()
+    }
 }
 
 /// One entry of the consensus log: a tick of log time and a batch of operations.

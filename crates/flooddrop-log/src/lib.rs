@@ -1,23 +1,39 @@
 //! The rule log, without I/O or consensus: state machine, stream, relay and subscriber.
+//!
+//! A replica runs a [`LogServer`], which turns requests into consensus entries, applies committed
+//! entries to its [`StateMachine`] and streams the changes. An agent runs a [`LogClient`], which
+//! keeps a [`LogState`] current, relays the stream inside its site and forwards requests.
+//! `docs/rule-log.md` describes the protocol, its limits and its formats.
 
 mod change;
+mod client;
 mod command;
 mod cursor;
 mod encoded_rule;
+mod feed;
 mod format;
 mod machine;
+mod message;
 mod request;
 mod rule_table;
+mod server;
 mod state;
+mod usage;
 
 pub use change::{AppliedChange, Change, Suppression};
+pub use client::{
+    ClientConfig, ClientEvent, ClientStatus, LogClient, MAX_OPERATION_BYTES, RELAY_COUNT,
+    RELAY_DUTY, REQUEST_TIMEOUT, Request, RequestId,
+};
 pub use command::{Command, Genesis, Submission};
 pub use cursor::Cursor;
 pub use encoded_rule::EncodedRule;
+pub use feed::FeedStatistics;
 pub use format::{FORMAT_VERSION, FormatError};
 pub use machine::{
     AppliedCommand, MAX_ALLOWLIST_ENTRIES, MAX_SUPPRESSIONS, MachineSnapshot, StateMachine,
 };
 pub use request::{Effect, Operation, Outcome, Proposal, Refusal, RefusalKind, Reply, RuleSpec};
 pub use rule_table::RuleTable;
+pub use server::{LogServer, ServerConfig, ServerStatistics, TokenVerifier};
 pub use state::{AppliedRecord, LogState, RecordError};

@@ -227,11 +227,9 @@ impl LogState {
         }))
     }
 
-    /// Raises the log time to `time_ms`, and returns whether it changed.
-    pub(crate) fn advance_time(&mut self, time_ms: u64) -> bool {
-        let is_later = time_ms > self.time_ms;
+    /// Raises the log time to `time_ms`.
+    pub(crate) fn advance_time(&mut self, time_ms: u64) {
         self.time_ms = self.time_ms.max(time_ms);
-        is_later
     }
 
     pub(crate) const fn adopted_at_unix_ms(&self) -> u64 {

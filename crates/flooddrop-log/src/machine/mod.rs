@@ -259,7 +259,7 @@ impl StateMachine {
         }
     }
 
-    fn check_author(&self, author: &Author) -> Result<(), Refusal> {
+    pub(crate) fn check_author(&self, author: &Author) -> Result<(), Refusal> {
         if self.state.revoked_servers().contains(&author.server) {
             return Err(RefusalKind::Unauthorized
                 .with_message(format!("server {} is revoked", author.server)));

@@ -1,0 +1,460 @@
+//! An agent's side of the log: subscriber, relay, request forwarding and the read barrier.
+
+mod pending;
+mod topology;
+mod upstream;
+mod upstream_set;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity};
+use serde::Serialize;
+
+use self::pending::PendingRequests;
+pub use self::pending::{MAX_OPERATION_BYTES, REQUEST_TIMEOUT, Request, RequestId};
+use self::topology::Topology;
+pub use self::topology::{RELAY_COUNT, RELAY_DUTY};
+use self::upstream::Upstream;
+use self::upstream_set::{Route, UpstreamSet};
+use crate::feed::Feed;
+use crate::format::decode;
+use crate::message::{Advertisement, UpstreamMessage};
+use crate::{
+    AppliedChange, AppliedRecord, Cursor, FeedStatistics, LogState, Operation, RecordError, Reply,
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// A server is connected for this long after a tick of the leader at its own position.
+const TICK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a new server waits to learn its site's members, without which it would rank first.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_millis(300);
+/// A timer that is later than this means that the process was stalled. Its sockets are then read
+/// for as long again before any upstream is judged silent.
+const STALL_THRESHOLD: Duration = Duration::from_millis(50);
+
+/// The settings of a [`LogClient`].
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// This agent.
+    pub identity: PeerIdentity,
+    /// All replicas of the log.
+    pub replicas: Vec<Endpoint>,
+    /// Makes request IDs unique. It must be different at each start of the process.
+    pub seed: u64,
+    /// The memory for recent batches; normally [`Self::DEFAULT_HISTORY_BYTES`].
+    pub history_bytes: usize,
+}
+
+impl ClientConfig {
+    /// About 30 s of 3,000 operations a second.
+    pub const DEFAULT_HISTORY_BYTES: usize = 4 << 20;
+}
+
+/// What a [`LogClient`] reports, in order.
+#[derive(Debug)]
+pub enum ClientEvent {
+    /// The next batch was applied to the state. Enforce its changes atomically.
+    Batch {
+        /// The input of [`LogState::apply_record`], to append to the disk.
+        record: Bytes,
+        /// The position after the batch.
+        cursor: Cursor,
+        /// The changes.
+        changes: Vec<AppliedChange>,
+    },
+    /// A newer snapshot replaced the state.
+    Snapshot {
+        /// The input of [`LogState::apply_record`], to replace the disk's records with.
+        record: Bytes,
+        /// The snapshot's position.
+        cursor: Cursor,
+        /// The state that was replaced.
+        previous: Box<LogState>,
+    },
+    /// A request was answered. A saved one follows its batch, unless that takes until the timeout.
+    Reply {
+        /// The value that [`LogClient::submit`] returned.
+        id: RequestId,
+        /// The answer.
+        reply: Reply,
+    },
+    /// The state includes every write that was saved before [`LogClient::request_barrier`].
+    BarrierReached,
+}
+
+/// A server's relation to the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ClientStatus {
+    /// See [`LogClient::is_connected`].
+    pub is_connected: bool,
+    /// The replica or peer that the stream comes from.
+    pub upstream: Option<PeerIdentity>,
+    /// The time since this server was last known to be level with the log.
+    pub tick_age_ms: Option<u64>,
+    /// The log's position, if this server has changes that the log lost or never had. It keeps its
+    /// state until [`Operation::AdoptLog`].
+    pub diverged_from: Option<Cursor>,
+    /// This server's unanswered requests.
+    pub pending_request_count: usize,
+    /// The upstream connections closed for a malformed frame, a gap or a wrong running hash.
+    pub refused_frame_count: u64,
+    /// What this server relays.
+    pub feed: FeedStatistics,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Barrier {
+    NotRequired,
+    Unsent,
+    Sent(RequestId),
+}
+
+/// The rule log on one agent, without I/O.
+///
+/// After each call that takes `now`, drain [`Self::poll_link_command`] and [`Self::poll_event`].
+/// One link event applies at most one record, so [`Self::state`] then matches the events.
+pub struct LogClient {
+    state: LogState,
+    upstreams: UpstreamSet,
+    feed: Feed,
+    requests: PendingRequests,
+    barrier: Barrier,
+    /// The route of the requests that this server relays.
+    relay_route: Option<Route>,
+    relay_route_generation: u64,
+    last_tick_at: Option<MonotonicTime>,
+    first_connection_at: MonotonicTime,
+    next_maintenance_at: MonotonicTime,
+    is_maintenance_deferred: bool,
+    refused_frame_count: u64,
+    events: VecDeque<ClientEvent>,
+}
+
+impl LogClient {
+    /// Creates a client that continues from `state`, which is empty or was read from the disk.
+    pub fn new(config: ClientConfig, state: LogState, now: MonotonicTime) -> Self {
+        Self {
+            state,
+            upstreams: UpstreamSet::new(Topology::new(config.identity.server, config.replicas)),
+            feed: Feed::new(Some(config.identity.site), config.history_bytes),
+            requests: PendingRequests::new(config.identity, config.seed),
+            barrier: Barrier::NotRequired,
+            relay_route: None,
+            relay_route_generation: 0,
+            last_tick_at: None,
+            first_connection_at: now + MEMBERSHIP_TIMEOUT,
+            next_maintenance_at: now + MEMBERSHIP_TIMEOUT,
+            is_maintenance_deferred: false,
+            refused_frame_count: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Returns the applied state.
+    pub const fn state(&self) -> &LogState {
+        &self.state
+    }
+
+    /// Returns whether the leader recently committed a tick at this server's position.
+    pub fn is_connected(&self, now: MonotonicTime) -> bool {
+        self.last_tick_at
+            .is_some_and(|time| now - time < TICK_TIMEOUT)
+    }
+
+    /// Returns whether this server streams from a replica.
+    pub fn is_relay(&self) -> bool {
+        self.upstreams
+            .get_selected()
+            .is_some_and(Upstream::is_replica)
+    }
+
+    /// Returns the connection's state and the counters.
+    pub fn get_status(&self, now: MonotonicTime) -> ClientStatus {
+        ClientStatus {
+            is_connected: self.is_connected(now),
+            upstream: self
+                .upstreams
+                .get_selected()
+                .map(|upstream| upstream.endpoint.identity),
+            tick_age_ms: self
+                .last_tick_at
+                .map(|time| now.as_millis().saturating_sub(time.as_millis())),
+            diverged_from: self.feed.diverged_from,
+            pending_request_count: self.requests.len(),
+            refused_frame_count: self.refused_frame_count,
+            feed: self.feed.get_statistics(),
+        }
+    }
+
+    /// Sets the site's live members, with or without this server. Relays are chosen among them.
+    pub fn set_members(&mut self, now: MonotonicTime, members: impl IntoIterator<Item = Endpoint>) {
+        let revoked_servers = self.state.revoked_servers();
+        self.upstreams.topology.set_members(
+            members
+                .into_iter()
+                .filter(|member| !revoked_servers.contains(&member.identity.server)),
+        );
+        self.update_links(now);
+    }
+
+    /// Replaces the list of replicas.
+    pub fn set_replicas(&mut self, now: MonotonicTime, replicas: Vec<Endpoint>) {
+        self.upstreams.topology.set_replicas(replicas);
+        self.update_links(now);
+    }
+
+    /// Sends a request to the leader, again after each failover, and applies it at most once.
+    /// Exactly one [`ClientEvent::Reply`] follows within [`REQUEST_TIMEOUT`].
+    pub fn submit(&mut self, now: MonotonicTime, request: Request) -> RequestId {
+        let id = self.requests.allocate_id();
+        self.submit_with_id(now, id, request);
+        id
+    }
+
+    fn submit_with_id(&mut self, now: MonotonicTime, id: RequestId, request: Request) {
+        match self.requests.insert_request(now, &self.state, id, request) {
+            Ok(()) => self.send_requests(now),
+            Err(refusal) => self.report_reply(id, Err(refusal), false),
+        }
+    }
+
+    /// Asks for one [`ClientEvent::BarrierReached`], and retries for as long as that takes.
+    pub fn request_barrier(&mut self, now: MonotonicTime) {
+        let id = self.requests.allocate_id();
+        self.barrier = Barrier::Sent(id);
+        self.submit_with_id(now, id, Operation::Barrier.into());
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<ClientEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns the next command for the I/O layer.
+    pub fn poll_link_command(&mut self) -> Option<LinkCommand> {
+        self.upstreams
+            .poll_link_command()
+            .or_else(|| self.feed.poll_link_command())
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.get_maintenance_time()
+            .min(self.feed.poll_timeout())
+            .min(self.requests.poll_timeout())
+    }
+
+    fn get_maintenance_time(&self) -> MonotonicTime {
+        let selected = self
+            .upstreams
+            .get_selected()
+            .filter(|_| !self.is_maintenance_deferred);
+        selected
+            .map_or(MonotonicTime::MAX, Upstream::get_silence_deadline)
+            .min(self.next_maintenance_at)
+    }
+
+    /// Detects failed upstreams, reconnects, sends keepalives and times out requests.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        let maintenance_time = self.get_maintenance_time();
+        if now >= maintenance_time {
+            self.is_maintenance_deferred =
+                !self.is_maintenance_deferred && now - maintenance_time > STALL_THRESHOLD;
+            if self.is_maintenance_deferred {
+                self.next_maintenance_at = now + STALL_THRESHOLD;
+            } else {
+                self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                self.upstreams.detect_failures(now, &self.state);
+                self.update_links(now);
+                if self.barrier == Barrier::Unsent {
+                    self.request_barrier(now);
+                }
+            }
+        }
+        self.feed.handle_timeout(now, &self.state);
+        self.report_due_replies(now);
+    }
+
+    /// Handles an event of a connection of the Log service, inbound or outbound.
+    pub fn handle_link_event(&mut self, now: MonotonicTime, event: LinkEvent) {
+        match event {
+            LinkEvent::Connected(connection @ ConnectionId::Outbound(_), _) => {
+                if let Some(upstream) = self.upstreams.get_mut(connection) {
+                    upstream.handle_connected(now);
+                }
+            }
+            LinkEvent::Closed(connection @ ConnectionId::Outbound(_)) => {
+                self.upstreams.close_connection(now, connection);
+                self.update_links(now);
+            }
+            LinkEvent::Frame(connection @ ConnectionId::Outbound(_), frame) => {
+                if let Err(error) = self.handle_upstream_frame(now, connection, &frame) {
+                    tracing::warn!(%error, "leaving an upstream of the rule log");
+                    self.refused_frame_count += 1;
+                    self.handle_link_event(now, LinkEvent::Closed(connection));
+                }
+                self.report_due_replies(now);
+            }
+            inbound_event => self.handle_downstream_event(now, inbound_event),
+        }
+    }
+
+    fn handle_downstream_event(&mut self, now: MonotonicTime, event: LinkEvent) {
+        match self.feed.handle_link_event(now, &self.state, event) {
+            Some((ConnectionId::Inbound(number), peer, mut request)) => {
+                // Without a route the request is dropped, and repeated at the next route generation.
+                if let Some((leader_connection, _)) = self.relay_route {
+                    request.relay_connection = Some(number);
+                    request.submission.author.server = peer.server;
+                    self.upstreams.send_request(leader_connection, request);
+                }
+            }
+            // A standby that gains a subscriber starts to stream from the leader.
+            _ if !self.is_relay() => self.update_links(now),
+            _ => {}
+        }
+    }
+
+    fn handle_upstream_frame(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        frame: &[u8],
+    ) -> Result<(), RecordError> {
+        let Some(upstream) = self.upstreams.get_mut(connection) else {
+            return Ok(());
+        };
+        let mut needs_update = upstream.record_frame(now);
+        match decode(frame)? {
+            UpstreamMessage::Status {
+                advertisement,
+                diverged_from,
+            } => {
+                needs_update |= (upstream.advertisement, upstream.diverged_from)
+                    != (advertisement, diverged_from);
+                (upstream.advertisement, upstream.diverged_from) = (advertisement, diverged_from);
+            }
+            UpstreamMessage::Chunk {
+                is_first,
+                is_last,
+                bytes,
+            } => {
+                if let Some(record) = upstream.reassemble_record(is_first, is_last, bytes)? {
+                    self.apply_record(now, record)?;
+                }
+                self.upstreams.record_progress(now, connection);
+            }
+            UpstreamMessage::Tick { cursor, time_ms } if cursor == self.state.cursor() => {
+                if upstream.record_tick(time_ms) {
+                    self.upstreams.record_progress(now, connection);
+                    needs_update |= !self.is_connected(now);
+                    self.state.advance_time(time_ms);
+                    self.last_tick_at = Some(now);
+                    self.feed.publish_tick(now, &self.state);
+                }
+            }
+            UpstreamMessage::Tick { .. } => {}
+            UpstreamMessage::Reply {
+                relay_connection: Some(number),
+                message,
+            } => {
+                self.feed
+                    .send_reply(now, ConnectionId::Inbound(number), None, message);
+            }
+            UpstreamMessage::Reply {
+                relay_connection: None,
+                message,
+            } => {
+                if let Some((id, refusal)) = self.requests.handle_reply(message) {
+                    self.report_reply(id, Err(refusal), false);
+                }
+            }
+        }
+        if needs_update {
+            self.update_links(now);
+        }
+        Ok(())
+    }
+
+    fn apply_record(&mut self, now: MonotonicTime, record: Bytes) -> Result<(), RecordError> {
+        let previous_cursor = self.state.cursor();
+        let result = self.state.apply_record(&record);
+        let cursor = self.state.cursor();
+        match result {
+            Ok(AppliedRecord::Batch(changes)) => {
+                self.feed
+                    .publish_batch(now, &self.state, previous_cursor, &record);
+                self.events.push_back(ClientEvent::Batch {
+                    record,
+                    cursor,
+                    changes,
+                });
+            }
+            Ok(AppliedRecord::Snapshot(previous)) => {
+                self.feed.publish_snapshot(now, &self.state);
+                self.events.push_back(ClientEvent::Snapshot {
+                    record,
+                    cursor,
+                    previous,
+                });
+            }
+            // Two subscriptions overlap during a switch, and the slower one repeats records.
+            Err(RecordError::OutOfOrder { record, state }) if state.has_reached(&record) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Reconsiders the connections, the subscription and the routes, and tells subscribers.
+    fn update_links(&mut self, now: MonotonicTime) {
+        if now < self.first_connection_at {
+            return;
+        }
+        let has_subscribers = self.feed.get_statistics().subscriber_count > 0;
+        self.upstreams
+            .select_upstream(now, &self.state, has_subscribers);
+        self.upstreams.update_connections(now, &self.state);
+        let relay_route = self.upstreams.find_route(true);
+        self.relay_route_generation += u64::from(relay_route != self.relay_route);
+        self.relay_route = relay_route;
+        self.feed.diverged_from = self
+            .upstreams
+            .get_selected()
+            .and_then(|upstream| upstream.diverged_from);
+        let advertisement = Advertisement {
+            access: self.upstreams.get_direct_access(),
+            is_current: self.is_connected(now),
+            route_generation: self.relay_route_generation,
+        };
+        self.feed.set_advertisement(now, &self.state, advertisement);
+        self.send_requests(now);
+    }
+
+    fn send_requests(&mut self, now: MonotonicTime) {
+        let current_state = self.is_connected(now).then_some(&self.state);
+        self.requests
+            .send_requests(&mut self.upstreams, current_state);
+    }
+
+    fn report_due_replies(&mut self, now: MonotonicTime) {
+        while let Some((id, outcome)) = self.requests.poll_applied(&self.state) {
+            self.report_reply(id, Ok(outcome), true);
+        }
+        while let Some((id, reply)) = self.requests.poll_expired(now) {
+            self.report_reply(id, reply, false);
+        }
+    }
+
+    fn report_reply(&mut self, id: RequestId, reply: Reply, is_applied: bool) {
+        if self.barrier != Barrier::Sent(id) {
+            self.events.push_back(ClientEvent::Reply { id, reply });
+        } else if is_applied {
+            self.barrier = Barrier::NotRequired;
+            self.events.push_back(ClientEvent::BarrierReached);
+        } else {
+            self.barrier = Barrier::Unsent;
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! This server's own requests, from their submission to their reply or timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_core::{Author, MonotonicTime, PeerIdentity, Revision};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::upstream_set::{Route, UpstreamSet};
+use crate::message::{ReplyMessage, RequestMessage};
+use crate::request::Priority;
+use crate::usage::Usage;
+use crate::{Cursor, LogState, Operation, Outcome, Refusal, RefusalKind, Reply, Submission};
+
+/// Every request is answered within this time.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
+/// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
+pub const MAX_OPERATION_BYTES: usize = 24 << 20;
+const MAX_PENDING_REQUESTS_PER_PRIORITY: usize = 32_768;
+
+/// An operation, and what the API client sent with it.
+#[derive(Clone)]
+pub struct Request {
+    /// What to do.
+    pub operation: Operation,
+    /// The bearer token, which the leader checks.
+    pub token: Option<Arc<str>>,
+    /// Makes a repetition through any agent return the first outcome.
+    pub idempotency_key: Option<String>,
+    /// The user name to record.
+    pub user: Option<Arc<str>>,
+    /// The reason to record.
+    pub reason: Option<Arc<str>>,
+}
+
+impl From<Operation> for Request {
+    fn from(operation: Operation) -> Self {
+        Self {
+            operation,
+            token: None,
+            idempotency_key: None,
+            user: None,
+            reason: None,
+        }
+    }
+}
+
+/// Omits the token.
+impl std::fmt::Debug for Request {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Request")
+            .field("operation", &self.operation)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Identifies a request among those of one [`crate::LogClient`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+struct PendingRequest {
+    message: RequestMessage,
+    priority: Priority,
+    deadline: MonotonicTime,
+    /// An operator's request takes the position seen at its first transmission, because the log
+    /// refuses an old one. A proposal keeps that of its decision.
+    needs_current_position: bool,
+    /// A saved outcome, held until this server has applied its revision.
+    outcome: Option<Outcome>,
+}
+
+pub(super) struct PendingRequests {
+    identity: PeerIdentity,
+    /// Added to a [`RequestId`] to make it unique in the fleet.
+    wire_id_offset: u64,
+    last_id: RequestId,
+    /// Also in the order of their deadlines.
+    requests: BTreeMap<RequestId, PendingRequest>,
+    /// Requests that have not been sent on `route`, those that can be sent at any time first.
+    unsent: BTreeSet<(bool, RequestId)>,
+    /// The position that each held outcome waits for.
+    saved: BTreeMap<(Revision, RequestId), Cursor>,
+    usage: BTreeMap<Priority, Usage>,
+    route: Option<Route>,
+}
+
+impl PendingRequests {
+    pub(super) fn new(identity: PeerIdentity, seed: u64) -> Self {
+        Self {
+            identity,
+            wire_id_offset: xxh3_64(
+                &(u128::from(identity.server.0) << 64 | u128::from(seed)).to_le_bytes(),
+            ),
+            last_id: RequestId::default(),
+            requests: BTreeMap::new(),
+            unsent: BTreeSet::new(),
+            saved: BTreeMap::new(),
+            usage: BTreeMap::new(),
+            route: None,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub(super) const fn allocate_id(&mut self) -> RequestId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    pub(super) fn insert_request(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        id: RequestId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        let Request {
+            operation,
+            token,
+            idempotency_key,
+            user,
+            reason,
+        } = request;
+        let author = Author {
+            site: self.identity.site,
+            server: self.identity.server,
+            user,
+            reason,
+        };
+        let mut submission = Submission::new(
+            id.0.wrapping_add(self.wire_id_offset),
+            author,
+            state,
+            &operation,
+        );
+        submission.idempotency_key = idempotency_key.map(|key| xxh3_64(key.as_bytes()));
+        let byte_count = submission.estimate_encoded_bytes();
+        if byte_count > MAX_OPERATION_BYTES {
+            return Err(RefusalKind::Invalid.with_message(format!(
+                "the request encodes to {byte_count} bytes, but the limit is {MAX_OPERATION_BYTES}"
+            )));
+        }
+        let priority = operation.get_priority();
+        self.usage.entry(priority).or_default().add_request(
+            "this agent",
+            byte_count,
+            MAX_PENDING_REQUESTS_PER_PRIORITY,
+        )?;
+        let needs_current_position =
+            operation.needs_operator_token() && !matches!(operation, Operation::AdoptLog { .. });
+        self.unsent.insert((needs_current_position, id));
+        let message = RequestMessage {
+            relay_connection: None,
+            token,
+            submission,
+        };
+        self.requests.insert(
+            id,
+            PendingRequest {
+                message,
+                priority,
+                deadline: now + REQUEST_TIMEOUT,
+                needs_current_position,
+                outcome: None,
+            },
+        );
+        Ok(())
+    }
+
+    /// Sends the unsent requests, or all unanswered ones if the route has changed. `current_state`
+    /// is `None` while this server lags.
+    pub(super) fn send_requests(
+        &mut self,
+        upstreams: &mut UpstreamSet,
+        current_state: Option<&LogState>,
+    ) {
+        let Some(route) = upstreams.find_route(false) else {
+            return;
+        };
+        if self.route.replace(route) != Some(route) {
+            let unanswered = self
+                .requests
+                .iter()
+                .filter(|(_, request)| request.outcome.is_none());
+            self.unsent = unanswered
+                .map(|(id, request)| (request.needs_current_position, *id))
+                .collect();
+        }
+        while let Some(&(needs_current_position, id)) = self.unsent.first()
+            && (!needs_current_position || current_state.is_some())
+            && let Some(request) = self.requests.get_mut(&id)
+        {
+            self.unsent.pop_first();
+            if let Some(state) = current_state.filter(|_| needs_current_position) {
+                let submission = &mut request.message.submission;
+                (submission.seen_cursor, submission.seen_time_ms) =
+                    (state.cursor(), state.time_ms());
+                request.needs_current_position = false;
+            }
+            upstreams.send_request(route.0, request.message.clone());
+        }
+    }
+
+    /// Returns a refusal at once, and holds a saved outcome for [`Self::poll_applied`].
+    pub(super) fn handle_reply(&mut self, message: ReplyMessage) -> Option<(RequestId, Refusal)> {
+        let id = RequestId(message.request_id.wrapping_sub(self.wire_id_offset));
+        let request = self
+            .requests
+            .get_mut(&id)
+            .filter(|request| request.outcome.is_none())?;
+        match message.reply {
+            Ok(outcome) => {
+                request.outcome = Some(outcome);
+                self.saved.insert((outcome.revision, id), message.cursor);
+                None
+            }
+            Err(refusal) => {
+                self.remove_request(id);
+                Some((id, refusal))
+            }
+        }
+    }
+
+    /// Returns an outcome that `state` includes, so that a caller reads its own write.
+    pub(super) fn poll_applied(&mut self, state: &LogState) -> Option<(RequestId, Outcome)> {
+        let (&(_, id), _) = self
+            .saved
+            .first_key_value()
+            .filter(|(_, cursor)| state.cursor().has_reached(cursor))?;
+        Some((id, self.remove_request(id)?))
+    }
+
+    /// Returns the reply to a request whose deadline has passed.
+    pub(super) fn poll_expired(&mut self, now: MonotonicTime) -> Option<(RequestId, Reply)> {
+        let id = *self
+            .requests
+            .keys()
+            .next()
+            .filter(|_| now >= self.poll_timeout())?;
+        let reply = self.remove_request(id).ok_or_else(|| {
+            RefusalKind::Unavailable.with_message(format!(
+                "no leader of the rule log answered within {} s; the write may or may not have been saved",
+                REQUEST_TIMEOUT.as_secs()
+            ))
+        });
+        Some((id, reply))
+    }
+
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.requests
+            .values()
+            .next()
+            .map_or(MonotonicTime::MAX, |request| request.deadline)
+    }
+
+    fn remove_request(&mut self, id: RequestId) -> Option<Outcome> {
+        let request = self.requests.remove(&id)?;
+        self.unsent.remove(&(request.needs_current_position, id));
+        self.usage
+            .get_mut(&request.priority)?
+            .remove_request(request.message.submission.estimate_encoded_bytes());
+        self.saved.remove(&(request.outcome?.revision, id));
+        request.outcome
+    }
+}

@@ -1,0 +1,137 @@
+//! Which upstreams a server keeps connections to.
+//!
+//! The site's members are ranked by rendezvous hash. The first two are relays, which stream from the
+//! leader. The next two are standbys: they keep idle connections to the replicas, so replacing a
+//! relay costs no WAN handshake. If none of these reaches the replicas, the set of servers that
+//! try widens step by step.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use flooddrop_core::{Endpoint, PeerIdentity, ServerId, get_rendezvous_score};
+
+/// The duty, for [`flooddrop_core::rank_servers`], by which a site's relays are chosen.
+pub const RELAY_DUTY: u64 = u64::from_be_bytes(*b"logrelay");
+/// The servers of each site that stream from a replica.
+pub const RELAY_COUNT: usize = 2;
+const RELAY_AND_STANDBY_COUNT: usize = 4;
+/// A server looks for an upstream among this many peers, and beyond them only to the replicas.
+const MAX_CANDIDATE_PEERS: usize = 8;
+/// How long the site is isolated before [`MAX_CANDIDATE_PEERS`] servers try the replicas.
+const FIRST_ESCALATION_DELAY: Duration = Duration::from_millis(200);
+/// How long before the remaining servers start to, one rank after another.
+const LAST_ESCALATION_DELAY: Duration = Duration::from_millis(1500);
+const ESCALATION_DELAY_PER_RANK: Duration = Duration::from_millis(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub(super) struct Topology {
+    server: ServerId,
+    replicas: Vec<Endpoint>,
+    /// The first members in rank order. This server's own entry is `None`.
+    candidates: Vec<Option<Endpoint>>,
+    own_rank: usize,
+}
+
+impl Topology {
+    pub(super) fn new(server: ServerId, replicas: Vec<Endpoint>) -> Self {
+        Self {
+            server,
+            replicas,
+            candidates: vec![None],
+            own_rank: 0,
+        }
+    }
+
+    pub(super) fn set_members(&mut self, members: impl Iterator<Item = Endpoint>) {
+        let peers = members.filter(|member| member.identity.server != self.server);
+        self.candidates = peers.map(Some).chain([None]).collect();
+        self.candidates.sort_by_cached_key(|member| {
+            let server = member.map_or(self.server, |endpoint| endpoint.identity.server);
+            (Reverse(get_rendezvous_score(RELAY_DUTY, server)), server)
+        });
+        self.own_rank = self
+            .candidates
+            .iter()
+            .take_while(|member| member.is_some())
+            .count();
+        self.candidates.truncate(MAX_CANDIDATE_PEERS);
+    }
+
+    pub(super) fn set_replicas(&mut self, replicas: Vec<Endpoint>) {
+        self.replicas = replicas;
+    }
+
+    pub(super) const fn own_rank(&self) -> usize {
+        self.own_rank
+    }
+
+    pub(super) const fn is_majority(&self, replica_count: usize) -> bool {
+        replica_count * 2 > self.replicas.len()
+    }
+
+    /// Returns whether other servers may choose this one as their upstream.
+    pub(super) const fn is_candidate(&self) -> bool {
+        self.own_rank < MAX_CANDIDATE_PEERS
+    }
+
+    /// Returns the upstreams to be connected to. `has_relay` is whether the leader is reachable
+    /// through a relay, and `isolation` is for how long no upstream has reached the replicas.
+    pub(super) fn iter_required(
+        &self,
+        has_relay: bool,
+        isolation: Duration,
+    ) -> impl Iterator<Item = &Endpoint> {
+        let own_delay = ESCALATION_DELAY_PER_RANK.mul_f64(self.own_rank as f64);
+        let (peer_count, direct_count) = if isolation >= LAST_ESCALATION_DELAY + own_delay {
+            (MAX_CANDIDATE_PEERS, usize::MAX)
+        } else if isolation >= FIRST_ESCALATION_DELAY {
+            (MAX_CANDIDATE_PEERS, MAX_CANDIDATE_PEERS)
+        } else if has_relay {
+            (RELAY_COUNT, RELAY_AND_STANDBY_COUNT)
+        } else {
+            (RELAY_AND_STANDBY_COUNT, RELAY_AND_STANDBY_COUNT)
+        };
+        let replicas = self
+            .replicas
+            .iter()
+            .filter(move |_| self.own_rank < direct_count);
+        self.candidates
+            .iter()
+            .take(peer_count)
+            .flatten()
+            .chain(replicas)
+    }
+
+    pub(super) fn replicas(&self) -> &[Endpoint] {
+        &self.replicas
+    }
+
+    pub(super) fn find_rank(&self, peer: PeerIdentity) -> Option<usize> {
+        self.candidates
+            .iter()
+            .position(|member| member.is_some_and(|endpoint| endpoint.identity == peer))
+    }
+
+    /// Returns the cost of streaming from a peer of `rank`, or from a replica for `None`. The
+    /// upstream with the lowest is preferred. Servers split evenly between the relays, and prefer
+    /// their own WAN connection to a peer of a later rank, so that no two wait for each other.
+    pub(super) fn get_cost(&self, rank: Option<usize>, has_subscribers: bool) -> usize {
+        match rank {
+            None if has_subscribers || self.own_rank < RELAY_COUNT => 0,
+            None => 1 + self.own_rank,
+            Some(rank) if rank < RELAY_COUNT => 1 + (rank + self.server.0 as usize) % RELAY_COUNT,
+            Some(rank) => rank.saturating_add(1),
+        }
+    }
+
+    /// Returns the delay after a failed connection. For a replica it grows with the rank, so that
+    /// a relay is the first to reconnect after an outage, and the other servers no longer need to.
+    pub(super) fn get_retry_delay(&self, is_replica: bool) -> Duration {
+        let multiple = if is_replica && !self.is_candidate() {
+            self.own_rank
+        } else {
+            1
+        };
+        MIN_RETRY_DELAY.mul_f64(multiple as f64)
+    }
+}

@@ -1,0 +1,197 @@
+//! One outbound connection, to a replica or to a peer: reconnection, failure detection and reassembly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, MonotonicTime, Role};
+
+use crate::format::encode;
+use crate::message::{Access, Advertisement, SubscriberMessage};
+use crate::{Cursor, FormatError, LogState};
+
+/// An upstream sends its subscribers a frame at least every 230 ms.
+const SUBSCRIBED_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// An upstream sends its other connections a frame at least every 550 ms.
+const STANDBY_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that stays silent or unopened for this long is replaced, since TCP's backoff would
+/// otherwise outlast the partition.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// An upstream that advertises the log and delivers none of it for this long is stale.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same for a relay that says that it is still catching up.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Long enough to try the other relay and both standbys before a stale upstream is tried again.
+const STALE_AVOIDANCE: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(700);
+/// Above a snapshot at the largest `rule_limit`.
+const MAX_RECORD_BYTES: usize = 1 << 30;
+
+pub(super) struct Upstream {
+    pub(super) connection: ConnectionId,
+    pub(super) endpoint: Endpoint,
+    pub(super) advertisement: Advertisement,
+    pub(super) diverged_from: Option<Cursor>,
+    pub(super) is_subscribed: bool,
+    /// When the client's topology last included this upstream.
+    pub(super) last_required_at: MonotonicTime,
+    pub(super) connected_at: Option<MonotonicTime>,
+    last_progress_at: MonotonicTime,
+    /// The duration of the handshake, which bounds the round trip.
+    handshake_duration: Duration,
+    last_heard_at: MonotonicTime,
+    /// When the upstream has acted on the subscription, at the latest.
+    subscription_active_at: MonotonicTime,
+    next_keepalive_at: MonotonicTime,
+    last_tick_time_ms: Option<u64>,
+    is_silent: bool,
+    avoided_until: Option<MonotonicTime>,
+    partial_record: Option<Vec<u8>>,
+}
+
+impl Upstream {
+    pub(super) fn new(now: MonotonicTime, connection: ConnectionId, endpoint: Endpoint) -> Self {
+        Self {
+            connection,
+            endpoint,
+            advertisement: Advertisement::default(),
+            diverged_from: None,
+            is_subscribed: false,
+            last_required_at: now,
+            connected_at: None,
+            last_progress_at: now,
+            handshake_duration: Duration::ZERO,
+            last_heard_at: now,
+            subscription_active_at: now,
+            next_keepalive_at: now + KEEPALIVE_INTERVAL,
+            last_tick_time_ms: None,
+            is_silent: true,
+            avoided_until: None,
+            partial_record: None,
+        }
+    }
+
+    pub(super) fn is_replica(&self) -> bool {
+        self.endpoint.identity.role == Role::Replica
+    }
+
+    /// Returns the advertised access, unless the upstream is silent or stale.
+    pub(super) const fn get_access(&self) -> Access {
+        if self.is_silent || self.avoided_until.is_some() {
+            Access::None
+        } else {
+            self.advertisement.access
+        }
+    }
+
+    pub(super) fn handle_connected(&mut self, now: MonotonicTime) {
+        self.handshake_duration = now - self.last_heard_at;
+        (self.connected_at, self.last_heard_at) = (Some(now), now);
+    }
+
+    /// Notes a frame, and returns whether it ends a silence.
+    pub(super) fn record_frame(&mut self, now: MonotonicTime) -> bool {
+        self.last_heard_at = now;
+        std::mem::take(&mut self.is_silent)
+    }
+
+    /// Notes a tick at this server's position, and returns whether its time is new. Ignoring
+    /// repetitions stops a tick from circulating between two peers that subscribe to each other.
+    pub(super) fn record_tick(&mut self, time_ms: u64) -> bool {
+        self.diverged_from = None;
+        self.last_tick_time_ms.replace(time_ms) != Some(time_ms)
+    }
+
+    /// Notes that the upstream delivered part of the stream.
+    pub(super) const fn record_progress(&mut self, now: MonotonicTime) {
+        (self.last_progress_at, self.avoided_until) = (now, None);
+    }
+
+    pub(super) fn get_silence_deadline(&self) -> MonotonicTime {
+        let standby_deadline = self.last_heard_at + STANDBY_SILENCE_TIMEOUT;
+        if self.is_silent {
+            MonotonicTime::MAX
+        } else if self.is_subscribed {
+            standby_deadline.min(
+                self.last_heard_at.max(self.subscription_active_at) + SUBSCRIBED_SILENCE_TIMEOUT,
+            )
+        } else {
+            standby_deadline
+        }
+    }
+
+    pub(super) fn needs_reconnection(&self, now: MonotonicTime) -> bool {
+        now - self.last_heard_at >= RECONNECT_TIMEOUT
+    }
+
+    pub(super) fn handle_timeout(
+        &mut self,
+        now: MonotonicTime,
+        commands: &mut VecDeque<LinkCommand>,
+    ) {
+        self.is_silent |= now >= self.get_silence_deadline();
+        self.avoided_until.take_if(|time| now >= *time);
+        let timeout = if self.advertisement.is_current {
+            PROGRESS_TIMEOUT
+        } else {
+            CATCH_UP_TIMEOUT
+        };
+        if !self.is_subscribed
+            || self.get_access() < Access::Follower
+            || self.diverged_from.is_some()
+        {
+            self.last_progress_at = now;
+        } else if now - self.last_progress_at >= timeout {
+            (self.avoided_until, self.last_progress_at) = (Some(now + STALE_AVOIDANCE), now);
+        }
+        if now >= self.next_keepalive_at {
+            self.next_keepalive_at = now + KEEPALIVE_INTERVAL;
+            self.partial_record.take_if(|_| !self.is_subscribed);
+            commands.push_back(self.build_send(&SubscriberMessage::Keepalive));
+        }
+    }
+
+    pub(super) fn subscribe(&mut self, now: MonotonicTime, state: &LogState) -> LinkCommand {
+        (self.is_subscribed, self.last_progress_at) = (true, now);
+        self.subscription_active_at = now + self.handshake_duration.min(MAX_ROUND_TRIP);
+        self.build_send(&SubscriberMessage::Subscribe {
+            cursor: state.cursor(),
+            adopted_at_unix_ms: state.adopted_at_unix_ms(),
+        })
+    }
+
+    pub(super) fn unsubscribe(&mut self) -> LinkCommand {
+        self.is_subscribed = false;
+        self.build_send(&SubscriberMessage::Unsubscribe)
+    }
+
+    fn build_send(&self, message: &SubscriberMessage) -> LinkCommand {
+        LinkCommand::Send(self.connection, encode(message))
+    }
+
+    /// Adds a chunk, and returns the record that it completes. The rest of a record whose start
+    /// was discarded is ignored.
+    pub(super) fn reassemble_record(
+        &mut self,
+        is_first: bool,
+        is_last: bool,
+        chunk: Bytes,
+    ) -> Result<Option<Bytes>, FormatError> {
+        if is_first {
+            self.partial_record = (!is_last).then(Vec::new);
+            if is_last {
+                return Ok(Some(chunk));
+            }
+        }
+        if let Some(record) = &mut self.partial_record {
+            if record.len() + chunk.len() > MAX_RECORD_BYTES {
+                return Err(FormatError::Malformed(format!(
+                    "a record exceeds {MAX_RECORD_BYTES} bytes"
+                )));
+            }
+            record.extend_from_slice(&chunk);
+        }
+        Ok(self.partial_record.take_if(|_| is_last).map(Bytes::from))
+    }
+}

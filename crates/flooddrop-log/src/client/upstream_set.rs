@@ -1,0 +1,261 @@
+//! The outbound connections, and the choice of one for the stream and one for requests.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, MonotonicTime};
+
+use super::topology::{RELAY_COUNT, Topology};
+use super::upstream::Upstream;
+use crate::LogState;
+use crate::format::encode;
+use crate::message::{Access, RequestMessage, SubscriberMessage};
+
+/// How long a server that no peer can subscribe to leaves a new WAN connection unused. When an
+/// outage ends, a relay reconnects in this time, and fetches the backlog once for the site.
+const DIRECT_SUBSCRIPTION_DELAY: Duration = Duration::from_secs(1);
+
+/// A connection that leads to the leader, and its route generation.
+pub(super) type Route = (ConnectionId, u64);
+
+pub(super) struct UpstreamSet {
+    pub(super) topology: Topology,
+    upstreams: Vec<Upstream>,
+    selected: Option<ConnectionId>,
+    retry_times: BTreeMap<Endpoint, MonotonicTime>,
+    isolated_since: Option<MonotonicTime>,
+    opened_connection_count: u64,
+    commands: VecDeque<LinkCommand>,
+}
+
+impl UpstreamSet {
+    pub(super) const fn new(topology: Topology) -> Self {
+        Self {
+            topology,
+            upstreams: Vec::new(),
+            selected: None,
+            retry_times: BTreeMap::new(),
+            isolated_since: None,
+            opened_connection_count: 0,
+            commands: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn poll_link_command(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    pub(super) fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Upstream> {
+        self.upstreams
+            .iter_mut()
+            .find(|upstream| upstream.connection == connection)
+    }
+
+    pub(super) fn get_selected(&self) -> Option<&Upstream> {
+        self.upstreams
+            .iter()
+            .find(|upstream| Some(upstream.connection) == self.selected)
+    }
+
+    /// Returns what this server reaches over its own connections to replicas.
+    pub(super) fn get_direct_access(&self) -> Access {
+        let iter_accesses = || {
+            self.upstreams
+                .iter()
+                .filter(|upstream| upstream.is_replica())
+                .map(Upstream::get_access)
+        };
+        let reachable_count = iter_accesses()
+            .filter(|access| *access > Access::None)
+            .count();
+        // A minority without a leader may be on this server's side of a partition.
+        iter_accesses()
+            .max()
+            .filter(|access| {
+                *access > Access::Leaderless || self.topology.is_majority(reachable_count)
+            })
+            .unwrap_or_default()
+    }
+
+    /// Returns the route for requests. A relayed request takes only a direct one.
+    pub(super) fn find_route(&self, is_relayed: bool) -> Option<Route> {
+        self.upstreams
+            .iter()
+            .filter(|upstream| {
+                upstream.get_access() == Access::Leader && (upstream.is_replica() || !is_relayed)
+            })
+            // The failure of the selected upstream is detected soonest.
+            .max_by_key(|upstream| {
+                (
+                    Some(upstream.connection) == self.selected,
+                    upstream.is_replica(),
+                )
+            })
+            .map(|upstream| (upstream.connection, upstream.advertisement.route_generation))
+    }
+
+    pub(super) fn send_request(&mut self, connection: ConnectionId, request: RequestMessage) {
+        self.commands.push_back(LinkCommand::Send(
+            connection,
+            encode(&SubscriberMessage::Request(request)),
+        ));
+    }
+
+    /// Notes that `connection` delivered part of the stream. Earlier subscriptions end only once
+    /// the selected upstream has done so, so that a switch leaves no pause.
+    pub(super) fn record_progress(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        for upstream in &mut self.upstreams {
+            if upstream.connection == connection {
+                upstream.record_progress(now);
+            } else if upstream.is_subscribed && self.selected == Some(connection) {
+                self.commands.push_back(upstream.unsubscribe());
+            }
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        self.close_connections(now, |upstream| upstream.connection == connection);
+    }
+
+    fn close_connections(&mut self, now: MonotonicTime, should_close: impl Fn(&Upstream) -> bool) {
+        for upstream in self
+            .upstreams
+            .extract_if(.., |upstream| should_close(upstream))
+        {
+            self.commands
+                .push_back(LinkCommand::Close(upstream.connection));
+            self.retry_times.insert(
+                upstream.endpoint,
+                now + self.topology.get_retry_delay(upstream.is_replica()),
+            );
+        }
+    }
+
+    /// Marks silent and stale upstreams, and closes dead and revoked ones.
+    pub(super) fn detect_failures(&mut self, now: MonotonicTime, state: &LogState) {
+        self.close_connections(now, |upstream| {
+            upstream.needs_reconnection(now)
+                || state
+                    .revoked_servers()
+                    .contains(&upstream.endpoint.identity.server)
+        });
+        for upstream in &mut self.upstreams {
+            upstream.handle_timeout(now, &mut self.commands);
+        }
+    }
+
+    /// Subscribes to the best upstream, if it is better than the selected one.
+    pub(super) fn select_upstream(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        has_subscribers: bool,
+    ) {
+        let get_cost = |upstream: &Upstream| {
+            let rank = (!upstream.is_replica()).then(|| {
+                self.topology
+                    .find_rank(upstream.endpoint.identity)
+                    .unwrap_or(usize::MAX)
+            });
+            self.topology.get_cost(rank, has_subscribers)
+        };
+        let is_usable = |upstream: &&Upstream| {
+            upstream.get_access() >= Access::Follower
+                && (!upstream.is_replica()
+                    || self.topology.is_candidate()
+                    || upstream
+                        .connected_at
+                        .is_some_and(|time| now - time >= DIRECT_SUBSCRIPTION_DELAY))
+        };
+        let selected = self.get_selected().filter(is_usable);
+        // Never leave a working upstream for a cheaper one that is still catching up.
+        let is_eligible = |upstream: &&Upstream| {
+            selected.is_none_or(|selected| {
+                upstream.advertisement.is_current || !selected.advertisement.is_current
+            })
+        };
+        // Of the two relays, one that is current comes first.
+        let get_preference = |upstream: &&Upstream| {
+            let cost = get_cost(upstream);
+            let tier = if (1..=RELAY_COUNT).contains(&cost) {
+                1
+            } else {
+                cost
+            };
+            (
+                Reverse(upstream.get_access()),
+                tier,
+                !upstream.advertisement.is_current,
+                cost,
+                Some(upstream.connection) != self.selected,
+            )
+        };
+        let best = self
+            .upstreams
+            .iter()
+            .filter(is_usable)
+            .filter(is_eligible)
+            .min_by_key(get_preference);
+        let Some(connection) = best.map(|upstream| upstream.connection) else {
+            return;
+        };
+        self.selected = Some(connection);
+        let command = self
+            .get_mut(connection)
+            .filter(|upstream| !upstream.is_subscribed)
+            .map(|upstream| upstream.subscribe(now, state));
+        self.commands.extend(command);
+    }
+
+    /// Opens the connections that the topology requires, and closes those that it no longer does.
+    pub(super) fn update_connections(&mut self, now: MonotonicTime, state: &LogState) {
+        const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+        let mut peers = self
+            .upstreams
+            .iter()
+            .filter(|upstream| !upstream.is_replica());
+        let direct_access = self.get_direct_access();
+        let has_relay = self.topology.own_rank() < RELAY_COUNT && direct_access == Access::Leader
+            || peers.clone().any(|peer| {
+                peer.get_access() == Access::Leader
+                    && self
+                        .topology
+                        .find_rank(peer.endpoint.identity)
+                        .is_some_and(|rank| rank < RELAY_COUNT)
+            });
+        let is_isolated =
+            direct_access == Access::None && peers.all(|peer| peer.get_access() == Access::None);
+        self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
+        let isolation = now - self.isolated_since.unwrap_or(now);
+        // A server that streams from one replica needs the others at a change of leader.
+        let is_direct = self.get_selected().is_some_and(Upstream::is_replica);
+        let fallback_replicas = self.topology.replicas().iter().filter(|_| is_direct);
+        self.retry_times.retain(|_, time| now < *time);
+        for endpoint in self
+            .topology
+            .iter_required(has_relay, isolation)
+            .chain(fallback_replicas)
+        {
+            if let Some(upstream) = self
+                .upstreams
+                .iter_mut()
+                .find(|upstream| upstream.endpoint == *endpoint)
+            {
+                upstream.last_required_at = now;
+            } else if !self.retry_times.contains_key(endpoint)
+                && !state.revoked_servers().contains(&endpoint.identity.server)
+            {
+                self.opened_connection_count += 1;
+                let connection = ConnectionId::Outbound(self.opened_connection_count);
+                self.upstreams
+                    .push(Upstream::new(now, connection, *endpoint));
+                self.commands
+                    .push_back(LinkCommand::Connect(connection, *endpoint));
+            }
+        }
+        self.close_connections(now, |upstream| {
+            !upstream.is_subscribed && now - upstream.last_required_at >= UNUSED_CONNECTION_TIMEOUT
+        });
+    }
+}

@@ -1,0 +1,179 @@
+//! Recent batches and the current snapshot, encoded once for all subscribers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::MonotonicTime;
+
+use crate::cursor::Relation;
+use crate::format::encode;
+use crate::message::UpstreamMessage;
+use crate::{Cursor, LogState};
+
+/// Short enough that a subscriber on a 2 Mbit/s path hears a frame before it suspects the upstream.
+const MAX_CHUNK_BYTES: usize = 60 << 10;
+/// The allocations of one [`FramedRecord`] besides its payload.
+const RECORD_OVERHEAD_BYTES: usize = 256;
+/// How long a snapshot stays encoded after it was last requested.
+const SNAPSHOT_RETENTION: Duration = Duration::from_secs(2);
+
+/// A record as the frames that carry it.
+pub(super) struct FramedRecord {
+    previous: Cursor,
+    pub(super) cursor: Cursor,
+    pub(super) frames: Box<[Bytes]>,
+    memory_bytes: usize,
+}
+
+impl FramedRecord {
+    fn new(previous: Cursor, cursor: Cursor, record: &Bytes) -> Self {
+        let frames = (0..record.len()).step_by(MAX_CHUNK_BYTES).map(|start| {
+            let end = record.len().min(start + MAX_CHUNK_BYTES);
+            encode(&UpstreamMessage::Chunk {
+                is_first: start == 0,
+                is_last: end == record.len(),
+                bytes: record.slice(start..end),
+            })
+        });
+        Self {
+            previous,
+            cursor,
+            frames: frames.collect(),
+            memory_bytes: record.len() + RECORD_OVERHEAD_BYTES,
+        }
+    }
+}
+
+/// What a subscriber needs next.
+pub(super) enum Continuation {
+    Batch(Arc<FramedRecord>),
+    Snapshot,
+    /// Nothing, because it is level with this node or ahead of it.
+    Wait,
+    Diverged,
+}
+
+struct CachedSnapshot {
+    record: Arc<FramedRecord>,
+    adopted_at_unix_ms: u64,
+    requested_at: MonotonicTime,
+}
+
+pub(super) struct History {
+    /// Consecutive, and the last ends at the state's cursor.
+    batches: VecDeque<Arc<FramedRecord>>,
+    memory_bytes: usize,
+    max_memory_bytes: usize,
+    snapshot: Option<CachedSnapshot>,
+}
+
+impl History {
+    pub(super) const fn new(max_memory_bytes: usize) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            memory_bytes: 0,
+            max_memory_bytes,
+            snapshot: None,
+        }
+    }
+
+    /// Appends a batch. The newest is always kept, even if it alone exceeds the limit.
+    pub(super) fn push_batch(&mut self, previous: Cursor, cursor: Cursor, record: &Bytes) {
+        let batch = FramedRecord::new(previous, cursor, record);
+        self.memory_bytes += batch.memory_bytes;
+        while self.memory_bytes > self.max_memory_bytes
+            && let Some(oldest) = self.batches.pop_front()
+        {
+            self.memory_bytes -= oldest.memory_bytes;
+        }
+        self.batches.push_back(Arc::new(batch));
+    }
+
+    pub(super) fn clear(&mut self) {
+        *self = Self::new(self.max_memory_bytes);
+    }
+
+    pub(super) fn find_continuation(
+        &self,
+        state: &LogState,
+        cursor: &Cursor,
+        adopted_at_unix_ms: u64,
+    ) -> Continuation {
+        let relation = state.compare_cursor(cursor);
+        if matches!(relation, Relation::Equal | Relation::Ahead) {
+            return Continuation::Wait;
+        }
+        // Replaying from the start would create, for a moment, every rule that has since ended.
+        if cursor.is_empty() {
+            return Continuation::Snapshot;
+        }
+        if let Some(batch) = self.find_batch(cursor) {
+            return Continuation::Batch(Arc::clone(batch));
+        }
+        // A cursor within the retained revisions that starts no batch has a different running hash.
+        let is_compacted = self
+            .batches
+            .front()
+            .is_none_or(|oldest| cursor.revision < oldest.previous.revision);
+        if relation == Relation::Behind && is_compacted
+            || state.adopted_at_unix_ms() > adopted_at_unix_ms
+        {
+            Continuation::Snapshot
+        } else {
+            Continuation::Diverged
+        }
+    }
+
+    fn find_batch(&self, previous: &Cursor) -> Option<&Arc<FramedRecord>> {
+        let starts_at_previous = |batch: &&Arc<FramedRecord>| batch.previous == *previous;
+        self.batches.back().filter(starts_at_previous).or_else(|| {
+            let index = self
+                .batches
+                .partition_point(|batch| batch.previous.revision < previous.revision);
+            self.batches.get(index).filter(starts_at_previous)
+        })
+    }
+
+    /// Returns a snapshot that the retained batches continue. A fleet that reconnects at once
+    /// shares one encoding.
+    pub(super) fn get_snapshot(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+    ) -> Arc<FramedRecord> {
+        let adopted_at_unix_ms = state.adopted_at_unix_ms();
+        let record = self
+            .snapshot
+            .take()
+            .filter(|cached| cached.adopted_at_unix_ms == adopted_at_unix_ms)
+            .map(|cached| cached.record)
+            .filter(|record| {
+                record.cursor == state.cursor() || self.find_batch(&record.cursor).is_some()
+            })
+            .unwrap_or_else(|| {
+                Arc::new(FramedRecord::new(
+                    Cursor::default(),
+                    state.cursor(),
+                    &state.encode_snapshot(),
+                ))
+            });
+        self.snapshot = Some(CachedSnapshot {
+            record: Arc::clone(&record),
+            adopted_at_unix_ms,
+            requested_at: now,
+        });
+        record
+    }
+
+    pub(super) fn release_unused_snapshot(&mut self, now: MonotonicTime) {
+        self.snapshot.take_if(|cached| {
+            Arc::strong_count(&cached.record) == 1 && now - cached.requested_at > SNAPSHOT_RETENTION
+        });
+    }
+
+    pub(super) const fn has_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+}

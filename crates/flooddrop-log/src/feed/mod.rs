@@ -1,0 +1,309 @@
+//! The serving half of the stream, which replicas and relays share.
+
+mod downstream;
+mod history;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{
+    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, SiteId,
+};
+use serde::Serialize;
+
+use self::downstream::{Downstream, Subscription};
+use self::history::History;
+use crate::format::{decode, encode};
+use crate::message::{
+    Advertisement, ReplyMessage, RequestMessage, SubscriberMessage, UpstreamMessage,
+};
+use crate::{Cursor, LogState};
+
+const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// A subscriber that was sent nothing for this long is sent the status, so that it can tell a dead
+/// upstream from one that waits for a leader.
+const SUBSCRIBED_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(130);
+const STANDBY_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(450);
+/// A connection that sends nothing, or reads nothing, for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CONNECTIONS_PER_SERVER: usize = 4;
+
+/// What a replica or a relay serves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct FeedStatistics {
+    /// The open inbound connections, standby ones included.
+    pub connection_count: usize,
+    /// The connections that receive the stream.
+    pub subscriber_count: usize,
+    /// The snapshots sent since the start.
+    pub sent_snapshot_count: u64,
+    /// The connections closed for a malformed frame or a wrong or revoked identity.
+    pub refused_connection_count: u64,
+}
+
+pub(crate) struct Feed {
+    /// A relay serves only its own site.
+    required_site: Option<SiteId>,
+    downstreams: BTreeMap<ConnectionId, Downstream>,
+    history: History,
+    advertisement: Advertisement,
+    /// Set on a relay that has diverged. Subscribers that are level with it have diverged too.
+    pub(crate) diverged_from: Option<Cursor>,
+    next_timer_at: MonotonicTime,
+    statistics: FeedStatistics,
+    commands: VecDeque<LinkCommand>,
+}
+
+impl Feed {
+    pub(crate) fn new(required_site: Option<SiteId>, history_bytes: usize) -> Self {
+        Self {
+            required_site,
+            downstreams: BTreeMap::new(),
+            history: History::new(history_bytes),
+            advertisement: Advertisement::default(),
+            diverged_from: None,
+            next_timer_at: MonotonicTime::ZERO,
+            statistics: FeedStatistics::default(),
+            commands: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn poll_link_command(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    pub(crate) fn poll_timeout(&self) -> MonotonicTime {
+        if self.downstreams.is_empty() && !self.history.has_snapshot() {
+            MonotonicTime::MAX
+        } else {
+            self.next_timer_at
+        }
+    }
+
+    pub(crate) fn get_statistics(&self) -> FeedStatistics {
+        FeedStatistics {
+            connection_count: self.downstreams.len(),
+            subscriber_count: self
+                .downstreams
+                .values()
+                .filter(|downstream| downstream.subscription.is_some())
+                .count(),
+            ..self.statistics
+        }
+    }
+
+    /// Handles an event of an inbound connection, and returns a request for the caller to handle.
+    pub(crate) fn handle_link_event(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        event: LinkEvent,
+    ) -> Option<(ConnectionId, PeerIdentity, RequestMessage)> {
+        match event {
+            LinkEvent::Connected(connection, peer) => {
+                self.accept_connection(now, state, connection, peer);
+            }
+            LinkEvent::Closed(connection) => {
+                self.downstreams.remove(&connection);
+            }
+            LinkEvent::Flushed(connection) => {
+                self.downstreams.get_mut(&connection)?.handle_flushed();
+                self.resume_stream(now, state, connection);
+            }
+            LinkEvent::Frame(connection, frame) => {
+                let downstream = self.downstreams.get_mut(&connection)?;
+                downstream.last_heard_at = now;
+                match decode(&frame) {
+                    Ok(SubscriberMessage::Keepalive) => {}
+                    Ok(SubscriberMessage::Subscribe {
+                        cursor,
+                        adopted_at_unix_ms,
+                    }) => {
+                        downstream.subscription =
+                            Some(Subscription::new(cursor, adopted_at_unix_ms));
+                        self.resume_stream(now, state, connection);
+                    }
+                    Ok(SubscriberMessage::Unsubscribe) => downstream.subscription = None,
+                    Ok(SubscriberMessage::Request(request)) => {
+                        return Some((connection, downstream.peer, request));
+                    }
+                    Err(error) => {
+                        tracing::warn!(peer = %downstream.peer, %error, "closing a rule log connection");
+                        self.downstreams.remove(&connection);
+                        self.refuse_connection(connection);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn accept_connection(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        connection: ConnectionId,
+        peer: PeerIdentity,
+    ) {
+        if peer.role != Role::Agent
+            || self.required_site.is_some_and(|site| site != peer.site)
+            || state.revoked_servers().contains(&peer.server)
+        {
+            return self.refuse_connection(connection);
+        }
+        // The older connections of a server that reconnects are half-open, so the newest stays.
+        let siblings: Vec<_> = self
+            .downstreams
+            .iter()
+            .filter(|(_, other)| other.peer == peer)
+            .map(|(id, _)| *id)
+            .collect();
+        if siblings.len() >= MAX_CONNECTIONS_PER_SERVER {
+            self.downstreams.remove(&siblings[0]);
+            self.commands.push_back(LinkCommand::Close(siblings[0]));
+        }
+        let mut downstream = Downstream::new(now, connection, peer);
+        downstream.send_frame(now, self.encode_status(None), &mut self.commands);
+        self.downstreams.insert(connection, downstream);
+    }
+
+    fn refuse_connection(&mut self, connection: ConnectionId) {
+        self.statistics.refused_connection_count += 1;
+        self.commands.push_back(LinkCommand::Close(connection));
+    }
+
+    fn resume_stream(&mut self, now: MonotonicTime, state: &LogState, connection: ConnectionId) {
+        if let Some(downstream) = self.downstreams.get_mut(&connection) {
+            self.statistics.sent_snapshot_count +=
+                downstream.send_backlog(now, state, &mut self.history, &mut self.commands);
+            if self.advertisement.is_current && downstream.is_level_with(state) {
+                downstream.send_frame(now, encode_tick(state), &mut self.commands);
+            }
+        }
+    }
+
+    /// Streams the batch that led from `previous` to `state`.
+    pub(crate) fn publish_batch(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        previous: Cursor,
+        record: &Bytes,
+    ) {
+        self.history.push_batch(previous, state.cursor(), record);
+        self.send_backlogs(now, state);
+    }
+
+    /// Resynchronizes every subscriber after a snapshot replaced the state.
+    pub(crate) fn publish_snapshot(&mut self, now: MonotonicTime, state: &LogState) {
+        self.history.clear();
+        self.send_backlogs(now, state);
+    }
+
+    fn send_backlogs(&mut self, now: MonotonicTime, state: &LogState) {
+        for downstream in self.downstreams.values_mut() {
+            self.statistics.sent_snapshot_count +=
+                downstream.send_backlog(now, state, &mut self.history, &mut self.commands);
+        }
+    }
+
+    pub(crate) fn publish_tick(&mut self, now: MonotonicTime, state: &LogState) {
+        let mut frame = None;
+        for downstream in self.downstreams.values_mut() {
+            if downstream.is_level_with(state) && downstream.has_send_window() {
+                let frame = frame.get_or_insert_with(|| encode_tick(state));
+                downstream.send_frame(now, frame.clone(), &mut self.commands);
+            }
+        }
+    }
+
+    pub(crate) fn send_reply(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        relay_connection: Option<u64>,
+        message: ReplyMessage,
+    ) {
+        if let Some(downstream) = self.downstreams.get_mut(&connection) {
+            let message = UpstreamMessage::Reply {
+                relay_connection,
+                message,
+            };
+            downstream.send_frame(now, encode(&message), &mut self.commands);
+        }
+    }
+
+    pub(crate) fn set_advertisement(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        advertisement: Advertisement,
+    ) {
+        if advertisement != self.advertisement {
+            self.advertisement = advertisement;
+            self.send_statuses(now, state, |_| true);
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: MonotonicTime, state: &LogState) {
+        if now < self.next_timer_at {
+            return;
+        }
+        self.next_timer_at = now + TIMER_INTERVAL;
+        self.history.release_unused_snapshot(now);
+        self.downstreams.retain(|&connection, downstream| {
+            let should_close = now - downstream.last_heard_at.min(downstream.last_sent_at)
+                > IDLE_TIMEOUT
+                || state.revoked_servers().contains(&downstream.peer.server);
+            self.commands
+                .extend(should_close.then_some(LinkCommand::Close(connection)));
+            !should_close
+        });
+        self.send_statuses(now, state, |downstream| {
+            let interval = if downstream.subscription.is_some() {
+                SUBSCRIBED_KEEPALIVE_INTERVAL
+            } else {
+                STANDBY_KEEPALIVE_INTERVAL
+            };
+            now - downstream.last_sent_at >= interval && downstream.has_send_window()
+        });
+    }
+
+    fn send_statuses(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        is_due: impl Fn(&Downstream) -> bool,
+    ) {
+        let frame = self.encode_status(None);
+        let diverged_frame = self.encode_status(self.diverged_from.or(Some(state.cursor())));
+        for downstream in self
+            .downstreams
+            .values_mut()
+            .filter(|downstream| is_due(downstream))
+        {
+            let is_diverged = match self.diverged_from {
+                Some(_) => downstream.is_level_with(state),
+                // A node that is not current may be the one that has diverged.
+                None => downstream.is_diverged() && self.advertisement.is_current,
+            };
+            let frame = if is_diverged { &diverged_frame } else { &frame };
+            downstream.send_frame(now, frame.clone(), &mut self.commands);
+        }
+    }
+
+    fn encode_status(&self, diverged_from: Option<Cursor>) -> Bytes {
+        encode(&UpstreamMessage::Status {
+            advertisement: self.advertisement,
+            diverged_from,
+        })
+    }
+}
+
+fn encode_tick(state: &LogState) -> Bytes {
+    encode(&UpstreamMessage::Tick {
+        cursor: state.cursor(),
+        time_ms: state.time_ms(),
+    })
+}

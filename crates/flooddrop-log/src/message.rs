@@ -1,0 +1,84 @@
+//! The frames of the Log service. Replicas and relays speak the same protocol to their subscribers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Reply, Submission};
+
+/// How much of the log an upstream reaches without going through an agent, worst first. A relay
+/// never advertises what it gets from a peer, so relays cannot sustain a cycle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Access {
+    /// Nothing.
+    #[default]
+    None,
+    /// Replicas without a leader. Another relay would do no better.
+    Leaderless,
+    /// A current follower: the stream, but no requests.
+    Follower,
+    /// The leader.
+    Leader,
+}
+
+/// What an upstream tells all of its connections, on each change and as a keepalive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Advertisement {
+    pub(crate) access: Access,
+    /// Whether the upstream has caught up with the log.
+    pub(crate) is_current: bool,
+    /// Changes whenever requests that were sent to this upstream may have been lost.
+    pub(crate) route_generation: u64,
+}
+
+/// A frame from a subscriber.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SubscriberMessage {
+    Keepalive,
+    /// Starts or restarts the stream after `cursor`.
+    Subscribe {
+        cursor: Cursor,
+        adopted_at_unix_ms: u64,
+    },
+    Unsubscribe,
+    Request(RequestMessage),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RequestMessage {
+    /// A relay's inbound connection. The reply echoes it, so the relay keeps no state per request.
+    pub(crate) relay_connection: Option<u64>,
+    pub(crate) token: Option<Arc<str>>,
+    pub(crate) submission: Submission,
+}
+
+/// A frame from a replica or a relay.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum UpstreamMessage {
+    Status {
+        advertisement: Advertisement,
+        /// The log's position, if the subscriber has changes that the log will never have.
+        diverged_from: Option<Cursor>,
+    },
+    /// A record, or part of a long one.
+    Chunk {
+        is_first: bool,
+        is_last: bool,
+        bytes: Bytes,
+    },
+    /// The leader committed `time_ms`, and the log ended at `cursor`.
+    Tick { cursor: Cursor, time_ms: u64 },
+    Reply {
+        relay_connection: Option<u64>,
+        message: ReplyMessage,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplyMessage {
+    pub(crate) request_id: u64,
+    pub(crate) reply: Reply,
+    /// The leader's position when it answered. A revision alone could be that of another log or epoch.
+    pub(crate) cursor: Cursor,
+}

@@ -1,0 +1,352 @@
+//! A replica's side of the log: serves subscribers, admits requests, and issues and applies commands.
+
+mod admission;
+mod pacer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{LinkCommand, LinkEvent, MonotonicTime, PeerIdentity};
+use serde::Serialize;
+
+use self::admission::{Admission, ReplyAddress};
+use self::pacer::{Pacer, TICK_INTERVAL};
+use crate::feed::Feed;
+use crate::format::decode;
+use crate::message::{Access, Advertisement, ReplyMessage, RequestMessage};
+use crate::{
+    Command, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation, Refusal,
+    RefusalKind, Reply, StateMachine,
+};
+
+/// A replica that has applied nothing for this long reports that it has no leader.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A new leader advertises itself for this long without a commit.
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest operation that is decoded without the operator's token.
+const MAX_PROPOSAL_BYTES: usize = 16 << 10;
+
+/// Returns whether a bearer token is the operator's, with write access.
+pub type TokenVerifier = Arc<dyn Fn(&str) -> bool + Send + Sync>;
+
+/// The settings of a [`LogServer`].
+#[derive(Clone)]
+pub struct ServerConfig {
+    /// What this replica proposes if it leads an empty log.
+    pub genesis: Genesis,
+    /// The wall-clock time at the server's creation. Only an empty log uses it.
+    pub start_unix_ms: u64,
+    /// Checks the token of each operator's request.
+    pub verify_token: TokenVerifier,
+    /// The memory for recent batches; normally [`Self::DEFAULT_HISTORY_BYTES`].
+    pub history_bytes: usize,
+}
+
+impl ServerConfig {
+    /// About twice a snapshot of 100,000 rules. A subscriber further behind is current sooner with
+    /// the snapshot.
+    pub const DEFAULT_HISTORY_BYTES: usize = 12 << 20;
+}
+
+/// Gauges, and counters since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ServerStatistics {
+    /// The subscribers.
+    pub feed: FeedStatistics,
+    /// The requests admitted and not yet committed.
+    pub pending_request_count: usize,
+    /// The requests that this replica answered as saved.
+    pub saved_request_count: u64,
+    /// The requests that this replica answered as refused.
+    pub refusal_counts: BTreeMap<RefusalKind, u64>,
+}
+
+/// The rule log on one replica, without I/O or consensus.
+///
+/// After each call that takes `now`, drain [`Self::poll_command`] and [`Self::poll_link_command`].
+pub struct LogServer {
+    config: ServerConfig,
+    machine: StateMachine,
+    feed: Feed,
+    admission: Admission,
+    pacer: Pacer,
+    epoch: u64,
+    is_serving: bool,
+    leader_since: Option<MonotonicTime>,
+    leadership_count: u64,
+    /// A log time, and a local time at which it had been reached.
+    clock_anchor: (u64, MonotonicTime),
+    last_applied_at: Option<MonotonicTime>,
+    next_tick_at: MonotonicTime,
+    next_request_expiry_at: MonotonicTime,
+    statistics: ServerStatistics,
+}
+
+impl LogServer {
+    /// Creates a follower with an empty log.
+    pub fn new(config: ServerConfig, now: MonotonicTime) -> Self {
+        Self {
+            machine: StateMachine::default(),
+            feed: Feed::new(None, config.history_bytes),
+            admission: Admission::default(),
+            pacer: Pacer::default(),
+            epoch: 0,
+            is_serving: true,
+            leader_since: None,
+            leadership_count: 0,
+            clock_anchor: (config.start_unix_ms, now),
+            last_applied_at: None,
+            next_tick_at: now,
+            next_request_expiry_at: now,
+            statistics: ServerStatistics::default(),
+            config,
+        }
+    }
+
+    /// Returns the applied state.
+    pub const fn state(&self) -> &LogState {
+        self.machine.state()
+    }
+
+    /// Returns the gauges and counters.
+    pub fn get_statistics(&self) -> ServerStatistics {
+        ServerStatistics {
+            feed: self.feed.get_statistics(),
+            pending_request_count: self.admission.pending_count(),
+            ..self.statistics.clone()
+        }
+    }
+
+    /// Says whether consensus accepts this replica's commands. A change drops the pending requests,
+    /// which their senders then repeat, so pass `false` first if only the term changed.
+    pub fn set_leader(&mut self, now: MonotonicTime, is_leader: bool) {
+        if is_leader != self.leader_since.is_some() {
+            self.leader_since = is_leader.then_some(now);
+            self.leadership_count += u64::from(is_leader);
+            (self.admission, self.pacer) = Default::default();
+            self.update_advertisement(now);
+        }
+    }
+
+    /// Says whether this replica can vouch for its state. If not, agents choose another upstream.
+    pub fn set_serving(&mut self, now: MonotonicTime, is_serving: bool) {
+        self.is_serving = is_serving;
+        self.update_advertisement(now);
+    }
+
+    /// Makes this replica's next command start `epoch`, unless the log has reached it. After a
+    /// recovery, pass a number above every earlier epoch, such as the Unix time in milliseconds.
+    pub const fn set_epoch(&mut self, epoch: u64) {
+        self.epoch = epoch;
+    }
+
+    /// Handles an event of an inbound connection of the Log service.
+    pub fn handle_link_event(&mut self, now: MonotonicTime, event: LinkEvent) {
+        let Some((connection, peer, request)) =
+            self.feed
+                .handle_link_event(now, self.machine.state(), event)
+        else {
+            return;
+        };
+        // A follower does not answer: its advertisement makes the sender repeat the request elsewhere.
+        if self.leader_since.is_some() {
+            let address = ReplyAddress {
+                connection,
+                relay_connection: request.relay_connection,
+            };
+            let request_id = request.submission.request_id;
+            if let Err(refusal) = self.admit_request(now, address, peer, request) {
+                self.send_reply(now, address, request_id, Err(refusal));
+            }
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        now: MonotonicTime,
+        address: ReplyAddress,
+        peer: PeerIdentity,
+        request: RequestMessage,
+    ) -> Result<(), Refusal> {
+        let RequestMessage {
+            token,
+            mut submission,
+            ..
+        } = request;
+        submission.author.site = peer.site;
+        if address.relay_connection.is_none()
+            || self.state().revoked_servers().contains(&peer.server)
+        {
+            submission.author.server = peer.server;
+        }
+        self.machine.check_author(&submission.author)?;
+        let is_operator = token.is_some_and(|token| (self.config.verify_token)(&token));
+        let operation = (is_operator || submission.operation.len() <= MAX_PROPOSAL_BYTES)
+            .then(|| decode::<Operation>(&submission.operation))
+            .transpose()?
+            .filter(|operation| is_operator || !operation.needs_operator_token())
+            .ok_or_else(|| {
+                RefusalKind::Unauthorized.with_message("the operation needs the operator's token")
+            })?;
+        self.admission
+            .admit_request(now, address, operation.get_priority(), submission)?;
+        if let Operation::Propose(proposal) = &operation {
+            self.pacer.is_expedited |= self
+                .machine
+                .state()
+                .rules()
+                .find_covering(&proposal.matcher)
+                .is_none();
+        }
+        Ok(())
+    }
+
+    fn send_reply(
+        &mut self,
+        now: MonotonicTime,
+        address: ReplyAddress,
+        request_id: u64,
+        reply: Reply,
+    ) {
+        match &reply {
+            Ok(_) => self.statistics.saved_request_count += 1,
+            Err(refusal) => {
+                *self
+                    .statistics
+                    .refusal_counts
+                    .entry(refusal.kind)
+                    .or_default() += 1;
+            }
+        }
+        let message = ReplyMessage {
+            request_id,
+            reply,
+            cursor: self.state().cursor(),
+        };
+        self.feed
+            .send_reply(now, address.connection, address.relay_connection, message);
+    }
+
+    /// Returns the next command for the I/O layer.
+    pub fn poll_link_command(&mut self) -> Option<LinkCommand> {
+        self.feed.poll_link_command()
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_command`].
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let timeout = self.feed.poll_timeout().min(self.next_request_expiry_at);
+        self.get_next_command_time()
+            .map_or(timeout, |time| time.min(timeout))
+    }
+
+    fn get_next_command_time(&self) -> Option<MonotonicTime> {
+        self.leader_since.map(|_| {
+            self.pacer
+                .get_next_command_time(self.admission.has_queued_requests())
+        })
+    }
+
+    /// Sends keepalives, and expires connections and requests.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.update_advertisement(now);
+        self.feed.handle_timeout(now, self.machine.state());
+        if now >= self.next_request_expiry_at {
+            self.next_request_expiry_at = now + REQUEST_EXPIRY_INTERVAL;
+            self.admission.expire_requests(now);
+        }
+    }
+
+    /// Returns the leader's next consensus entry, if one is due. Entries need no response, and
+    /// losing one at a change of leader is safe.
+    pub fn poll_command(&mut self, now: MonotonicTime) -> Option<Bytes> {
+        if now < self.get_next_command_time()? {
+            return None;
+        }
+        let command = Command {
+            time_ms: self.read_log_clock_ms(now),
+            epoch: self.epoch,
+            genesis: self
+                .state()
+                .cursor()
+                .is_empty()
+                .then(|| self.config.genesis.clone()),
+            submissions: self.admission.take_submissions(),
+        };
+        self.pacer.record_command(now, command.submissions.len());
+        Some(command.encode())
+    }
+
+    /// Never runs ahead of the previous leader's clock, so a change of leader expires nothing early.
+    fn read_log_clock_ms(&self, now: MonotonicTime) -> u64 {
+        let (time_ms, reached_at) = self.clock_anchor;
+        time_ms.saturating_add(now.as_millis().saturating_sub(reached_at.as_millis()))
+    }
+
+    /// Applies the next committed entry, streams its changes and answers its requests.
+    pub fn apply(&mut self, now: MonotonicTime, entry: &[u8]) -> Result<(), FormatError> {
+        let command = Command::decode(entry)?;
+        let previous = self.state().cursor();
+        let applied = self.machine.apply(&command);
+        let state = self.machine.state();
+        match self.read_log_clock_ms(now).checked_sub(state.time_ms()) {
+            // An anchor from before the log's first command is this replica's own wall clock.
+            Some(latency_ms) if self.leader_since.is_some() && !previous.is_empty() => {
+                self.pacer.commit_latency = Duration::from_millis(latency_ms);
+            }
+            _ => self.clock_anchor = (state.time_ms(), now),
+        }
+        self.last_applied_at = Some(now);
+        if let Some(record) = &applied.record {
+            self.feed.publish_batch(now, state, previous, record);
+        }
+        if command.submissions.is_empty() || now >= self.next_tick_at {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.feed.publish_tick(now, state);
+        }
+        for (submission, reply) in command.submissions.iter().zip(applied.replies) {
+            if let Some(address) = self.admission.complete_request(submission.request_id) {
+                self.send_reply(now, address, submission.request_id, reply);
+            }
+        }
+        self.update_advertisement(now);
+        Ok(())
+    }
+
+    /// Copies the state machine, to be encoded on another thread.
+    pub fn build_snapshot(&self) -> MachineSnapshot {
+        self.machine.build_snapshot()
+    }
+
+    /// Replaces the state machine, and resynchronizes the subscribers.
+    pub fn install_snapshot(&mut self, now: MonotonicTime, machine: StateMachine) {
+        self.machine = machine;
+        let state = self.machine.state();
+        if !state.cursor().is_empty() {
+            self.clock_anchor = (state.time_ms(), now);
+        }
+        self.feed.publish_snapshot(now, state);
+    }
+
+    fn update_advertisement(&mut self, now: MonotonicTime) {
+        let is_current = self.is_serving
+            && self
+                .last_applied_at
+                .is_some_and(|time| now - time < STALL_TIMEOUT);
+        let access = match self.leader_since {
+            _ if !self.is_serving => Access::Leaderless,
+            Some(since) if is_current || now - since < FIRST_COMMIT_TIMEOUT => Access::Leader,
+            None if is_current => Access::Follower,
+            _ => Access::Leaderless,
+        };
+        let advertisement = Advertisement {
+            access,
+            is_current,
+            route_generation: self.leadership_count,
+        };
+        self.feed
+            .set_advertisement(now, self.machine.state(), advertisement);
+    }
+}

@@ -1,0 +1,56 @@
+//! When the leader issues its next command. Each batch wakes every server of the fleet, so the
+//! batch rate, and not the operation rate, sets the cost of the fan-out.
+
+use std::time::Duration;
+
+use flooddrop_core::MonotonicTime;
+
+/// The longest time between commands. It is the resolution of expiry.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// The longest that a new flood's rule waits for the next command.
+const EXPEDITED_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The operation rate at which the interval reaches its maximum.
+const FULL_BATCHING_RATE_PER_S: f64 = 3000.0;
+const RATE_TIME_CONSTANT_S: f64 = 0.25;
+/// Batching may always add this fraction of the commit latency.
+const COMMIT_LATENCY_DIVISOR: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    last_command_at: Option<MonotonicTime>,
+    operation_rate_per_s: f64,
+    pub(super) commit_latency: Duration,
+    /// Set while a proposal for a new rule is queued.
+    pub(super) is_expedited: bool,
+}
+
+impl Pacer {
+    pub(super) fn get_next_command_time(&self, has_queued_requests: bool) -> MonotonicTime {
+        let interval = if has_queued_requests {
+            let load = (self.operation_rate_per_s / FULL_BATCHING_RATE_PER_S).min(1.0);
+            let limit = if self.is_expedited {
+                EXPEDITED_BATCH_INTERVAL
+            } else {
+                MAX_BATCH_INTERVAL
+            };
+            MAX_BATCH_INTERVAL
+                .mul_f64(load * load)
+                .max(self.commit_latency / COMMIT_LATENCY_DIVISOR)
+                .min(limit)
+        } else {
+            TICK_INTERVAL
+        };
+        self.last_command_at
+            .map_or(MonotonicTime::ZERO, |last| last + interval)
+    }
+
+    pub(super) fn record_command(&mut self, now: MonotonicTime, operation_count: usize) {
+        let elapsed_s = (now - self.last_command_at.unwrap_or(now)).as_secs_f64();
+        self.operation_rate_per_s = (self.operation_rate_per_s * RATE_TIME_CONSTANT_S
+            + operation_count as f64)
+            / (RATE_TIME_CONSTANT_S + elapsed_s);
+        self.last_command_at = Some(now);
+        self.is_expedited = false;
+    }
+}

@@ -1,0 +1,38 @@
+//! The bound on a class of unanswered requests.
+
+use crate::{Refusal, RefusalKind};
+
+const MAX_PENDING_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    request_count: usize,
+    byte_count: usize,
+}
+
+impl Usage {
+    /// Counts a request at the node called `location`, or refuses it as overload.
+    pub(crate) fn add_request(
+        &mut self,
+        location: &str,
+        byte_count: usize,
+        max_request_count: usize,
+    ) -> Result<(), Refusal> {
+        if self.request_count >= max_request_count
+            || self.byte_count + byte_count > MAX_PENDING_BYTES
+        {
+            return Err(RefusalKind::Overloaded.with_message(format!(
+                "{location} is overloaded: {} requests of this priority ({} bytes) are pending; retry later",
+                self.request_count, self.byte_count
+            )));
+        }
+        self.request_count += 1;
+        self.byte_count += byte_count;
+        Ok(())
+    }
+
+    pub(crate) const fn remove_request(&mut self, byte_count: usize) {
+        self.request_count -= 1;
+        self.byte_count -= byte_count;
+    }
+}
