@@ -143,6 +143,12 @@ impl Serialize for RuleTable {
 impl<'de> Deserialize<'de> for RuleTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let rules = Vec::<EncodedRule>::deserialize(deserializer)?;
+        let numbers = rules.iter().map(|rule| rule.decode_id().number());
+        if !numbers.is_sorted_by(|earlier, later| earlier < later) {
+            return Err(serde::de::Error::custom(
+                "the rule IDs of a snapshot do not increase",
+            ));
+        }
         Ok(Self {
             automatic_index: rules.iter().filter_map(build_index_key).collect(),
             rules: rules

@@ -6,6 +6,7 @@ mod upstream;
 mod upstream_set;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,9 @@ use crate::{
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval while the last tick's age is in [`FAILOVER_TICK_AGES`].
+const FAILOVER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+const FAILOVER_TICK_AGES: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
 /// A server is connected for this long after a tick of the leader at its own position.
 const TICK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a new server waits to learn its site's members, without which it would rank first.
@@ -247,13 +251,11 @@ impl LogClient {
     }
 
     fn get_maintenance_time(&self) -> MonotonicTime {
-        let selected = self
-            .upstreams
-            .get_selected()
-            .filter(|_| !self.is_maintenance_deferred);
-        selected
-            .map_or(MonotonicTime::MAX, Upstream::get_silence_deadline)
-            .min(self.next_maintenance_at)
+        if self.is_maintenance_deferred {
+            self.next_maintenance_at
+        } else {
+            self.next_maintenance_at.min(self.upstreams.poll_timeout())
+        }
     }
 
     /// Detects failed upstreams, reconnects, sends keepalives and times out requests.
@@ -265,7 +267,15 @@ impl LogClient {
             if self.is_maintenance_deferred {
                 self.next_maintenance_at = now + STALL_THRESHOLD;
             } else {
-                self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                let is_failing_over = self
+                    .last_tick_at
+                    .is_some_and(|time| FAILOVER_TICK_AGES.contains(&(now - time)));
+                self.next_maintenance_at = now
+                    + if is_failing_over {
+                        FAILOVER_MAINTENANCE_INTERVAL
+                    } else {
+                        MAINTENANCE_INTERVAL
+                    };
                 self.upstreams.detect_failures(now, &self.state);
                 self.update_links(now);
                 if self.barrier == Barrier::Unsent {
@@ -323,10 +333,11 @@ impl LogClient {
         connection: ConnectionId,
         frame: &[u8],
     ) -> Result<(), RecordError> {
+        let replica_delay = self.upstreams.topology.get_replica_delay();
         let Some(upstream) = self.upstreams.get_mut(connection) else {
             return Ok(());
         };
-        let mut needs_update = upstream.record_frame(now);
+        let mut needs_update = upstream.record_frame(now, replica_delay);
         match decode(frame)? {
             UpstreamMessage::Status {
                 advertisement,
@@ -413,8 +424,9 @@ impl LogClient {
             return;
         }
         let has_subscribers = self.feed.get_statistics().subscriber_count > 0;
+        let is_current = self.is_connected(now);
         self.upstreams
-            .select_upstream(now, &self.state, has_subscribers);
+            .select_upstream(now, &self.state, has_subscribers, is_current);
         self.upstreams.update_connections(now, &self.state);
         let relay_route = self.upstreams.find_route(true);
         self.relay_route_generation += u64::from(relay_route != self.relay_route);
@@ -425,7 +437,7 @@ impl LogClient {
             .and_then(|upstream| upstream.diverged_from);
         let advertisement = Advertisement {
             access: self.upstreams.get_direct_access(),
-            is_current: self.is_connected(now),
+            is_current,
             route_generation: self.relay_route_generation,
         };
         self.feed.set_advertisement(now, &self.state, advertisement);

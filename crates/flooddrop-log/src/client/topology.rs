@@ -124,6 +124,17 @@ impl Topology {
         }
     }
 
+    /// Returns how long this server leaves a replica unused once it is reachable. When an outage
+    /// ends, a relay reconnects in this time, and fetches the backlog once for the site.
+    pub(super) fn get_replica_delay(&self) -> Option<Duration> {
+        let delay_ms = if self.is_candidate() {
+            25 * self.own_rank as u64
+        } else {
+            1000
+        };
+        (self.own_rank >= RELAY_COUNT).then_some(Duration::from_millis(delay_ms))
+    }
+
     /// Returns the delay after a failed connection. For a replica it grows with the rank, so that
     /// a relay is the first to reconnect after an outage, and the other servers no longer need to.
     pub(super) fn get_retry_delay(&self, is_replica: bool) -> Duration {

@@ -24,7 +24,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough to try the other relay and both standbys before a stale upstream is tried again.
 const STALE_AVOIDANCE: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(700);
+/// An upstream answers a subscription at once. This is allowed on top of the round trip.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Above a snapshot at the largest `rule_limit`.
 const MAX_RECORD_BYTES: usize = 1 << 30;
 
@@ -36,13 +37,12 @@ pub(super) struct Upstream {
     pub(super) is_subscribed: bool,
     /// When the client's topology last included this upstream.
     pub(super) last_required_at: MonotonicTime,
-    pub(super) connected_at: Option<MonotonicTime>,
+
     last_progress_at: MonotonicTime,
     /// The duration of the handshake, which bounds the round trip.
     handshake_duration: Duration,
     last_heard_at: MonotonicTime,
-    /// When the upstream has acted on the subscription, at the latest.
-    subscription_active_at: MonotonicTime,
+    subscribed_at: MonotonicTime,
     next_keepalive_at: MonotonicTime,
     last_tick_time_ms: Option<u64>,
     is_silent: bool,
@@ -59,11 +59,11 @@ impl Upstream {
             diverged_from: None,
             is_subscribed: false,
             last_required_at: now,
-            connected_at: None,
+
             last_progress_at: now,
             handshake_duration: Duration::ZERO,
             last_heard_at: now,
-            subscription_active_at: now,
+            subscribed_at: now,
             next_keepalive_at: now + KEEPALIVE_INTERVAL,
             last_tick_time_ms: None,
             is_silent: true,
@@ -87,12 +87,22 @@ impl Upstream {
 
     pub(super) fn handle_connected(&mut self, now: MonotonicTime) {
         self.handshake_duration = now - self.last_heard_at;
-        (self.connected_at, self.last_heard_at) = (Some(now), now);
+        self.last_heard_at = now;
     }
 
-    /// Notes a frame, and returns whether it ends a silence.
-    pub(super) fn record_frame(&mut self, now: MonotonicTime) -> bool {
+    /// Notes a frame, and returns whether it ends a silence. A replica is then left unused for
+    /// `replica_delay`.
+    pub(super) fn record_frame(
+        &mut self,
+        now: MonotonicTime,
+        replica_delay: Option<Duration>,
+    ) -> bool {
         self.last_heard_at = now;
+        if self.is_silent && self.is_replica() {
+            self.avoided_until = self
+                .avoided_until
+                .max(replica_delay.map(|delay| now + delay));
+        }
         std::mem::take(&mut self.is_silent)
     }
 
@@ -108,14 +118,23 @@ impl Upstream {
         (self.last_progress_at, self.avoided_until) = (now, None);
     }
 
-    pub(super) fn get_silence_deadline(&self) -> MonotonicTime {
+    /// Returns when [`Self::get_access`] next changes by itself.
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.get_silence_deadline()
+            .min(self.avoided_until.unwrap_or(MonotonicTime::MAX))
+    }
+
+    fn get_silence_deadline(&self) -> MonotonicTime {
         let standby_deadline = self.last_heard_at + STANDBY_SILENCE_TIMEOUT;
         if self.is_silent {
             MonotonicTime::MAX
         } else if self.is_subscribed {
-            standby_deadline.min(
-                self.last_heard_at.max(self.subscription_active_at) + SUBSCRIBED_SILENCE_TIMEOUT,
-            )
+            let response_deadline = self.subscribed_at + self.handshake_duration + RESPONSE_TIMEOUT;
+            if self.last_heard_at <= self.subscribed_at {
+                response_deadline.min(standby_deadline)
+            } else {
+                response_deadline.max(self.last_heard_at + SUBSCRIBED_SILENCE_TIMEOUT)
+            }
         } else {
             standby_deadline
         }
@@ -154,7 +173,7 @@ impl Upstream {
 
     pub(super) fn subscribe(&mut self, now: MonotonicTime, state: &LogState) -> LinkCommand {
         (self.is_subscribed, self.last_progress_at) = (true, now);
-        self.subscription_active_at = now + self.handshake_duration.min(MAX_ROUND_TRIP);
+        self.subscribed_at = now;
         self.build_send(&SubscriberMessage::Subscribe {
             cursor: state.cursor(),
             adopted_at_unix_ms: state.adopted_at_unix_ms(),

@@ -12,10 +12,6 @@ use crate::LogState;
 use crate::format::encode;
 use crate::message::{Access, RequestMessage, SubscriberMessage};
 
-/// How long a server that no peer can subscribe to leaves a new WAN connection unused. When an
-/// outage ends, a relay reconnects in this time, and fetches the backlog once for the site.
-const DIRECT_SUBSCRIPTION_DELAY: Duration = Duration::from_secs(1);
-
 /// A connection that leads to the leader, and its route generation.
 pub(super) type Route = (ConnectionId, u64);
 
@@ -44,6 +40,14 @@ impl UpstreamSet {
 
     pub(super) fn poll_link_command(&mut self) -> Option<LinkCommand> {
         self.commands.pop_front()
+    }
+
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.upstreams
+            .iter()
+            .map(Upstream::poll_timeout)
+            .min()
+            .unwrap_or(MonotonicTime::MAX)
     }
 
     pub(super) fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Upstream> {
@@ -151,7 +155,16 @@ impl UpstreamSet {
         now: MonotonicTime,
         state: &LogState,
         has_subscribers: bool,
+        is_current: bool,
     ) {
+        for upstream in &mut self.upstreams {
+            // A subscription would make an isolated standby fetch the backlog when the outage ends.
+            if upstream.is_subscribed && upstream.advertisement.access == Access::None {
+                self.commands.push_back(upstream.unsubscribe());
+                self.selected
+                    .take_if(|selected| *selected == upstream.connection);
+            }
+        }
         let get_cost = |upstream: &Upstream| {
             let rank = (!upstream.is_replica()).then(|| {
                 self.topology
@@ -160,19 +173,26 @@ impl UpstreamSet {
             });
             self.topology.get_cost(rank, has_subscribers)
         };
-        let is_usable = |upstream: &&Upstream| {
-            upstream.get_access() >= Access::Follower
-                && (!upstream.is_replica()
-                    || self.topology.is_candidate()
-                    || upstream
-                        .connected_at
-                        .is_some_and(|time| now - time >= DIRECT_SUBSCRIPTION_DELAY))
-        };
+        let is_usable = |upstream: &&Upstream| upstream.get_access() >= Access::Follower;
         let selected = self.get_selected().filter(is_usable);
-        // Never leave a working upstream for a cheaper one that is still catching up.
+        // Finish catching up from a follower before changing to the leader.
+        if !is_current
+            && selected
+                .is_some_and(|upstream| upstream.is_replica() && upstream.diverged_from.is_none())
+        {
+            return;
+        }
+        // A peer that is catching up has already asked for the backlog. Leaving it for one that is
+        // not current, or for a replica, would fetch the backlog over the WAN again.
         let is_eligible = |upstream: &&Upstream| {
             selected.is_none_or(|selected| {
-                upstream.advertisement.is_current || !selected.advertisement.is_current
+                let needs_extra_fetch = upstream.is_replica()
+                    && get_cost(upstream) > 0
+                    && !selected.advertisement.is_current;
+                upstream.connection == selected.connection
+                    || upstream.get_access() > selected.get_access()
+                    || upstream.advertisement.is_current && !needs_extra_fetch
+                    || get_cost(upstream) == 0
             })
         };
         // Of the two relays, one that is current comes first.

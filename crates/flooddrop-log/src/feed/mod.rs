@@ -122,6 +122,11 @@ impl Feed {
                     }) => {
                         downstream.subscription =
                             Some(Subscription::new(cursor, adopted_at_unix_ms));
+                        downstream.send_frame(
+                            now,
+                            encode_status(self.advertisement, None),
+                            &mut self.commands,
+                        );
                         self.resume_stream(now, state, connection);
                     }
                     Ok(SubscriberMessage::Unsubscribe) => downstream.subscription = None,
@@ -164,7 +169,11 @@ impl Feed {
             self.commands.push_back(LinkCommand::Close(siblings[0]));
         }
         let mut downstream = Downstream::new(now, connection, peer);
-        downstream.send_frame(now, self.encode_status(None), &mut self.commands);
+        downstream.send_frame(
+            now,
+            encode_status(self.advertisement, None),
+            &mut self.commands,
+        );
         self.downstreams.insert(connection, downstream);
     }
 
@@ -276,8 +285,11 @@ impl Feed {
         state: &LogState,
         is_due: impl Fn(&Downstream) -> bool,
     ) {
-        let frame = self.encode_status(None);
-        let diverged_frame = self.encode_status(self.diverged_from.or(Some(state.cursor())));
+        let frame = encode_status(self.advertisement, None);
+        let diverged_frame = encode_status(
+            self.advertisement,
+            self.diverged_from.or(Some(state.cursor())),
+        );
         for downstream in self
             .downstreams
             .values_mut()
@@ -292,13 +304,13 @@ impl Feed {
             downstream.send_frame(now, frame.clone(), &mut self.commands);
         }
     }
+}
 
-    fn encode_status(&self, diverged_from: Option<Cursor>) -> Bytes {
-        encode(&UpstreamMessage::Status {
-            advertisement: self.advertisement,
-            diverged_from,
-        })
-    }
+fn encode_status(advertisement: Advertisement, diverged_from: Option<Cursor>) -> Bytes {
+    encode(&UpstreamMessage::Status {
+        advertisement,
+        diverged_from,
+    })
 }
 
 fn encode_tick(state: &LogState) -> Bytes {

@@ -1,0 +1,219 @@
+//! How long a rule takes to reach every server while relays, leaders and sites fail. The floor is
+//! 400 ms. `--nocapture` prints the virtual times.
+
+use std::time::Duration;
+
+use flooddrop_log::{LogState, Operation};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::*;
+use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+    LoseWan,
+}
+
+fn inject_fault(fleet: &mut Fleet, fault: Fault, server: flooddrop_core::ServerId) {
+    match fault {
+        Fault::Kill => fleet.network.kill_server(fleet.now, server),
+        Fault::Pause => fleet.network.paused_servers.extend([server]),
+        Fault::LoseWan => fleet.network.servers_without_wan.extend([server]),
+    }
+}
+
+/// Proposes from the last server of site 0, and returns the time until all running servers have the rule.
+#[track_caller]
+fn measure_propagation(fleet: &mut Fleet, timeout_ms: u64) -> Duration {
+    fleet.submit_operation(
+        *fleet.rank_agents(0).last().unwrap(),
+        build_proposal(NARROW_MATCH),
+    );
+    fleet.wait_until(Duration::from_millis(timeout_ms), |fleet| {
+        fleet
+            .iter_running_clients()
+            .all(|client| client.state().rules().len() == 1)
+    })
+}
+
+#[track_caller]
+fn assert_steady_topology(fleet: &mut Fleet, site_count: usize) {
+    fleet.run_for(Duration::from_secs(25));
+    for (index, replica) in fleet.replicas.iter().enumerate() {
+        let feed = replica.get_statistics().feed;
+        let expected_subscriber_count = if index == fleet.leader_index {
+            2 * site_count
+        } else {
+            0
+        };
+        assert_eq!(
+            (feed.subscriber_count, feed.connection_count),
+            (expected_subscriber_count, 4 * site_count)
+        );
+    }
+}
+
+#[test]
+fn a_proposal_reaches_every_server_near_the_floor() {
+    let mut fleet = Fleet::start(3, 12);
+    println!("no fault: {:?}", measure_propagation(&mut fleet, 420));
+    assert_steady_topology(&mut fleet, 3);
+}
+
+#[test]
+fn failed_relays_delay_a_rule_briefly() {
+    for (fault, server_count, timeout_ms) in [
+        (Fault::Kill, 1, 450),
+        (Fault::Kill, 2, 450),
+        (Fault::Kill, 4, 1500),
+        (Fault::Pause, 1, 800),
+        (Fault::Pause, 2, 900),
+        (Fault::LoseWan, 1, 800),
+        (Fault::LoseWan, 2, 900),
+        (Fault::LoseWan, 4, 3000),
+        (Fault::Pause, 4, 3000),
+    ] {
+        let mut fleet = Fleet::start(2, 12);
+        for index in fleet.rank_agents(0).into_iter().take(server_count) {
+            inject_fault(&mut fleet, fault, get_agent_id(index));
+        }
+        let delay = measure_propagation(&mut fleet, 9000);
+        println!("{fault:?} the first {server_count} servers: {delay:?}");
+        assert!(delay.as_millis() <= timeout_ms);
+    }
+}
+
+#[test]
+fn a_server_with_the_wan_stays_current_when_every_candidate_has_lost_it() {
+    let mut fleet = Fleet::start(2, 20);
+    let ranked = fleet.rank_agents(0);
+    fleet
+        .network
+        .servers_without_wan
+        .extend(ranked[..19].iter().copied().map(get_agent_id));
+    fleet.execute_operation(20, build_create(1)).unwrap();
+    fleet.wait_until(Duration::from_secs(5), |fleet| {
+        fleet.agents[ranked[19]].client.state().rules().len() == 1
+    });
+}
+
+#[test]
+fn a_new_leader_is_used_without_a_handshake() {
+    for fault in [Fault::Kill, Fault::Pause] {
+        let mut fleet = Fleet::start(3, 12);
+        let handshake_count = fleet.network.wan_handshake_count;
+        inject_fault(&mut fleet, fault, build_replica_endpoint(0).identity.server);
+        fleet.submit_operation(0, build_proposal(NARROW_MATCH));
+        fleet.run_for(Duration::from_secs(3));
+        fleet.elect_leader(1);
+        let delay = fleet.wait_until(Duration::from_millis(800), |fleet| {
+            fleet
+                .iter_running_clients()
+                .all(|client| client.state().rules().len() == 1)
+        });
+        println!("{fault:?} the leader: {delay:?} after the election");
+        assert_eq!(fleet.network.wan_handshake_count, handshake_count);
+    }
+}
+
+#[test]
+fn a_site_that_was_cut_off_fetches_at_most_a_few_snapshots() {
+    for partition_ms in (20_000..23_000).step_by(500) {
+        let mut fleet = Fleet::start_with_history(2, 60, 10_000);
+        fleet
+            .network
+            .servers_without_wan
+            .extend(fleet.get_site_agents(0).map(get_agent_id));
+        fleet.execute_operation(60, build_import(3000)).unwrap();
+        fleet.execute_operation(60, build_create(1)).unwrap();
+        fleet.run_for(Duration::from_millis(partition_ms));
+        assert!(!fleet.agents[0].client.is_connected(fleet.now));
+        fleet.network.servers_without_wan.clear();
+        fleet.network.wan_byte_count = 0;
+        let delay = fleet.wait_until_current(Duration::from_secs(2));
+        fleet.run_for(Duration::from_secs(3));
+        let snapshot_count =
+            fleet.network.wan_byte_count / fleet.leader_state().encode_snapshot().len();
+        println!(
+            "current {delay:?} after the partition, with {snapshot_count} snapshots over the WAN"
+        );
+        assert!(snapshot_count <= 3);
+        assert_steady_topology(&mut fleet, 2);
+    }
+}
+
+fn run_random_step(fleet: &mut Fleet, random: &mut SmallRng) {
+    let index = random.random_range(0..fleet.agents.len());
+    let server = get_agent_id(index);
+    match random.random_range(0..24) {
+        0 => inject_fault(fleet, Fault::Kill, server),
+        1 => inject_fault(fleet, Fault::Pause, server),
+        2 => inject_fault(fleet, Fault::LoseWan, server),
+        3 => fleet.network.paused_servers.clear(),
+        4 => fleet.network.servers_without_wan.clear(),
+        5 => fleet.restart_agent(index, LogState::default()),
+        6 => fleet.restart_agent(index, fleet.agents[index].client.state().clone()),
+        7 => fleet.elect_leader(index % REPLICA_COUNT),
+        8 => inject_fault(
+            fleet,
+            Fault::Pause,
+            build_replica_endpoint(index % REPLICA_COUNT)
+                .identity
+                .server,
+        ),
+        9..15 => {
+            let oldest_rule = fleet.leader_state().rules().iter().next().cloned();
+            fleet.submit_operation(
+                index,
+                oldest_rule.map_or(Operation::Barrier, |rule| {
+                    Operation::Withdraw(rule.decode_id())
+                }),
+            );
+        }
+        _ => {
+            fleet.submit_operation(
+                index,
+                build_create(fleet.now.as_millis().try_into().unwrap()),
+            );
+        }
+    }
+    fleet.run_for(Duration::from_millis(random.random_range(2..400)));
+}
+
+/// `FLOODDROP_SEED_COUNT` raises the number of seeds.
+#[test]
+fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
+    let seed_count =
+        std::env::var("FLOODDROP_SEED_COUNT").map_or(20, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut fleet =
+            Fleet::start_with_history(2, random.random_range(4..12), random.random_range(0..4000));
+        for _ in 0..150 {
+            run_random_step(&mut fleet, &mut random);
+        }
+        fleet.network.paused_servers.clear();
+        fleet.network.servers_without_wan.clear();
+        for server in fleet.network.dead_servers.clone() {
+            fleet.restart_agent(server.0 as usize, LogState::default());
+        }
+        fleet.wait_until_current(Duration::from_secs(5));
+        assert_steady_topology(&mut fleet, 2);
+        let rules = fleet.leader_state().rules();
+        let matches: std::collections::BTreeSet<_> =
+            rules.iter().map(|rule| rule.decode().matcher).collect();
+        assert_eq!(matches.len(), rules.len(), "a request was applied twice");
+        for agent in &fleet.agents {
+            assert!(agent.client.state().rules() == rules && agent.barrier_cursor.is_some());
+            let status = agent.client.get_status(fleet.now);
+            assert_eq!(
+                (status.pending_request_count, status.refused_frame_count),
+                (0, 0)
+            );
+        }
+    }
+}

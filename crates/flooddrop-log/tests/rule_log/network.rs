@@ -1,0 +1,191 @@
+//! Ordered connections in virtual time. A partition holds frames, as TCP does.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, ServerId};
+
+pub(crate) const WAN_DELAY: Duration = Duration::from_millis(100);
+const SITE_DELAY: Duration = Duration::from_millis(1);
+
+/// One end of a connection.
+type Socket = (PeerIdentity, ConnectionId);
+
+#[derive(Default)]
+pub(crate) struct Network {
+    remote_sockets: BTreeMap<Socket, Socket>,
+    /// The events on their way to each socket, with their arrival times and senders.
+    queues: BTreeMap<Socket, VecDeque<(MonotonicTime, PeerIdentity, LinkEvent)>>,
+    inbound_count: u64,
+    /// Servers that reach only their own site.
+    pub(crate) servers_without_wan: BTreeSet<ServerId>,
+    pub(crate) paused_servers: BTreeSet<ServerId>,
+    pub(crate) dead_servers: BTreeSet<ServerId>,
+    pub(crate) wan_byte_count: usize,
+    pub(crate) corrupt_frame: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
+    pub(crate) wan_handshake_count: usize,
+}
+
+fn get_delay(from: PeerIdentity, to: PeerIdentity) -> Duration {
+    if from.site == to.site {
+        SITE_DELAY
+    } else {
+        WAN_DELAY
+    }
+}
+
+impl Network {
+    pub(crate) fn is_running(&self, server: ServerId) -> bool {
+        !self.paused_servers.contains(&server) && !self.dead_servers.contains(&server)
+    }
+
+    fn push_event(
+        &mut self,
+        sent_at: MonotonicTime,
+        from: PeerIdentity,
+        to: Socket,
+        event: LinkEvent,
+    ) {
+        self.queues.entry(to).or_default().push_back((
+            sent_at + get_delay(from, to.0),
+            from,
+            event,
+        ));
+    }
+
+    pub(crate) fn execute_command(
+        &mut self,
+        now: MonotonicTime,
+        sender: PeerIdentity,
+        command: LinkCommand,
+    ) {
+        match command {
+            LinkCommand::Connect(connection, endpoint)
+                if self.dead_servers.contains(&endpoint.identity.server) =>
+            {
+                self.push_event(
+                    now,
+                    endpoint.identity,
+                    (sender, connection),
+                    LinkEvent::Closed(connection),
+                );
+            }
+            LinkCommand::Connect(connection, endpoint) => {
+                self.inbound_count += 1;
+                let (local, remote) = (
+                    (sender, connection),
+                    (endpoint.identity, ConnectionId::Inbound(self.inbound_count)),
+                );
+                self.remote_sockets
+                    .extend([(local, remote), (remote, local)]);
+                // TCP and TLS take a round trip each.
+                let delay = get_delay(sender, remote.0);
+                self.push_event(
+                    now + delay * 3,
+                    remote.0,
+                    local,
+                    LinkEvent::Connected(connection, remote.0),
+                );
+                self.push_event(
+                    now + delay * 4,
+                    sender,
+                    remote,
+                    LinkEvent::Connected(remote.1, sender),
+                );
+            }
+            LinkCommand::Send(connection, mut frame) => {
+                if let Some(corrupt_frame) = &mut self.corrupt_frame {
+                    frame = corrupt_frame(frame);
+                }
+                if let Some(&remote) = self.remote_sockets.get(&(sender, connection)) {
+                    self.push_event(now, sender, remote, LinkEvent::Frame(remote.1, frame));
+                }
+            }
+            // The marker travels behind the frames, and `take_due_events` returns it to the sender.
+            LinkCommand::Flush(connection) => {
+                if let Some(&remote) = self.remote_sockets.get(&(sender, connection)) {
+                    self.push_event(now, sender, remote, LinkEvent::Flushed(connection));
+                }
+            }
+            LinkCommand::Close(connection) => self.close_socket(now, (sender, connection)),
+        }
+    }
+
+    fn close_socket(&mut self, now: MonotonicTime, socket: Socket) {
+        self.queues.remove(&socket);
+        if let Some(remote) = self.remote_sockets.remove(&socket) {
+            self.remote_sockets.remove(&remote);
+            if let Some((_, _, LinkEvent::Connected(ConnectionId::Inbound(_), _))) =
+                self.queues.get(&remote).and_then(VecDeque::front)
+            {
+                self.queues.remove(&remote);
+            } else {
+                self.push_event(now, socket.0, remote, LinkEvent::Closed(remote.1));
+            }
+        }
+    }
+
+    pub(crate) fn kill_server(&mut self, now: MonotonicTime, server: ServerId) {
+        self.dead_servers.insert(server);
+        let sockets: Vec<_> = self
+            .remote_sockets
+            .keys()
+            .chain(self.queues.keys())
+            .filter(|socket| socket.0.server == server)
+            .copied()
+            .collect();
+        for socket in sockets {
+            self.close_socket(now, socket);
+        }
+    }
+
+    pub(crate) fn count_queued_bytes(&self, server: ServerId) -> usize {
+        let events = self
+            .queues
+            .iter()
+            .filter(|(socket, _)| socket.0.server == server)
+            .flat_map(|(_, queue)| queue);
+        events
+            .map(|(_, _, event)| {
+                if let LinkEvent::Frame(_, frame) = event {
+                    frame.len()
+                } else {
+                    0
+                }
+            })
+            .sum()
+    }
+
+    pub(crate) fn take_due_events(&mut self, now: MonotonicTime) -> Vec<(PeerIdentity, LinkEvent)> {
+        let mut events = Vec::new();
+        self.queues.retain(|&(receiver, _), queue| {
+            while let Some((_, sender, event)) = queue.pop_front_if(|(arrival, sender, _)| {
+                let is_cut_off = sender.site != receiver.site
+                    && [sender.server, receiver.server]
+                        .iter()
+                        .any(|server| self.servers_without_wan.contains(server));
+                *arrival <= now && !is_cut_off && !self.paused_servers.contains(&receiver.server)
+            }) {
+                match &event {
+                    _ if sender.site == receiver.site => {}
+                    LinkEvent::Frame(_, frame) => self.wan_byte_count += frame.len(),
+                    LinkEvent::Connected(ConnectionId::Inbound(_), _) => {
+                        self.wan_handshake_count += 1;
+                    }
+                    _ => {}
+                }
+                events.push((
+                    if matches!(event, LinkEvent::Flushed(_)) {
+                        sender
+                    } else {
+                        receiver
+                    },
+                    event,
+                ));
+            }
+            !queue.is_empty()
+        });
+        events
+    }
+}

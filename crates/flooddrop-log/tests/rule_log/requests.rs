@@ -1,0 +1,151 @@
+//! Authorization, retransmission, timeouts and overload.
+
+use std::time::Duration;
+
+use flooddrop_log::{Operation, RefusalKind, Request};
+
+use crate::fixture::*;
+use crate::fleet::{Fleet, build_replica_endpoint, get_agent_id};
+
+#[test]
+fn an_agent_without_the_token_can_only_propose() {
+    let mut fleet = Fleet::start(1, 6);
+    let index = fleet.rank_agents(0)[5];
+    let rule_id = get_rule_id(fleet.execute_operation(index, build_proposal(NARROW_MATCH)));
+    assert_eq!(
+        fleet
+            .leader_state()
+            .rules()
+            .get(rule_id)
+            .unwrap()
+            .decode()
+            .author
+            .server,
+        get_agent_id(index)
+    );
+    let cursor = fleet.leader_state().cursor();
+    for token in [None, Some("read-only-token".into())] {
+        for operation in [
+            build_create(1),
+            build_import(5000),
+            Operation::Withdraw(rule_id),
+            Operation::AdoptLog { unix_ms: 1 },
+        ] {
+            let id = fleet.agents[index].client.submit(
+                fleet.now,
+                Request {
+                    token: token.clone(),
+                    ..operation.into()
+                },
+            );
+            assert_eq!(
+                get_refusal_kind(fleet.wait_for_reply(index, id)),
+                RefusalKind::Unauthorized
+            );
+        }
+    }
+    assert_eq!(fleet.leader_state().cursor(), cursor);
+}
+
+#[test]
+fn a_revoked_relay_is_disconnected_and_replaced() {
+    let mut fleet = Fleet::start(1, 6);
+    let ranked = fleet.rank_agents(0);
+    fleet
+        .execute_operation(
+            ranked[5],
+            Operation::SetRevoked(get_agent_id(ranked[0]), true),
+        )
+        .unwrap();
+    fleet.run_for(Duration::from_secs(1));
+    assert_eq!(
+        get_refusal_kind(fleet.execute_operation(ranked[0], build_proposal(NARROW_MATCH))),
+        RefusalKind::Unavailable
+    );
+    fleet.execute_operation(ranked[5], build_create(1)).unwrap();
+    fleet.run_for(Duration::from_millis(10));
+    let rule_counts: Vec<_> = ranked
+        .iter()
+        .map(|index| fleet.agents[*index].client.state().rules().len())
+        .collect();
+    assert_eq!(rule_counts, [0, 1, 1, 1, 1, 1]);
+}
+
+#[test]
+fn a_request_applies_exactly_once_whenever_the_leader_fails() {
+    for failure_delay_ms in (0..450).step_by(50) {
+        let mut fleet = Fleet::start(1, 6);
+        let index = fleet.rank_agents(0)[5];
+        let id = fleet.submit_operation(index, build_create(1));
+        fleet.run_for(Duration::from_millis(failure_delay_ms));
+        fleet
+            .network
+            .servers_without_wan
+            .insert(build_replica_endpoint(0).identity.server);
+        fleet.elect_leader(1);
+        let rule_id = get_rule_id(fleet.wait_for_reply(index, id));
+        assert!(
+            fleet.agents[index]
+                .client
+                .state()
+                .rules()
+                .get(rule_id)
+                .is_some(),
+            "the reply precedes its batch"
+        );
+        fleet.run_for(Duration::from_secs(2));
+        assert_eq!(fleet.leader_state().rules().len(), 1);
+    }
+}
+
+#[test]
+fn a_request_held_in_a_partition_times_out_and_is_void_after_20_s() {
+    let mut fleet = Fleet::start(1, 6);
+    fleet
+        .network
+        .servers_without_wan
+        .extend((0..6).map(get_agent_id));
+    assert_eq!(
+        get_refusal_kind(fleet.execute_operation(0, build_create(1))),
+        RefusalKind::Unavailable
+    );
+    fleet.run_for(Duration::from_secs(11));
+    fleet.network.servers_without_wan.clear();
+    fleet.run_for(Duration::from_secs(5));
+    assert!(fleet.leader_state().rules().is_empty());
+}
+
+#[test]
+fn overload_is_refused_and_delays_no_withdrawal_or_proposal() {
+    let mut fleet = Fleet::start(1, 3);
+    let rule_id = get_rule_id(fleet.execute_operation(0, build_create(1)));
+    for index in 0..70_000 {
+        fleet.submit_operation(usize::from(index >= 40_000), build_create(index));
+    }
+    let urgent_ids = [Operation::Withdraw(rule_id), build_proposal(NARROW_MATCH)]
+        .map(|operation| fleet.submit_operation(0, operation));
+    fleet.run_for(Duration::from_millis(440));
+    assert!(
+        urgent_ids
+            .iter()
+            .all(|id| fleet.agents[0].replies[id].is_ok())
+    );
+    fleet.run_for(Duration::from_secs(2));
+    let replies: Vec<_> = fleet
+        .agents
+        .iter()
+        .flat_map(|agent| agent.replies.values())
+        .collect();
+    let refusals: Vec<_> = replies
+        .iter()
+        .filter_map(|reply| reply.as_ref().err())
+        .collect();
+    assert_eq!(replies.len(), 70_003);
+    assert!(
+        !refusals.is_empty()
+            && refusals
+                .iter()
+                .all(|refusal| refusal.kind == RefusalKind::Overloaded)
+    );
+    assert_eq!(fleet.leader_state().rules().len(), 70_001 - refusals.len());
+}
