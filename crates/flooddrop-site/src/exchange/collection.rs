@@ -1,0 +1,83 @@
+//! A combiner's wait for the contributions to one round.
+
+use flooddrop_core::{MergeableSummary, MonotonicTime, ServerId};
+
+use super::Context;
+use crate::wire::RoundMessage;
+
+/// A collection ends after this many retry intervals, even if contributions are still arriving.
+pub(super) const COLLECTION_TIMEOUT_RETRIES: u32 = 5;
+/// With 10% loss, three solicitations leave 0.07% of the contributions missing.
+const MAX_SOLICIT_COUNT: u32 = 3;
+
+pub(super) struct Collection {
+    check_time: MonotonicTime,
+    end_time: MonotonicTime,
+    solicit_count: u32,
+}
+
+impl Collection {
+    pub(super) fn new<S: MergeableSummary>(context: &Context<S>) -> Self {
+        let retry_interval = context.clock.retry_interval();
+        Self {
+            check_time: context.now + retry_interval,
+            end_time: context.now + retry_interval * COLLECTION_TIMEOUT_RETRIES,
+            solicit_count: 0,
+        }
+    }
+
+    /// Restarts the timer after a new fragment.
+    ///
+    /// A complete collection also ends from the timer and not here. A combiner that was descheduled
+    /// then reads its successor's result from the socket first, and does not send a second one.
+    pub(super) fn record_progress<S: MergeableSummary>(&mut self, context: &Context<S>) {
+        self.check_time = if context.has_all_contributions() {
+            context.now
+        } else {
+            (context.now + context.clock.retry_interval()).min(self.end_time.max(context.now))
+        };
+    }
+
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.check_time
+    }
+
+    /// Solicits the missing contributions if it is time to. Returns true if the collection has ended.
+    ///
+    /// A member that is not among the sorted `previous_contributors` has probably crashed, and is
+    /// solicited only once.
+    pub(super) fn handle_timeout<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        previous_contributors: &[ServerId],
+    ) -> bool {
+        if context.now < self.check_time {
+            return false;
+        }
+        let is_reply_likely = context
+            .list_missing_members()
+            .any(|member| previous_contributors.binary_search(&member).is_ok());
+        let solicit_limit = if is_reply_likely && context.now < self.end_time {
+            MAX_SOLICIT_COUNT
+        } else {
+            1
+        };
+        if context.has_all_contributions() || self.solicit_count >= solicit_limit {
+            return true;
+        }
+        self.solicit_missing(context);
+        false
+    }
+
+    pub(super) fn solicit_missing<S: MergeableSummary>(&mut self, context: &mut Context<S>) {
+        let round = context.clock.round();
+        let members: Vec<_> = context.list_missing_members().collect();
+        for member in members {
+            let missing = context.inbox.missing_fragments(round, member);
+            context.send_round_message(member, round, RoundMessage::Solicit(missing));
+        }
+        self.solicit_count += 1;
+        self.check_time = context.now + context.clock.retry_interval();
+        self.end_time = self.end_time.max(self.check_time);
+    }
+}

@@ -1,0 +1,439 @@
+//! Rotating combiners: every server sends its contribution to the round's combiner, which sends
+//! the result to every member.
+//!
+//! The contributors to the previous result are ranked by rendezvous hash of the round number, so
+//! all servers that have that result agree on the combiner even if their member lists differ.
+//! Recovery is driven by the receiver: a combiner solicits missing contributions, a server fetches
+//! missing result fragments, and if no result comes the servers take over one by one in rank order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flooddrop_core::{MergeableSummary, MonotonicTime, ServerId, rank_servers};
+
+use super::collection::{COLLECTION_TIMEOUT_RETRIES, Collection};
+use super::context::Merge;
+use super::result::{DownloadProgress, Downloads, ResultHeader, RoundResult};
+use super::{Context, Exchange};
+use crate::counters::RefusalCause;
+use crate::fragment::{ALL_FRAGMENTS, FIRST_FRAGMENT, Fragment, FragmentMask};
+use crate::wire::RoundMessage;
+
+// Timeouts, in retry intervals since the last message from a combiner.
+const FIRST_FETCH_RETRIES: u32 = COLLECTION_TIMEOUT_RETRIES + 1;
+const FIRST_TAKEOVER_RETRIES: u32 = FIRST_FETCH_RETRIES + 1;
+/// Takeovers are two retry intervals apart down to this rank. Below it, most of the site must be
+/// unreachable, and the number of servers per step doubles.
+const LAST_SEQUENTIAL_RANK: u32 = 4;
+/// How long a server that still lacks a result delays its contribution to the next round.
+const DEFERRAL_RETRIES: u32 = 2;
+
+pub(super) struct CombinerExchange {
+    /// The number of servers that combine each round from its start.
+    combiner_count: usize,
+    /// The contributors to `latest_result`, in ascending order.
+    previous_contributors: Vec<ServerId>,
+    latest_result: Option<RoundResult>,
+    downloads: Downloads,
+    open: Option<OpenRound>,
+}
+
+struct OpenRound {
+    /// The candidate combiners, best first. Includes the local server.
+    ranking: Vec<ServerId>,
+    local_rank: usize,
+    /// The servers that collect this round, and when each was last sent the local contribution.
+    recipients: BTreeMap<ServerId, Option<MonotonicTime>>,
+    collection: Option<Collection>,
+    /// The server that is most likely to have the result.
+    fetch_source: ServerId,
+    fetch_count: u32,
+    fetch_time: MonotonicTime,
+    takeover_time: MonotonicTime,
+    /// Set once the next round has started elsewhere: when to join it without this round's result.
+    deferral_end: Option<MonotonicTime>,
+}
+
+impl OpenRound {
+    /// Records that `source` is making progress, and fetches from it after `fetch_retries`.
+    fn restart_timers<S>(&mut self, context: &Context<S>, source: ServerId, fetch_retries: u32) {
+        let rank = u32::try_from(self.local_rank).unwrap_or(u32::MAX);
+        let step = rank.min(LAST_SEQUENTIAL_RANK)
+            + (rank.saturating_sub(LAST_SEQUENTIAL_RANK) + 1).ilog2();
+        let retry_interval = context.clock.retry_interval();
+        self.takeover_time = context.now + retry_interval * (FIRST_TAKEOVER_RETRIES + 2 * step);
+        self.fetch_time = context.now + retry_interval * fetch_retries;
+        self.fetch_source = source;
+        self.fetch_count = 0;
+    }
+
+    /// Requests the result: twice from `fetch_source`, then from other candidates with a backoff.
+    fn send_fetch<S: MergeableSummary>(&mut self, context: &mut Context<S>, downloads: &Downloads) {
+        let download = downloads.find_best();
+        let (round, combiner, missing) = match download {
+            Some((header, missing)) => (header.round, Some(header.combiner), missing),
+            None => (context.clock.round(), None, ALL_FRAGMENTS),
+        };
+        let source = match self.fetch_count {
+            0 | 1 => self.fetch_source,
+            count => self.ranking[(self.local_rank + count as usize) % self.ranking.len()],
+        };
+        context.send_round_message(source, round, RoundMessage::Fetch { combiner, missing });
+        self.fetch_count += 1;
+        // Without any fragment, the result may not exist yet and the whole site may be fetching.
+        let backoff = if download.is_some() {
+            1
+        } else {
+            self.fetch_count * self.fetch_count
+        };
+        self.fetch_time = context.now + context.clock.retry_interval() * backoff;
+    }
+}
+
+impl CombinerExchange {
+    pub(super) fn new(combiner_count: usize) -> Self {
+        Self {
+            combiner_count,
+            previous_contributors: Vec::new(),
+            latest_result: None,
+            downloads: Downloads::default(),
+            open: None,
+        }
+    }
+
+    /// Joins `round`, in which `sender` already takes part, if it is later than the local one.
+    fn follow_round<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        round: u64,
+    ) {
+        match (round - context.clock.round(), &mut self.open) {
+            (0, _) => {}
+            // A contribution depends on the previous result, which `sender` has.
+            (1, Some(open)) => {
+                if open.deferral_end.is_none() {
+                    open.deferral_end =
+                        Some(context.now + context.clock.retry_interval() * DEFERRAL_RETRIES);
+                    open.collection = None;
+                    open.recipients.clear();
+                    open.restart_timers(context, sender, 0);
+                }
+            }
+            _ => self.open_round(context, round),
+        }
+    }
+
+    /// Opens the next round, and contributes to the servers that have solicited it meanwhile.
+    fn open_deferred_round<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        previous: OpenRound,
+    ) {
+        self.open_round(context, context.clock.round() + 1);
+        if let Some(open) = &mut self.open {
+            open.recipients.extend(previous.recipients);
+        }
+    }
+
+    /// Tells a server that is behind about the latest result. It fetches the rest if it needs to.
+    fn announce_result<S: MergeableSummary>(&self, context: &mut Context<S>, recipient: ServerId) {
+        if let Some(result) = &self.latest_result {
+            result.send_fragments(context, recipient, FIRST_FRAGMENT);
+        }
+    }
+
+    fn handle_contribution<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        round: u64,
+        fragment: Fragment<'_>,
+    ) {
+        self.follow_round(context, sender, round);
+        if context.inbox.insert_fragment(round, sender, fragment)
+            && let Some(OpenRound {
+                collection: Some(collection),
+                ..
+            }) = &mut self.open
+        {
+            collection.record_progress(context);
+        }
+    }
+
+    fn handle_solicit<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        round: u64,
+        missing: FragmentMask,
+    ) {
+        self.follow_round(context, sender, round);
+        let Some(open) = &mut self.open else { return };
+        if open.deferral_end.is_some() {
+            if round > context.clock.round() {
+                open.recipients.insert(sender, None);
+            }
+            return;
+        }
+        // A process that was descheduled reads several solicitations at once and answers one.
+        let send_time = open.recipients.entry(sender).or_default();
+        if send_time.is_none_or(|time| context.now - time >= context.clock.retry_interval() / 4)
+            && context.send_contribution(sender, missing)
+        {
+            *send_time = Some(context.now);
+        }
+        if open.local_rank >= self.combiner_count
+            && open.ranking[..open.local_rank].contains(&sender)
+        {
+            open.collection = None;
+        }
+        open.restart_timers(context, sender, FIRST_FETCH_RETRIES);
+    }
+
+    fn handle_fetch<S: MergeableSummary>(
+        &self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        (round, combiner): (u64, Option<ServerId>),
+        missing: FragmentMask,
+    ) {
+        if let Some(result) = &self.latest_result
+            && result.header.round >= round
+        {
+            let is_same = (result.header.round, Some(result.header.combiner)) == (round, combiner);
+            // A fetch without a combiner may have crossed the result, so it gets one fragment.
+            result.send_fragments(
+                context,
+                sender,
+                if is_same { missing } else { FIRST_FRAGMENT },
+            );
+        }
+    }
+
+    fn handle_result<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        header: ResultHeader,
+        fragment: Fragment<'_>,
+    ) {
+        match self.downloads.insert_fragment(header, fragment) {
+            DownloadProgress::Unchanged => {}
+            DownloadProgress::Advanced => {
+                if self.open.is_none() {
+                    self.open_round(context, header.round);
+                }
+                if let Some(open) = &mut self.open {
+                    open.collection = None;
+                    open.restart_timers(context, sender, 1);
+                }
+            }
+            DownloadProgress::Complete(result) => {
+                let Some(merge) = result.decode_merge() else {
+                    context
+                        .transport
+                        .counters
+                        .record_refusal(RefusalCause::InvalidSummary);
+                    return;
+                };
+                let Context {
+                    now,
+                    membership,
+                    transport,
+                    ..
+                } = context;
+                membership.record_contributors(*now, transport, sender, &merge.contributors);
+                self.accept_result(context, result, merge);
+            }
+        }
+    }
+
+    fn accept_result<S: MergeableSummary>(
+        &mut self,
+        context: &mut Context<S>,
+        result: RoundResult,
+        merge: Merge,
+    ) {
+        let ResultHeader {
+            round, start_time, ..
+        } = result.header;
+        // These took this server for the combiner, so the real one may not know them.
+        let misdirected_senders: Vec<_> = context
+            .inbox
+            .list_contributions(round)
+            .map(|(sender, _)| sender)
+            .filter(|sender| merge.contributors.binary_search(sender).is_err())
+            .collect();
+        let was_open = round == context.clock.round();
+        context.deliver_merge(round, start_time, &merge, self.combiner_count);
+        self.downloads.discard_through(round);
+        self.previous_contributors = merge.contributors;
+        self.latest_result = Some(result);
+        for sender in misdirected_senders {
+            self.announce_result(context, sender);
+        }
+        if let Some(open) = self.open.take()
+            && open.deferral_end.is_some()
+            && was_open
+        {
+            self.open_deferred_round(context, open);
+        }
+    }
+
+    fn publish_result<S: MergeableSummary>(&mut self, context: &mut Context<S>) {
+        let Some(merge) = context.merge_contributions() else {
+            self.open = None;
+            context.abandon_round();
+            return;
+        };
+        let header = ResultHeader {
+            round: context.clock.round(),
+            combiner: context.membership.local_server(),
+            start_time: context.clock.start_time(),
+        };
+        let result = RoundResult::new(header, &merge);
+        // The next combiner comes first, so that it has this result before the next contributions.
+        for member in rank_servers(header.round + 1, context.membership.remote_members()) {
+            result.send_fragments(context, member, ALL_FRAGMENTS);
+        }
+        self.accept_result(context, result, merge);
+    }
+}
+
+impl<S: MergeableSummary> Exchange<S> for CombinerExchange {
+    fn open_round(&mut self, context: &mut Context<S>, round: u64) {
+        context.open_round(round);
+        self.downloads.discard_through(round.saturating_sub(1));
+        let candidates = self.previous_contributors.iter().copied();
+        let mut ranking = rank_servers(
+            round,
+            candidates.filter(|&server| context.membership.is_member(server)),
+        );
+        let local_server = context.membership.local_server();
+        let local_rank = ranking
+            .iter()
+            .position(|&server| server == local_server)
+            .unwrap_or_else(|| {
+                ranking.push(local_server);
+                ranking.len() - 1
+            });
+        let mut open = OpenRound {
+            recipients: ranking
+                .iter()
+                .take(self.combiner_count)
+                .map(|&server| (server, None))
+                .collect(),
+            collection: (local_rank < self.combiner_count).then(|| Collection::new(context)),
+            fetch_source: ranking[0],
+            fetch_count: 0,
+            fetch_time: context.now,
+            takeover_time: context.now,
+            deferral_end: None,
+            ranking,
+            local_rank,
+        };
+        open.restart_timers(context, open.fetch_source, FIRST_FETCH_RETRIES);
+        self.open = Some(open);
+    }
+
+    fn handle_local_contribution(&mut self, context: &mut Context<S>) {
+        let Some(open) = self
+            .open
+            .as_mut()
+            .filter(|open| open.deferral_end.is_none())
+        else {
+            return;
+        };
+        for (&recipient, send_time) in &mut open.recipients {
+            context.send_contribution(recipient, ALL_FRAGMENTS);
+            *send_time = Some(context.now);
+        }
+        if let Some(collection) = &mut open.collection {
+            collection.record_progress(context);
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context<S>,
+        sender: ServerId,
+        round: u64,
+        message: RoundMessage<'_>,
+    ) {
+        match (message, context.clock.is_pending(round)) {
+            (RoundMessage::Contribution(fragment), true) => {
+                self.handle_contribution(context, sender, round, fragment);
+            }
+            (RoundMessage::Solicit(missing), true) => {
+                self.handle_solicit(context, sender, round, missing);
+            }
+            (
+                RoundMessage::Result {
+                    combiner,
+                    round_age_us,
+                    fragment,
+                },
+                true,
+            ) => {
+                let start_time = context.now - Duration::from_micros(round_age_us.into());
+                self.handle_result(
+                    context,
+                    sender,
+                    ResultHeader {
+                        round,
+                        combiner,
+                        start_time,
+                    },
+                    fragment,
+                );
+            }
+            (RoundMessage::Fetch { combiner, missing }, _) => {
+                self.handle_fetch(context, sender, (round, combiner), missing);
+            }
+            (
+                RoundMessage::Contribution(Fragment { index: 0, .. }) | RoundMessage::Solicit(_),
+                false,
+            ) => {
+                self.announce_result(context, sender);
+            }
+            (RoundMessage::Contribution(_) | RoundMessage::Result { .. }, false) => {}
+        }
+    }
+
+    fn handle_timeout(&mut self, context: &mut Context<S>, lateness: Duration) {
+        let now = context.now;
+        if let Some(open) = self
+            .open
+            .take_if(|open| open.deferral_end.is_some_and(|end| end <= now))
+        {
+            self.open_deferred_round(context, open);
+            return;
+        }
+        let Some(open) = &mut self.open else { return };
+        if let Some(collection) = &mut open.collection {
+            if collection.handle_timeout(context, &self.previous_contributors) {
+                self.publish_result(context);
+            }
+        } else if open.fetch_time <= now.min(open.takeover_time) {
+            // If the whole machine stalled, every takeover is overdue. The shift keeps them apart.
+            open.takeover_time += lateness;
+            open.send_fetch(context, &self.downloads);
+        } else if open.takeover_time <= now {
+            context.transport.counters.takeovers += 1;
+            open.collection
+                .insert(Collection::new(context))
+                .solicit_missing(context);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let open = self.open.as_ref()?;
+        let recovery_time = open.fetch_time.min(open.takeover_time);
+        let time = open
+            .collection
+            .as_ref()
+            .map_or(recovery_time, Collection::poll_timeout);
+        Some(open.deferral_end.map_or(time, |end| end.min(time)))
+    }
+}

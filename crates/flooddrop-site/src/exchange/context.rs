@@ -1,0 +1,163 @@
+//! The state and the operations that all exchanges share.
+
+use std::collections::VecDeque;
+
+use flooddrop_core::{MergeableSummary, MonotonicTime, ServerId};
+
+use super::inbox::Inbox;
+use crate::counters::RefusalCause;
+use crate::fragment::{FragmentMask, MAX_SUMMARY_BYTES, count_fragments, split_payload};
+use crate::membership::Membership;
+use crate::round_clock::RoundClock;
+use crate::site::SiteEvent;
+use crate::transport::Transport;
+use crate::wire::{Message, RoundMessage};
+
+pub(crate) struct Context<S> {
+    pub(crate) now: MonotonicTime,
+    pub(crate) transport: Transport,
+    pub(crate) membership: Membership,
+    pub(crate) clock: RoundClock,
+    pub(crate) inbox: Inbox,
+    pub(crate) events: VecDeque<SiteEvent<S>>,
+}
+
+/// The merge of the contributions to one round.
+pub(crate) struct Merge {
+    /// In ascending order.
+    pub(crate) contributors: Vec<ServerId>,
+    pub(crate) encoded_summary: Vec<u8>,
+}
+
+impl<S: MergeableSummary> Context<S> {
+    pub(crate) fn send_round_message(
+        &mut self,
+        recipient: ServerId,
+        round: u64,
+        body: RoundMessage<'_>,
+    ) {
+        if let Some(contact) = self.membership.find_contact(recipient) {
+            self.transport
+                .send_message(contact, &Message::Round { round, body });
+        }
+    }
+
+    /// Sends the fragments in `mask` of the local contribution. Returns false if there is none yet.
+    pub(crate) fn send_contribution(&mut self, recipient: ServerId, mask: FragmentMask) -> bool {
+        let round = self.clock.round();
+        let Some(payload) = self
+            .inbox
+            .find_contribution(round, self.membership.local_server())
+        else {
+            return false;
+        };
+        if let Some(contact) = self.membership.find_contact(recipient) {
+            for body in split_payload(payload, mask).map(RoundMessage::Contribution) {
+                self.transport
+                    .send_message(contact, &Message::Round { round, body });
+            }
+        }
+        true
+    }
+
+    /// Returns the members, the local one included, whose contribution to the open round is missing.
+    pub(crate) fn list_missing_members(&self) -> impl Iterator<Item = ServerId> {
+        self.membership
+            .remote_members()
+            .chain([self.membership.local_server()])
+            .filter(|&member| {
+                self.inbox
+                    .find_contribution(self.clock.round(), member)
+                    .is_none()
+            })
+    }
+
+    pub(crate) fn has_all_contributions(&self) -> bool {
+        // The count spares the scan for all but the last datagrams of a round.
+        self.inbox.count_senders(self.clock.round()) >= self.membership.member_count()
+            && self.list_missing_members().next().is_none()
+    }
+
+    /// Merges the contributions to the open round. Every exchange merges here, from the encoded
+    /// form and in the order of the IDs, so that equal contributors give equal bytes.
+    pub(crate) fn merge_contributions(&mut self) -> Option<Merge> {
+        let mut contributors = Vec::new();
+        let mut merged: Option<S> = None;
+        for (sender, payload) in self.inbox.list_contributions(self.clock.round()) {
+            let Ok(summary) = S::decode(payload) else {
+                self.transport
+                    .counters
+                    .record_refusal(RefusalCause::InvalidSummary);
+                continue;
+            };
+            contributors.push(sender);
+            match &mut merged {
+                Some(merged) => merged.merge(&summary),
+                None => merged = Some(summary),
+            }
+        }
+        let mut merged = merged?;
+        merged.compact();
+        let mut encoded_summary = Vec::new();
+        merged.encode(&mut encoded_summary);
+        if encoded_summary.len() > MAX_SUMMARY_BYTES {
+            self.transport
+                .counters
+                .record_refusal(RefusalCause::InvalidSummary);
+            return None;
+        }
+        Some(Merge {
+            contributors,
+            encoded_summary,
+        })
+    }
+
+    /// Closes `round` and reports `merge`. The round is charged `copy_count` times to the budget.
+    pub(crate) fn deliver_merge(
+        &mut self,
+        round: u64,
+        start_time: MonotonicTime,
+        merge: &Merge,
+        copy_count: usize,
+    ) {
+        let contribution = self
+            .inbox
+            .find_contribution(round, self.membership.local_server());
+        let datagram_count = count_fragments(contribution.unwrap_or_default())
+            + count_fragments(&merge.encoded_summary);
+        self.clock
+            .charge_budget(self.now, datagram_count * copy_count);
+        self.clock.close_round(round, start_time);
+        self.inbox.discard_through(round);
+        let Ok(summary) = S::decode(&merge.encoded_summary) else {
+            self.transport
+                .counters
+                .record_refusal(RefusalCause::InvalidSummary);
+            return;
+        };
+        self.transport.counters.rounds_completed += 1;
+        let contributor_count = merge.contributors.len();
+        let member_count = self.membership.member_count().max(contributor_count);
+        self.events.push_back(SiteEvent::Merged {
+            round,
+            summary,
+            contributor_count,
+            member_count,
+        });
+    }
+
+    /// Closes the open round without a result.
+    pub(crate) fn abandon_round(&mut self) {
+        self.clock
+            .close_round(self.clock.round(), self.clock.start_time());
+    }
+
+    /// Opens `round` and requests the local contribution to it.
+    pub(crate) fn open_round(&mut self, round: u64) {
+        self.membership
+            .run_maintenance(self.now, &mut self.transport);
+        self.clock.open_round(round, self.now);
+        self.events
+            .push_back(SiteEvent::ContributionRequested { round });
+    }
+}

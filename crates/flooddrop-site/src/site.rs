@@ -1,0 +1,251 @@
+//! One server's part in its site.
+
+use std::collections::VecDeque;
+
+use flooddrop_core::{Endpoint, MergeableSummary, MonotonicTime, ServerId};
+
+use crate::config::{SiteConfig, SiteError, SiteKey};
+use crate::counters::{RefusalCause, SiteCounters};
+use crate::exchange::{Context, Exchange, Inbox, create_exchange};
+use crate::fragment::{ALL_FRAGMENTS, MAX_SUMMARY_BYTES, split_payload};
+use crate::membership::Membership;
+use crate::round_clock::RoundClock;
+use crate::transport::{Transmit, Transport};
+use crate::wire::{MAX_MESSAGE_BYTES, Message};
+
+/// Higher round numbers are refused, so that incrementing one never overflows.
+const MAX_ROUND: u64 = u64::MAX / 2;
+
+/// What a [`Site`] reports to its caller.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SiteEvent<S> {
+    /// A round has started. The caller should call [`Site::contribute`] at once.
+    ContributionRequested {
+        /// Greater than in every earlier event.
+        round: u64,
+    },
+    /// A round has ended. A server can get the result of a round to which it did not contribute.
+    Merged {
+        /// Greater than in every earlier `Merged` event. Numbers may be skipped.
+        round: u64,
+        /// The compacted merge of the contributions.
+        summary: S,
+        /// The number of servers whose contribution is in `summary`.
+        contributor_count: usize,
+        /// The number of members, at least `contributor_count`.
+        member_count: usize,
+    },
+    /// A peer has called [`Site::send_message`].
+    Message {
+        /// The peer.
+        sender: ServerId,
+        /// The bytes that it sent.
+        payload: Vec<u8>,
+    },
+    /// [`Site::members`] has changed.
+    MembersChanged,
+}
+
+/// One server's membership and summary exchange.
+///
+/// After each call that takes the time, drain [`poll_event`](Self::poll_event) and
+/// [`poll_transmit`](Self::poll_transmit), then set a timer to [`poll_timeout`](Self::poll_timeout).
+pub struct Site<S> {
+    context: Context<S>,
+    exchange: Box<dyn Exchange<S>>,
+}
+
+impl<S: MergeableSummary> Site<S> {
+    /// Creates a site whose only member is the local server, and probes the seeds.
+    #[expect(
+        clippy::needless_pass_by_value,
+        reason = "the caller has no further use for the keys"
+    )]
+    pub fn new(config: SiteConfig, now: MonotonicTime) -> Result<Self, SiteError> {
+        let mut transport = Transport::new(&config, now)?;
+        let mut membership = Membership::new(&config, now);
+        membership.run_maintenance(now, &mut transport);
+        let context = Context {
+            now,
+            transport,
+            membership,
+            clock: RoundClock::new(config.initial_round.min(MAX_ROUND / 2), now),
+            inbox: Inbox::default(),
+            events: VecDeque::new(),
+        };
+        Ok(Self {
+            context,
+            exchange: create_exchange(config.exchange),
+        })
+    }
+
+    /// Handles a datagram from the site's UDP socket. A refused one is counted by its cause.
+    pub fn handle_datagram(&mut self, now: MonotonicTime, datagram: &[u8]) {
+        self.context.now = now;
+        if let Err(cause) = self.dispatch_datagram(datagram) {
+            self.context.transport.counters.record_refusal(cause);
+        }
+    }
+
+    fn dispatch_datagram(&mut self, datagram: &[u8]) -> Result<(), RefusalCause> {
+        let Context {
+            now,
+            transport,
+            membership,
+            events,
+            ..
+        } = &mut self.context;
+        let (header, message) = transport.accept_datagram(*now, datagram)?;
+        let sender = header.sender;
+        if !membership.record_member(sender, header.sender_contact, *now) {
+            return Err(RefusalCause::SiteFull);
+        }
+        match message {
+            Message::Membership(body) => {
+                membership.handle_message(*now, transport, header.sender_contact, body);
+            }
+            Message::Round { round, .. } if round > MAX_ROUND => {
+                return Err(RefusalCause::Malformed);
+            }
+            Message::Round { round, body } => {
+                self.exchange
+                    .handle_message(&mut self.context, sender, round, body);
+            }
+            Message::Unicast(payload) => events.push_back(SiteEvent::Message {
+                sender,
+                payload: payload.to_vec(),
+            }),
+        }
+        Ok(())
+    }
+
+    /// Runs the timers that are due. Pass in the waiting datagrams first: otherwise a process that
+    /// was descheduled requests what it has already been sent.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        let deadline = self.poll_timeout();
+        if now < deadline {
+            return;
+        }
+        let lateness = now - deadline;
+        self.context.now = now;
+        self.context.clock.record_timer_lateness(lateness);
+        self.context.membership.discount_pause(now, lateness);
+        if self.context.clock.is_open() {
+            self.exchange.handle_timeout(&mut self.context, lateness);
+        } else {
+            self.open_next_round();
+        }
+    }
+
+    /// Returns when to call [`handle_timeout`](Self::handle_timeout). If that time has been reached,
+    /// call it without waiting for a timer tick: the site is waiting for this server.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.exchange
+            .poll_timeout()
+            .unwrap_or_else(|| self.context.clock.next_start_time())
+    }
+
+    /// Returns the next datagram to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.context.transport.poll_transmit()
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<SiteEvent<S>> {
+        if self.context.membership.take_change() {
+            return Some(SiteEvent::MembersChanged);
+        }
+        self.context.events.pop_front()
+    }
+
+    /// Contributes `summary` to `round`. Ignored if the round has ended or already has one.
+    pub fn contribute(
+        &mut self,
+        now: MonotonicTime,
+        round: u64,
+        summary: &S,
+    ) -> Result<(), SiteError> {
+        let mut payload = Vec::new();
+        summary.encode(&mut payload);
+        check_size(&payload, MAX_SUMMARY_BYTES)?;
+        let Context {
+            clock,
+            inbox,
+            membership,
+            ..
+        } = &mut self.context;
+        let local_server = membership.local_server();
+        if clock.is_open()
+            && clock.round() == round
+            && inbox.find_contribution(round, local_server).is_none()
+        {
+            for fragment in split_payload(&payload, ALL_FRAGMENTS) {
+                inbox.insert_fragment(round, local_server, fragment);
+            }
+            self.context.now = now;
+            self.exchange.handle_local_contribution(&mut self.context);
+        }
+        Ok(())
+    }
+
+    /// Starts the next round now, on every server, unless the datagram budget is used up. Returns
+    /// whether a round is in progress.
+    pub fn request_round(&mut self, now: MonotonicTime) -> bool {
+        self.context.now = now;
+        if !self.context.clock.is_open() && self.context.clock.has_budget(now) {
+            self.open_next_round();
+        }
+        self.context.clock.is_open()
+    }
+
+    /// Sends `payload`, of at most [`MAX_MESSAGE_BYTES`], in one authenticated datagram. It arrives
+    /// at most once, and not at all if `recipient` is unknown.
+    pub fn send_message(&mut self, recipient: ServerId, payload: &[u8]) -> Result<(), SiteError> {
+        check_size(payload, MAX_MESSAGE_BYTES)?;
+        if let Some(contact) = self.context.membership.find_contact(recipient) {
+            self.context
+                .transport
+                .send_message(contact, &Message::Unicast(payload));
+        }
+        Ok(())
+    }
+
+    /// Returns the servers that were heard recently and the local one, in ascending order of ID.
+    pub fn members(&self) -> Vec<Endpoint> {
+        self.context.membership.list_endpoints()
+    }
+
+    /// Replaces the site keys. The first signs and all verify.
+    pub fn set_keys(&mut self, keys: &[SiteKey]) -> Result<(), SiteError> {
+        self.context.transport.set_keys(keys)
+    }
+
+    /// Replaces the list of revoked servers, and removes them from the members.
+    pub fn set_revoked(&mut self, revoked: &[ServerId]) {
+        self.context.transport.set_revoked(revoked);
+        for &server in revoked {
+            self.context.membership.remove_server(server);
+        }
+    }
+
+    /// Returns the totals since this value was created.
+    pub fn counters(&self) -> SiteCounters {
+        self.context.transport.counters
+    }
+
+    fn open_next_round(&mut self) {
+        let round = self.context.clock.round() + 1;
+        self.exchange.open_round(&mut self.context, round);
+    }
+}
+
+fn check_size(payload: &[u8], limit_bytes: usize) -> Result<(), SiteError> {
+    let size_bytes = payload.len();
+    if size_bytes > limit_bytes {
+        return Err(SiteError::PayloadTooLarge {
+            size_bytes,
+            limit_bytes,
+        });
+    }
+    Ok(())
+}

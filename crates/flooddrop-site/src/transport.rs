@@ -1,0 +1,179 @@
+//! Authenticated, replay-proof datagrams.
+//!
+//! No datagram is accepted twice, and this needs neither a clock nor a disk. A datagram names its
+//! recipient's session, so no other process accepts it, a restarted recipient included. The
+//! recipient keeps a replay window for each sender session for as long as its own session lasts,
+//! which covers a restarted sender.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use flooddrop_core::{MonotonicTime, ServerId, SiteId};
+
+use crate::MAX_SITE_SERVERS;
+use crate::authentication::{Keyring, TAG_BYTES};
+use crate::config::{SiteConfig, SiteError, SiteKey};
+use crate::counters::{RefusalCause, SiteCounters};
+use crate::replay::ReplayWindow;
+use crate::wire::{
+    Contact, Header, MAX_DATAGRAM_BYTES, MembershipMessage, Message, SessionId, WIRE_VERSION,
+    encode,
+};
+
+/// At this many replay windows the local session is replaced, which makes all of them unnecessary.
+const MAX_REPLAY_WINDOWS: usize = 4 * MAX_SITE_SERVERS;
+/// Each sender session is challenged at most once in this interval.
+const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A UDP datagram to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// The recipient's address.
+    pub destination: SocketAddr,
+    /// At most [`MAX_DATAGRAM_BYTES`].
+    pub payload: Vec<u8>,
+}
+
+pub(crate) struct Transport {
+    pub(crate) counters: SiteCounters,
+    site: SiteId,
+    local_server: ServerId,
+    local_contact: Contact,
+    keyring: Keyring,
+    revoked: BTreeSet<ServerId>,
+    replay_windows: BTreeMap<(ServerId, SessionId), ReplayWindow>,
+    challenged_sessions: BTreeSet<SessionId>,
+    challenge_interval_end: MonotonicTime,
+    transmits: VecDeque<Transmit>,
+}
+
+impl Transport {
+    pub(crate) fn new(config: &SiteConfig, now: MonotonicTime) -> Result<Self, SiteError> {
+        let session = derive_session(&encode(&(
+            config.local.identity.server,
+            config.session_seed,
+        )));
+        Ok(Self {
+            counters: SiteCounters::default(),
+            site: config.site,
+            local_server: config.local.identity.server,
+            local_contact: Contact {
+                address: config.local.address,
+                session,
+            },
+            keyring: Keyring::new(config.site, &config.keys)?,
+            revoked: config.revoked.iter().copied().collect(),
+            replay_windows: BTreeMap::new(),
+            challenged_sessions: BTreeSet::new(),
+            challenge_interval_end: now,
+            transmits: VecDeque::new(),
+        })
+    }
+
+    pub(crate) fn set_keys(&mut self, keys: &[SiteKey]) -> Result<(), SiteError> {
+        self.keyring = Keyring::new(self.site, keys)?;
+        Ok(())
+    }
+
+    pub(crate) fn set_revoked(&mut self, revoked: &[ServerId]) {
+        self.revoked = revoked.iter().copied().collect();
+    }
+
+    pub(crate) fn is_revoked(&self, server: ServerId) -> bool {
+        self.revoked.contains(&server)
+    }
+
+    pub(crate) fn send_message(&mut self, recipient: Contact, message: &Message<'_>) {
+        let header = Header {
+            sender: self.local_server,
+            sender_contact: self.local_contact,
+            recipient_session: recipient.session,
+            sequence: self.counters.datagrams_sent,
+        };
+        let mut payload = encode(&(WIRE_VERSION, header, message));
+        self.keyring.append_tag(&mut payload);
+        debug_assert!(payload.len() <= MAX_DATAGRAM_BYTES);
+        self.counters.datagrams_sent += 1;
+        self.counters.bytes_sent += payload.len() as u64;
+        self.transmits.push_back(Transmit {
+            destination: recipient.address,
+            payload,
+        });
+    }
+
+    pub(crate) fn send_membership(&mut self, recipient: Contact, message: MembershipMessage) {
+        self.send_message(recipient, &Message::Membership(message));
+    }
+
+    pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+
+    /// Authenticates and decodes `datagram`, and challenges a sender that has an outdated session.
+    pub(crate) fn accept_datagram<'a>(
+        &mut self,
+        now: MonotonicTime,
+        datagram: &'a [u8],
+    ) -> Result<(Header, Message<'a>), RefusalCause> {
+        self.counters.datagrams_received += 1;
+        self.counters.bytes_received += datagram.len() as u64;
+        let (header, message) = self.decode_datagram(datagram)?;
+        if self.is_revoked(header.sender) {
+            return Err(RefusalCause::Revoked);
+        }
+        if header.sender == self.local_server {
+            return Err(RefusalCause::DuplicateServerId);
+        }
+        if self.replay_windows.len() >= MAX_REPLAY_WINDOWS {
+            self.local_contact.session = derive_session(&self.local_contact.session.0);
+            self.replay_windows.clear();
+        }
+        if header.recipient_session != self.local_contact.session {
+            self.send_challenge(now, header.sender_contact);
+            return Err(RefusalCause::WrongSession);
+        }
+        let window_key = (header.sender, header.sender_contact.session);
+        let window = self.replay_windows.entry(window_key).or_default();
+        if !window.accept_sequence(header.sequence) {
+            return Err(RefusalCause::Replayed);
+        }
+        Ok((header, message))
+    }
+
+    fn decode_datagram<'a>(
+        &self,
+        datagram: &'a [u8],
+    ) -> Result<(Header, Message<'a>), RefusalCause> {
+        if datagram.len() > MAX_DATAGRAM_BYTES {
+            return Err(RefusalCause::Malformed);
+        }
+        let Some((content @ [version, body @ ..], tag)) = datagram.split_last_chunk::<TAG_BYTES>()
+        else {
+            return Err(RefusalCause::Malformed);
+        };
+        if *version != WIRE_VERSION {
+            return Err(RefusalCause::UnknownVersion);
+        }
+        if !self.keyring.verify_tag(content, tag) {
+            return Err(RefusalCause::BadTag);
+        }
+        postcard::from_bytes(body).map_err(|_| RefusalCause::Malformed)
+    }
+
+    fn send_challenge(&mut self, now: MonotonicTime, sender: Contact) {
+        if now >= self.challenge_interval_end {
+            self.challenged_sessions.clear();
+            self.challenge_interval_end = now + CHALLENGE_INTERVAL;
+        }
+        if self.challenged_sessions.len() < MAX_SITE_SERVERS
+            && self.challenged_sessions.insert(sender.session)
+        {
+            self.send_membership(sender, MembershipMessage::Challenge);
+        }
+    }
+}
+
+fn derive_session(seed: &[u8]) -> SessionId {
+    SessionId(xxhash_rust::xxh3::xxh3_64(seed).to_le_bytes())
+}
