@@ -1,0 +1,69 @@
+//! The cases of `benchmarks/run fanout`.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use crate::report::Report;
+use crate::trial::{TrialOptions, run_trial};
+use crate::{etcd, rule_log};
+
+const ROUND_COUNT: usize = 3;
+/// A rate that etcd sustains to 120 watchers on three cores.
+const LATENCY_OPERATIONS_PER_S: u32 = 300;
+
+/// Runs the systems alternately, and returns the median of `get_figure` for the rule log and for etcd.
+fn measure_medians(options: &TrialOptions, get_figure: fn(&Report) -> f64) -> Result<[f64; 2]> {
+    let mut figures = [Vec::new(), Vec::new()];
+    for _ in 0..ROUND_COUNT {
+        let reports = [
+            run_trial(options, rule_log::start_system)?,
+            run_trial(options, etcd::start_system)?,
+        ];
+        ensure!(
+            reports[0].refused_count == 0,
+            "the rule log refused {} writes",
+            reports[0].refused_count
+        );
+        for ((name, report), figures) in
+            ["flooddrop", "etcd"].iter().zip(&reports).zip(&mut figures)
+        {
+            println!("{name}: {}", serde_json::to_string(report)?);
+            figures.push(get_figure(report));
+        }
+    }
+    println!("each run of flooddrop and of etcd: {figures:?}");
+    Ok(figures.map(|mut figures| {
+        figures.sort_by(f64::total_cmp);
+        figures[ROUND_COUNT / 2]
+    }))
+}
+
+pub(crate) fn run_comparison(options: &TrialOptions) -> Result<()> {
+    let format_case = |kind: &str, options: &TrialOptions| {
+        format!(
+            "{kind}_{}_watchers_{}_per_s",
+            options.count_subscribers(),
+            options.operations_per_s
+        )
+    };
+    let [throughput, peer_throughput] =
+        measure_medians(options, |report| report.deliveries_per_server_core_s)?;
+    let latency_options = TrialOptions {
+        operations_per_s: LATENCY_OPERATIONS_PER_S,
+        ..options.clone()
+    };
+    let [latency, peer_latency] = measure_medians(&latency_options, |report| {
+        report
+            .write_to_slowest_ms
+            .as_ref()
+            .map_or(f64::INFINITY, |latency| latency.p99)
+    })?;
+    let results = json!([
+        {"case": format_case("throughput", options), "unit": "deliveries per server core-second",
+         "value": throughput, "peer_value": peer_throughput, "advantage": throughput / peer_throughput},
+        {"case": format_case("latency_p99", &latency_options), "unit": "ms",
+         "value": latency, "peer_value": peer_latency, "advantage": peer_latency / latency},
+    ]);
+    println!("{}", json!({ "results": results }));
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! Measures the rule log's fan-out: five real replica processes, and many instances of the
+//! product's subscriber and relay code to a process, each with its own state and TLS connections.
+
+mod churn;
+#[cfg(feature = "etcd")]
+mod comparison;
+#[cfg(feature = "etcd")]
+mod etcd;
+mod process;
+mod receipts;
+mod report;
+mod rule_log;
+mod trial;
+
+use std::ffi::OsString;
+
+use clap::Parser;
+
+/// Measures the rule log's fan-out.
+#[derive(Parser)]
+enum Command {
+    /// Runs one trial of the rule log, and prints its report as JSON.
+    Run(trial::TrialOptions),
+    /// Runs the rule log and etcd alternately, and prints the comparison as JSON.
+    #[cfg(feature = "etcd")]
+    Compare(trial::TrialOptions),
+    #[command(hide = true)]
+    Subscribe,
+    #[cfg(feature = "etcd")]
+    #[command(hide = true)]
+    Watch,
+    #[command(hide = true)]
+    Execute {
+        program: OsString,
+        #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
+        arguments: Vec<OsString>,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Run(options) => {
+            let report = trial::run_trial(&options, rule_log::start_system)?;
+            println!("{}", serde_json::to_string(&report)?);
+            Ok(())
+        }
+        #[cfg(feature = "etcd")]
+        Command::Compare(options) => comparison::run_comparison(&options),
+        Command::Subscribe => receipts::run_worker(rule_log::run_subscriber),
+        #[cfg(feature = "etcd")]
+        Command::Watch => receipts::run_worker(etcd::run_watcher),
+        Command::Execute { program, arguments } => process::execute_as_child(&program, &arguments),
+    }
+}

@@ -1,0 +1,144 @@
+//! The product's [`LogClient`] on the product's connections, with no filter, detector or disk.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::{Context, Result};
+use flooddrop_config::AgentConfig;
+use flooddrop_core::{Endpoint, MonotonicTime, RuleId};
+use flooddrop_log::{ClientConfig, ClientEvent, LogClient, LogState, Operation, Reply, Request};
+use flooddrop_net::{LinkDriver, Listener, Network, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, Sleep};
+
+use crate::churn::{SavedWrite, Write, WriteQueue};
+use crate::receipts::Recorder;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SubscriberSettings {
+    pub(super) config_file: PathBuf,
+    /// Fixed, so failover gets no help from the membership protocol.
+    pub(super) members: Vec<Endpoint>,
+    pub(super) history_bytes: usize,
+}
+
+struct ConnectedClient {
+    client: LogClient,
+    driver: LinkDriver,
+    listener: Listener,
+    origin: Instant,
+    timer: std::pin::Pin<Box<Sleep>>,
+}
+
+impl ConnectedClient {
+    fn start(settings: SubscriberSettings) -> Result<Self> {
+        let node = AgentConfig::load(&settings.config_file)?.node;
+        let network = Network::new(&node, &node.load_credentials()?)?;
+        let config = ClientConfig {
+            identity: node.identity,
+            replicas: node.replicas,
+            seed: rand::random(),
+            history_bytes: settings.history_bytes,
+        };
+        let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
+        client.set_members(MonotonicTime::ZERO, settings.members);
+        let origin = Instant::now();
+        Ok(Self {
+            client,
+            listener: network.listen(node.peer_address)?,
+            driver: LinkDriver::new(network, Service::Log),
+            origin,
+            timer: Box::pin(tokio::time::sleep_until(origin)),
+        })
+    }
+
+    fn read_time(&self) -> MonotonicTime {
+        MonotonicTime::ZERO + self.origin.elapsed()
+    }
+
+    /// Runs the client until its next event. Cancel-safe.
+    async fn wait_for_event(&mut self) -> ClientEvent {
+        loop {
+            while let Some(command) = self.client.poll_link_command() {
+                self.driver.execute_command(command);
+            }
+            if let Some(event) = self.client.poll_event() {
+                return event;
+            }
+            let deadline = self.origin + (self.client.poll_timeout() - MonotonicTime::ZERO);
+            if deadline != self.timer.deadline() {
+                self.timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                () = &mut self.timer => self.client.handle_timeout(self.read_time()),
+                event = self.driver.next_event() => self.client.handle_link_event(self.read_time(), event),
+                connection = self.listener.accept() => self.driver.adopt_connection(connection),
+            }
+        }
+    }
+}
+
+pub(crate) async fn run_subscriber(settings: SubscriberSettings, recorder: Recorder) -> Result<()> {
+    let mut subscriber = ConnectedClient::start(settings)?;
+    loop {
+        match subscriber.wait_for_event().await {
+            ClientEvent::Batch { cursor, .. } => {
+                recorder.record_position((cursor.revision.0, cursor.hash), false);
+            }
+            ClientEvent::Snapshot { cursor, .. } => recorder.record_position(
+                (cursor.revision.0, cursor.hash),
+                subscriber.client.is_relay(),
+            ),
+            ClientEvent::Reply { .. } | ClientEvent::BarrierReached => {}
+        }
+    }
+}
+
+/// Submits the queue's writes, and keeps the ID of the leader in `leader_server`.
+pub(super) async fn serve_writes(
+    settings: SubscriberSettings,
+    token: Arc<str>,
+    leader_server: &AtomicU32,
+    mut queue: WriteQueue,
+) -> Result<()> {
+    let (mut writer, mut indexes) = (ConnectedClient::start(settings)?, HashMap::new());
+    loop {
+        tokio::select! {
+            event = writer.wait_for_event() => if let ClientEvent::Reply { id, reply } = event {
+                let index = indexes.remove(&id).context("a request was answered twice")?;
+                queue.replies.send((index, convert_reply(reply)))?;
+                if let Some(upstream) = writer.client.get_status(writer.read_time()).upstream {
+                    leader_server.store(upstream.server.0, Ordering::Relaxed);
+                }
+            },
+            write = queue.writes.recv() => {
+                let Some((index, write)) = write else { return Ok(()) };
+                let request = build_request(write, &token);
+                indexes.insert(writer.client.submit(writer.read_time(), request), index);
+            }
+        }
+    }
+}
+
+fn build_request(write: Write, token: &Arc<str>) -> Request {
+    let operation = match write {
+        Write::Create(spec) => Operation::Create(spec),
+        Write::Update(key, spec) => Operation::Update(RuleId::Global(key), spec),
+        Write::Withdraw(key) => Operation::Withdraw(RuleId::Global(key)),
+    };
+    Request {
+        token: Some(Arc::clone(token)),
+        ..operation.into()
+    }
+}
+
+fn convert_reply(reply: Reply) -> Option<SavedWrite> {
+    let outcome = reply.ok()?;
+    Some(SavedWrite {
+        key: outcome.rule?.0.number(),
+        revision: outcome.revision.0,
+    })
+}
