@@ -1,0 +1,51 @@
+//! The backup file: one checksummed frame with the log's state.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
+
+use crate::storage::{append_frame, split_frame};
+use crate::transport::ExportedState;
+
+const BACKUP_MAGIC: &[u8] = b"flooddrop backup 1\n";
+
+pub(super) fn write_backup(
+    path: &Path,
+    fleet_id: u64,
+    state: &ExportedState,
+) -> anyhow::Result<()> {
+    let mut bytes = BACKUP_MAGIC.to_vec();
+    append_frame(&mut bytes, &(fleet_id, state))?;
+    replace_file_durably(path, &bytes)
+        .with_context(|| format!("cannot write the backup {}", path.display()))
+}
+
+/// A power loss leaves either the previous backup or the new one.
+fn replace_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let mut file = NamedTempFile::new_in(&directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
+}
+
+pub(super) fn read_backup(path: &Path, expected_fleet_id: u64) -> anyhow::Result<ExportedState> {
+    let parse_file = || {
+        let bytes = std::fs::read(path)?;
+        let frame = bytes
+            .strip_prefix(BACKUP_MAGIC)
+            .context("it is not a version 1 file written by `flooddrop log backup`")?;
+        let (body, _) = split_frame(frame).context("it is truncated, or its checksum is wrong")?;
+        let (fleet_id, state): (u64, _) = postcard::from_bytes(body)?;
+        ensure!(
+            fleet_id == expected_fleet_id,
+            "it belongs to fleet {fleet_id:016x}, not to fleet {expected_fleet_id:016x}"
+        );
+        Ok(state)
+    };
+    parse_file().with_context(|| format!("cannot read the backup {}", path.display()))
+}

@@ -1,0 +1,185 @@
+//! `flooddrop log`: the operator's commands for the replicas.
+//!
+//! They run on a replica's host and use its credential, so they work while no API can.
+
+mod backup;
+mod status;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use flooddrop_config::ReplicaConfig;
+use flooddrop_log::StateMachine;
+use flooddrop_net::Network;
+
+use self::backup::{read_backup, write_backup};
+use crate::recovery::{EpochSource, Report, can_elect_leader, start_epoch};
+use crate::transport::{ExportedState, Peers};
+
+/// Inspects, backs up and restores the rule log. Run these on the host of any replica.
+#[derive(Debug, clap::Subcommand)]
+pub enum LogCommand {
+    /// Show the role and the log position of every replica; exit 1 if there is no leader
+    Status {
+        /// The replica whose credential is used.
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// Print JSON instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Write the rules, allowlist and policy to a file, while the log keeps running
+    #[command(after_help = "Example:\n  flooddrop log backup /var/backups/flooddrop.backup")]
+    Backup {
+        /// The replica whose credential is used.
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// The backup to write
+        file: PathBuf,
+    },
+    /// Restart the log from a backup; refused if a replica holds anything newer
+    #[command(after_help = "Example:\n  flooddrop log restore /var/backups/flooddrop.backup")]
+    Restore {
+        /// The replica whose credential is used.
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// The backup to read
+        file: PathBuf,
+        /// Proceed without the replicas that do not respond, losing rules that only they hold
+        #[arg(long)]
+        without_absent_replicas: bool,
+    },
+    /// Restart the log from the newest replica, without waiting for all of them
+    #[command(after_help = "Example:\n  flooddrop log recover --without-absent-replicas")]
+    Recover {
+        /// The replica whose credential is used.
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// Proceed without the replicas that do not respond, losing rules that only they hold
+        #[arg(long)]
+        without_absent_replicas: bool,
+    },
+    /// Start the empty log of a new fleet; refused unless all replicas run and are empty
+    Bootstrap {
+        /// The replica whose credential is used.
+        #[command(flatten)]
+        replica: ReplicaArguments,
+    },
+}
+
+/// The options that every [`LogCommand`] takes.
+#[derive(Debug, clap::Args)]
+pub struct ReplicaArguments {
+    /// The configuration of any replica
+    #[arg(
+        long,
+        value_name = "FILE",
+        default_value = "/etc/flooddrop/replica/replica.toml"
+    )]
+    pub config: PathBuf,
+}
+
+impl LogCommand {
+    /// Runs the command and prints its result.
+    pub fn execute(self) -> anyhow::Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let (output, exit_code) = runtime.block_on(self.run_command())?;
+        writeln!(std::io::stdout(), "{output}")?;
+        Ok(exit_code)
+    }
+
+    pub(crate) async fn run_command(self) -> anyhow::Result<(String, ExitCode)> {
+        let (Self::Status { replica, .. }
+        | Self::Backup { replica, .. }
+        | Self::Restore { replica, .. }
+        | Self::Recover { replica, .. }
+        | Self::Bootstrap { replica }) = &self;
+        let node = ReplicaConfig::load(&replica.config)?.node;
+        let peers = Peers::new(&Network::new(&node, &node.load_credentials()?)?, &node);
+        let output = match self {
+            Self::Status { json, .. } => {
+                return status::format_reports(
+                    &node.replicas,
+                    &peers.collect_reports().await,
+                    json,
+                );
+            }
+            Self::Backup { file, .. } => back_up_log(&peers, &file).await?,
+            Self::Restore {
+                file,
+                without_absent_replicas,
+                ..
+            } => {
+                let backup = read_backup(&file, node.fleet_id)?;
+                let content = describe_state(&backup)?;
+                let source = EpochSource::Backup(backup);
+                let summary = restart_log(&peers, source, without_absent_replicas).await?;
+                format!("Restored {content}. {summary}")
+            }
+            Self::Recover {
+                without_absent_replicas,
+                ..
+            } => restart_log(&peers, EpochSource::Replicas, without_absent_replicas).await?,
+            Self::Bootstrap { .. } => restart_log(&peers, EpochSource::EmptyLog, false).await?,
+        };
+        Ok((output, ExitCode::SUCCESS))
+    }
+}
+
+fn describe_state(exported: &ExportedState) -> anyhow::Result<String> {
+    let machine = StateMachine::decode(&exported.state)?;
+    Ok(format!(
+        "{} rules at revision {}",
+        machine.state().rules().len(),
+        machine.state().revision()
+    ))
+}
+
+async fn back_up_log(peers: &Peers, path: &Path) -> anyhow::Result<String> {
+    let reports = peers.collect_reports().await.into_iter().flatten();
+    let source = reports
+        .filter(|report| report.position.is_some())
+        .max_by_key(|report| (report.is_leader(), report.position))
+        .context("no replica that responds holds a log; see `flooddrop log status`")?;
+    let exported = peers.export_state(source.node_id).await?;
+    let content = describe_state(&exported)?;
+    write_backup(path, peers.fleet_id(), &exported)?;
+    let caveat = if source.is_leader() {
+        ""
+    } else {
+        " No leader responded, so newer rules may exist."
+    };
+    Ok(format!("Wrote {content} to {}.{caveat}", path.display()))
+}
+
+async fn restart_log(
+    peers: &Peers,
+    source: EpochSource,
+    without_absent_replicas: bool,
+) -> anyhow::Result<String> {
+    let results = peers.collect_reports().await;
+    let reports: Vec<Report> = results.iter().flatten().cloned().collect();
+    ensure!(
+        !can_elect_leader(&reports),
+        "the log has a majority and is running; nothing was changed"
+    );
+    if !without_absent_replicas && let Some(error) = results.into_iter().find_map(Result::err) {
+        let remedy = match source {
+            EpochSource::EmptyLog => "start it first",
+            _ => "start it, or pass --without-absent-replicas",
+        };
+        return Err(error.context(format!(
+            "a replica that may hold newer rules is absent; {remedy}"
+        )));
+    }
+    let epoch = start_epoch(peers, &reports, source).await?;
+    Ok(format!(
+        "Started epoch {epoch} on {} of {} replicas.",
+        reports.len(),
+        peers.replica_count()
+    ))
+}

@@ -1,0 +1,84 @@
+//! The output of `flooddrop log status`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+
+use comfy_table::Table;
+use flooddrop_core::{Endpoint, ServerId, SiteId};
+use serde::Serialize;
+
+use crate::recovery::{Phase, Report};
+
+#[derive(Serialize)]
+struct Row {
+    server: ServerId,
+    site: SiteId,
+    address: SocketAddr,
+    role: &'static str,
+    epoch: Option<u64>,
+    last_log_term: Option<u64>,
+    last_log_index: Option<u64>,
+    error: Option<String>,
+}
+
+fn build_row((endpoint, result): (&Endpoint, &anyhow::Result<Report>)) -> Row {
+    let position = result.as_ref().ok().and_then(|report| report.position);
+    Row {
+        server: endpoint.identity.server,
+        site: endpoint.identity.site,
+        address: endpoint.address,
+        role: match result {
+            Err(_) => "absent",
+            Ok(Report {
+                phase: Phase::Waiting { .. },
+                ..
+            }) => "waiting",
+            Ok(report) if report.is_leader() => "leader",
+            Ok(report) if report.is_voter() => "voter",
+            Ok(_) => "learner",
+        },
+        epoch: position.map(|position| position.epoch),
+        last_log_term: position.map(|position| position.last_log_id.leader_id.term),
+        last_log_index: position.map(|position| position.last_log_id.index),
+        error: result.as_ref().err().map(|error| format!("{error:#}")),
+    }
+}
+
+pub(super) fn format_reports(
+    endpoints: &[Endpoint],
+    reports: &[anyhow::Result<Report>],
+    as_json: bool,
+) -> anyhow::Result<(String, ExitCode)> {
+    let has_leader = reports.iter().flatten().any(Report::is_leader);
+    let exit_code = if has_leader {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    };
+    let rows: Vec<_> = endpoints.iter().zip(reports).map(build_row).collect();
+    if as_json {
+        return Ok((
+            serde_json::to_string(&serde_json::json!({"replicas": rows}))?,
+            exit_code,
+        ));
+    }
+    let mut table = Table::new();
+    table.load_style(comfy_table::presets::NOTHING);
+    table.set_header([
+        "SERVER", "SITE", "ADDRESS", "ROLE", "EPOCH", "TERM", "INDEX",
+    ]);
+    for row in &rows {
+        let position = [row.epoch, row.last_log_term, row.last_log_index]
+            .map(|number| number.map_or_else(|| "-".to_owned(), |number| number.to_string()));
+        let identity = [
+            row.server.to_string(),
+            row.site.to_string(),
+            row.address.to_string(),
+            row.role.to_owned(),
+        ];
+        table.add_row(identity.into_iter().chain(position));
+    }
+    let mut lines = vec![table.trim_fmt()];
+    lines.extend(rows.into_iter().filter_map(|row| row.error));
+    Ok((lines.join("\n"), exit_code))
+}

@@ -1,0 +1,134 @@
+//! The leader's side of rejoining: it admits a new node ID as a learner, and once that has caught
+//! up, swaps it for the replica's previous ID. The voters are always one ID per replica.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use openraft::{ChangeMembers, EmptyNode};
+
+use super::{Member, RaftMetrics};
+use crate::transport::Peers;
+use crate::types::NodeId;
+
+const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Below the transport's timeout, so that a leader without a quorum refuses in time.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Member {
+    /// Handles a join request. Success proves that a majority without `node_id` holds every
+    /// committed entry, so the sender may discard its unvouched log.
+    pub(crate) async fn admit_learner(
+        &self,
+        node_id: NodeId,
+        sender_epoch: Option<u64>,
+    ) -> anyhow::Result<()> {
+        let metrics = self.metrics();
+        ensure!(
+            metrics.state.is_leader(),
+            "node {} is not the leader",
+            metrics.id
+        );
+        let membership = metrics.membership_config.membership();
+        let is_same_epoch = sender_epoch == Some(self.identity().epoch);
+        if is_same_epoch && membership.get_node(&node_id).is_some() {
+            return Ok(());
+        }
+        let commit = async {
+            if sender_epoch.is_some() && !is_same_epoch {
+                // The sender only needs proof that this epoch is live. It returns under a new ID.
+                return self.raft.write_blank().await;
+            }
+            let superseded_ids = membership
+                .non_write_voter_ids()
+                .filter(|id| id.server == node_id.server && *id != node_id);
+            let changes = vec![
+                ChangeMembers::RemoveNodes(superseded_ids.collect()),
+                ChangeMembers::AddNodes([(node_id, EmptyNode {})].into()),
+            ];
+            self.raft
+                .change_membership(ChangeMembers::Batch(changes), false)
+                .await
+        };
+        tokio::time::timeout(ADMISSION_TIMEOUT, commit)
+            .await
+            .context("no majority responded")??;
+        Ok(())
+    }
+
+    /// If this node leads, asks the most current other voter to take over, and waits briefly.
+    pub(crate) async fn transfer_leadership(&self) {
+        let metrics = self.metrics();
+        let Some(matched_log_ids) = &metrics.replication else {
+            return;
+        };
+        let other_voters = metrics
+            .membership_config
+            .voter_ids()
+            .filter(|id| *id != metrics.id);
+        if let Some(target) = other_voters.max_by_key(|id| matched_log_ids.get(id))
+            && self.raft.trigger().transfer_leader(target).await.is_ok()
+        {
+            let has_stepped_down = |later: &RaftMetrics| !later.state.is_leader();
+            // After a timeout, the others hold an ordinary election.
+            drop(
+                self.raft
+                    .wait(Some(TRANSFER_TIMEOUT))
+                    .metrics(has_stepped_down, "transfer")
+                    .await,
+            );
+        }
+    }
+
+    pub(super) async fn promote_learners(&self, peers: &Peers) {
+        loop {
+            tokio::time::sleep(PROMOTION_CHECK_INTERVAL).await;
+            let Some(voters) = choose_voters(&self.metrics(), peers) else {
+                continue;
+            };
+            tracing::info!(?voters, "changing the voters");
+            if let Err(error) = self.raft.change_membership(voters, false).await {
+                tracing::debug!(%error, "the membership change will be retried");
+            }
+        }
+    }
+}
+
+/// Returns the voters to which this node, as the leader, should change now.
+fn choose_voters(metrics: &RaftMetrics, peers: &Peers) -> Option<BTreeSet<NodeId>> {
+    let matched_log_ids = metrics.replication.as_ref()?;
+    let stored = &metrics.membership_config;
+    if *stored != metrics.committed_membership_config {
+        return None;
+    }
+    let mut voters = match stored.membership().get_joint_config().as_slice() {
+        [voters] => voters.clone(),
+        // An earlier leader failed between the two steps of a change.
+        voter_sets => return voter_sets.last().cloned(),
+    };
+    let has_caught_up = |id: &NodeId| {
+        matched_log_ids
+            .get(id)
+            .is_some_and(|matched| matched >= stored.log_id())
+    };
+    let learners: Vec<_> = stored
+        .membership()
+        .non_write_voter_ids()
+        .filter(has_caught_up)
+        .collect();
+    for learner in &learners {
+        voters.retain(|voter| voter.server != learner.server);
+        voters.insert(*learner);
+    }
+    let voter_count = voters.len();
+    // A replica that the configuration no longer lists stays until its replacement can vote.
+    if peers
+        .iter()
+        .all(|peer| voters.iter().any(|voter| voter.server == peer.server()))
+    {
+        voters.retain(|voter| peers.get_peer(voter.server).is_ok());
+    }
+    (!learners.is_empty() || voters.len() < voter_count).then_some(voters)
+}

@@ -1,0 +1,187 @@
+//! openraft's network traits, on top of [`Peers`].
+
+use anyhow::anyhow;
+use bytes::Bytes;
+use futures_util::future::{self, BoxFuture};
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory};
+
+use crate::storage::Identity;
+use crate::transport::{Peers, RaftRequest, Request, Response};
+use crate::types::{NodeId, RaftSnapshot, Snapshot, TypeConfig, Vote};
+
+/// Append requests in flight to one follower. An entry and a commit notice every millisecond fill
+/// 400 of them at 200 ms round-trip time.
+const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+pub(super) struct NetworkFactory {
+    pub(super) peers: Peers,
+    pub(super) identity: Identity,
+}
+
+impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
+    type Network = Network;
+
+    async fn new_client(&mut self, node_id: NodeId, _: &EmptyNode) -> Network {
+        let target = Identity {
+            node_id,
+            ..self.identity
+        };
+        Network {
+            peers: self.peers.clone(),
+            target,
+            wrap_append: RaftRequest::Append,
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, node_id: NodeId, node: &EmptyNode) -> Network {
+        Network {
+            wrap_append: RaftRequest::Heartbeat,
+            ..self.new_client(node_id, node).await
+        }
+    }
+}
+
+pub(super) struct Network {
+    peers: Peers,
+    target: Identity,
+    wrap_append: fn(AppendEntriesRequest<TypeConfig>) -> RaftRequest,
+}
+
+impl Network {
+    /// Queues `request` before it returns, so requests leave in the order of the calls.
+    fn send_request(&self, request: RaftRequest) -> BoxFuture<'static, anyhow::Result<Response>> {
+        match self.peers.get_peer(self.target.node_id.server) {
+            Ok(peer) => peer
+                .send_request(&Request::Raft {
+                    target: self.target,
+                    request,
+                })
+                .boxed(),
+            Err(error) => future::err(error).boxed(),
+        }
+    }
+
+    async fn request_vote(&self, request: RaftRequest) -> RpcResult<VoteResponse<TypeConfig>> {
+        match self.send_request(request).await {
+            Ok(Response::Vote(response)) => Ok(response),
+            other => Err(convert_failure(other).into()),
+        }
+    }
+}
+
+/// Every failure is `Unreachable`, the one error after which openraft backs off.
+fn convert_failure(result: anyhow::Result<Response>) -> Unreachable<TypeConfig> {
+    let error = result
+        .err()
+        .unwrap_or_else(|| anyhow!("the response has the wrong type"));
+    Unreachable::new(&AnyError::error(format!("{error:#}")))
+}
+
+impl NetBackoff<TypeConfig> for Network {
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}
+
+impl NetStreamAppend<TypeConfig> for Network {
+    /// Yields one result per request. A stream that ended without one would make openraft spin.
+    fn stream_append<S>(
+        &mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'_, RpcResult<BoxStream<'_, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        let results = input
+            .map(|request| self.send_request((self.wrap_append)(request)))
+            .buffered(MAX_REQUESTS_IN_FLIGHT)
+            .map(|result| match result {
+                Ok(Response::Append(result)) => Ok(result.map_err(Into::into)),
+                other => Err(convert_failure(other).into()),
+            });
+        future::ok(results.boxed()).boxed()
+    }
+}
+
+impl NetVote<TypeConfig> for Network {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.request_vote(RaftRequest::Vote(request)).await
+    }
+
+    /// The trait's default grants every pre-vote without asking the target.
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.request_vote(RaftRequest::PreVote(request)).await
+    }
+}
+
+impl NetSnapshot<TypeConfig> for Network {
+    type SnapshotData = Bytes;
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: RaftSnapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let snapshot = Snapshot {
+            meta: snapshot.meta,
+            state: snapshot.snapshot,
+        };
+        let transfer = async {
+            // openraft retries several times a second. Do not copy megabytes for an absent target.
+            let peer = self.peers.get_peer(self.target.node_id.server)?;
+            let node_id = peer.get_report().await?.node_id;
+            anyhow::ensure!(
+                node_id == self.target.node_id,
+                "the target is now node {node_id}"
+            );
+            self.send_request(RaftRequest::Snapshot { vote, snapshot })
+                .await
+        };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = transfer => match result {
+                Ok(Response::Snapshot(response)) => Ok(response),
+                other => Err(convert_failure(other).into()),
+            },
+        }
+    }
+}
+
+impl NetTransferLeader<TypeConfig> for Network {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        match self
+            .send_request(RaftRequest::TransferLeader(request))
+            .await
+        {
+            Ok(Response::TransferLeader(response)) => Ok(response),
+            other => Err(convert_failure(other).into()),
+        }
+    }
+}

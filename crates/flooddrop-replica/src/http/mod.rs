@@ -1,0 +1,101 @@
+//! The replica's HTTP endpoints: status, probes and metrics.
+
+mod metrics;
+mod status;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, Uri, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+pub(crate) use self::status::Status;
+use crate::recovery::Lifecycle;
+use crate::replica::ReplicaContext;
+
+#[derive(Clone)]
+struct Api {
+    context: Arc<ReplicaContext>,
+    lifecycle: Lifecycle,
+}
+
+pub(crate) async fn serve_api(
+    listener: TcpListener,
+    context: Arc<ReplicaContext>,
+    lifecycle: Lifecycle,
+) {
+    let tls_config = context
+        .config
+        .node
+        .is_api_tls()
+        .then(|| context.network.get_api_tls_config());
+    let api = Api { context, lifecycle };
+    let router = Router::new()
+        .route("/v1/status", get(get_status))
+        .route("/metrics", get(get_metrics))
+        .fallback(reject_unknown_path)
+        .layer(middleware::from_fn_with_state(api.clone(), require_token))
+        .route("/healthz", get(async || Json(json!({"healthy": true}))))
+        .route("/readyz", get(get_readiness))
+        .with_state(api);
+    flooddrop_net::serve_http(listener, tls_config, router).await;
+}
+
+fn build_error(status: StatusCode, code: &str, message: &str) -> Response {
+    (status, Json(json!({"error": code, "message": message}))).into_response()
+}
+
+async fn require_token(State(api): State<Api>, request: Request, next: Next) -> Response {
+    let authorization = request.headers().get(header::AUTHORIZATION);
+    let access = authorization
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .and_then(|(_, token)| api.context.token_hashes.get_access(token.trim()));
+    if access.is_some() {
+        return next.run(request).await;
+    }
+    api.context
+        .unauthorized_request_count
+        .fetch_add(1, Ordering::Relaxed);
+    let message = "the request needs the header \"Authorization: Bearer TOKEN\" with a valid token";
+    let error = build_error(StatusCode::UNAUTHORIZED, "unauthorized", message);
+    ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
+}
+
+async fn reject_unknown_path(uri: Uri) -> Response {
+    let message = format!(
+        "a replica serves /v1/status, /metrics, /healthz and /readyz; ask an agent for {}",
+        uri.path()
+    );
+    build_error(StatusCode::NOT_FOUND, "not_found", &message)
+}
+
+async fn get_status(State(api): State<Api>, uri: Uri) -> Response {
+    if let Some(query) = uri.query().filter(|query| !query.is_empty()) {
+        let message = format!("/v1/status takes no parameters, but got {query:?}");
+        return build_error(StatusCode::BAD_REQUEST, "invalid_request", &message);
+    }
+    Json(Status::collect(&api.lifecycle.state()).await).into_response()
+}
+
+async fn get_readiness(State(api): State<Api>) -> Response {
+    match Status::collect(&api.lifecycle.state())
+        .await
+        .not_ready_reason
+    {
+        None => Json(json!({"ready": true})).into_response(),
+        Some(reason) => build_error(StatusCode::SERVICE_UNAVAILABLE, "unavailable", &reason),
+    }
+}
+
+async fn get_metrics(State(api): State<Api>) -> Response {
+    let status = Status::collect(&api.lifecycle.state()).await;
+    let text = metrics::encode_metrics(&status, &api.context);
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+}

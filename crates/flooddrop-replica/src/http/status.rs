@@ -1,0 +1,72 @@
+//! The body of `GET /v1/status`.
+
+use flooddrop_log::ServerStatistics;
+use serde::Serialize;
+
+use crate::consensus::{Member, has_live_leader};
+use crate::recovery::ReplicaState;
+
+#[derive(Debug, Default, Serialize)]
+#[expect(clippy::struct_excessive_bools, reason = "the API defines these keys")]
+pub(crate) struct Status {
+    pub(crate) ready: bool,
+    pub(crate) not_ready_reason: Option<String>,
+    pub(crate) revision: u64,
+    pub(crate) log_connected: bool,
+    pub(crate) is_leader: bool,
+    pub(crate) is_voter: bool,
+    pub(crate) node_id: Option<String>,
+    pub(crate) epoch: u64,
+    pub(crate) term: u64,
+    /// The running hash up to `revision`. It is equal on all replicas at that revision.
+    pub(crate) log_hash: Option<String>,
+    pub(crate) rule_count: usize,
+    pub(crate) snapshot_bytes: usize,
+    pub(crate) log_file_bytes: usize,
+    pub(crate) server: ServerStatistics,
+}
+
+impl Status {
+    pub(crate) async fn collect(state: &ReplicaState) -> Self {
+        let status = async { Self::collect_from_member(state.get_member()?).await };
+        status.await.unwrap_or_else(|error| Self {
+            not_ready_reason: Some(format!("{error:#}")),
+            ..Self::default()
+        })
+    }
+
+    async fn collect_from_member(member: &Member) -> anyhow::Result<Self> {
+        // Read before the state, so that a ready replica never shows a revision from before that.
+        let (ready, metrics, size) = (member.is_ready(), member.metrics(), member.store().size());
+        let inspection = member.service().run_job(|server, _| {
+            (
+                server.state().cursor(),
+                server.state().rules().len(),
+                server.get_statistics(),
+            )
+        });
+        let (cursor, rule_count, server) = inspection.await?;
+        let log_connected = has_live_leader(&metrics);
+        let reason = if log_connected {
+            "catching up with the leader"
+        } else {
+            "no leader"
+        };
+        Ok(Self {
+            ready,
+            not_ready_reason: (!ready).then(|| reason.to_owned()),
+            revision: cursor.revision.0,
+            log_connected,
+            is_leader: log_connected && metrics.state.is_leader(),
+            is_voter: member.is_voter(),
+            node_id: Some(metrics.id.to_string()),
+            epoch: member.identity().epoch,
+            term: metrics.current_term,
+            log_hash: Some(format!("{:016x}", cursor.hash)),
+            rule_count,
+            snapshot_bytes: size.snapshot_bytes,
+            log_file_bytes: size.snapshot_bytes + size.bytes_after_snapshot,
+            server,
+        })
+    }
+}

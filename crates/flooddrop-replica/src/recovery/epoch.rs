@@ -1,0 +1,146 @@
+//! Starting a new epoch, when Raft cannot continue because too few replicas vouch for their disks.
+//!
+//! The coordinator keeps no state, so an attempt may fail or race with another at any step.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures_util::future::{join_all, try_join_all};
+
+use super::decision::{Base, Report, choose_base};
+use crate::storage::Identity;
+use crate::transport::{ExportedState, Peer, Peers, Request};
+use crate::types::{LogId, Membership, NodeId, Snapshot, SnapshotMeta, StoredMembership, Vote};
+
+/// What a new epoch starts from.
+pub(crate) enum EpochSource {
+    /// The newest log among the participants, or an empty log on the fleet's first start.
+    Replicas,
+    Backup(ExportedState),
+    EmptyLog,
+}
+
+impl EpochSource {
+    /// Fails if starting from this source would discard a newer log, or if it does not exist.
+    pub(crate) fn check_reports(&self, reports: &[Report]) -> anyhow::Result<()> {
+        let position = match self {
+            Self::Replicas => {
+                return choose_base(reports).map(drop).context(
+                    "no replica holds a log; run `flooddrop log restore` with a backup, \
+                     or `flooddrop log bootstrap` to start an empty log",
+                );
+            }
+            Self::Backup(backup) => Some(backup.position),
+            Self::EmptyLog => None,
+        };
+        for report in reports {
+            ensure!(
+                report.position <= position,
+                "replica {} holds a newer log; run `flooddrop log recover` to resume from it",
+                report.node_id.server
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Starts an epoch on the replicas that sent `reports`, and returns its number.
+pub(crate) async fn start_epoch(
+    peers: &Peers,
+    reports: &[Report],
+    source: EpochSource,
+) -> anyhow::Result<u64> {
+    ensure!(
+        reports.len() > peers.replica_count() / 2,
+        "only {} of {} replicas respond; start a majority first, with empty disks if necessary",
+        reports.len(),
+        peers.replica_count()
+    );
+    source.check_reports(reports)?;
+    let participants: Vec<_> = reports
+        .iter()
+        .map(|report| peers.get_peer(report.node_id.server))
+        .collect::<Result<_, _>>()?;
+    let reports = suspend_replicas(&participants).await?;
+    source.check_reports(&reports)?;
+    let exported = match (source, choose_base(&reports)) {
+        (EpochSource::Backup(backup), _) => Some(backup),
+        (_, Some(Base::NewestLog(node_id, position))) => {
+            let exported = peers.export_state(node_id).await?;
+            // A delayed admission can empty the log while the node ID stays the same.
+            ensure!(
+                exported.position == position,
+                "the log of node {node_id} has changed"
+            );
+            Some(exported)
+        }
+        _ => None,
+    };
+    let epoch = choose_epoch(
+        exported
+            .as_ref()
+            .map_or(0, |exported| exported.position.epoch),
+    );
+    let state = exported.map(|exported| exported.state).unwrap_or_default();
+    let base = build_base(peers, &reports, state);
+    let installs = participants.iter().zip(&reports).map(|(peer, report)| {
+        let identity = Identity {
+            fleet_id: peers.fleet_id(),
+            epoch,
+            node_id: report.node_id,
+        };
+        peer.send_request(&Request::InstallEpoch {
+            identity,
+            base: base.clone(),
+        })
+    });
+    for result in join_all(installs).await {
+        result.with_context(|| format!("cannot install epoch {epoch}"))?;
+    }
+    Ok(epoch)
+}
+
+/// Suspends `participants`, and proves that all of them were waiting at one instant: a node ID is
+/// used once, so a replica whose report has not changed was waiting in between. Otherwise replicas
+/// could rejoin the old epoch one by one and keep it alive beside the new one.
+async fn suspend_replicas(participants: &[&Peer]) -> anyhow::Result<Vec<Report>> {
+    let reports = try_join_all(participants.iter().map(|peer| peer.suspend_replica())).await?;
+    let later_reports = try_join_all(participants.iter().map(|peer| peer.get_report())).await?;
+    ensure!(
+        reports == later_reports,
+        "a replica changed state during the comparison"
+    );
+    Ok(reports)
+}
+
+/// Restored disks do not know the epochs that followed their backups. Using the wall clock keeps the
+/// new number distinct from those and, unless the clock is wrong, above them.
+fn choose_epoch(previous_epoch: u64) -> u64 {
+    let elapsed = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default();
+    u64::try_from(elapsed.as_millis())
+        .unwrap_or(0)
+        .max(previous_epoch + 1)
+}
+
+/// An absent replica gets a voter ID that nobody holds, so a majority stays a majority of all.
+fn build_base(peers: &Peers, reports: &[Report], state: Bytes) -> Snapshot {
+    let voters = peers.iter().map(|peer| {
+        let mut node_ids = reports.iter().map(|report| report.node_id);
+        node_ids
+            .find(|id| id.server == peer.server())
+            .unwrap_or_else(|| NodeId::generate(peer.server()))
+    });
+    let membership = Membership::new_with_defaults(vec![voters.collect()], []);
+    let last_log_id = Some(LogId::new(Vote::new(0, NodeId::default()).leader_id, 0));
+    let last_membership = StoredMembership::new(last_log_id, membership);
+    Snapshot {
+        meta: SnapshotMeta {
+            last_log_id,
+            last_membership,
+        },
+        state,
+    }
+}

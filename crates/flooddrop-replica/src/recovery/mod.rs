@@ -1,0 +1,17 @@
+//! Coming back with an intact, corrupt, old or empty disk.
+//!
+//! `journal/replica-recovery.md` has the safety argument.
+
+mod decision;
+mod epoch;
+mod lifecycle;
+#[cfg(test)]
+mod model;
+mod monitor;
+mod state;
+
+pub(crate) use decision::{LogPosition, Phase, Report, can_elect_leader};
+pub(crate) use epoch::{EpochSource, start_epoch};
+pub(crate) use lifecycle::{Lifecycle, Supervisor};
+pub(crate) use monitor::{monitor_admission, monitor_quorum};
+pub(crate) use state::ReplicaState;

@@ -1,0 +1,221 @@
+//! Starts and stops the parts of one replica.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use flooddrop_config::{ReplicaConfig, TokenHashes};
+use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::timeout;
+
+use crate::http::{Status, serve_api};
+use crate::recovery::{Lifecycle, Supervisor, monitor_admission, monitor_quorum};
+use crate::storage::{DataDirectory, Disk, HighWaterMark};
+use crate::transport::{Peer, Peers, serve_connection};
+
+const MIN_COMPACTION_BYTES: usize = 1 << 20;
+const MAX_QUERY_CONNECTIONS: usize = 1024;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The workers encrypt the stream for up to 1,200 relays. More only cost memory.
+const MAX_WORKER_THREADS: usize = 8;
+
+/// What the parts of a replica share for its whole life.
+pub(crate) struct ReplicaContext {
+    pub(crate) config: ReplicaConfig,
+    pub(crate) token_hashes: TokenHashes,
+    pub(crate) network: Network,
+    pub(crate) peers: Peers,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) mark: Arc<HighWaterMark>,
+    /// The log is not compacted until its entries have this size.
+    pub(crate) min_compaction_bytes: usize,
+    /// Raft connections closed for a malformed message, or because their replica is not configured.
+    pub(crate) refused_raft_count: AtomicU64,
+    pub(crate) unauthorized_request_count: AtomicU64,
+}
+
+/// Runs a replica until SIGINT or SIGTERM.
+pub fn run_replica(config: ReplicaConfig) -> anyhow::Result<()> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.clamp(2, MAX_WORKER_THREADS))
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let mut replica = Replica::start(config).await?;
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+            Some(Err(panic)) = replica.tasks.join_next() => return Err(panic.into()),
+            Err(panic) = &mut replica.supervisor => return Err(panic.into()),
+        }
+        replica.shut_down().await
+    })
+}
+
+/// A running replica.
+pub struct Replica {
+    pub(crate) lifecycle: Lifecycle,
+    tasks: JoinSet<()>,
+    supervisor: JoinHandle<()>,
+    /// Dropping it ends the supervisor.
+    shutdown_guard: oneshot::Sender<()>,
+}
+
+impl Replica {
+    /// Starts a replica in the current multi-threaded Tokio runtime.
+    pub async fn start(config: ReplicaConfig) -> anyhow::Result<Self> {
+        let path = &config.node.data_directory;
+        let disk = DataDirectory::open(path)
+            .with_context(|| format!("cannot open data_directory {}", path.display()))?;
+        Self::start_on_disk(config, Arc::new(disk), MIN_COMPACTION_BYTES).await
+    }
+
+    pub(crate) async fn start_on_disk(
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        min_compaction_bytes: usize,
+    ) -> anyhow::Result<Self> {
+        let node = &config.node;
+        let credentials = node.load_credentials()?;
+        let network = Network::new(node, &credentials)?;
+        let peers = Peers::new(&network, node);
+        peers.get_peer(node.identity.server)?;
+        let is_coordinator = peers
+            .iter()
+            .all(|peer| peer.server() >= node.identity.server);
+        let (listener, api_listener) = (
+            network.listen(node.peer_address)?,
+            bind_tcp(node.api_address)?,
+        );
+        let mark = HighWaterMark::open(&node.runtime_directory).with_context(|| {
+            format!(
+                "cannot open runtime_directory {}",
+                node.runtime_directory.display()
+            )
+        })?;
+        let context = Arc::new(ReplicaContext {
+            config,
+            token_hashes: credentials.token_hashes,
+            network,
+            peers: peers.clone(),
+            disk,
+            mark: Arc::new(mark),
+            min_compaction_bytes,
+            refused_raft_count: AtomicU64::new(0),
+            unauthorized_request_count: AtomicU64::new(0),
+        });
+        let (supervisor, lifecycle) = Supervisor::start(Arc::clone(&context)).await?;
+        let (shutdown_guard, shutdown) = oneshot::channel();
+        let supervisor = tokio::spawn(supervisor.run_until(shutdown));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept_connections(
+            listener,
+            Arc::clone(&context),
+            lifecycle.clone(),
+        ));
+        tasks.spawn(serve_api(api_listener, context, lifecycle.clone()));
+        tasks.spawn(monitor_admission(lifecycle.clone(), peers.clone()));
+        if is_coordinator {
+            tasks.spawn(monitor_quorum(lifecycle.clone(), peers.clone()));
+        }
+        tasks.spawn(async move {
+            loop {
+                peers.iter().for_each(Peer::open_connections);
+                tokio::time::sleep(RECONNECT_INTERVAL).await;
+            }
+        });
+        Ok(Self {
+            lifecycle,
+            tasks,
+            supervisor,
+            shutdown_guard,
+        })
+    }
+
+    /// Stops the replica. A leader first hands over, which spares the others an election timeout.
+    pub async fn shut_down(self) -> anyhow::Result<()> {
+        if let Ok(member) = self.lifecycle.state().get_member() {
+            member.transfer_leadership().await;
+        }
+        self.stop_tasks().await
+    }
+
+    pub(crate) async fn stop_tasks(mut self) -> anyhow::Result<()> {
+        drop(self.shutdown_guard);
+        self.tasks.shutdown().await;
+        Ok(self.supervisor.await?)
+    }
+}
+
+async fn accept_connections(
+    mut listener: Listener,
+    context: Arc<ReplicaContext>,
+    lifecycle: Lifecycle,
+) {
+    let (mut raft_tasks, mut query_tasks) = (JoinSet::new(), JoinSet::new());
+    loop {
+        let connection = listener.accept().await;
+        while raft_tasks.try_join_next().is_some() || query_tasks.try_join_next().is_some() {}
+        match connection.service {
+            Service::Raft => {
+                raft_tasks.spawn(serve_replica(
+                    connection,
+                    Arc::clone(&context),
+                    lifecycle.clone(),
+                ));
+            }
+            Service::Log => {
+                if let Ok(member) = lifecycle.state().get_member() {
+                    member.service().adopt_connection(connection);
+                }
+            }
+            Service::Query if query_tasks.len() < MAX_QUERY_CONNECTIONS => {
+                query_tasks.spawn(answer_status_queries(connection, lifecycle.clone()));
+            }
+            Service::Query => {}
+        }
+    }
+}
+
+/// Only configured replicas are served, so removing a host from `node.replicas` revokes its key.
+async fn serve_replica(connection: Connection, context: Arc<ReplicaContext>, lifecycle: Lifecycle) {
+    let peer = connection.peer;
+    let result = match context.peers.get_peer(peer.server) {
+        Ok(_) => serve_connection(connection, &lifecycle).await,
+        Err(error) => Err(error),
+    };
+    if let Err(error) = result
+        && !error.is::<std::io::Error>()
+    {
+        context.refused_raft_count.fetch_add(1, Ordering::Relaxed);
+        tracing::debug!(%peer, "refused a Raft connection: {error:#}");
+    }
+}
+
+/// Answers each frame with the JSON of `/v1/status`, until the connection is idle or its agent revoked.
+async fn answer_status_queries(
+    mut connection: Connection,
+    lifecycle: Lifecycle,
+) -> anyhow::Result<()> {
+    let agent = connection.peer.server;
+    loop {
+        timeout(QUERY_TIMEOUT, connection.receiver.receive()).await??;
+        let state = lifecycle.state();
+        if let Ok(member) = state.get_member() {
+            let is_revoked = member
+                .service()
+                .run_job(move |server, _| server.state().revoked_servers().contains(&agent));
+            anyhow::ensure!(!is_revoked.await?, "server {agent} is revoked");
+        }
+        let json = serde_json::to_vec(&Status::collect(&state).await)?;
+        timeout(QUERY_TIMEOUT, connection.sender.send(&json)).await??;
+    }
+}

@@ -1,0 +1,283 @@
+//! openraft's log storage: reads come from memory, and writes go through the writer thread.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::disk::Disk;
+use super::format::{Identity, StoredLog, append_frame};
+use super::image::{LogImage, Record};
+use super::mark::HighWaterMark;
+use super::writer::{Completion, LogFile, WriteRequest, Writer};
+use crate::types::{Entry, LogId, Snapshot, TypeConfig, Vote};
+
+/// An append request ends with the entry that takes its payloads past this size.
+const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 * 1024;
+
+#[derive(Clone)]
+pub(crate) struct Store(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+    /// Locked for a whole compaction, since there is only one temporary file.
+    generation: Mutex<u64>,
+    state: Mutex<State>,
+}
+
+/// One lock covers the image and the queue, so the file sees changes in the image's order.
+struct State {
+    image: LogImage,
+    bytes_after_snapshot: usize,
+    /// `None` once the store is closed. Raft's limits on entries in flight bound the queue.
+    writer: Option<(mpsc::Sender<WriteRequest>, JoinHandle<()>)>,
+}
+
+/// The sizes of the two parts of the log file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoreSize {
+    pub(crate) snapshot_bytes: usize,
+    pub(crate) bytes_after_snapshot: usize,
+}
+
+fn encode_records(records: &[Record]) -> io::Result<Vec<u8>> {
+    let mut frames = Vec::new();
+    for record in records {
+        append_frame(&mut frames, record)?;
+    }
+    Ok(frames)
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::other("the store is closed")
+}
+
+fn create_completion() -> (Completion, oneshot::Receiver<io::Result<()>>) {
+    let (sender, receiver) = oneshot::channel();
+    (Box::new(|result| drop(sender.send(result))), receiver)
+}
+
+impl State {
+    fn queue_request(&mut self, request: WriteRequest) -> io::Result<()> {
+        self.bytes_after_snapshot += request.frames.len();
+        let (requests, _) = self.writer.as_ref().ok_or_else(create_closed_error)?;
+        requests.send(request).map_err(|_| create_closed_error())
+    }
+}
+
+impl Store {
+    /// Writes `log` to a new file that atomically replaces the old one. Blocks.
+    ///
+    /// Raft assumes that what it reads at start-up is durable. After a killed process or a failed
+    /// fsync, the old file may be complete only in the page cache, so it is never reused.
+    pub(crate) fn create(
+        disk: Arc<dyn Disk>,
+        mark: Arc<HighWaterMark>,
+        log: StoredLog,
+    ) -> io::Result<Self> {
+        let StoredLog {
+            identity,
+            end,
+            image,
+        } = log;
+        let generation = end.generation + 1;
+        let frames = encode_records(&image.list_records_after_snapshot())?;
+        let mut log_file = LogFile::create(&*disk, identity, generation, image.snapshot.clone())?;
+        log_file.publish_file(&*disk, &frames)?;
+        let writer = Writer {
+            disk: Arc::clone(&disk),
+            mark,
+            identity,
+            log_file,
+        };
+        writer.advance_mark()?;
+        let (sender, receiver) = mpsc::channel();
+        let thread = thread::Builder::new()
+            .name("log-writer".to_owned())
+            .spawn(move || writer.serve_requests(&receiver))?;
+        let state = State {
+            image,
+            bytes_after_snapshot: frames.len(),
+            writer: Some((sender, thread)),
+        };
+        Ok(Self(Arc::new(Shared {
+            disk,
+            identity,
+            generation: Mutex::new(generation),
+            state: Mutex::new(state),
+        })))
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.0.identity
+    }
+
+    pub(crate) fn snapshot(&self) -> Option<Snapshot> {
+        self.0.state.lock().image.snapshot.clone()
+    }
+
+    pub(crate) fn clone_image(&self) -> LogImage {
+        self.0.state.lock().image.clone()
+    }
+
+    pub(crate) fn last_log_id(&self) -> Option<LogId> {
+        self.0.state.lock().image.last_log_id()
+    }
+
+    pub(crate) fn size(&self) -> StoreSize {
+        let state = self.0.state.lock();
+        let snapshot = state.image.snapshot.as_ref();
+        StoreSize {
+            snapshot_bytes: snapshot.map_or(0, |snapshot| snapshot.state.len()),
+            bytes_after_snapshot: state.bytes_after_snapshot,
+        }
+    }
+
+    /// Replaces the log file with `snapshot` and the entries after it. Blocks until that is durable;
+    /// appends continue meanwhile. Ignores a snapshot that is not newer than the stored one.
+    pub(crate) fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        let Shared {
+            disk,
+            identity,
+            generation,
+            state,
+        } = &*self.0;
+        let mut generation = generation.lock();
+        {
+            let state = state.lock();
+            state.writer.as_ref().ok_or_else(create_closed_error)?;
+            if snapshot.meta.last_log_id <= state.image.snapshot_log_id() {
+                return Ok(());
+            }
+        }
+        *generation += 1;
+        let new_file = LogFile::create(&**disk, *identity, *generation, Some(snapshot.clone()))?;
+        let (completion, result) = create_completion();
+        {
+            let mut state = state.lock();
+            state.image.snapshot = Some(snapshot);
+            state.bytes_after_snapshot = 0;
+            let frames = encode_records(&state.image.list_records_after_snapshot())?;
+            state.queue_request(WriteRequest {
+                new_file: Some(new_file),
+                frames,
+                completion,
+            })?;
+        }
+        result.blocking_recv().map_err(|_| create_closed_error())?
+    }
+
+    /// Blocks until no clone of this store can touch the disk or the mark again.
+    pub(crate) fn close(&self) {
+        let _generation = self.0.generation.lock();
+        let writer = self.0.state.lock().writer.take();
+        if let Some((requests, thread)) = writer {
+            drop(requests);
+            if thread.join().is_err() {
+                tracing::error!("the log writer thread panicked");
+            }
+        }
+    }
+
+    fn write_records(&self, records: Vec<Record>, completion: Completion) -> io::Result<()> {
+        let frames = encode_records(&records)?;
+        let mut state = self.0.state.lock();
+        for record in records {
+            state.image.apply_record(record);
+        }
+        state.queue_request(WriteRequest {
+            new_file: None,
+            frames,
+            completion,
+        })
+    }
+
+    async fn save_record(&self, record: Record) -> io::Result<()> {
+        let (completion, result) = create_completion();
+        self.write_records(vec![record], completion)?;
+        result.await.map_err(|_| create_closed_error())?
+    }
+}
+
+impl RaftLogReader<TypeConfig> for Store {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let state = self.0.state.lock();
+        Ok(state
+            .image
+            .entries
+            .range(range)
+            .map(|(_, entry)| entry.clone())
+            .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let state = self.0.state.lock();
+        let mut entries = Vec::new();
+        let mut payload_bytes = 0;
+        for (_, entry) in state.image.entries.range(start..end) {
+            entries.push(entry.clone());
+            if let EntryPayload::Normal(payload) = &entry.payload {
+                payload_bytes += payload.0.len();
+            }
+            if payload_bytes >= MAX_REQUEST_PAYLOAD_BYTES {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.state.lock().image.vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for Store {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let image = &self.0.state.lock().image;
+        Ok(LogState {
+            last_purged_log_id: image.last_purged,
+            last_log_id: image.last_log_id(),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.save_record(Record::Vote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let records = entries.into_iter().map(Record::Entry).collect();
+        self.write_records(records, Box::new(|result| callback.io_completed(result)))
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.save_record(Record::Truncate(last_log_id.next_index()))
+            .await
+    }
+
+    /// Frees memory only. On disk, the snapshot is the purge point.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let image = &mut self.0.state.lock().image;
+        image.entries = image.entries.split_off(&(log_id.index + 1));
+        image.last_purged = Some(log_id);
+        Ok(())
+    }
+}

@@ -1,0 +1,402 @@
+//! Storage under power loss, corruption, restored backups and a full disk.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use flooddrop_core::ServerId;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{EntryPayload, LogIdOptionExt};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use super::format::parse_log;
+use super::*;
+use crate::types::{Entry, LogId, NodeId, Payload, Snapshot, SnapshotMeta, Vote};
+
+const NODE_ID: NodeId = NodeId {
+    server: ServerId(1),
+    incarnation: 7,
+};
+const IDENTITY: Identity = Identity {
+    fleet_id: 42,
+    epoch: 1,
+    node_id: NODE_ID,
+};
+
+fn create_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(Vote::new(term, NODE_ID).leader_id, index)
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Vote {
+        term: u64,
+    },
+    Append {
+        term: u64,
+        indexes: RangeInclusive<u64>,
+    },
+    TruncateAfter {
+        term: u64,
+        index: u64,
+    },
+    Snapshot {
+        term: u64,
+        index: u64,
+    },
+    Restart,
+}
+
+struct Fixture {
+    runtime_directory: TempDir,
+    disk: SimulatedDisk,
+    mark: Arc<HighWaterMark>,
+    store: Store,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let runtime_directory = TempDir::new().unwrap();
+        let disk = SimulatedDisk::default();
+        let mark = Arc::new(HighWaterMark::open(runtime_directory.path()).unwrap());
+        let log = StoredLog::new(IDENTITY, LogImage::default());
+        let store = Store::create(Arc::new(disk.clone()), Arc::clone(&mark), log).unwrap();
+        Self {
+            runtime_directory,
+            disk,
+            mark,
+            store,
+        }
+    }
+
+    async fn from_steps(steps: &[Step]) -> Self {
+        let mut fixture = Self::new();
+        for step in steps {
+            fixture.run_step(step.clone()).await.unwrap();
+        }
+        fixture
+    }
+
+    async fn run_step(&mut self, step: Step) -> io::Result<()> {
+        match step {
+            Step::Vote { term } => self.store.save_vote(&Vote::new(term, NODE_ID)).await,
+            Step::Append { term, indexes } => {
+                let entries = indexes.map(|index| Entry {
+                    log_id: create_log_id(term, index),
+                    payload: EntryPayload::Normal(Payload(Bytes::from_static(b"commands"))),
+                });
+                self.store
+                    .blocking_append(entries)
+                    .await
+                    .map_err(io::Error::other)
+            }
+            Step::TruncateAfter { term, index } => {
+                self.store
+                    .truncate_after(Some(create_log_id(term, index)))
+                    .await
+            }
+            Step::Snapshot { term, index } => {
+                let last_log_id = Some(create_log_id(term, index));
+                let meta = SnapshotMeta {
+                    last_log_id,
+                    ..SnapshotMeta::default()
+                };
+                let snapshot = Snapshot {
+                    meta,
+                    state: Bytes::from_static(b"state"),
+                };
+                let store = self.store.clone();
+                tokio::task::spawn_blocking(move || store.save_snapshot(snapshot)).await?
+            }
+            Step::Restart => {
+                self.store.close();
+                let log = read_stored_log(&self.disk);
+                self.store =
+                    Store::create(Arc::new(self.disk.clone()), Arc::clone(&self.mark), log)?;
+                Ok(())
+            }
+        }
+    }
+}
+
+fn read_stored_log(disk: &SimulatedDisk) -> StoredLog {
+    read_log(disk, IDENTITY.fleet_id).unwrap().unwrap()
+}
+
+/// The vote's term and the last log ID, which is all that a node has promised to others.
+type Promise = (Option<u64>, Option<LogId>);
+
+/// Each step, with what is promised once it has returned.
+fn list_steps() -> Vec<(Step, Promise)> {
+    let promise = |vote_term, term, index| (Some(vote_term), Some(create_log_id(term, index)));
+    vec![
+        (Step::Vote { term: 1 }, (Some(1), None)),
+        (
+            Step::Append {
+                term: 1,
+                indexes: 0..=0,
+            },
+            promise(1, 1, 0),
+        ),
+        (
+            Step::Append {
+                term: 1,
+                indexes: 1..=1,
+            },
+            promise(1, 1, 1),
+        ),
+        (
+            Step::Append {
+                term: 1,
+                indexes: 2..=2,
+            },
+            promise(1, 1, 2),
+        ),
+        (Step::Snapshot { term: 1, index: 0 }, promise(1, 1, 2)),
+        (Step::Restart, promise(1, 1, 2)),
+        (Step::Vote { term: 2 }, promise(2, 1, 2)),
+        (Step::TruncateAfter { term: 1, index: 1 }, promise(2, 1, 1)),
+        (
+            Step::Append {
+                term: 2,
+                indexes: 2..=2,
+            },
+            promise(2, 2, 2),
+        ),
+        (
+            Step::Append {
+                term: 2,
+                indexes: 3..=3,
+            },
+            promise(2, 2, 3),
+        ),
+        (Step::Vote { term: 3 }, promise(3, 2, 3)),
+        // A new leader's snapshot, which conflicts with entries 2 and 3.
+        (Step::Snapshot { term: 3, index: 2 }, promise(3, 3, 2)),
+        (Step::Restart, promise(3, 3, 2)),
+        (Step::Snapshot { term: 3, index: 20 }, promise(3, 3, 20)),
+        (
+            Step::Append {
+                term: 3,
+                indexes: 21..=21,
+            },
+            promise(3, 3, 21),
+        ),
+    ]
+}
+
+fn check_disk(disk: &SimulatedDisk, expected: &[Promise]) -> anyhow::Result<()> {
+    let image = read_log(disk, IDENTITY.fleet_id)?
+        .context("the header is lost")?
+        .image;
+    let actual = (
+        image.vote.map(|vote| vote.leader_id.term),
+        image.last_log_id(),
+    );
+    ensure!(
+        expected.contains(&actual),
+        "lost a write: {actual:?} is not in {expected:?}"
+    );
+    let expected_indexes = image.last_purged.next_index()..image.last_log_id().next_index();
+    ensure!(
+        image.entries.keys().copied().eq(expected_indexes),
+        "the log has a gap"
+    );
+    Ok(())
+}
+
+/// Cuts the power before each disk operation in turn. Returns the number of operations.
+async fn check_durability(skipped_sync: Option<SkippedSync>) -> anyhow::Result<usize> {
+    let mut operation_count = 0;
+    loop {
+        let mut fixture = Fixture::new();
+        fixture.disk.skip_sync(skipped_sync);
+        fixture.disk.fail_after_operations(operation_count);
+        // The last promise, and that of the interrupted step, which may or may not be durable.
+        let mut expected = vec![(None, None)];
+        for (step, promise) in list_steps() {
+            expected.push(promise);
+            if fixture.run_step(step).await.is_err() {
+                break;
+            }
+            expected.remove(0);
+        }
+        for disk in fixture.disk.list_power_loss_outcomes() {
+            check_disk(&disk, &expected).context(format!("after {operation_count} operations"))?;
+        }
+        if expected.len() == 1 {
+            return Ok(operation_count);
+        }
+        operation_count += 1;
+    }
+}
+
+#[tokio::test]
+async fn power_loss_at_every_disk_operation_keeps_acknowledged_writes() {
+    let operation_count = check_durability(None).await.unwrap();
+    assert!(
+        operation_count > 50,
+        "only {operation_count} operations were interrupted"
+    );
+}
+
+#[tokio::test]
+async fn durability_check_catches_a_skipped_fsync() {
+    for skipped_sync in [SkippedSync::File, SkippedSync::Directory] {
+        let error = check_durability(Some(skipped_sync)).await.unwrap_err();
+        assert!(
+            format!("{error:#}").contains("lost a write"),
+            "{skipped_sync:?}: {error:#}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn entries_read_at_startup_are_durable() {
+    let mut fixture = Fixture::new();
+    // The process is killed between its write and its fsync.
+    fixture.disk.skip_sync(Some(SkippedSync::File));
+    fixture
+        .run_step(Step::Append {
+            term: 1,
+            indexes: 0..=4,
+        })
+        .await
+        .unwrap();
+    fixture.disk.skip_sync(None);
+    fixture.run_step(Step::Restart).await.unwrap();
+    assert_eq!(
+        read_stored_log(&fixture.disk.cut_power())
+            .image
+            .entries
+            .len(),
+        5
+    );
+}
+
+#[tokio::test]
+async fn slow_snapshot_build_does_not_replace_a_newer_snapshot() {
+    let steps = [
+        Step::Snapshot { term: 2, index: 50 },
+        Step::Snapshot { term: 1, index: 10 },
+    ];
+    let fixture = Fixture::from_steps(&steps).await;
+    let expected = Some(create_log_id(2, 50));
+    assert_eq!(fixture.store.snapshot().unwrap().meta.last_log_id, expected);
+    assert_eq!(read_stored_log(&fixture.disk).image.last_log_id(), expected);
+}
+
+#[tokio::test]
+async fn mark_rejects_every_bit_flip_and_truncation_but_accepts_a_torn_tail() {
+    let steps: Vec<_> = list_steps()
+        .into_iter()
+        .map(|(step, _)| step)
+        .take(11)
+        .collect();
+    let fixture = Fixture::from_steps(&steps).await;
+    let bytes = fixture.disk.read_log_file().unwrap();
+    let is_vouched = |bytes: &[u8]| {
+        let log = parse_log(bytes, IDENTITY.fleet_id).unwrap();
+        log.is_some_and(|log| fixture.mark.vouches_for(&log))
+    };
+    assert!(is_vouched(&bytes));
+    assert!(is_vouched(&[&bytes[..], &[9, 0, 0, 0, 1]].concat()));
+    assert!(is_vouched(&[&bytes[..], &[0; 4096]].concat()));
+    for offset in 0..bytes.len() {
+        assert!(
+            !is_vouched(&bytes[..offset]),
+            "truncated at offset {offset}"
+        );
+        for bit in 0..8 {
+            let mut corrupt_bytes = bytes.clone();
+            corrupt_bytes[offset] ^= 1 << bit;
+            assert!(!is_vouched(&corrupt_bytes), "bit {bit} at offset {offset}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn mark_rejects_a_longer_backup_from_before_compaction() {
+    let mut fixture = Fixture::from_steps(&[Step::Append {
+        term: 1,
+        indexes: 0..=99,
+    }])
+    .await;
+    let backup = read_stored_log(&fixture.disk);
+    fixture
+        .run_step(Step::Snapshot { term: 1, index: 99 })
+        .await
+        .unwrap();
+    fixture.run_step(Step::Vote { term: 2 }).await.unwrap();
+    assert!(backup.end.offset > read_stored_log(&fixture.disk).end.offset);
+    assert!(!fixture.mark.vouches_for(&backup));
+}
+
+#[test]
+fn mark_is_void_after_a_reboot_or_once_cleared() {
+    let fixture = Fixture::new();
+    let log = read_stored_log(&fixture.disk);
+    let directory = fixture.runtime_directory.path();
+    assert!(HighWaterMark::open(directory).unwrap().vouches_for(&log));
+    let rebooted = HighWaterMark::open_with_boot_id(directory, "next boot".to_owned()).unwrap();
+    assert!(!rebooted.vouches_for(&log));
+    fixture.mark.clear().unwrap();
+    assert!(!fixture.mark.vouches_for(&log));
+}
+
+#[tokio::test]
+async fn failed_write_is_never_followed_by_an_acknowledgement() {
+    let mut fixture = Fixture::new();
+    fixture.disk.set_full(true);
+    let error = fixture.run_step(Step::Vote { term: 1 }).await.unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    fixture.disk.set_full(false);
+    fixture.run_step(Step::Vote { term: 2 }).await.unwrap_err();
+    assert!(fixture.mark.vouches_for(&read_stored_log(&fixture.disk)));
+}
+
+#[test]
+fn file_of_another_cluster_or_format_is_an_error() {
+    let error = read_log(&Fixture::new().disk, 43).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("belongs to fleet 000000000000002a"),
+        "{error}"
+    );
+    let mut bytes = Vec::new();
+    append_frame(&mut bytes, &2_u32).unwrap();
+    let error = parse_log(&bytes, IDENTITY.fleet_id).unwrap_err();
+    assert!(error.to_string().contains("format version 2"), "{error}");
+}
+
+#[test]
+fn random_records_with_valid_checksums_are_parsed_or_rejected_by_offset() {
+    let header = Fixture::new().disk.read_log_file().unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let body: [u8; 24] = std::array::from_fn(|_| rng.random::<u8>() >> rng.random_range(0..8));
+        let mut bytes = header.clone();
+        append_frame(&mut bytes, &body).unwrap();
+        match parse_log(&bytes, IDENTITY.fleet_id) {
+            Ok(log) => assert_eq!(log.unwrap().end.offset, bytes.len()),
+            Err(error) => assert!(
+                error
+                    .to_string()
+                    .ends_with(&format!("offset {}", header.len()))
+            ),
+        }
+    }
+}
+
+#[test]
+fn data_directory_is_locked_against_a_second_replica() {
+    let directory = TempDir::new().unwrap();
+    let _first = DataDirectory::open(directory.path()).unwrap();
+    let error = DataDirectory::open(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("locked"), "{error}");
+}

@@ -1,0 +1,158 @@
+//! Elections, replication and compaction under partitions, delay and random faults.
+
+use std::time::Duration;
+
+use flooddrop_log::Operation;
+use flooddrop_net::{Conditions, Direction};
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use rand::{RngExt, SeedableRng};
+
+use super::cluster::Cluster;
+use super::support::{build_rule, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn isolated_follower_does_not_raise_the_term() {
+    let cluster = Cluster::start(3).await;
+    let [_, follower] = cluster.list_from_leader().await;
+    cluster.cut_links(follower, Direction::Both);
+    let term = cluster.get_status(follower).await.term;
+    Cluster::wait_for_election_timeout().await;
+    let status = cluster.get_status(follower).await;
+    assert_eq!((status.log_connected, status.term), (false, term));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_leader_does_not_raise_the_term() {
+    let mut cluster = Cluster::start(3).await;
+    let [leader] = cluster.list_from_leader().await;
+    let term = cluster.get_status(leader).await.term;
+    cluster.kill_replicas(0..3).await;
+    cluster.start_replicas([leader]).await;
+    cluster.check_log_unavailable().await;
+    assert_eq!(cluster.get_status(leader).await.term, term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_that_can_only_send_does_not_block_an_election() {
+    let cluster = Cluster::start(3).await;
+    let [leader] = cluster.list_from_leader().await;
+    cluster.cut_links(leader, Direction::Inbound);
+    let has_lost_lease = async || (!cluster.get_status(leader).await.is_leader).then_some(());
+    wait_until("the leader's lease ends", has_lost_lease).await;
+    cluster.save_rules(10).await;
+    cluster.fleet.set_conditions(&Conditions::default());
+    cluster.check_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_hands_over_before_it_shuts_down() {
+    let mut cluster = Cluster::start(3).await;
+    let [leader, followers @ ..] = cluster.list_from_leader::<3>().await;
+    let term = cluster.get_status(leader).await.term;
+    // The last replica could never pass a pre-vote alone, so only a handover raises its term.
+    cluster.kill_replicas([followers[0]]).await;
+    cluster.save_rules(1).await;
+    cluster.hosts[leader]
+        .replica
+        .take()
+        .unwrap()
+        .shut_down()
+        .await
+        .unwrap();
+    let has_campaigned =
+        async || (cluster.get_status(followers[1]).await.term > term).then_some(());
+    wait_until("the follower has campaigned", has_campaigned).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_of_several_frames_reaches_an_empty_replica_over_a_wan() {
+    let mut cluster = Cluster::start(3).await;
+    let import = Operation::Import((0..60_000).map(build_rule).collect());
+    cluster.agent.submit_operation(import).await.unwrap();
+    let [leader, follower] = cluster.list_from_leader().await;
+    let has_snapshot =
+        async |index| (cluster.get_status(index).await.snapshot_bytes > 2 << 20).then_some(());
+    wait_until("the leader has compacted", async || {
+        has_snapshot(leader).await
+    })
+    .await;
+    cluster.fleet.set_conditions(&Conditions {
+        wan_rtt_ms: 200.0,
+        ..Conditions::default()
+    });
+    cluster.wipe_disks([follower]).await;
+    cluster.start_replicas([follower]).await;
+    cluster.check_replicas().await;
+    assert_eq!(cluster.get_status(follower).await.rule_count, 60_020);
+}
+
+/// Faults overlap, and interrupt rejoining, recovery and compaction. Only the first two replicas
+/// ever lose data, so every saved rule must survive.
+async fn run_random_faults(seed: u64, fault_count: usize) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::start(5).await;
+    let (mut backups, load) = (
+        [0, 1].map(|index| cluster.copy_disk(index)),
+        cluster.start_load(),
+    );
+    for _ in 0..fault_count {
+        let (target_count, lossy_index) = (rng.random_range(1..=3), rng.random_range(0..2));
+        let (targets, fault) = (
+            sample(&mut rng, 5, target_count).into_vec(),
+            rng.random_range(0..8),
+        );
+        println!("seed {seed}: fault {fault} on {targets:?} or {lossy_index}");
+        match fault {
+            0 => cluster.kill_replicas(targets).await,
+            1 => cluster.cut_power(targets).await,
+            2 => cluster.wipe_disks([lossy_index]).await,
+            3 => {
+                cluster.kill_replicas([lossy_index]).await;
+                std::mem::swap(
+                    &mut cluster.hosts[lossy_index].disk,
+                    &mut backups[lossy_index],
+                );
+            }
+            4 => {
+                let directions = [Direction::Both, Direction::Inbound, Direction::Outbound];
+                cluster.cut_links(targets[0], directions[target_count - 1]);
+            }
+            _ => {
+                let wan_rtt_ms = rng.random_range(0.0..60.0);
+                cluster.fleet.set_conditions(&Conditions {
+                    wan_rtt_ms,
+                    ..Conditions::default()
+                });
+            }
+        }
+        let stopped: Vec<_> = (0..5)
+            .filter(|index| cluster.hosts[*index].replica.is_none())
+            .collect();
+        cluster.start_replicas(stopped).await;
+        tokio::time::sleep(Duration::from_millis(2 << rng.random_range(0..11))).await;
+    }
+    cluster.fleet.set_conditions(&Conditions::default());
+    cluster.save_rules(1).await;
+    drop(load);
+    cluster.check_replicas().await;
+    println!(
+        "seed {seed}: {} rules saved",
+        cluster.saved_ids.lock().len()
+    );
+    cluster.kill_replicas(0..5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_faults_lose_no_saved_rule() {
+    run_random_faults(1, 15).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "takes minutes"]
+async fn many_random_faults_on_starved_threads_lose_no_saved_rule() {
+    for first_seed in (100..148).step_by(8) {
+        let runs = (first_seed..first_seed + 8).map(|seed| run_random_faults(seed, 100));
+        futures_util::future::join_all(runs).await;
+    }
+}

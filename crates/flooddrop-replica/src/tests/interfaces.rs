@@ -1,0 +1,188 @@
+//! What a replica answers, and refuses, over HTTP and its peer port.
+
+use flooddrop_config::AgentConfig;
+use flooddrop_log::Operation;
+use flooddrop_net::{Network, Service};
+use openraft::raft::VoteRequest;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::cluster::Cluster;
+use super::support::wait_until;
+use crate::storage::Identity;
+use crate::transport::{Peers, RaftRequest, Request};
+use crate::types::{NodeId, Vote, encode_value};
+
+fn fetch_path(cluster: &Cluster, path: &str, token: &str) -> (u16, String) {
+    let request = ureq::get(cluster.load_config(0).node.get_api_url() + path)
+        .header("Authorization", format!("Bearer {token}"));
+    let mut response = request
+        .config()
+        .http_status_as_error(false)
+        .proxy(None)
+        .build()
+        .call()
+        .unwrap();
+    (
+        response.status().as_u16(),
+        response.body_mut().read_to_string().unwrap(),
+    )
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn http_endpoints_report_the_state_and_need_a_token() {
+    let mut cluster = Cluster::new(3);
+    let token = cluster.fleet.write_files().read_token;
+    cluster.start_replicas([0]).await;
+    for (path, expected_code) in [
+        ("/healthz", 200),
+        ("/readyz", 503),
+        ("/v1/status", 401),
+        ("/metrics", 401),
+    ] {
+        assert_eq!(
+            fetch_path(&cluster, path, "wrong").0,
+            expected_code,
+            "{path}"
+        );
+    }
+    assert_eq!(fetch_path(&cluster, "/v1/rules", &token).0, 404);
+    assert!(
+        fetch_path(&cluster, "/v1/status", &token)
+            .1
+            .contains(r#""is_voter":false"#)
+    );
+    cluster.start_replicas(1..3).await;
+    cluster.save_rules(3).await;
+    cluster.check_replicas().await;
+    assert_eq!(fetch_path(&cluster, "/readyz", "").0, 200);
+    let status: serde_json::Value = fetch_path(&cluster, "/v1/status", &token)
+        .1
+        .parse()
+        .unwrap();
+    for key in ["ready", "log_connected", "is_voter"] {
+        assert_eq!(status[key], true, "{key}");
+    }
+    assert!(status["is_leader"].is_boolean() && status["revision"].as_u64() >= Some(3));
+    assert!(
+        fetch_path(&cluster, "/metrics", &token)
+            .1
+            .contains("\nflooddrop_replica_rules 3\n")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn misaddressed_and_malformed_raft_requests_change_nothing() {
+    let cluster = Cluster::start(1).await;
+    let (node, before) = (cluster.load_config(0).node, cluster.get_status(0).await);
+    let network = Network::new(&node, &node.load_credentials().unwrap()).unwrap();
+    let peers = Peers::new(&network, &node);
+    let peer = peers.get_peer(node.identity.server).unwrap();
+    let node_id = peer.get_report().await.unwrap().node_id;
+    let identity = Identity {
+        fleet_id: node.fleet_id,
+        epoch: before.epoch,
+        node_id,
+    };
+    for target in [
+        Identity {
+            fleet_id: node.fleet_id ^ 1,
+            ..identity
+        },
+        Identity {
+            epoch: before.epoch - 1,
+            ..identity
+        },
+        Identity {
+            node_id: NodeId::generate(node_id.server),
+            ..identity
+        },
+    ] {
+        let request = RaftRequest::Vote(VoteRequest::new(Vote::new(99, NodeId::default()), None));
+        let error = peer
+            .send_request(&Request::Raft { target, request })
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("the request is for"), "{error}");
+    }
+    let mut connection = network
+        .connect(node.get_endpoint(), Service::Raft)
+        .await
+        .unwrap();
+    connection.sender.send(&[1, 99]).await.unwrap();
+    connection.receiver.receive().await.unwrap_err();
+    let after = cluster.get_status(0).await;
+    assert_eq!(
+        (after.ready, after.term, after.node_id),
+        (true, before.term, before.node_id)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revoked_agent_and_unlisted_replica_are_refused() {
+    let mut cluster = Cluster::start(1).await;
+    let agent_config =
+        AgentConfig::load(&cluster.fleet.write_files().hosts[0].config_file).unwrap();
+    let revocation = Operation::SetRevoked(agent_config.node.identity.server, true);
+    let (agent, revision) = (cluster.agent.clone(), cluster.get_status(0).await.revision);
+    // The agent revokes itself, so it may get no reply.
+    tokio::spawn(async move { agent.submit_operation(revocation).await });
+    let is_saved =
+        async || Some(cluster.get_status(0).await).filter(|status| status.revision > revision);
+    wait_until("the revocation is saved", is_saved).await;
+    cluster.agent = cluster.fleet.start_agent();
+    wait_until("the agent has been refused repeatedly", async || {
+        (cluster
+            .get_status(0)
+            .await
+            .server
+            .feed
+            .refused_connection_count
+            >= 4)
+            .then_some(())
+    })
+    .await;
+    assert!(
+        cluster
+            .agent
+            .inspect_client(|client, _| client.state().cursor().is_empty())
+            .await
+    );
+
+    cluster.fleet.add_host("replica1", None);
+    cluster.fleet.write_files();
+    let node = cluster.load_config(1).node;
+    let peers = Peers::new(
+        &Network::new(&node, &node.load_credentials().unwrap()).unwrap(),
+        &node,
+    );
+    peers
+        .iter()
+        .next()
+        .unwrap()
+        .suspend_replica()
+        .await
+        .unwrap_err();
+    assert!(cluster.get_status(0).await.ready);
+}
+
+#[test]
+fn random_bytes_are_rejected_or_decode_to_a_stable_request() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut decoded_count = 0;
+    for _ in 0..100_000 {
+        let bytes: [u8; 48] = std::array::from_fn(|_| rng.random::<u8>() >> rng.random_range(0..8));
+        if let Ok(request) = postcard::from_bytes::<Request>(&bytes) {
+            let encoded = encode_value(&request);
+            assert_eq!(
+                encode_value(&postcard::from_bytes::<Request>(&encoded).unwrap()),
+                encoded
+            );
+            decoded_count += 1;
+        }
+    }
+    assert!(
+        decoded_count > 1000,
+        "only {decoded_count} inputs were decoded"
+    );
+}

@@ -1,0 +1,164 @@
+//! The procedures of `docs/replicas.md`.
+
+use clap::Parser;
+use flooddrop_config::FIRST_START_FILE;
+
+use super::cluster::{Cluster, Host};
+use super::support::wait_until;
+use crate::LogCommand;
+
+#[derive(Parser)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: LogCommand,
+}
+
+/// Returns the command's output, or its error message.
+async fn run_command(cluster: &Cluster, arguments: &[&str]) -> Result<String, String> {
+    let config_file = cluster.fleet.get_config_file(0);
+    let arguments = [
+        &["log"],
+        arguments,
+        &["--config", config_file.to_str().unwrap()],
+    ]
+    .concat();
+    let result = CommandLine::try_parse_from(arguments)
+        .unwrap()
+        .command
+        .run_command()
+        .await;
+    result
+        .map(|(output, _)| output)
+        .map_err(|error| format!("{error:#}"))
+}
+
+async fn check_refusal(cluster: &Cluster, arguments: &[&str], expected_text: &str) {
+    let error = run_command(cluster, arguments).await.unwrap_err();
+    assert!(error.contains(expected_text), "{arguments:?}: {error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bootstrap_founds_a_log_only_once() {
+    let mut cluster = Cluster::new(3);
+    std::fs::remove_file(
+        cluster
+            .load_config(1)
+            .node
+            .data_directory
+            .join(FIRST_START_FILE),
+    )
+    .unwrap();
+    cluster.start_replicas(0..2).await;
+    check_refusal(&cluster, &["bootstrap"], "start it first").await;
+    cluster.start_replicas([2]).await;
+    run_command(&cluster, &["bootstrap"]).await.unwrap();
+    check_refusal(&cluster, &["bootstrap"], "nothing was changed").await;
+    cluster.save_rules(1).await;
+    let table = run_command(&cluster, &["status"]).await.unwrap();
+    assert_eq!(
+        (
+            table.matches("leader").count(),
+            table.matches("voter").count()
+        ),
+        (1, 2),
+        "{table}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_replicas_found_no_log_and_accept_a_backup() {
+    let mut cluster = Cluster::start(3).await;
+    let path = cluster.fleet.directory.path().join("backup");
+    let file = path.to_str().unwrap();
+    assert!(
+        run_command(&cluster, &["backup", file])
+            .await
+            .unwrap()
+            .contains("20 rules")
+    );
+    check_refusal(&cluster, &["restore", file], "nothing was changed").await;
+    cluster.wipe_disks(0..3).await;
+    cluster.start_replicas(0..3).await;
+    cluster.check_log_unavailable().await;
+    check_refusal(&cluster, &["recover"], "no replica holds a log").await;
+    check_refusal(&cluster, &["backup", file], "holds a log").await;
+    check_refusal(&Cluster::new(1), &["restore", file], "belongs to fleet").await;
+    let bytes = std::fs::read(file).unwrap();
+    std::fs::write(file, &bytes[..bytes.len() - 1]).unwrap();
+    check_refusal(&cluster, &["restore", file], "truncated").await;
+    std::fs::write(file, bytes).unwrap();
+    run_command(&cluster, &["restore", file]).await.unwrap();
+    cluster.save_rules(1).await;
+    cluster.check_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_recovers_after_the_loss_of_a_majority() {
+    let mut cluster = Cluster::start(5).await;
+    let path = cluster.fleet.directory.path().join("backup");
+    let (file, flag) = (path.to_str().unwrap(), "--without-absent-replicas");
+    run_command(&cluster, &["backup", file]).await.unwrap();
+    cluster.save_rules(10).await;
+    cluster.check_replicas().await;
+    cluster.kill_replicas(2..5).await;
+    check_refusal(&cluster, &["recover", flag], "only 2 of 5").await;
+    cluster.wipe_disks([2]).await;
+    cluster.start_replicas([2]).await;
+    check_refusal(&cluster, &["recover"], flag).await;
+    check_refusal(&cluster, &["restore", file, flag], "holds a newer log").await;
+    run_command(&cluster, &["recover", flag]).await.unwrap();
+    cluster.save_rules(10).await;
+    // These two still vouch for their disks, in the old epoch.
+    cluster.start_replicas(3..5).await;
+    cluster.check_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_host_replaces_a_replica_by_a_rolling_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let (epoch, load) = (cluster.get_status(0).await.epoch, cluster.start_load());
+    cluster.kill_replicas([1]).await;
+    cluster
+        .fleet
+        .plan
+        .sites
+        .retain(|site| site.name != "replica1");
+    cluster.fleet.add_host("replica3", None);
+    cluster.fleet.write_files();
+    cluster.hosts.push(Host::default());
+    for index in [3, 0, 2] {
+        cluster.kill_replicas([index]).await;
+        cluster.start_replicas([index]).await;
+    }
+    drop(load);
+    cluster.check_replicas().await;
+    let expected_servers = [0, 2, 3].map(|index| cluster.load_config(index).node.identity.server);
+    wait_until("the old host is no voter", async || {
+        let report = cluster.hosts[3]
+            .replica
+            .as_ref()?
+            .lifecycle
+            .state()
+            .build_report()
+            .ok()?;
+        report
+            .voter_sets
+            .iter()
+            .flatten()
+            .map(|id| id.server)
+            .eq(expected_servers)
+            .then_some(())
+    })
+    .await;
+    assert_eq!(cluster.get_status(3).await.epoch, epoch);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebooted_replica_that_lists_only_itself_starts_no_epoch() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.cut_power(0..3).await;
+    cluster.fleet.plan.sites.truncate(2);
+    cluster.fleet.write_files();
+    cluster.start_replicas([0]).await;
+    cluster.check_log_unavailable().await;
+}

@@ -1,0 +1,230 @@
+//! The calling side. Connections outlive terms: openraft creates a client for each election, and
+//! a TLS handshake for each would add two round trips to a failover.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail};
+use flooddrop_config::NodeConfig;
+use flooddrop_core::{Endpoint, ServerId};
+use flooddrop_net::{Network, Service};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+
+use super::framing::{receive_message, send_messages};
+use super::message::{Channel, ExportedState, Request, Response};
+use crate::recovery::Report;
+use crate::types::{NodeId, encode_value};
+
+type Reply = Result<Response, String>;
+
+/// Every configured replica, including this one.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    fleet_id: u64,
+    peers: Arc<[Peer]>,
+}
+
+impl Peers {
+    pub(crate) fn new(network: &Network, node: &NodeConfig) -> Self {
+        let create_peer = |&endpoint| Peer {
+            network: network.clone(),
+            endpoint,
+            sessions: Arc::default(),
+        };
+        Self {
+            fleet_id: node.fleet_id,
+            peers: node.replicas.iter().map(create_peer).collect(),
+        }
+    }
+
+    pub(crate) fn fleet_id(&self) -> u64 {
+        self.fleet_id
+    }
+
+    pub(crate) fn replica_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter()
+    }
+
+    pub(crate) fn get_peer(&self, server: ServerId) -> anyhow::Result<&Peer> {
+        let peer = self.iter().find(|peer| peer.server() == server);
+        peer.with_context(|| format!("server {server} is not in node.replicas"))
+    }
+
+    /// Returns each replica's report, in the order of `node.replicas`.
+    pub(crate) async fn collect_reports(&self) -> Vec<anyhow::Result<Report>> {
+        join_all(self.iter().map(Peer::get_report)).await
+    }
+
+    pub(crate) async fn export_state(&self, node_id: NodeId) -> anyhow::Result<ExportedState> {
+        let peer = self.get_peer(node_id.server)?;
+        match peer.send_request(&Request::ExportState { node_id }).await? {
+            Response::State(state) => Ok(state),
+            _ => bail!("node {node_id} did not respond with its state"),
+        }
+    }
+}
+
+pub(crate) struct Peer {
+    network: Network,
+    endpoint: Endpoint,
+    /// Indexed by [`Channel`].
+    sessions: Arc<Mutex<[Option<Session>; 2]>>,
+}
+
+/// The calls that await a response. `None` once the connection has ended.
+type PendingCalls = Arc<Mutex<Option<HashMap<u64, oneshot::Sender<Reply>>>>>;
+
+/// One connection. Raft's window and the callers' timeouts bound its queue.
+#[derive(Clone)]
+struct Session {
+    queue: mpsc::UnboundedSender<Vec<u8>>,
+    pending_calls: PendingCalls,
+    task: AbortHandle,
+}
+
+fn fail_calls(pending_calls: &PendingCalls, cause: &str) {
+    for caller in pending_calls
+        .lock()
+        .take()
+        .unwrap_or_default()
+        .into_values()
+    {
+        drop(caller.send(Err(cause.to_owned())));
+    }
+}
+
+impl Session {
+    fn open(network: Network, endpoint: Endpoint) -> Self {
+        let (queue, queued_messages) = mpsc::unbounded_channel();
+        let pending_calls = Arc::new(Mutex::new(Some(HashMap::new())));
+        let calls = Arc::clone(&pending_calls);
+        let task = tokio::spawn(async move {
+            if let Err(error) = run_session(&network, endpoint, queued_messages, &calls).await {
+                fail_calls(&calls, &format!("{error:#}"));
+            }
+        });
+        Self {
+            queue,
+            pending_calls,
+            task: task.abort_handle(),
+        }
+    }
+
+    fn close(&self, cause: &str) {
+        self.task.abort();
+        fail_calls(&self.pending_calls, cause);
+    }
+}
+
+async fn run_session(
+    network: &Network,
+    endpoint: Endpoint,
+    queued_messages: mpsc::UnboundedReceiver<Vec<u8>>,
+    pending_calls: &PendingCalls,
+) -> anyhow::Result<()> {
+    let mut connection = network.connect(endpoint, Service::Raft).await?;
+    let deliver_replies = async {
+        loop {
+            let (call_id, reply): (u64, Reply) = receive_message(&mut connection.receiver).await?;
+            let caller = pending_calls
+                .lock()
+                .as_mut()
+                .and_then(|calls| calls.remove(&call_id));
+            drop(
+                caller
+                    .context("received a response to no request")?
+                    .send(reply),
+            );
+        }
+    };
+    tokio::select! {
+        result = send_messages(connection.sender, queued_messages) => Ok(result?),
+        result = deliver_replies => result,
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        for session in self.sessions.lock().iter().flatten() {
+            session.close("shutting down");
+        }
+    }
+}
+
+impl Peer {
+    pub(crate) fn server(&self) -> ServerId {
+        self.endpoint.identity.server
+    }
+
+    /// Opens any connection that is closed, so that the next election finds it ready.
+    pub(crate) fn open_connections(&self) {
+        self.get_session(Channel::Control);
+        self.get_session(Channel::Bulk);
+    }
+
+    fn get_session(&self, channel: Channel) -> Session {
+        let session = &mut self.sessions.lock()[channel as usize];
+        session.take_if(|session| session.pending_calls.lock().is_none());
+        session
+            .get_or_insert_with(|| Session::open(self.network.clone(), self.endpoint))
+            .clone()
+    }
+
+    /// Queues `request` at once, and returns the future of its response.
+    pub(crate) fn send_request(
+        &self,
+        request: &Request,
+    ) -> impl Future<Output = anyhow::Result<Response>> + use<> {
+        let (channel, timeout) = request.get_route();
+        let session = self.get_session(channel);
+        let call_id: u64 = rand::random();
+        let (caller, reply) = oneshot::channel();
+        if let Some(calls) = &mut *session.pending_calls.lock() {
+            calls.insert(call_id, caller);
+        }
+        // If the connection has ended, `reply` reports it.
+        drop(session.queue.send(encode_value(&(call_id, request))));
+        let (sessions, Endpoint { identity, address }) =
+            (Arc::clone(&self.sessions), self.endpoint);
+        async move {
+            let cause = match tokio::time::timeout(timeout, reply).await {
+                Ok(Ok(Ok(response))) => return Ok(response),
+                Ok(Ok(Err(cause))) => cause,
+                Ok(Err(_)) => "the connection closed".to_owned(),
+                Err(_) => {
+                    // After a partition, a new connection is faster than TCP's retransmission
+                    // backoff. The bulk connection takes the same path, and has longer timeouts.
+                    let cause = format!("no response within {timeout:?}");
+                    let bulk_session = sessions.lock()[Channel::Bulk as usize].take();
+                    for session in bulk_session.iter().chain([&session]) {
+                        session.close(&cause);
+                    }
+                    cause
+                }
+            };
+            Err(anyhow!("{identity} ({address}): {cause}"))
+        }
+    }
+
+    pub(crate) async fn get_report(&self) -> anyhow::Result<Report> {
+        self.request_report(&Request::GetReport).await
+    }
+
+    pub(crate) async fn suspend_replica(&self) -> anyhow::Result<Report> {
+        self.request_report(&Request::Suspend).await
+    }
+
+    async fn request_report(&self, request: &Request) -> anyhow::Result<Report> {
+        match self.send_request(request).await? {
+            Response::Report(report) if report.node_id.server == self.server() => Ok(report),
+            _ => bail!("{} did not respond with its report", self.endpoint.identity),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The requests that replicas and operator commands send to a replica, and its responses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::recovery::{LogPosition, Report};
+use crate::storage::Identity;
+use crate::types::{NodeId, Snapshot, TypeConfig, Vote};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Refused unless the receiver runs Raft as exactly `target`.
+    Raft {
+        target: Identity,
+        request: RaftRequest,
+    },
+    GetReport,
+    /// Asks the leader to admit `node_id` as a learner. `epoch` is set if the sender runs Raft.
+    Join {
+        node_id: NodeId,
+        epoch: Option<u64>,
+    },
+    /// Makes the receiver retire its node ID, and wait under a new one. Returns its report.
+    Suspend,
+    /// Asks for the state machine after every entry of the receiver's log.
+    ExportState {
+        node_id: NodeId,
+    },
+    /// Makes the waiting node `identity.node_id` a member of a new epoch.
+    InstallEpoch {
+        identity: Identity,
+        base: Snapshot,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    Append(AppendEntriesRequest<TypeConfig>),
+    Heartbeat(AppendEntriesRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    Snapshot { vote: Vote, snapshot: Snapshot },
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Append(StreamAppendResult<TypeConfig>),
+    Vote(VoteResponse<TypeConfig>),
+    Snapshot(SnapshotResponse<TypeConfig>),
+    TransferLeader(TransferLeaderResponse<TypeConfig>),
+    Report(Report),
+    /// A majority in `epoch` has committed an entry since the sender took its node ID.
+    Admitted {
+        epoch: u64,
+    },
+    State(ExportedState),
+    Installed,
+}
+
+/// The encoded state machine at `position`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ExportedState {
+    pub(crate) position: LogPosition,
+    pub(crate) state: Bytes,
+}
+
+/// Each peer has one connection per channel, so that no vote or heartbeat queues behind bulk data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Channel {
+    Control,
+    Bulk,
+}
+
+impl Request {
+    /// Returns the request's channel and its response timeout.
+    pub(super) fn get_route(&self) -> (Channel, Duration) {
+        match self {
+            Self::Raft {
+                request: RaftRequest::Append(_),
+                ..
+            } => (Channel::Bulk, Duration::from_secs(30)),
+            Self::Raft {
+                request: RaftRequest::Snapshot { .. },
+                ..
+            }
+            | Self::ExportState { .. }
+            | Self::InstallEpoch { .. } => (Channel::Bulk, Duration::from_mins(2)),
+            _ => (Channel::Control, Duration::from_secs(3)),
+        }
+    }
+}

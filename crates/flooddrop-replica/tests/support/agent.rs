@@ -1,0 +1,105 @@
+//! The product's log client on real connections, with no filter or detection.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use flooddrop_config::NodeConfig;
+use flooddrop_core::MonotonicTime;
+use flooddrop_log::{ClientConfig, ClientEvent, LogClient, LogState, Operation, Reply, Request};
+use flooddrop_net::{LinkDriver, Network, Service};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+type Inspection = Box<dyn FnOnce(&LogClient, MonotonicTime) + Send>;
+
+enum Input {
+    Submit(Box<Request>, oneshot::Sender<Reply>),
+    Inspect(Inspection),
+}
+
+#[derive(Clone)]
+pub(crate) struct Agent {
+    inputs: mpsc::UnboundedSender<Input>,
+    token: Arc<str>,
+}
+
+impl Agent {
+    pub(super) fn start(node: &NodeConfig, token: &str) -> Self {
+        let config = ClientConfig {
+            identity: node.identity,
+            replicas: node.replicas.clone(),
+            seed: rand::random(),
+            history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
+        };
+        let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
+        client.set_members(MonotonicTime::ZERO, [node.get_endpoint()]);
+        let network = Network::new(node, &node.load_credentials().unwrap()).unwrap();
+        let (inputs, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_client(
+            client,
+            LinkDriver::new(network, Service::Log),
+            receiver,
+        ));
+        Self {
+            inputs,
+            token: token.into(),
+        }
+    }
+
+    /// Returns once the operation is refused, or saved and applied by this agent.
+    pub(crate) async fn submit_operation(&self, operation: Operation) -> Reply {
+        let request = Request {
+            token: Some(Arc::clone(&self.token)),
+            ..operation.into()
+        };
+        let (sender, reply) = oneshot::channel();
+        self.inputs
+            .send(Input::Submit(Box::new(request), sender))
+            .unwrap();
+        reply.await.unwrap()
+    }
+
+    pub(crate) async fn inspect_client<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&LogClient, MonotonicTime) -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        let input = Input::Inspect(Box::new(|client, now| {
+            drop(sender.send(inspect(client, now)));
+        }));
+        self.inputs.send(input).unwrap();
+        result.await.unwrap()
+    }
+}
+
+async fn run_client(
+    mut client: LogClient,
+    mut links: LinkDriver,
+    mut inputs: mpsc::UnboundedReceiver<Input>,
+) {
+    let origin = Instant::now();
+    let read_clock = || MonotonicTime::ZERO + origin.elapsed();
+    let mut callers = HashMap::new();
+    loop {
+        let deadline = origin + (client.poll_timeout() - MonotonicTime::ZERO);
+        tokio::select! {
+            input = inputs.recv() => match input {
+                Some(Input::Submit(request, caller)) => {
+                    callers.insert(client.submit(read_clock(), *request), caller);
+                }
+                Some(Input::Inspect(inspect)) => inspect(&client, read_clock()),
+                None => return,
+            },
+            event = links.next_event() => client.handle_link_event(read_clock(), event),
+            () = tokio::time::sleep_until(deadline) => client.handle_timeout(read_clock()),
+        }
+        while let Some(event) = client.poll_event() {
+            if let ClientEvent::Reply { id, reply } = event {
+                drop(callers.remove(&id).unwrap().send(reply));
+            }
+        }
+        while let Some(command) = client.poll_link_command() {
+            links.execute_command(command);
+        }
+    }
+}
