@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::schedule::Schedule;
 use crate::server_set::ServerSet;
 
 /// Leaves room for the largest header, with an IPv6 address, and the tag.
@@ -9,8 +10,9 @@ pub(crate) const FRAGMENT_BYTES: usize = 1300;
 const MAX_FRAGMENT_COUNT: usize = FragmentMask::BITS as usize;
 const MAX_PAYLOAD_BYTES: usize = FRAGMENT_BYTES * MAX_FRAGMENT_COUNT;
 
-/// The largest encoded summary. The rest of a result's payload is kept for its contributor set.
-pub const MAX_SUMMARY_BYTES: usize = MAX_PAYLOAD_BYTES - ServerSet::MAX_ENCODED_BYTES;
+/// The largest encoded summary.
+pub const MAX_SUMMARY_BYTES: usize =
+    MAX_PAYLOAD_BYTES - ServerSet::MAX_ENCODED_BYTES - Schedule::MAX_ENCODED_BYTES;
 
 /// Bit `i` selects the fragment with index `i`.
 pub(crate) type FragmentMask = u64;

@@ -13,6 +13,7 @@ mod fragment;
 mod membership;
 mod replay;
 mod round_clock;
+mod schedule;
 mod server_set;
 mod site;
 mod transport;
@@ -23,7 +24,7 @@ pub use counters::{RefusalCause, SiteCounters};
 pub use fragment::MAX_SUMMARY_BYTES;
 pub use site::{Site, SiteEvent};
 pub use transport::Transmit;
-pub use wire::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES};
+pub use wire::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES, peek_sender};
 
 /// The largest number of servers that one site can have.
 pub const MAX_SITE_SERVERS: usize = 1024;

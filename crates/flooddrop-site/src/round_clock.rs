@@ -7,37 +7,40 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 
-pub(crate) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The budget's refill time per datagram and server: 125 datagrams/s, which leaves a sixth of the
-/// limit of 150/s for the burst, retransmissions, probes and unicast messages.
-const BUDGET_PER_DATAGRAM: Duration = Duration::from_millis(8);
-/// The size of the token bucket, as its refill time.
-const BUDGET_BURST: Duration = Duration::from_millis(800);
-/// The least charge for a round, in datagrams. It bounds the round rate, and with it the CPU time.
-const MIN_ROUND_DATAGRAMS: u32 = 4;
+use crate::config::ExchangeKind;
+use crate::schedule::{NOMINAL_INTERVAL_MS, Schedule};
 
 /// The retry interval on an idle machine: well above a round trip inside a site.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(12);
 
 pub(crate) struct RoundClock {
+    exchange: ExchangeKind,
     round: u64,
     start_time: MonotonicTime,
     is_open: bool,
-    /// When the token bucket will be full again.
-    budget_full_time: MonotonicTime,
+    schedule: Schedule,
+    /// The start of the round that `schedule` follows.
+    schedule_time: MonotonicTime,
+    /// The round datagrams sent and received since the latest result.
+    datagram_count: usize,
+    /// The retransmissions and requests of this server in the latest round.
+    overhead_count: usize,
     /// How late timers have recently fired. It stands in for the scheduling delay of the peers.
     scheduling_delay: Duration,
 }
 
 impl RoundClock {
-    pub(crate) fn new(initial_round: u64, now: MonotonicTime) -> Self {
+    pub(crate) fn new(exchange: ExchangeKind, initial_round: u64, now: MonotonicTime) -> Self {
         Self {
+            exchange,
             round: initial_round,
             start_time: now,
             is_open: false,
-            budget_full_time: now,
+            schedule: Schedule::default(),
+            schedule_time: now,
+            datagram_count: 0,
+            overhead_count: 0,
             scheduling_delay: Duration::ZERO,
         }
     }
@@ -70,21 +73,40 @@ impl RoundClock {
 
     /// Returns when the next periodic round is due.
     pub(crate) fn next_start_time(&self) -> MonotonicTime {
-        self.start_time + ROUND_INTERVAL
+        let interval_ms = match self.exchange {
+            ExchangeKind::Mesh => NOMINAL_INTERVAL_MS,
+            _ => self.schedule.compute_interval_ms(),
+        };
+        self.start_time + Duration::from_millis(interval_ms.into())
     }
 
-    /// Charges a round's `datagram_count` per server. Every server charges every round, whoever
-    /// started it, so the buckets of a site stay equal and act as one.
-    pub(crate) fn charge_budget(&mut self, now: MonotonicTime, datagram_count: usize) {
-        let datagram_count = u32::try_from(datagram_count).unwrap_or(u32::MAX);
-        let cost = BUDGET_PER_DATAGRAM * datagram_count.max(MIN_ROUND_DATAGRAMS);
-        // Periodic rounds run on credit. The debt is bounded, so it does not outlast an attack.
-        let debt_limit = now + BUDGET_BURST + ROUND_INTERVAL;
-        self.budget_full_time = (self.budget_full_time.max(now) + cost).min(debt_limit);
+    pub(crate) fn allows_extra_round(&self) -> bool {
+        self.schedule.allows_extra_round()
     }
 
-    pub(crate) fn has_budget(&self, now: MonotonicTime) -> bool {
-        self.budget_full_time - now <= BUDGET_BURST
+    /// Counts a datagram to or from a combiner. The combiner's end does not count it.
+    pub(crate) fn count_datagram(&mut self) {
+        self.datagram_count += 1;
+    }
+
+    /// Returns the schedule that follows the open round. Combiners rotate, so the local overhead
+    /// of the previous round is a random sample of the site's.
+    pub(crate) fn compute_schedule(&self, fragment_count: usize) -> Schedule {
+        let elapsed = self.start_time - self.schedule_time;
+        self.schedule
+            .charge_round(elapsed, fragment_count, self.overhead_count)
+    }
+
+    /// Adopts the `schedule` of the round just closed, which needed `fragment_count` datagrams.
+    pub(crate) fn adopt_schedule(&mut self, schedule: Schedule, fragment_count: usize) {
+        (self.schedule, self.schedule_time) = (schedule, self.start_time);
+        self.overhead_count =
+            std::mem::take(&mut self.datagram_count).saturating_sub(fragment_count);
+    }
+
+    /// Exempts the datagrams of the open round from the budget, apart from one copy of each fragment.
+    pub(crate) fn clear_datagram_count(&mut self) {
+        self.datagram_count = 0;
     }
 
     pub(crate) fn record_timer_lateness(&mut self, lateness: Duration) {

@@ -69,7 +69,11 @@ impl<S: MergeableSummary> Site<S> {
             now,
             transport,
             membership,
-            clock: RoundClock::new(config.initial_round.min(MAX_ROUND / 2), now),
+            clock: RoundClock::new(
+                config.exchange,
+                config.initial_round.min(MAX_ROUND / 2),
+                now,
+            ),
             inbox: Inbox::default(),
             events: VecDeque::new(),
         };
@@ -192,7 +196,7 @@ impl<S: MergeableSummary> Site<S> {
     /// whether a round is in progress.
     pub fn request_round(&mut self, now: MonotonicTime) -> bool {
         self.context.now = now;
-        if !self.context.clock.is_open() && self.context.clock.has_budget(now) {
+        if !self.context.clock.is_open() && self.context.clock.allows_extra_round() {
             self.open_next_round();
         }
         self.context.clock.is_open()

@@ -98,6 +98,12 @@ pub(crate) enum RoundMessage<'a> {
     },
 }
 
+/// Returns the sender that `datagram` claims, without authenticating it. For link emulation.
+pub fn peek_sender(datagram: &[u8]) -> Option<ServerId> {
+    let (_version, header) = postcard::from_bytes::<(u8, Header)>(datagram).ok()?;
+    Some(header.sender)
+}
+
 /// Encodes `value` with postcard.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("wire types have no sequence of unknown length")

@@ -14,6 +14,7 @@ pub(super) struct Collection {
     check_time: MonotonicTime,
     end_time: MonotonicTime,
     solicit_count: u32,
+    is_solicit_due: bool,
 }
 
 impl Collection {
@@ -23,6 +24,7 @@ impl Collection {
             check_time: context.now + retry_interval,
             end_time: context.now + retry_interval * COLLECTION_TIMEOUT_RETRIES,
             solicit_count: 0,
+            is_solicit_due: false,
         }
     }
 
@@ -31,11 +33,16 @@ impl Collection {
     /// A complete collection also ends from the timer and not here. A combiner that was descheduled
     /// then reads its successor's result from the socket first, and does not send a second one.
     pub(super) fn record_progress<S: MergeableSummary>(&mut self, context: &Context<S>) {
-        self.check_time = if context.has_all_contributions() {
+        self.check_time = if self.is_solicit_due || context.has_all_contributions() {
             context.now
         } else {
             (context.now + context.clock.retry_interval()).min(self.end_time.max(context.now))
         };
+    }
+
+    /// Solicits the missing contributions at the next timeout, without waiting for them first.
+    pub(super) fn solicit_early(&mut self, now: MonotonicTime) {
+        (self.check_time, self.is_solicit_due) = (now, true);
     }
 
     pub(super) fn poll_timeout(&self) -> MonotonicTime {
@@ -77,6 +84,7 @@ impl Collection {
             context.send_round_message(member, round, RoundMessage::Solicit(missing));
         }
         self.solicit_count += 1;
+        self.is_solicit_due = false;
         self.check_time = context.now + context.clock.retry_interval();
         self.end_time = self.end_time.max(self.check_time);
     }

@@ -101,6 +101,10 @@ impl CombinerExchange {
         }
     }
 
+    fn find_collection(&mut self) -> Option<&mut Collection> {
+        self.open.as_mut()?.collection.as_mut()
+    }
+
     /// Joins `round`, in which `sender` already takes part, if it is later than the local one.
     fn follow_round<S: MergeableSummary>(
         &mut self,
@@ -120,7 +124,16 @@ impl CombinerExchange {
                     open.restart_timers(context, sender, 0);
                 }
             }
-            _ => self.open_round(context, round),
+            _ => {
+                let time_to_start = context.clock.next_start_time() - context.now;
+                self.open_round(context, round);
+                // If `sender` alone requested this round, the other servers have not opened it.
+                if time_to_start > context.clock.retry_interval()
+                    && let Some(collection) = self.find_collection()
+                {
+                    collection.solicit_early(context.now);
+                }
+            }
         }
     }
 
@@ -152,10 +165,7 @@ impl CombinerExchange {
     ) {
         self.follow_round(context, sender, round);
         if context.inbox.insert_fragment(round, sender, fragment)
-            && let Some(OpenRound {
-                collection: Some(collection),
-                ..
-            }) = &mut self.open
+            && let Some(collection) = self.find_collection()
         {
             collection.record_progress(context);
         }
@@ -266,7 +276,7 @@ impl CombinerExchange {
             .filter(|sender| merge.contributors.binary_search(sender).is_err())
             .collect();
         let was_open = round == context.clock.round();
-        context.deliver_merge(round, start_time, &merge, self.combiner_count);
+        context.deliver_merge(round, start_time, &merge);
         self.downloads.discard_through(round);
         self.previous_contributors = merge.contributors;
         self.latest_result = Some(result);
@@ -293,8 +303,14 @@ impl CombinerExchange {
             start_time: context.clock.start_time(),
         };
         let result = RoundResult::new(header, &merge);
+        // A server that can send but not receive must not displace the result of the majority.
+        let recipients = if 2 * merge.contributors.len() > context.membership.member_count() {
+            context.membership.remote_members().collect()
+        } else {
+            merge.contributors.clone()
+        };
         // The next combiner comes first, so that it has this result before the next contributions.
-        for member in rank_servers(header.round + 1, context.membership.remote_members()) {
+        for member in rank_servers(header.round + 1, recipients) {
             result.send_fragments(context, member, ALL_FRAGMENTS);
         }
         self.accept_result(context, result, merge);
@@ -361,6 +377,12 @@ impl<S: MergeableSummary> Exchange<S> for CombinerExchange {
         round: u64,
         message: RoundMessage<'_>,
     ) {
+        if matches!(
+            message,
+            RoundMessage::Solicit(_) | RoundMessage::Result { .. }
+        ) {
+            context.clock.count_datagram();
+        }
         match (message, context.clock.is_pending(round)) {
             (RoundMessage::Contribution(fragment), true) => {
                 self.handle_contribution(context, sender, round, fragment);

@@ -9,6 +9,7 @@ use crate::counters::RefusalCause;
 use crate::fragment::{FragmentMask, MAX_SUMMARY_BYTES, count_fragments, split_payload};
 use crate::membership::Membership;
 use crate::round_clock::RoundClock;
+use crate::schedule::Schedule;
 use crate::site::SiteEvent;
 use crate::transport::Transport;
 use crate::wire::{Message, RoundMessage};
@@ -26,6 +27,7 @@ pub(crate) struct Context<S> {
 pub(crate) struct Merge {
     /// In ascending order.
     pub(crate) contributors: Vec<ServerId>,
+    pub(crate) schedule: Schedule,
     pub(crate) encoded_summary: Vec<u8>,
 }
 
@@ -37,6 +39,9 @@ impl<S: MergeableSummary> Context<S> {
         body: RoundMessage<'_>,
     ) {
         if let Some(contact) = self.membership.find_contact(recipient) {
+            if matches!(body, RoundMessage::Fetch { .. }) {
+                self.clock.count_datagram();
+            }
             self.transport
                 .send_message(contact, &Message::Round { round, body });
         }
@@ -53,6 +58,7 @@ impl<S: MergeableSummary> Context<S> {
         };
         if let Some(contact) = self.membership.find_contact(recipient) {
             for body in split_payload(payload, mask).map(RoundMessage::Contribution) {
+                self.clock.count_datagram();
                 self.transport
                     .send_message(contact, &Message::Round { round, body });
             }
@@ -107,27 +113,28 @@ impl<S: MergeableSummary> Context<S> {
             return None;
         }
         Some(Merge {
+            schedule: self
+                .clock
+                .compute_schedule(self.count_round_fragments(&encoded_summary)),
             contributors,
             encoded_summary,
         })
     }
 
-    /// Closes `round` and reports `merge`. The round is charged `copy_count` times to the budget.
-    pub(crate) fn deliver_merge(
-        &mut self,
-        round: u64,
-        start_time: MonotonicTime,
-        merge: &Merge,
-        copy_count: usize,
-    ) {
+    /// Returns the number of fragments of the local contribution and of `merged_summary`.
+    fn count_round_fragments(&self, merged_summary: &[u8]) -> usize {
+        let local_server = self.membership.local_server();
         let contribution = self
             .inbox
-            .find_contribution(round, self.membership.local_server());
-        let datagram_count = count_fragments(contribution.unwrap_or_default())
-            + count_fragments(&merge.encoded_summary);
-        self.clock
-            .charge_budget(self.now, datagram_count * copy_count);
+            .find_contribution(self.clock.round(), local_server);
+        count_fragments(contribution.unwrap_or_default()) + count_fragments(merged_summary)
+    }
+
+    /// Closes `round` and reports `merge`.
+    pub(crate) fn deliver_merge(&mut self, round: u64, start_time: MonotonicTime, merge: &Merge) {
+        let fragment_count = self.count_round_fragments(&merge.encoded_summary);
         self.clock.close_round(round, start_time);
+        self.clock.adopt_schedule(merge.schedule, fragment_count);
         self.inbox.discard_through(round);
         let Ok(summary) = S::decode(&merge.encoded_summary) else {
             self.transport

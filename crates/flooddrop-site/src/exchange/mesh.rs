@@ -77,9 +77,10 @@ impl<S: MergeableSummary> Exchange<S> for MeshExchange {
 }
 
 fn close_round<S: MergeableSummary>(context: &mut Context<S>) {
+    context.clock.clear_datagram_count();
     match context.merge_contributions() {
         Some(merge) => {
-            context.deliver_merge(context.clock.round(), context.clock.start_time(), &merge, 1);
+            context.deliver_merge(context.clock.round(), context.clock.start_time(), &merge);
         }
         None => context.abandon_round(),
     }

@@ -1,4 +1,4 @@
-//! A combiner's result, which is a contributor set followed by the merged summary, and its transfer.
+//! A combiner's result (contributor set, schedule and merged summary) and its transfer.
 
 use flooddrop_core::{MergeableSummary, MonotonicTime, ServerId};
 
@@ -26,14 +26,16 @@ pub(super) struct RoundResult {
 
 impl RoundResult {
     pub(super) fn new(header: ResultHeader, merge: &Merge) -> Self {
-        let mut payload = encode(&ServerSet::from_sorted(&merge.contributors));
+        let mut payload = encode(&(ServerSet::from_sorted(&merge.contributors), merge.schedule));
         payload.extend_from_slice(&merge.encoded_summary);
         Self { header, payload }
     }
 
     pub(super) fn decode_merge(&self) -> Option<Merge> {
-        let (contributors, summary) = postcard::take_from_bytes::<ServerSet>(&self.payload).ok()?;
+        let ((contributors, schedule), summary) =
+            postcard::take_from_bytes::<(ServerSet, _)>(&self.payload).ok()?;
         Some(Merge {
+            schedule,
             contributors: contributors.to_vec(),
             encoded_summary: summary.to_vec(),
         })

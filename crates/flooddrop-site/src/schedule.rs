@@ -1,0 +1,100 @@
+//! The pace of rounds, which keeps a site within its datagram budget.
+//!
+//! The limits are 60 datagrams/s per server, and 150/s under attack. Each has a token bucket, whose
+//! state travels in the results. With a bucket per server, the server with the most tokens would
+//! set the pace and all others would have to be solicited.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const MIN_INTERVAL_MS: u16 = 50;
+pub(crate) const NOMINAL_INTERVAL_MS: u16 = 100;
+const MAX_INTERVAL_MS: u16 = 200;
+
+/// While this bucket has tokens, periodic rounds run faster than nominal: 50 datagrams/s.
+const IDLE_BUCKET: TokenBucket = TokenBucket {
+    refill_ms: 20,
+    capacity: 30,
+};
+/// Bounds all rounds: 111 datagrams/s and a burst of 280, or 1,391 in any 10 s.
+const ATTACK_BUCKET: TokenBucket = TokenBucket {
+    refill_ms: 9,
+    capacity: 280,
+};
+/// Periodic rounds use at most 100 datagrams/s, so that the burst refills during a long attack.
+const PERIODIC_MS_PER_DATAGRAM: u16 = 10;
+
+/// Counts datagrams per server. Its state is a debt: the time until it is full again.
+struct TokenBucket {
+    refill_ms: u16,
+    capacity: u16,
+}
+
+impl TokenBucket {
+    fn compute_debt_ms(&self, debt_ms: u16, elapsed_ms: u16, datagram_count: u16) -> u16 {
+        // Periodic rounds can overdraw the bucket. The limit keeps that from outlasting an attack.
+        let limit_ms = self.refill_ms * self.capacity + MAX_INTERVAL_MS;
+        let cost_ms = self.refill_ms.saturating_mul(datagram_count);
+        debt_ms
+            .saturating_sub(elapsed_ms)
+            .saturating_add(cost_ms)
+            .min(limit_ms)
+    }
+
+    fn compute_wait_ms(&self, debt_ms: u16) -> u16 {
+        debt_ms.saturating_sub(self.refill_ms * self.capacity)
+    }
+}
+
+/// The state of the budget after a round.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    idle_debt_ms: u16,
+    attack_debt_ms: u16,
+    /// The fragments of one contribution and of the result.
+    fragment_count: u16,
+}
+
+impl Schedule {
+    pub(crate) const MAX_ENCODED_BYTES: usize = 9;
+
+    /// Returns the state after a round that started `elapsed` after the previous one, and took
+    /// `fragment_count` and `overhead_count` datagrams per server.
+    pub(crate) fn charge_round(
+        self,
+        elapsed: Duration,
+        fragment_count: usize,
+        overhead_count: usize,
+    ) -> Self {
+        let elapsed_ms = u16::try_from(elapsed.as_millis()).unwrap_or(u16::MAX);
+        let datagram_count = u16::try_from(fragment_count + overhead_count).unwrap_or(u16::MAX);
+        Self {
+            idle_debt_ms: IDLE_BUCKET.compute_debt_ms(
+                self.idle_debt_ms,
+                elapsed_ms,
+                datagram_count,
+            ),
+            attack_debt_ms: ATTACK_BUCKET.compute_debt_ms(
+                self.attack_debt_ms,
+                elapsed_ms,
+                datagram_count,
+            ),
+            fragment_count: u16::try_from(fragment_count).unwrap_or(u16::MAX),
+        }
+    }
+
+    /// Returns the time from the start of this round to the start of the next periodic one.
+    pub(crate) fn compute_interval_ms(self) -> u16 {
+        IDLE_BUCKET
+            .compute_wait_ms(self.idle_debt_ms)
+            .min(NOMINAL_INTERVAL_MS)
+            .max(ATTACK_BUCKET.compute_wait_ms(self.attack_debt_ms))
+            .max(PERIODIC_MS_PER_DATAGRAM.saturating_mul(self.fragment_count))
+            .clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
+    }
+
+    pub(crate) fn allows_extra_round(self) -> bool {
+        ATTACK_BUCKET.compute_wait_ms(self.attack_debt_ms) == 0
+    }
+}
