@@ -69,6 +69,31 @@ impl Pool {
         self.first + ((u128::from(cell) << 64 | u128::from(low_bits)) >> (64 - self.cell_bits))
     }
 
+    /// The vectorized form of [`Self::get_value`], for a range that is a prefix of at most 2^32 values:
+    /// replaces `ranks` by offsets, and returns their base. For other ranges, it does nothing.
+    pub(crate) fn convert_to_offsets<const COUNT: usize>(
+        &self,
+        ranks: &mut [u32; COUNT],
+    ) -> Option<u128> {
+        let mask = u32::try_from(self.mask)
+            .ok()
+            .filter(|_| self.mask == self.last_cell)?;
+        let (key, shift) = (self.key as u32, self.shift);
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            move || {
+                let mix = |value: u32| {
+                    let product = value.wrapping_mul(MULTIPLIER as u32) & mask;
+                    product ^ product >> shift
+                };
+                for rank in ranks {
+                    *rank = mix(mix(*rank ^ key));
+                }
+            },
+        );
+        Some(self.first)
+    }
+
     pub(super) fn contains(&self, value: u128) -> bool {
         let cell = value.wrapping_sub(self.first) >> self.cell_bits;
         if cell > self.last_cell.into() {
@@ -118,6 +143,10 @@ mod tests {
             let pool = Pool::new(1, &range, count);
             let values: HashSet<u128> = (0..count).map(|rank| pool.get_value(rank)).collect();
             assert_eq!(values.len(), count as usize);
+            let mut ranks = [0, count - 1];
+            if let Some(base) = pool.convert_to_offsets(&mut ranks) {
+                assert_eq!(base + u128::from(ranks[1]), pool.get_value(count - 1));
+            }
             for value in &values {
                 assert!(range.contains(value) && pool.contains(*value));
                 assert_eq!(pool.contains(value + 1), values.contains(&(value + 1)));

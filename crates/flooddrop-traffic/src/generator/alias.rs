@@ -1,7 +1,7 @@
 //! Weighted choice in constant time from 32 random bits (Vose's alias method).
 //!
-//! `rand_distr`'s table consumes two random words per draw. This one takes half of one, which
-//! leaves the other half for the value inside the chosen segment.
+//! `rand_distr`'s table draws two random words itself. This one maps one
+//! word that the caller has generated in bulk.
 
 use std::hint::select_unpredictable;
 

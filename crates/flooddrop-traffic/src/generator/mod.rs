@@ -4,17 +4,22 @@
 //! field's kind of distribution is taken once per block. A mix then draws a flow for each packet and
 //! takes the next header of that flow's block. No header is used twice.
 
+#![expect(
+    clippy::inline_always,
+    reason = "only inlined code is compiled for the instruction set that `pulp` selects"
+)]
+
 mod alias;
+mod random;
 mod sampler;
 mod source;
 
 use std::sync::Arc;
 
 use flooddrop_core::PacketHeader;
-use rand::rngs::Xoshiro256PlusPlus as Random;
-use rand::{Rng, SeedableRng};
 
 use self::alias::AliasTable;
+use self::random::Random;
 pub(crate) use self::sampler::Sampler;
 pub(crate) use self::source::{Column, HeaderSource};
 use crate::Flow;
@@ -38,7 +43,7 @@ impl FlowGenerator {
     pub fn new(flow: &Flow, stream_seed: u64) -> Self {
         Self {
             source: Arc::clone(&flow.source),
-            random: Random::seed_from_u64(derive_seed(flow.seed, &[stream_seed.into()])),
+            random: Random::with_seed(derive_seed(flow.seed, &[stream_seed.into()])),
             block: Vec::new(),
         }
     }
@@ -97,7 +102,7 @@ impl MixGenerator {
                 .iter()
                 .map(|flow| FlowGenerator::new(flow, stream_seed))
                 .collect(),
-            random: Random::seed_from_u64(derive_seed(stream_seed, &flow_seeds)),
+            random: Random::with_seed(derive_seed(stream_seed, &flow_seeds)),
             table: None,
         }
     }
@@ -122,7 +127,11 @@ impl MixGenerator {
             return 0;
         };
         let count = headers.len().min(flow_indexes.len());
-        flow_indexes[..count].fill_with(|| table.draw_index(self.random.next_u32()));
+        for chunk in flow_indexes[..count].chunks_mut(BLOCK_LENGTH) {
+            for (flow_index, &word) in chunk.iter_mut().zip(&self.random.draw_words()) {
+                *flow_index = table.draw_index(word);
+            }
+        }
         for (header, &mut flow_index) in headers.iter_mut().zip(flow_indexes) {
             *header = self.generators[flow_index as usize].draw_header();
         }

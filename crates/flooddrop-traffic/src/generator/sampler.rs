@@ -1,14 +1,16 @@
-//! Draws the values of one field, from one random word each.
+//! Draws the values of one field.
 //!
-//! Every distribution compiles to the same form: half of the word picks a segment of indexes from an
-//! alias table, the other half an index in that segment, and a mapping turns the index into a value.
+//! Every distribution compiles to the same form: one random word picks a segment of indexes, a second
+//! picks an index in that segment, and a mapping turns the index into a value.
 
 use std::collections::HashMap;
+use std::iter::zip;
 
-use rand::{Rng, RngExt};
+use super::{BLOCK_LENGTH, Random};
+use pulp::{Arch, Simd, WithSimd};
 
-use super::Random;
 use super::alias::AliasTable;
+use super::random::Block;
 use crate::flow::distribution::{Component, Distribution};
 use crate::flow::pool::Pool;
 
@@ -16,6 +18,9 @@ use crate::flow::pool::Pool;
 /// So the first 48 ranks and each segment's total are exact, any one rank is within 2.1% at exponent 1,
 /// and 2^24 ranks need 370 segments.
 const ZIPF_SEGMENT_DIVISOR: u32 = 24;
+
+/// Up to this many segments, a vectorized scan of all of them is faster than the alias table.
+const MAX_SCANNED_SEGMENTS: usize = 6;
 
 /// The indexes `first..=first + span`.
 #[derive(Clone, Copy, Debug)]
@@ -39,36 +44,10 @@ enum Mapping {
 #[derive(Debug)]
 pub(crate) struct Sampler {
     table: AliasTable,
+    /// The cumulative probabilities of the first segments, as fractions of 2^32.
+    boundaries: [u32; MAX_SCANNED_SEGMENTS],
     segments: Box<[Segment]>,
     mappings: Box<[Mapping]>,
-}
-
-/// Splits a random word into its high and low halves.
-#[expect(clippy::cast_possible_truncation, reason = "takes the low half")]
-#[inline]
-fn split_word(word: u64) -> (u32, u32) {
-    ((word >> 32) as u32, word as u32)
-}
-
-impl Segment {
-    #[inline]
-    fn draw_index(self, random_bits: u32) -> u32 {
-        self.first + split_word(u64::from(random_bits) * (u64::from(self.span) + 1)).0
-    }
-}
-
-impl Mapping {
-    #[inline]
-    fn get_value(&self, index: u32, random: &mut Random) -> u128 {
-        match *self {
-            Self::Offset(base) => base + u128::from(index),
-            Self::Pool(ref pool) => pool.get_value(index),
-            Self::Wide { first, span } if span & span.wrapping_add(1) == 0 => {
-                first + (random.random::<u128>() & span)
-            }
-            Self::Wide { first, span } => first + random.random_range(0..=span),
-        }
-    }
 }
 
 impl Sampler {
@@ -111,8 +90,17 @@ impl Sampler {
                 });
             }
         }
+        #[expect(
+            clippy::cast_possible_truncation,
+            clippy::cast_sign_loss,
+            reason = "32-bit fractions"
+        )]
+        let boundaries = std::array::from_fn(|index| {
+            (weights.iter().take(index + 1).sum::<f64>() * 2_f64.powi(32)) as u32
+        });
         Self {
             table: AliasTable::new(&weights),
+            boundaries,
             segments: segments.into(),
             mappings: mappings.into(),
         }
@@ -128,8 +116,7 @@ impl Sampler {
         }
     }
 
-    /// Calls `store` with a fresh value for each of `targets`. The common shapes have loops of their
-    /// own, with no branch on the shape inside.
+    /// Calls `store` with a fresh value for each of `targets`, which are at most `BLOCK_LENGTH`.
     #[inline]
     pub(super) fn fill<T>(
         &self,
@@ -137,44 +124,109 @@ impl Sampler {
         targets: &mut [T],
         store: impl Fn(&mut T, u128),
     ) {
-        match (&*self.segments, &*self.mappings) {
-            (&[segment], &[Mapping::Offset(base)]) => {
-                for target in targets {
-                    store(
-                        target,
-                        base + u128::from(segment.draw_index(random.next_u32())),
-                    );
+        match *self.mappings {
+            [Mapping::Offset(base)] => {
+                for (target, &index) in zip(targets, &self.draw_indexes(random)) {
+                    store(target, base + u128::from(index));
                 }
             }
-            (_, &[Mapping::Offset(base)]) => {
-                for target in targets {
-                    store(target, base + u128::from(self.draw_index(random).0));
+            [Mapping::Pool(pool)] => {
+                let mut ranks = self.draw_indexes(random);
+                if let Some(base) = pool.convert_to_offsets(&mut ranks) {
+                    zip(targets, &ranks)
+                        .for_each(|(target, &offset)| store(target, base + u128::from(offset)));
+                } else {
+                    zip(targets, &ranks)
+                        .for_each(|(target, &rank)| store(target, pool.get_value(rank)));
                 }
             }
-            (_, &[Mapping::Pool(pool)]) => {
+            _ => {
                 for target in targets {
-                    store(target, pool.get_value(self.draw_index(random).0));
-                }
-            }
-            (_, mappings) => {
-                for target in targets {
-                    let (index, mapping_index) = self.draw_index(random);
-                    store(
-                        target,
-                        mappings[mapping_index as usize].get_value(index, random),
-                    );
+                    store(target, self.draw_value(&mut random.scalar));
                 }
             }
         }
     }
 
-    /// Returns an index, and which of `mappings` applies to it.
-    #[inline]
-    fn draw_index(&self, random: &mut Random) -> (u32, u32) {
-        let (high_bits, low_bits) = split_word(random.next_u64());
-        let segment = self.segments[self.table.draw_index(high_bits) as usize];
-        (segment.draw_index(low_bits), segment.mapping_index)
+    /// Draws a block of indexes, in simple passes that the compiler vectorizes.
+    fn draw_indexes(&self, random: &mut Random) -> Block {
+        Arch::new().dispatch(IndexPasses {
+            sampler: self,
+            random,
+        })
     }
+
+    #[inline(always)]
+    fn run_index_passes(&self, random: &mut Random) -> Block {
+        let mut indexes = random.draw_words();
+        if self.segments.len() > MAX_SCANNED_SEGMENTS {
+            for (index, &word) in zip(&mut indexes, &random.draw_words()) {
+                let segment = self.segments[self.table.draw_index(word) as usize];
+                *index = scale_word(*index, segment.first, segment.span);
+            }
+            return indexes;
+        }
+        let mut firsts = [self.segments[0].first; BLOCK_LENGTH];
+        let mut spans = [self.segments[0].span; BLOCK_LENGTH];
+        if self.segments.len() > 1 {
+            let words = random.draw_words();
+            for ([previous, next], &boundary) in
+                zip(self.segments.array_windows(), &self.boundaries)
+            {
+                for lane in 0..BLOCK_LENGTH {
+                    let mask = u32::from(words[lane] >= boundary).wrapping_neg();
+                    firsts[lane] ^= (previous.first ^ next.first) & mask;
+                    spans[lane] ^= (previous.span ^ next.span) & mask;
+                }
+            }
+        }
+        for lane in 0..BLOCK_LENGTH {
+            indexes[lane] = scale_word(indexes[lane], firsts[lane], spans[lane]);
+        }
+        indexes
+    }
+
+    fn draw_value(&self, random: &mut fastrand::Rng) -> u128 {
+        let [segment_word, index_word] = split_words(random.u64(..));
+        let segment = self.segments[self.table.draw_index(segment_word) as usize];
+        let index = scale_word(index_word, segment.first, segment.span);
+        match self.mappings[segment.mapping_index as usize] {
+            Mapping::Offset(base) => base + u128::from(index),
+            Mapping::Pool(ref pool) => pool.get_value(index),
+            Mapping::Wide { first, span } if span & span.wrapping_add(1) == 0 => {
+                first + (random.u128(..) & span)
+            }
+            Mapping::Wide { first, span } => first + random.u128(..=span),
+        }
+    }
+}
+
+/// [`Sampler::run_index_passes`], compiled once per instruction set. A closure would not be inlined.
+struct IndexPasses<'a> {
+    sampler: &'a Sampler,
+    random: &'a mut Random,
+}
+
+impl WithSimd for IndexPasses<'_> {
+    type Output = Block;
+
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, _: S) -> Block {
+        self.sampler.run_index_passes(self.random)
+    }
+}
+
+/// Returns the low and the high half of `bits`.
+#[expect(clippy::cast_possible_truncation, reason = "takes the low half")]
+#[inline]
+fn split_words(bits: u64) -> [u32; 2] {
+    [bits as u32, (bits >> 32) as u32]
+}
+
+/// Maps a uniformly distributed `word` to `first..=first + span`.
+#[inline]
+fn scale_word(word: u32, first: u32, span: u32) -> u32 {
+    first + split_words(u64::from(word) * u64::from(span) + u64::from(word))[1]
 }
 
 /// Returns the mapping, first index and index span for the values `first..=first + span`.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use flooddrop_core::{Family, Field, PacketHeader};
-use rand::RngExt;
 
 use super::{Random, Sampler};
 
@@ -44,12 +43,19 @@ impl Column {
     }
 
     /// Draws this column of each of `headers`. Each arm instantiates the sampler's loops for one
-    /// store. Ports share their bytes with the ICMP fields, so those four stores check the protocol.
+    /// store. Ports share their bytes with the ICMP fields, so they are stored unchecked only if
+    /// `is_uniform`: all headers have the same protocol and a transport header.
     #[expect(
         clippy::cast_possible_truncation,
         reason = "parsing checked each field's maximum"
     )]
-    fn fill(self, sampler: &Sampler, random: &mut Random, headers: &mut [PacketHeader]) {
+    fn fill(
+        self,
+        sampler: &Sampler,
+        random: &mut Random,
+        headers: &mut [PacketHeader],
+        is_uniform: bool,
+    ) {
         let is_ipv4 = headers
             .first()
             .is_some_and(|header| header.family() == Family::V4);
@@ -65,11 +71,11 @@ impl Column {
             Self::SrcAddr => fill!(|header, value| header.src_addr = value),
             Self::TcpFlags => fill!(|header, value| header.tcp_flags = value as u8),
             Self::Numeric(field) => match field {
-                Field::SrcPort => {
-                    fill!(|header, value| header.set_value(Field::SrcPort, value as u32));
+                Field::SrcPort if is_uniform => {
+                    fill!(|header, value| header.src_port = value as u16);
                 }
-                Field::DstPort => {
-                    fill!(|header, value| header.set_value(Field::DstPort, value as u32));
+                Field::DstPort if is_uniform => {
+                    fill!(|header, value| header.dst_port = value as u16);
                 }
                 Field::Length => fill!(|header, value| header.length = value as u16),
                 Field::Ttl => fill!(|header, value| header.ttl = value as u8),
@@ -107,11 +113,16 @@ impl HeaderSource {
             });
         let mut template = PacketHeader::new(family.unwrap_or(Family::V4).build_address(0), 0);
         if !needs_normalization {
-            let mut random = rand::SeedableRng::seed_from_u64(0);
+            let mut random = Random::with_seed(0);
             for (column, sampler) in
                 columns.extract_if(.., |(_, sampler)| sampler.get_constant().is_some())
             {
-                column.fill(&sampler, &mut random, std::slice::from_mut(&mut template));
+                column.fill(
+                    &sampler,
+                    &mut random,
+                    std::slice::from_mut(&mut template),
+                    true,
+                );
             }
         }
         Self {
@@ -135,13 +146,13 @@ impl HeaderSource {
     ) {
         if self.is_capture() {
             headers.resize_with(count, || {
-                self.captured[random.random_range(..self.captured.len())]
+                self.captured[random.scalar.usize(..self.captured.len())]
             });
         } else {
             headers.resize(count, self.template);
         }
         for (column, sampler) in &self.columns {
-            column.fill(sampler, random, headers);
+            column.fill(sampler, random, headers, !self.needs_normalization);
         }
         if self.needs_normalization {
             headers.iter_mut().for_each(PacketHeader::normalize);
