@@ -14,6 +14,7 @@ mod feed;
 mod format;
 mod machine;
 mod message;
+mod paged_map;
 mod request;
 mod rule_table;
 mod server;

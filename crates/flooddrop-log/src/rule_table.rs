@@ -1,17 +1,19 @@
 //! The live global rules, with an index of the automatic ones by destination.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeSet;
 
 use flooddrop_core::{Match, Prefix, RuleId};
+use serde::de::Error;
+use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::EncodedRule;
+use crate::paged_map::PagedMap;
 
 /// The live global rules, allowlist included, ordered by ID.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RuleTable {
-    rules: BTreeMap<u64, EncodedRule>,
+    rules: PagedMap<EncodedRule>,
     automatic_index: BTreeSet<(Prefix, u64)>,
 }
 
@@ -23,40 +25,39 @@ impl RuleTable {
 
     /// Returns whether there is no rule.
     pub fn is_empty(&self) -> bool {
-        self.rules.is_empty()
+        self.len() == 0
     }
 
     /// Returns the live rule `id`.
     pub fn get(&self, id: RuleId) -> Option<&EncodedRule> {
-        self.rules.get(&id.number()).filter(|_| !id.is_local())
+        self.rules.get(id.number()).filter(|_| !id.is_local())
     }
 
     /// Returns all rules in the order of their IDs.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &EncodedRule> {
-        self.rules.values()
+    pub fn iter(&self) -> impl Iterator<Item = &EncodedRule> {
+        self.rules.iter_from(0)
     }
 
     /// Returns the rules whose ID's number is above `number`, in order.
     pub fn iter_after(&self, number: u64) -> impl Iterator<Item = &EncodedRule> {
-        self.rules
-            .range((Bound::Excluded(number), Bound::Unbounded))
-            .map(|(_, rule)| rule)
+        number
+            .checked_add(1)
+            .into_iter()
+            .flat_map(|first_number| self.rules.iter_from(first_number))
     }
 
     /// Returns the rules that `previous` lacks, or has in another version.
     pub fn iter_changed_since(&self, previous: &Self) -> impl Iterator<Item = &EncodedRule> {
-        self.rules
-            .iter()
-            .filter(|(number, rule)| previous.rules.get(number) != Some(rule))
-            .map(|(_, rule)| rule)
+        self.iter()
+            .filter(|rule| previous.get(rule.decode_id()) != Some(rule))
     }
 
     /// Returns the IDs that only `previous` has.
     pub fn iter_ended_since(&self, previous: &Self) -> impl Iterator<Item = RuleId> {
-        let numbers = previous.rules.keys().copied();
-        numbers
-            .filter(|number| !self.rules.contains_key(number))
-            .map(RuleId::Global)
+        previous
+            .iter()
+            .map(EncodedRule::decode_id)
+            .filter(|id| self.get(*id).is_none())
     }
 
     /// Returns an automatic rule that covers `matcher`.
@@ -75,7 +76,7 @@ impl RuleTable {
                     .map(move |length| prefix.truncate(length))
             })
             .flat_map(|prefix| self.automatic_index.range((prefix, 0)..=(prefix, u64::MAX)))
-            .filter_map(|(_, number)| self.rules.get(number))
+            .filter_map(|(_, number)| self.rules.get(*number))
             .filter(|rule| {
                 rule.decode_automatic_match()
                     .is_some_and(|wide| wide.covers(matcher))
@@ -92,7 +93,7 @@ impl RuleTable {
                     .range((prefix, 0)..)
                     .take_while(move |(inner, _)| prefix.covers(inner))
             })
-            .filter_map(|(_, number)| self.rules.get(number))
+            .filter_map(|(_, number)| self.rules.get(*number))
             .filter(|rule| {
                 rule.decode_automatic_match()
                     .is_some_and(|narrow| matcher.covers(&narrow))
@@ -115,7 +116,7 @@ impl RuleTable {
     }
 
     pub(crate) fn remove(&mut self, id: RuleId) -> Option<EncodedRule> {
-        let previous = self.rules.remove(&id.number());
+        let previous = self.rules.remove(id.number());
         self.remove_from_index(previous.as_ref());
         previous
     }
@@ -136,25 +137,24 @@ fn build_index_key(rule: &EncodedRule) -> Option<(Prefix, u64)> {
 
 impl Serialize for RuleTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
+        let mut sequence = serializer.serialize_seq(Some(self.len()))?;
+        self.iter()
+            .try_for_each(|rule| sequence.serialize_element(rule))?;
+        sequence.end()
     }
 }
 
 impl<'de> Deserialize<'de> for RuleTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let rules = Vec::<EncodedRule>::deserialize(deserializer)?;
-        let numbers = rules.iter().map(|rule| rule.decode_id().number());
-        if !numbers.is_sorted_by(|earlier, later| earlier < later) {
-            return Err(serde::de::Error::custom(
-                "the rule IDs of a snapshot do not increase",
-            ));
+        let mut table = Self::default();
+        for rule in Vec::<EncodedRule>::deserialize(deserializer)? {
+            if let Some(duplicate) = table.insert(rule) {
+                return Err(Error::custom(format_args!(
+                    "a snapshot lists rule {} twice",
+                    duplicate.decode_id()
+                )));
+            }
         }
-        Ok(Self {
-            automatic_index: rules.iter().filter_map(build_index_key).collect(),
-            rules: rules
-                .into_iter()
-                .map(|rule| (rule.decode_id().number(), rule))
-                .collect(),
-        })
+        Ok(table)
     }
 }
