@@ -203,6 +203,14 @@ impl LogClient {
         self.update_links(now);
     }
 
+    /// Names a site peer that is ahead of this server. While no upstream offers the stream, the
+    /// client takes that peer's state, although the peer is cut off too.
+    pub fn set_catch_up_peer(&mut self, now: MonotonicTime, peer: Option<Endpoint>) {
+        if std::mem::replace(&mut self.upstreams.catch_up_peer, peer) != peer {
+            self.update_links(now);
+        }
+    }
+
     /// Replaces the list of replicas.
     pub fn set_replicas(&mut self, now: MonotonicTime, replicas: Vec<Endpoint>) {
         self.upstreams.topology.set_replicas(replicas);

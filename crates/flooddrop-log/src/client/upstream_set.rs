@@ -12,6 +12,9 @@ use crate::LogState;
 use crate::format::encode;
 use crate::message::{Access, RequestMessage, SubscriberMessage};
 
+/// Lets a starting server reach its relay before it asks another peer for the same snapshot.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(150);
+
 /// A connection that leads to the leader, and its route generation.
 pub(super) type Route = (ConnectionId, u64);
 
@@ -21,6 +24,9 @@ pub(super) struct UpstreamSet {
     selected: Option<ConnectionId>,
     retry_times: BTreeMap<Endpoint, MonotonicTime>,
     isolated_since: Option<MonotonicTime>,
+    /// Since when no upstream has offered the stream.
+    unserved_since: Option<MonotonicTime>,
+    pub(super) catch_up_peer: Option<Endpoint>,
     opened_connection_count: u64,
     commands: VecDeque<LinkCommand>,
 }
@@ -33,6 +39,8 @@ impl UpstreamSet {
             selected: None,
             retry_times: BTreeMap::new(),
             isolated_since: None,
+            unserved_since: None,
+            catch_up_peer: None,
             opened_connection_count: 0,
             commands: VecDeque::new(),
         }
@@ -149,6 +157,36 @@ impl UpstreamSet {
         }
     }
 
+    /// Returns the catch-up peer, once no upstream has offered the stream for [`CATCH_UP_DELAY`].
+    fn get_active_catch_up_peer(&self, now: MonotonicTime) -> Option<Endpoint> {
+        self.catch_up_peer.filter(|_| {
+            self.unserved_since
+                .is_some_and(|time| now - time >= CATCH_UP_DELAY)
+        })
+    }
+
+    /// Subscribes to the catch-up peer, and leaves every other peer that has lost the replicas: a
+    /// subscription would make it fetch the backlog over the WAN when the outage ends.
+    fn update_isolated_subscriptions(&mut self, now: MonotonicTime, state: &LogState) {
+        let is_unserved = self
+            .upstreams
+            .iter()
+            .all(|upstream| upstream.get_access() < Access::Follower);
+        self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
+        let catch_up_peer = self.get_active_catch_up_peer(now);
+        for upstream in &mut self.upstreams {
+            if Some(upstream.endpoint) == catch_up_peer {
+                if !upstream.is_subscribed {
+                    self.commands.push_back(upstream.subscribe(now, state));
+                }
+            } else if upstream.is_subscribed && upstream.advertisement.access == Access::None {
+                self.commands.push_back(upstream.unsubscribe());
+                self.selected
+                    .take_if(|selected| *selected == upstream.connection);
+            }
+        }
+    }
+
     /// Subscribes to the best upstream, if it is better than the selected one.
     pub(super) fn select_upstream(
         &mut self,
@@ -157,14 +195,7 @@ impl UpstreamSet {
         has_subscribers: bool,
         is_current: bool,
     ) {
-        for upstream in &mut self.upstreams {
-            // A subscription would make an isolated standby fetch the backlog when the outage ends.
-            if upstream.is_subscribed && upstream.advertisement.access == Access::None {
-                self.commands.push_back(upstream.unsubscribe());
-                self.selected
-                    .take_if(|selected| *selected == upstream.connection);
-            }
-        }
+        self.update_isolated_subscriptions(now, state);
         let get_cost = |upstream: &Upstream| {
             let rank = (!upstream.is_replica()).then(|| {
                 self.topology
@@ -251,11 +282,13 @@ impl UpstreamSet {
         // A server that streams from one replica needs the others at a change of leader.
         let is_direct = self.get_selected().is_some_and(Upstream::is_replica);
         let fallback_replicas = self.topology.replicas().iter().filter(|_| is_direct);
+        let catch_up_peer = self.get_active_catch_up_peer(now);
         self.retry_times.retain(|_, time| now < *time);
         for endpoint in self
             .topology
             .iter_required(has_relay, isolation)
             .chain(fallback_replicas)
+            .chain(&catch_up_peer)
         {
             if let Some(upstream) = self
                 .upstreams

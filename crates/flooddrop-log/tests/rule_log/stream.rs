@@ -242,3 +242,27 @@ fn a_slow_subscriber_holds_a_bounded_queue_and_delays_no_other() {
     fleet.network.paused_servers.clear();
     fleet.wait_until_current(CATCH_UP_TIMEOUT);
 }
+
+#[test]
+fn a_wiped_server_in_a_cut_off_site_takes_the_state_of_its_catch_up_peer() {
+    let mut fleet = Fleet::start(1, 12);
+    let ranked = fleet.rank_agents(0);
+    fleet.execute_operation(0, build_create(1)).unwrap();
+    fleet.wait_until_current(CATCH_UP_TIMEOUT);
+    fleet
+        .network
+        .servers_without_wan
+        .extend((0..12).map(get_agent_id));
+    fleet.run_for(Duration::from_secs(5));
+    let peer = fleet.build_agent_endpoint(ranked[10]);
+    for index in [ranked[0], ranked[11]] {
+        fleet.restart_agent(index, LogState::default());
+        fleet.agents[index]
+            .client
+            .set_catch_up_peer(fleet.now, Some(peer));
+        fleet.wait_until(Duration::from_millis(600), |fleet| {
+            fleet.agents[index].client.state().rules().len() == 1
+        });
+        assert!(!fleet.agents[index].client.is_connected(fleet.now));
+    }
+}
