@@ -1,10 +1,12 @@
 //! `agent.toml`.
 
+use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use flooddrop_core::{Prefix, Role};
+use flooddrop_site::ExchangeKind;
 use serde::{Deserialize, Serialize};
 
 use crate::node::resolve_path;
@@ -37,11 +39,48 @@ pub struct AgentSettings {
     pub sflow_address: SocketAddr,
     /// The source addresses from which sFlow is accepted.
     pub sflow_exporters: Vec<Prefix>,
+    /// How summaries travel inside the site. Every server of a site needs the same value.
+    pub exchange: ExchangeKind,
+    /// The disk space of the history of attacks and changes, in megabytes.
+    pub history_limit_mb: NonZeroU32,
+    /// Where one server of the site posts the start and the end of each attack.
+    pub webhook_url: Option<WebhookUrl>,
+}
+
+/// An absolute `http` or `https` URL. It usually contains a secret, so it is never logged.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct WebhookUrl(String);
+
+impl WebhookUrl {
+    /// Returns the URL.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for WebhookUrl {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.parse::<http::Uri>() {
+            Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => Ok(Self(text)),
+            Ok(_) => Err("the URL must start with http:// or https://".to_owned()),
+            Err(error) => Err(format!("the URL is malformed: {error}")),
+        }
+    }
+}
+
+impl fmt::Debug for WebhookUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("WebhookUrl(redacted)")
+    }
 }
 
 impl Default for AgentSettings {
     fn default() -> Self {
         const SAMPLE_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+        const HISTORY_LIMIT_MB: NonZeroU32 = NonZeroU32::new(256).unwrap();
         Self {
             sample_rate: SAMPLE_RATE,
             sflow_address: (Ipv4Addr::LOCALHOST, 6343).into(),
@@ -49,6 +88,9 @@ impl Default for AgentSettings {
                 Prefix::from(IpAddr::V4(Ipv4Addr::LOCALHOST)).truncate(8),
                 Prefix::from(IpAddr::V6(Ipv6Addr::LOCALHOST)),
             ],
+            exchange: ExchangeKind::default(),
+            history_limit_mb: HISTORY_LIMIT_MB,
+            webhook_url: None,
         }
     }
 }
