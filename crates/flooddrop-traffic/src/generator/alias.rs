@@ -5,6 +5,8 @@
 
 use std::hint::select_unpredictable;
 
+use super::random::{Block, Random};
+
 #[derive(Clone, Copy, Debug)]
 struct Slot {
     threshold: u32,
@@ -47,6 +49,15 @@ impl AliasTable {
             }
         }
         Self { slots }
+    }
+
+    #[inline(always)]
+    pub(super) fn draw_indexes(&self, random: &mut Random) -> Block {
+        let mut words = random.draw_words();
+        for word in &mut words {
+            *word = self.draw_index(*word);
+        }
+        words
     }
 
     /// Maps uniformly distributed `random_bits` to an index.

@@ -128,9 +128,7 @@ impl MixGenerator {
         };
         let count = headers.len().min(flow_indexes.len());
         for chunk in flow_indexes[..count].chunks_mut(BLOCK_LENGTH) {
-            for (flow_index, &word) in chunk.iter_mut().zip(&self.random.draw_words()) {
-                *flow_index = table.draw_index(word);
-            }
+            chunk.copy_from_slice(&table.draw_indexes(&mut self.random)[..chunk.len()]);
         }
         for (header, &mut flow_index) in headers.iter_mut().zip(flow_indexes) {
             *header = self.generators[flow_index as usize].draw_header();

@@ -14,10 +14,10 @@ use super::random::Block;
 use crate::flow::distribution::{Component, Distribution};
 use crate::flow::pool::Pool;
 
-/// A Zipf segment that starts at rank `r` holds `r / 24` equally likely ranks, and at least one.
-/// So the first 48 ranks and each segment's total are exact, any one rank is within 2.1% at exponent 1,
-/// and 2^24 ranks need 370 segments.
-const ZIPF_SEGMENT_DIVISOR: u32 = 24;
+/// Each power of two of Zipf ranks is divided into 2^5 segments of equally likely ranks. So the first 64
+/// ranks and each segment's total are exact, any one rank is within 1.6% at exponent 1, and 2^24 ranks
+/// need 640 segments.
+const ZIPF_SEGMENT_BITS: u32 = 5;
 
 /// Up to this many segments, a vectorized scan of all of them is faster than the alias table.
 const MAX_SCANNED_SEGMENTS: usize = 6;
@@ -48,6 +48,8 @@ pub(crate) struct Sampler {
     boundaries: [u32; MAX_SCANNED_SEGMENTS],
     segments: Box<[Segment]>,
     mappings: Box<[Mapping]>,
+    /// Whether `segments` are those of one Zipf component, which are faster to compute than to load.
+    is_zipf: bool,
 }
 
 impl Sampler {
@@ -101,6 +103,7 @@ impl Sampler {
         Self {
             table: AliasTable::new(&weights),
             boundaries,
+            is_zipf: distribution.components.len() == 1 && segments.len() > 1,
             segments: segments.into(),
             mappings: mappings.into(),
         }
@@ -159,9 +162,18 @@ impl Sampler {
     #[inline(always)]
     fn run_index_passes(&self, random: &mut Random) -> Block {
         let mut indexes = random.draw_words();
+        if let (true, [first, .., last]) = (self.is_zipf, &*self.segments) {
+            let (first_index, last_rank) = (first.first, last.first + last.span - first.first);
+            let segment_indexes = self.table.draw_indexes(random);
+            for (index, &segment_index) in zip(&mut indexes, &segment_indexes) {
+                let (rank, span) = locate_zipf_segment(segment_index, last_rank);
+                *index = scale_word(*index, first_index + rank, span);
+            }
+            return indexes;
+        }
         if self.segments.len() > MAX_SCANNED_SEGMENTS {
-            for (index, &word) in zip(&mut indexes, &random.draw_words()) {
-                let segment = self.segments[self.table.draw_index(word) as usize];
+            for (index, &segment_index) in zip(&mut indexes, &self.table.draw_indexes(random)) {
+                let segment = self.segments[segment_index as usize];
                 *index = scale_word(*index, segment.first, segment.span);
             }
             return indexes;
@@ -245,21 +257,29 @@ fn index_range(first: u128, span: u128) -> (Mapping, u32, u32) {
     }
 }
 
+/// Returns the first rank and the span of a segment. Like a float, `segment_index` consists of an
+/// exponent and a mantissa.
+#[inline(always)]
+fn locate_zipf_segment(segment_index: u32, last_rank: u32) -> (u32, u32) {
+    let width_bits = (segment_index >> ZIPF_SEGMENT_BITS).saturating_sub(1);
+    let rank = (segment_index - (width_bits << ZIPF_SEGMENT_BITS)) << width_bits;
+    (rank, (last_rank - rank).min((1 << width_bits) - 1))
+}
+
 /// Divides the Zipf ranks `0..=last_rank` into segments: first rank, span and probability.
 fn split_ranks(last_rank: u32, exponent: f64) -> Vec<(u32, u32, f64)> {
     if exponent == 0.0 {
         return vec![(0, last_rank, 1.0)];
     }
     let mut segments = Vec::new();
-    let mut next_rank = Some(0);
-    while let Some(rank) = next_rank.filter(|&rank| rank <= last_rank) {
-        let span = (rank / ZIPF_SEGMENT_DIVISOR)
-            .saturating_sub(1)
-            .min(last_rank - rank);
-        // The midpoint rule: its relative error is below 0.02% at exponent 1.
+    for segment_index in 0.. {
+        let (rank, span) = locate_zipf_segment(segment_index, last_rank);
+        // The midpoint rule: its relative error is below 0.01% at exponent 1.
         let midpoint = f64::from(rank) + 1.0 + f64::from(span) / 2.0;
         segments.push((rank, span, f64::from(span + 1) * midpoint.powf(-exponent)));
-        next_rank = rank.checked_add(span + 1);
+        if rank + span == last_rank {
+            break;
+        }
     }
     let total: f64 = segments.iter().map(|segment| segment.2).sum();
     for segment in &mut segments {
