@@ -17,8 +17,10 @@ const COMMAND_BYTES_THRESHOLD: usize = 1 << 20;
 /// A request that consensus has not committed by then was lost, and its sender has given up.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 
+const MAX_REPLY_ADDRESSES: usize = 8;
+
 /// Where a reply goes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct ReplyAddress {
     pub(super) connection: ConnectionId,
     pub(super) relay_connection: Option<u64>,
@@ -28,7 +30,8 @@ pub(super) struct ReplyAddress {
 type UsageKey = (Priority, Option<SiteId>);
 
 struct PendingRequest {
-    address: ReplyAddress,
+    /// One for each route that a copy came by. The last to arrive may be from an abandoned route.
+    addresses: Vec<ReplyAddress>,
     usage_key: UsageKey,
     byte_count: usize,
     admitted_at: MonotonicTime,
@@ -59,7 +62,9 @@ impl Admission {
         submission: Submission,
     ) -> Result<(), Refusal> {
         if let Some(original) = self.pending.get_mut(&submission.request_id) {
-            original.address = address;
+            original.addresses.retain(|other| *other != address);
+            original.addresses.insert(0, address);
+            original.addresses.truncate(MAX_REPLY_ADDRESSES);
             return Ok(());
         }
         let (site, max_request_count) = match priority {
@@ -76,7 +81,7 @@ impl Admission {
         self.pending.insert(
             submission.request_id,
             PendingRequest {
-                address,
+                addresses: vec![address],
                 usage_key,
                 byte_count,
                 admitted_at: now,
@@ -109,12 +114,12 @@ impl Admission {
     }
 
     /// Forgets a request, and returns where its reply goes.
-    pub(super) fn complete_request(&mut self, request_id: u64) -> Option<ReplyAddress> {
+    pub(super) fn complete_request(&mut self, request_id: u64) -> Option<Vec<ReplyAddress>> {
         let request = self.pending.remove(&request_id)?;
         self.usage
             .get_mut(&request.usage_key)?
             .remove_request(request.byte_count);
-        Some(request.address)
+        Some(request.addresses)
     }
 
     pub(super) fn expire_requests(&mut self, now: MonotonicTime) {

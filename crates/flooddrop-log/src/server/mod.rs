@@ -159,7 +159,7 @@ impl LogServer {
             };
             let request_id = request.submission.request_id;
             if let Err(refusal) = self.admit_request(now, address, peer, request) {
-                self.send_reply(now, address, request_id, Err(refusal));
+                self.send_reply(now, &[address], request_id, &Err(refusal));
             }
         }
     }
@@ -207,11 +207,11 @@ impl LogServer {
     fn send_reply(
         &mut self,
         now: MonotonicTime,
-        address: ReplyAddress,
+        addresses: &[ReplyAddress],
         request_id: u64,
-        reply: Reply,
+        reply: &Reply,
     ) {
-        match &reply {
+        match reply {
             Ok(_) => self.statistics.saved_request_count += 1,
             Err(refusal) => {
                 *self
@@ -221,13 +221,15 @@ impl LogServer {
                     .or_default() += 1;
             }
         }
-        let message = ReplyMessage {
-            request_id,
-            reply,
-            cursor: self.state().cursor(),
-        };
-        self.feed
-            .send_reply(now, address.connection, address.relay_connection, message);
+        for address in addresses {
+            let message = ReplyMessage {
+                request_id,
+                reply: reply.clone(),
+                cursor: self.state().cursor(),
+            };
+            self.feed
+                .send_reply(now, address.connection, address.relay_connection, message);
+        }
     }
 
     /// Returns the next command for the I/O layer.
@@ -307,8 +309,8 @@ impl LogServer {
             self.feed.publish_tick(now, state);
         }
         for (submission, reply) in command.submissions.iter().zip(applied.replies) {
-            if let Some(address) = self.admission.complete_request(submission.request_id) {
-                self.send_reply(now, address, submission.request_id, reply);
+            if let Some(addresses) = self.admission.complete_request(submission.request_id) {
+                self.send_reply(now, &addresses, submission.request_id, &reply);
             }
         }
         self.update_advertisement(now);
