@@ -13,8 +13,11 @@ mod rule_log;
 mod trial;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use clap::Parser;
+use flooddrop_config::ReplicaConfig;
+use flooddrop_replica::run_replica;
 
 /// Measures the rule log's fan-out.
 #[derive(Parser)]
@@ -24,6 +27,8 @@ enum Command {
     /// Runs the rule log and etcd alternately, and prints the comparison as JSON.
     #[cfg(feature = "etcd")]
     Compare(trial::TrialOptions),
+    #[command(hide = true)]
+    Replica { config_file: PathBuf },
     #[command(hide = true)]
     Subscribe,
     #[cfg(feature = "etcd")]
@@ -46,6 +51,7 @@ fn main() -> anyhow::Result<()> {
         }
         #[cfg(feature = "etcd")]
         Command::Compare(options) => comparison::run_comparison(&options),
+        Command::Replica { config_file } => run_replica(ReplicaConfig::load(&config_file)?),
         Command::Subscribe => receipts::run_worker(rule_log::run_subscriber),
         #[cfg(feature = "etcd")]
         Command::Watch => receipts::run_worker(etcd::run_watcher),

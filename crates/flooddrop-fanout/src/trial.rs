@@ -1,6 +1,6 @@
 //! One trial of either system: start it, apply the load and a fault, check and report.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -32,9 +32,6 @@ pub(crate) enum Fault {
 
 #[derive(Clone, clap::Args)]
 pub(crate) struct TrialOptions {
-    /// The flooddrop executable, which runs the replicas.
-    #[arg(long, default_value = "target/release/flooddrop")]
-    pub(crate) executable: PathBuf,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub(crate) sites: u16,
     /// The subscribers of each site, its two relays included.

@@ -196,12 +196,12 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
     }
     .save(&directory.join(CONDITIONS_FILE))?;
     let spawn_replica = |host: &ProvisionedHost| {
-        let arguments = [
-            OsStr::new("replica"),
-            OsStr::new("--config"),
-            host.config_file.as_os_str(),
-        ];
-        ChildProcess::spawn(&options.executable, &arguments, options.get_replica_log())
+        let arguments = [OsStr::new("replica"), host.config_file.as_os_str()];
+        ChildProcess::spawn(
+            std::env::current_exe()?,
+            &arguments,
+            options.get_replica_log(),
+        )
     };
     let replicas = replica_hosts
         .iter()
