@@ -1,0 +1,220 @@
+//! Scores each sample against the server's own history, to choose the headers worth sharing.
+//!
+//! A flood at the threshold is under 2% of a site's samples, so a uniform sample of headers hardly
+//! contains it. Here every sample updates a CUSUM test for each of its features, in a fixed-size
+//! hash table. The tests run on the number of samples between occurrences, not on time, so they
+//! ignore batching, load balancing and surges of all traffic. They only select headers: a wrong
+//! score costs bytes or time, never a wrong rule.
+
+use std::time::Duration;
+
+use flooddrop_core::{Family, MonotonicTime, PacketHeader};
+
+use crate::baseline::{History, MIN_BASELINE_MS};
+use crate::header_sample::Interest;
+use crate::segments::MAX_RAMP_MS;
+
+const INDEX_BITS: u32 = 16;
+const SHAPE_FEATURE_COUNT: usize = 18;
+const FEATURE_COUNT: usize = SHAPE_FEATURE_COUNT + 4;
+
+// Scores and logarithms are in eighths of a bit.
+/// Subtracted for each occurrence. A score rises if the feature is 4 times as frequent as normal.
+const DRIFT: i32 = 23;
+const ALARM_SCORE: u8 = 84;
+/// Bounds how long an alarm outlasts its cause.
+const MAX_SCORE: u8 = 140;
+
+/// The table learns this much of the history as soon as it can, and then only its oldest quarter.
+/// A linear ramp is thus always at least 8 times as frequent as it is in the table.
+const INITIAL_TRAINING_MS: u64 = 8000;
+/// A sample that raised an alarm is learned once it has passed unchallenged for this long.
+const ANOMALY_TRAINING_AGE_MS: u64 = 60_000;
+const MAX_TRAINING_SAMPLE_COUNT: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Cell {
+    /// The low bits of the sample counter at the last occurrence.
+    last_sample_index: u16,
+    /// The logarithm of the normal number of samples between occurrences.
+    normal_gap: u8,
+    score: u8,
+}
+
+#[derive(Debug)]
+pub(crate) struct AnomalyScorer {
+    /// Empty until there is a baseline.
+    cells: Vec<Cell>,
+    /// An odd hash multiplier. It is secret and differs per server, so collisions cannot be chosen.
+    multiplier: u64,
+    sample_index: u16,
+    next_training_time: MonotonicTime,
+}
+
+impl AnomalyScorer {
+    pub(crate) fn new(hash_key: u64) -> Self {
+        Self {
+            cells: Vec::new(),
+            multiplier: hash_key | 1,
+            sample_index: 0,
+            next_training_time: MonotonicTime::ZERO,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn score_header(&mut self, header: &PacketHeader) -> Interest {
+        if self.cells.is_empty() {
+            return Interest::Ordinary;
+        }
+        self.sample_index = self.sample_index.wrapping_add(1);
+        let mut alarms = 0_u32;
+        for (feature, index) in self.list_cell_indexes(header).into_iter().enumerate() {
+            let cell = &mut self.cells[index];
+            let gap = self.sample_index.wrapping_sub(cell.last_sample_index);
+            let surprise = i32::from(cell.normal_gap) - i32::from(compute_log2_eighths(gap.into()));
+            // A gap of 0 is a collision between two features of this header.
+            let step = if gap == 0 { 0 } else { surprise - DRIFT };
+            let score = (i32::from(cell.score) + step).clamp(0, MAX_SCORE.into());
+            cell.score = score.to_le_bytes()[0];
+            cell.last_sample_index = self.sample_index;
+            alarms |= u32::from(cell.score >= ALARM_SCORE) << feature;
+        }
+        match alarms.trailing_zeros() as usize {
+            0..SHAPE_FEATURE_COUNT => Interest::NewShape,
+            SHAPE_FEATURE_COUNT..FEATURE_COUNT => Interest::NewDestination,
+            _ => Interest::Ordinary,
+        }
+    }
+
+    /// Recomputes the normal frequencies from the old part of `history`, if that is due.
+    pub(crate) fn train_if_due(&mut self, now: MonotonicTime, history: &History) {
+        let span_ms = history.get_span_ms(now);
+        if now < self.next_training_time || span_ms < MIN_BASELINE_MS {
+            return;
+        }
+        self.next_training_time = now + Duration::from_millis((span_ms / 3).min(30_000));
+        let trained_ms = (span_ms * 3 / 4).min(INITIAL_TRAINING_MS).max(span_ms / 4);
+        let min_age_ms = (span_ms - trained_ms).min(MAX_RAMP_MS / 4);
+        let samples = history
+            .iter()
+            .enumerate()
+            // The old tiers are thinned, and too few samples would make every value look frequent.
+            .take_while(|(index, entry)| {
+                entry.get_age_ms(now)
+                    >= if *index < 4096 {
+                        min_age_ms.min(20_000)
+                    } else {
+                        min_age_ms
+                    }
+            })
+            .filter(|(_, entry)| {
+                !entry.is_anomalous || entry.get_age_ms(now) > ANOMALY_TRAINING_AGE_MS
+            })
+            .take(MAX_TRAINING_SAMPLE_COUNT);
+        let mut counts = vec![0_u16; 1 << INDEX_BITS];
+        let mut sample_count = 0;
+        for (_, entry) in samples {
+            sample_count += 1;
+            for index in self.list_cell_indexes(&entry.header) {
+                counts[index] = counts[index].saturating_add(1);
+            }
+        }
+        let never_seen = Cell {
+            last_sample_index: u16::MAX / 2,
+            ..Cell::default()
+        };
+        self.cells.resize(counts.len(), never_seen);
+        for (cell, count) in self.cells.iter_mut().zip(counts) {
+            // An upper bound on the count, or cells that were undersampled would alarm forever.
+            let upper_count = u32::from(count) + u32::from(count.isqrt()) + 2;
+            cell.normal_gap = compute_log2_eighths(sample_count / upper_count);
+        }
+    }
+
+    #[inline]
+    fn list_cell_indexes(&self, header: &PacketHeader) -> [usize; FEATURE_COUNT] {
+        let features = list_features(header);
+        std::array::from_fn(|feature| {
+            let key = (features[feature] << 5 | feature as u64).wrapping_mul(self.multiplier);
+            let hash = (key ^ key >> 32).wrapping_mul(GOLDEN_RATIO);
+            usize::try_from(hash >> (64 - INDEX_BITS)).unwrap_or(0)
+        })
+    }
+}
+
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Returns `8 * log2(max(value, 1))`, interpolated linearly between powers of two.
+#[inline]
+fn compute_log2_eighths(value: u32) -> u8 {
+    let exponent = value.max(1).ilog2();
+    let fraction = (u64::from(value) << 3 >> exponent) & 7;
+    (u64::from(exponent) << 3 | fraction).to_le_bytes()[0]
+}
+
+/// Returns a 32-bit hash of the first `length` bits of `address`.
+#[inline]
+#[expect(
+    clippy::cast_possible_truncation,
+    reason = "both halves of the prefix are hashed"
+)]
+fn hash_prefix(address: u128, length: u32) -> u64 {
+    let prefix = address >> (128 - length);
+    ((prefix >> 64) as u64)
+        .wrapping_mul(GOLDEN_RATIO)
+        .wrapping_add(prefix as u64)
+        .wrapping_mul(GOLDEN_RATIO)
+        >> 32
+}
+
+/// Returns each field exactly and in buckets, coarse combinations, and last the destination.
+#[inline]
+fn list_features(header: &PacketHeader) -> [u64; FEATURE_COUNT] {
+    let (source_lengths, destination_lengths) = match header.family() {
+        Family::V4 => ([8, 16, 24], [32, 24, 19]),
+        Family::V6 => ([12, 28, 48], [128, 64, 44]),
+    };
+    let sources = source_lengths.map(|length| hash_prefix(header.src_addr, length));
+    let destinations = destination_lengths.map(|length| hash_prefix(header.dst_addr, length));
+    let [src_port, dst_port, length, window] = [
+        header.src_port,
+        header.dst_port,
+        header.length,
+        header.tcp_window,
+    ]
+    .map(u64::from);
+    let [flags, ttl] = [header.tcp_flags, header.ttl].map(u64::from);
+    let payload = u64::from(header.payload_prefix);
+    let service = src_port.min(1024) << 11 | dst_port.min(1024);
+    let size_class = u64::from(compute_log2_eighths(header.length.into()) / 4);
+    let stack = flags << 10 | size_class << 4 | ttl >> 5;
+    let class = u64::from(crate::mining::get_class(header)) << 44;
+    let mut features = [
+        src_port,
+        dst_port,
+        length,
+        ttl,
+        window,
+        payload,
+        flags,
+        src_port >> 8,
+        dst_port >> 9,
+        flags << 16 | u64::from(compute_log2_eighths(header.length.into())),
+        ttl >> 3,
+        window >> 8,
+        payload >> 24,
+        service << 18 | stack,
+        (window >> 12) << 18 | stack,
+        sources[0],
+        sources[1],
+        sources[2],
+        destinations[0] ^ (service << 18 | stack),
+        destinations[0],
+        destinations[1],
+        destinations[2],
+    ];
+    for feature in &mut features {
+        *feature ^= class;
+    }
+    features
+}

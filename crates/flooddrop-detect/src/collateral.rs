@@ -1,0 +1,187 @@
+//! Estimates, from a site's summed baseline counts, the legitimate traffic that a candidate matches.
+
+use flooddrop_core::{EffectivePolicy, Evidence, Prefix};
+
+use crate::baseline::SiteRate;
+use crate::query::{BaselineTally, Candidate, CandidateTally, Tally};
+use crate::segments::{OLD_SEGMENT_COUNT, SEGMENT_COUNT};
+use crate::volume::{PPM, Volume, scale_count};
+
+/// The most of a destination's legitimate packets that its rules may match.
+const DESTINATION_LIMIT_PPM: u64 = 10_000;
+/// The most of a site's legitimate packets that the rules of one attack may match.
+const SITE_LIMIT_PPM: u64 = 1000;
+/// New rules use this percentage of the limits, which leaves room for the error of the estimate.
+const LIMIT_USE_PERCENT: u64 = 80;
+/// 5% of the smallest flow that sampling can see, 2,000 packets/s.
+const SMALL_FLOW_LIMIT_PPS: u64 = 100;
+/// A candidate may match 1 in this many of the samples in its reference.
+const MIN_REFERENCE_RATIO: u64 = 12;
+/// A candidate that matches over 1 in this many of the samples in its reference, at other
+/// destinations, has the shape of an ordinary service.
+const MIN_REFERENCE_RATIO_ELSEWHERE: u64 = 2;
+
+/// The established baseline samples that a candidate matches.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Collateral {
+    /// The established samples, matching or not.
+    baseline_sample_count: u64,
+    pub(crate) sample_count: u64,
+    /// The established samples that only the reference matches.
+    reference_count: u64,
+    /// The share of all of the site's packets.
+    pub(crate) site_ppm: u64,
+    /// The share of the packets to the candidate's destination.
+    pub(crate) destination_ppm: u64,
+    pub(crate) rate_pps: u64,
+}
+
+impl Collateral {
+    /// Returns whether a new rule may have this collateral, when the attack's other new rules
+    /// already have `used`.
+    pub(crate) fn is_acceptable(&self, used: &Self) -> bool {
+        // One sample is no evidence of a share: in a baseline of 1,000 it is already the limit.
+        let site_ppm = scale_count(
+            self.site_ppm,
+            self.sample_count.saturating_sub(1),
+            self.sample_count,
+        );
+        let is_within = |ppm: u64, used_ppm: u64, limit_ppm: u64| {
+            ppm == 0 || ppm.saturating_add(used_ppm) <= limit_ppm * LIMIT_USE_PERCENT / 100
+        };
+        is_within(site_ppm, used.site_ppm, SITE_LIMIT_PPM)
+            && is_within(
+                self.destination_ppm,
+                used.destination_ppm,
+                DESTINATION_LIMIT_PPM,
+            )
+            && (self.sample_count <= 1
+                || self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
+                || self.reference_count >= MIN_REFERENCE_RATIO * self.sample_count)
+    }
+
+    /// Returns whether an existing rule is over the limits with confidence. Its author accepted a
+    /// collateral of `accepted_ppm` of the destination's packets.
+    pub(crate) fn is_excessive(&self, accepted_ppm: u64) -> bool {
+        let lower_count = self
+            .sample_count
+            .saturating_sub(1 + self.sample_count.isqrt());
+        let get_lower_bound = |value| scale_count(value, lower_count, self.sample_count);
+        let destination_ppm = get_lower_bound(self.destination_ppm);
+        let takes_whole_flow = self.reference_count < MIN_REFERENCE_RATIO / 2 * lower_count
+            && get_lower_bound(self.rate_pps) > SMALL_FLOW_LIMIT_PPS
+            && destination_ppm >= 3 * accepted_ppm;
+        get_lower_bound(self.site_ppm) > SITE_LIMIT_PPM
+            || destination_ppm > DESTINATION_LIMIT_PPM
+            || takes_whole_flow
+    }
+
+    /// Returns whether one server's counts are a reason to ask the whole site.
+    pub(crate) fn may_be_excessive(&self) -> bool {
+        self.reference_count < MIN_REFERENCE_RATIO / 2 * self.sample_count
+            || self.site_ppm > SITE_LIMIT_PPM
+            || self.destination_ppm > DESTINATION_LIMIT_PPM
+    }
+}
+
+/// A candidate with its counts.
+#[derive(Clone, Copy)]
+pub(crate) struct CountedCandidate<'a> {
+    pub(crate) candidate: &'a Candidate,
+    pub(crate) counts: &'a CandidateTally,
+    tally: &'a Tally,
+    site_rate: SiteRate,
+}
+
+/// Pairs each of `candidates` with its counts in `tally`.
+pub(crate) fn pair_counts<'a>(
+    candidates: &'a [Candidate],
+    tally: &'a Tally,
+    site_rate: SiteRate,
+) -> Vec<CountedCandidate<'a>> {
+    let pairs = candidates.iter().zip(&tally.candidates);
+    pairs
+        .map(|(candidate, counts)| CountedCandidate {
+            candidate,
+            counts,
+            tally,
+            site_rate,
+        })
+        .collect()
+}
+
+impl CountedCandidate<'_> {
+    /// Returns the normal rate to the candidate's destination.
+    pub(crate) fn get_baseline_rate(&self) -> Volume {
+        let total = self.tally.baseline.sum_oldest(OLD_SEGMENT_COUNT);
+        self.counts
+            .destination_baseline
+            .scale_by(self.site_rate.get_pps(), total.packets)
+    }
+
+    pub(crate) fn estimate_collateral(&self) -> Collateral {
+        self.summarize_baseline(&self.counts.at_destination)
+    }
+
+    /// Returns whether traffic like the candidate's is established at other destinations.
+    pub(crate) fn resembles_ordinary_service(&self) -> bool {
+        let elsewhere = self.summarize_baseline(&self.counts.elsewhere);
+        elsewhere.sample_count > 2
+            && elsewhere.reference_count < MIN_REFERENCE_RATIO_ELSEWHERE * elsewhere.sample_count
+    }
+
+    fn summarize_baseline(&self, baseline: &BaselineTally) -> Collateral {
+        let totals = &self.tally.baseline;
+        let onset = if self.candidate.is_refined {
+            baseline.matched.find_onset(totals)
+        } else {
+            SEGMENT_COUNT
+        };
+        let (matched, total) = (baseline.matched.sum_oldest(onset), totals.sum_oldest(onset));
+        let destination_packets = scale_count(
+            self.counts.destination_baseline.packets,
+            total.packets,
+            totals.sum_oldest(OLD_SEGMENT_COUNT).packets,
+        );
+        Collateral {
+            baseline_sample_count: total.sample_count.into(),
+            sample_count: matched.sample_count.into(),
+            reference_count: scale_count(
+                baseline.reference_count.into(),
+                total.sample_count.into(),
+                totals.count_oldest(SEGMENT_COUNT),
+            ),
+            site_ppm: scale_count(matched.packets, PPM, total.packets).min(PPM),
+            destination_ppm: scale_count(
+                matched.packets,
+                PPM,
+                destination_packets.max(matched.packets),
+            ),
+            rate_pps: scale_count(matched.packets, self.site_rate.get_pps(), total.packets),
+        }
+    }
+
+    /// Builds the evidence for `excess` traffic to `victim`, without its window and current counts.
+    pub(crate) fn build_evidence(
+        &self,
+        victim: Prefix,
+        excess: Volume,
+        limits: &EffectivePolicy,
+        collateral: &Collateral,
+    ) -> Evidence {
+        let baseline = self.get_baseline_rate();
+        Evidence {
+            victim: Some(victim),
+            rate_pps: baseline.packets.saturating_add(excess.packets),
+            rate_bps: baseline.bits.saturating_add(excess.bits),
+            baseline_pps: baseline.packets,
+            threshold_pps: limits.threshold_pps,
+            threshold_bps: limits.threshold_bps,
+            baseline_sample_count: collateral.baseline_sample_count,
+            matched_baseline_sample_count: collateral.sample_count,
+            estimated_collateral_ppm: u32::try_from(collateral.destination_ppm).unwrap_or(u32::MAX),
+            example_headers: self.candidate.example_headers.clone(),
+            ..Evidence::default()
+        }
+    }
+}

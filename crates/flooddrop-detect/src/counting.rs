@@ -1,0 +1,197 @@
+//! Answers a query from one server's samples.
+
+use flooddrop_core::{Match, MonotonicTime, PacketHeader};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use crate::baseline::{History, HistoryEntry};
+use crate::query::{
+    Candidate, CandidateTally, Counterexample, Query, Tally, get_counterexample_limit,
+};
+use crate::recent::{RecentSamples, WINDOWS};
+use crate::region::Region;
+use crate::segments::OLD_SEGMENT_COUNT;
+use crate::volume::Volume;
+
+/// The window of `dropped_rate`. It is short, because a flood's remainder is mined at once.
+const DROPPED_WINDOW_INDEX: usize = 1;
+/// The window of `unmatched_rate`.
+pub(crate) const UNMATCHED_WINDOW_INDEX: usize = 2;
+
+/// A candidate in the form that is fast to evaluate.
+struct CompiledCandidate {
+    destination: Region,
+    aggregate: Region,
+    /// Covers `regions`. `None` if there are none.
+    reference: Option<Region>,
+    regions: Vec<Region>,
+}
+
+impl CompiledCandidate {
+    fn new(candidate: &Candidate) -> Self {
+        let regions: Vec<_> = candidate.matches.iter().map(Region::from_match).collect();
+        let reference = candidate.reference.iter().map(Region::from_match);
+        Self {
+            destination: Region::from_match(&Match::from_destination(candidate.destination)),
+            aggregate: Region::from_match(&Match::from_destination(candidate.aggregate)),
+            reference: reference
+                .chain(regions.iter().copied())
+                .reduce(|hull, region| hull.join(&region)),
+            regions,
+        }
+    }
+
+    #[inline]
+    fn matches(&self, header: &PacketHeader) -> bool {
+        self.regions.iter().any(|region| region.contains(header))
+    }
+}
+
+/// Counts the baseline samples that each candidate of `query` matches.
+///
+/// `server_count` is the number of servers that share the work of finding counterexamples.
+pub(crate) fn count_baseline(
+    now: MonotonicTime,
+    query: &Query,
+    history: &History,
+    server_count: usize,
+    rng: &mut SmallRng,
+) -> Tally {
+    let candidates: Vec<_> = query
+        .candidates
+        .iter()
+        .map(CompiledCandidate::new)
+        .collect();
+    let mut tally = Tally {
+        candidates: vec![CandidateTally::default(); candidates.len()],
+        ..Tally::default()
+    };
+    if candidates.is_empty() {
+        return tally;
+    }
+    let site_limit = get_counterexample_limit(candidates.len());
+    let limit = (4 * site_limit)
+        .div_ceil(server_count.max(1))
+        .clamp(2, site_limit);
+    history.visit_segments(now, query.span_ms, |entry, segment| {
+        tally.baseline.add_sample(segment, entry.weight);
+        for (candidate, counts) in candidates.iter().zip(&mut tally.candidates) {
+            if usize::from(segment) < OLD_SEGMENT_COUNT
+                && candidate.destination.contains_destination(&entry.header)
+            {
+                counts.destination_baseline +=
+                    Volume::from_sample(&entry.header, entry.weight.into());
+            }
+            if candidate
+                .reference
+                .as_ref()
+                .is_some_and(|region| region.contains_shape(&entry.header))
+            {
+                count_reference_sample(candidate, counts, entry, segment, rng);
+                if counts.counterexamples.len() >= 64 + 2 * limit {
+                    counts.limit_counterexamples(limit);
+                }
+            }
+        }
+    });
+    for counts in &mut tally.candidates {
+        counts.limit_counterexamples(limit);
+    }
+    tally
+}
+
+/// Counts a baseline sample that has the shape of the candidate's reference.
+fn count_reference_sample(
+    candidate: &CompiledCandidate,
+    counts: &mut CandidateTally,
+    entry: &HistoryEntry,
+    segment: u8,
+    rng: &mut SmallRng,
+) {
+    let header = entry.header;
+    let (baseline, rank_factor) = if candidate.matches(&header) {
+        (&mut counts.at_destination, 1)
+    } else if candidate
+        .regions
+        .iter()
+        .any(|region| region.contains_shape(&header))
+    {
+        (&mut counts.elsewhere, 256)
+    } else {
+        let is_at_destination = candidate.destination.contains_destination(&header);
+        let baseline = if is_at_destination {
+            &mut counts.at_destination
+        } else {
+            &mut counts.elsewhere
+        };
+        baseline.reference_count += 1;
+        return;
+    };
+    baseline.matched.add_sample(segment, entry.weight);
+    // Young samples may be the flood's own, which would displace those of small legitimate flows.
+    let age_factor = 1 + u32::from(segment).pow(2) / 4;
+    let rank = rng.random_range(0..1 << 16) * rank_factor * age_factor;
+    counts.counterexamples.push(Counterexample {
+        rank,
+        segment,
+        header,
+    });
+}
+
+/// Adds the current rates of the candidates of `query` to `tally`.
+pub(crate) fn measure_rates(
+    now: MonotonicTime,
+    query: &Query,
+    recent: &RecentSamples,
+    tally: &mut Tally,
+) {
+    let candidates: Vec<_> = query
+        .candidates
+        .iter()
+        .map(CompiledCandidate::new)
+        .collect();
+    if candidates.is_empty() {
+        return;
+    }
+    for (window_index, window) in WINDOWS.into_iter().enumerate() {
+        let (samples, interval) = recent.select_window(now, window);
+        let mut totals = vec![[Volume::default(); 3]; candidates.len()];
+        let mut passed = Volume::default();
+        for sample in samples {
+            if !sample.is_dropped {
+                passed += sample.get_volume();
+            }
+            let mut is_claimed = false;
+            for (candidate, [matched, dropped, unmatched]) in candidates.iter().zip(&mut totals) {
+                if !candidate.aggregate.contains_destination(&sample.header) {
+                    continue;
+                }
+                if sample.is_dropped {
+                    *dropped += sample.get_volume();
+                } else if !is_claimed && candidate.matches(&sample.header) {
+                    is_claimed = true;
+                    *matched += sample.get_volume();
+                } else if candidate.destination.contains_destination(&sample.header) {
+                    *unmatched += sample.get_volume();
+                }
+            }
+        }
+        for (counts, volumes) in tally.candidates.iter_mut().zip(totals) {
+            let [matched, dropped, unmatched] = volumes.map(|volume| volume.to_rate(interval));
+            counts.matched_rates[window_index] = matched;
+            match window_index {
+                DROPPED_WINDOW_INDEX => counts.dropped_rate = dropped,
+                UNMATCHED_WINDOW_INDEX => {
+                    counts.unmatched_rate = unmatched;
+                    counts.busiest_server_pps =
+                        (passed.to_rate(interval).packets, unmatched.packets);
+                    // Between an exporter's batches the short window is empty.
+                    if counts.dropped_rate.packets < dropped.packets / 2 {
+                        counts.dropped_rate = dropped;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

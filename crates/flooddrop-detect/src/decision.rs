@@ -1,0 +1,128 @@
+//! What the detector asks of its server after a round.
+
+use flooddrop_core::{Action, Evidence, Match, Prefix, Rule, RuleId};
+use serde::{Deserialize, Serialize};
+
+/// The rules that the server currently holds, local and global.
+pub trait RuleView {
+    /// Returns the live rule with this ID.
+    fn get_rule(&self, id: RuleId) -> Option<Rule>;
+
+    /// Returns whether the log would refuse a new automatic rule for lack of room.
+    fn is_log_full(&self) -> bool;
+}
+
+/// The outcome of one round. `new_rules`, `renewals` and `holds` are the same on every server that
+/// receives the round's merged summary.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Decision {
+    /// Rules to enforce now.
+    pub new_rules: Vec<NewRule>,
+    /// Automatic rules whose flood continues, by the ID that the filter reported in its samples.
+    pub renewals: Vec<RuleId>,
+    /// Global automatic rules whose mode at this site changes.
+    pub holds: Vec<Hold>,
+    /// Attacks that started, changed status or ended.
+    pub attack_events: Vec<AttackEvent>,
+    /// Whether the next round should start now. This may be set on one server only.
+    pub start_next_round: bool,
+}
+
+/// A rule that the detector derived.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewRule {
+    /// The packets that the rule applies to. Its destination lies in a protected prefix.
+    pub matcher: Match,
+    /// `Drop`, which is proposed to the log, or `RateLimit`, which stays at this site.
+    pub action: Action,
+    /// What was measured.
+    pub evidence: Evidence,
+}
+
+/// A change in whether a global automatic rule drops packets at this site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// The rule.
+    pub rule: RuleId,
+    /// True to hold the rule in observe mode, false to enforce it again.
+    pub is_held: bool,
+}
+
+/// What is being done about an aggregate's excess. Every status but `Mitigated` is an alert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttackStatus {
+    /// Drop rules match the excess.
+    Mitigated,
+    /// No match separates the excess from legitimate traffic, so it has no rule.
+    Unmitigated,
+    /// The excess is inseparable and overloads a server, so the aggregate has a rate limit.
+    RateLimited,
+    /// Another site's rule would drop legitimate traffic here, and is held in observe mode.
+    RuleHeld,
+}
+
+/// An episode of excess traffic to one address or prefix. Rates are totals of one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attack {
+    /// A hash of the site, the victim and the round in which the attack was first seen.
+    pub id: u64,
+    /// The destination of the excess.
+    pub victim: Prefix,
+    /// What is being done about it.
+    pub status: AttackStatus,
+    /// The time from the first to the latest measurement.
+    pub duration_ms: u64,
+    /// The latest packet rate above the baseline.
+    pub excess_pps: u64,
+    /// The highest `excess_pps`.
+    pub peak_pps: u64,
+    /// The highest bit rate above the baseline.
+    pub peak_bps: u64,
+    /// The first measurement.
+    pub evidence: Evidence,
+    /// The matches of the first rules that were derived or held.
+    pub matches: Vec<Match>,
+}
+
+/// A step in an attack's life cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttackEventKind {
+    /// The attack was first seen.
+    Started,
+    /// Its status, victim or matches changed.
+    Updated,
+    /// Its excess has been below half the threshold for a few seconds.
+    Ended,
+}
+
+/// A change in an attack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttackEvent {
+    /// What changed.
+    pub kind: AttackEventKind,
+    /// The attack after the change.
+    pub attack: Attack,
+}
+
+/// What a match would have applied to, estimated from one server's recent samples.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchEstimate {
+    /// The interval that the samples cover.
+    pub window_ms: u64,
+    /// The number of samples.
+    pub sample_count: u64,
+    /// How many of them match.
+    pub matched_sample_count: u64,
+    /// The packet rate of all samples.
+    pub total_pps: u64,
+    /// The packet rate of the matching samples.
+    pub matched_pps: u64,
+    /// Their bit rate.
+    pub matched_bps: u64,
+    /// The part of `matched_pps` that no drop rule matches yet.
+    pub newly_matched_pps: u64,
+    /// A few matching headers.
+    pub example_headers: Vec<flooddrop_core::PacketHeader>,
+}

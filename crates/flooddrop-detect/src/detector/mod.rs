@@ -1,0 +1,326 @@
+//! One server's detector: its state, its inputs and the steps of a round.
+
+mod proposals;
+mod rule_changes;
+mod verdicts;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flooddrop_core::{
+    Action, Match, MonotonicTime, Policy, Prefix, RuleId, Sample, ServerId, SiteId,
+    get_rendezvous_score,
+};
+
+use crate::attacks::AttackTable;
+use crate::baseline::{BaselineError, MIN_BASELINE_MS, SiteRate};
+use crate::decision::{Attack, Decision, MatchEstimate, RuleView};
+use crate::guard::Guard;
+use crate::header_sample::Interest;
+use crate::pool::HeaderPool;
+use crate::query::{LOWEST_RULE_ID, Query, QueryKind, Tally};
+use crate::renewal::RuleCounters;
+use crate::samples::LocalSamples;
+use crate::schedule::MiningSchedule;
+use crate::segments::MAX_RAMP_MS;
+use crate::summary::{Inquiry, MinerClaim, QueryId, Summary};
+use crate::thresholds::Thresholds;
+use crate::volume::Volume;
+
+/// Identifies a detector and seeds its random choices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DetectorConfig {
+    /// The server's site, which selects the policy's overrides.
+    pub site: SiteId,
+    /// The server.
+    pub server: ServerId,
+    /// Seeds header sampling and hashing. It should be secret, except in simulation.
+    pub seed: u64,
+}
+
+/// A query that this server has counted, between the round that proposed it and the next.
+#[derive(Debug)]
+struct AnsweredQuery {
+    id: QueryId,
+    query: Query,
+    /// `None` once it has been contributed.
+    tally: Option<Tally>,
+}
+
+/// The inputs of [`Detector::handle_merged`].
+#[derive(Clone, Copy)]
+struct Round<'a> {
+    now: MonotonicTime,
+    number: u64,
+    merged: &'a Summary,
+    rules: &'a dyn RuleView,
+}
+
+/// One server's part in its site's flood detection. It does no I/O and reads no clock.
+#[derive(Debug)]
+pub struct Detector {
+    config: DetectorConfig,
+    thresholds: Thresholds,
+    samples: LocalSamples,
+    pool: HeaderPool,
+    schedule: MiningSchedule,
+    guard: Guard,
+    attacks: AttackTable,
+    site_rate: SiteRate,
+    /// The number of servers that had samples in the last round, and at least 1.
+    server_count: usize,
+    has_full_history: bool,
+    last_round_time: MonotonicTime,
+    last_survey_time: MonotonicTime,
+    last_local_mining_time: MonotonicTime,
+    /// This server's queries for the next round.
+    proposals: Vec<(QueryKind, Query)>,
+    answered_queries: Vec<AnsweredQuery>,
+    /// The destinations with passing excess, and when it was first measured.
+    excess_start_times: Vec<(Prefix, MonotonicTime)>,
+    automatic_rules: BTreeMap<RuleId, Action>,
+    rule_counters: RuleCounters,
+    next_surveyed_rule: RuleId,
+    /// New automatic rules that arrived faster than the history can be scanned for them.
+    unexamined_rules: VecDeque<RuleId>,
+    /// A token bucket of those scans, as the time at which it will be full again.
+    rule_scan_time: MonotonicTime,
+}
+
+impl Detector {
+    /// Creates a detector with no baseline. It protects nothing until [`Self::set_policy`].
+    pub fn new(config: DetectorConfig) -> Self {
+        Self {
+            config,
+            thresholds: Thresholds::new(config.site, &Policy::default()),
+            samples: LocalSamples::new(get_rendezvous_score(config.seed, config.server)),
+            pool: HeaderPool::default(),
+            schedule: MiningSchedule::default(),
+            guard: Guard::default(),
+            attacks: AttackTable::new(config.site),
+            site_rate: SiteRate::default(),
+            server_count: 1,
+            has_full_history: false,
+            last_round_time: MonotonicTime::ZERO,
+            last_survey_time: MonotonicTime::ZERO,
+            last_local_mining_time: MonotonicTime::ZERO,
+            proposals: Vec::new(),
+            answered_queries: Vec::new(),
+            excess_start_times: Vec::new(),
+            automatic_rules: BTreeMap::new(),
+            rule_counters: RuleCounters::default(),
+            next_surveyed_rule: LOWEST_RULE_ID,
+            unexamined_rules: VecDeque::new(),
+            rule_scan_time: MonotonicTime::ZERO,
+        }
+    }
+
+    /// Replaces the policy.
+    pub fn set_policy(&mut self, policy: &Policy) {
+        self.thresholds = Thresholds::new(self.config.site, policy);
+    }
+
+    /// Adds one of this server's samples. Allowlisted and suppressed packets must be left out.
+    pub fn add_sample(&mut self, now: MonotonicTime, sample: &Sample) {
+        let Sample {
+            header,
+            weight,
+            rule,
+            ..
+        } = sample;
+        if let Some(rule) = *rule {
+            let action = self.automatic_rules.get(&rule);
+            if action.is_some() {
+                self.rule_counters
+                    .add_sample(rule, Volume::from_sample(header, (*weight).into()));
+            }
+            // A flood may yet be found in what an overload limit or a held rule matches.
+            if !matches!(action, Some(Action::RateLimit { .. })) && !self.guard.is_held(rule) {
+                self.samples.recent.add_sample(now, header, *weight, true);
+                return;
+            }
+        }
+        self.samples
+            .add_passed_sample(now, header, *weight, &self.thresholds);
+    }
+
+    /// Returns this server's contribution to `round`.
+    pub fn build_summary(&mut self, now: MonotonicTime, round: u64) -> Summary {
+        let server = self.config.server;
+        let header_byte_limit = self.schedule.get_header_byte_limit(now);
+        let [score_low, score_high, ..] = get_rendezvous_score(!round, server).to_le_bytes();
+        let mut summary = Summary {
+            contributor_count: (self.samples.passed_pps() > 0).into(),
+            passed_pps: self.samples.passed_pps(),
+            site_rate: self.site_rate,
+            max_history_length: u32::try_from(self.samples.history.len()).unwrap_or(u32::MAX),
+            max_history_span_ms: self.samples.history.get_span_ms(now).min(MAX_RAMP_MS),
+            miner: MinerClaim {
+                has_full_history: self.has_full_history,
+                score: u16::from_le_bytes([score_low, score_high]),
+                server,
+            },
+            header_byte_limit: u16::try_from(header_byte_limit).unwrap_or(u16::MAX),
+            headers: self
+                .samples
+                .take_headers(header_byte_limit, self.server_count),
+            inquiries: Vec::new(),
+        };
+        let questioned: Vec<_> = self.guard.iter_due_candidates(now).cloned().collect();
+        if !questioned.is_empty() {
+            let query = Query::new(summary.max_history_span_ms, true, questioned);
+            self.proposals.push((QueryKind::Guard, query));
+        }
+        for (kind, query) in self.proposals.drain(..) {
+            let id = QueryId {
+                kind,
+                round,
+                author: server,
+            };
+            summary.add_inquiry(&Inquiry {
+                id,
+                query: Some(query),
+                tally: None,
+            });
+        }
+        self.answered_queries
+            .retain(|answered| answered.tally.is_some());
+        for AnsweredQuery { id, query, tally } in &mut self.answered_queries {
+            let query = (id.author == server).then(|| query.clone());
+            summary.add_inquiry(&Inquiry {
+                id: *id,
+                query,
+                tally: tally.take(),
+            });
+        }
+        summary
+    }
+
+    /// Decides on the merged summary of `round`, and prepares this server's next contribution.
+    pub fn handle_merged(
+        &mut self,
+        now: MonotonicTime,
+        round: u64,
+        merged: &Summary,
+        rules: &dyn RuleView,
+    ) -> Decision {
+        let round = Round {
+            now,
+            number: round,
+            merged,
+            rules,
+        };
+        let mut decision = Decision::default();
+        self.absorb_summary(now, merged);
+        self.examine_queued_rules(round, &mut decision);
+        let answered_queries = std::mem::take(&mut self.answered_queries);
+        for Inquiry { id, query, tally } in &merged.inquiries {
+            let answered = answered_queries.iter().find(|answered| answered.id == *id);
+            match (
+                query.as_ref().or(answered.map(|answered| &answered.query)),
+                tally,
+            ) {
+                (Some(query), Some(tally)) => {
+                    self.judge_query(round, id.kind, query, tally, &mut decision);
+                }
+                (Some(query), None) => self.answer_query(now, *id, query, &mut decision),
+                (None, _) => {}
+            }
+        }
+        self.propose_queries(round, &mut decision);
+        decision.start_next_round |= self.guard.iter_due_candidates(now).next().is_some();
+        decision.attack_events = self.attacks.take_events(now);
+        decision
+    }
+
+    /// Updates the state that follows the site: its rate, its headers and the mining schedule.
+    fn absorb_summary(&mut self, now: MonotonicTime, merged: &Summary) {
+        self.samples.advance_time(now);
+        self.server_count = (merged.contributor_count as usize).max(1);
+        self.site_rate = merged.site_rate;
+        self.site_rate
+            .add_observation(merged.passed_pps, now - self.last_round_time);
+        self.last_round_time = now;
+        let history = &self.samples.history;
+        self.has_full_history = history.len() >= merged.max_history_length as usize / 4
+            && history.get_span_ms(now) >= merged.max_history_span_ms / 4 * 3;
+
+        self.pool.remove_expired(now);
+        let mut interesting_count = 0;
+        for entry in merged.headers.entries() {
+            if !self.samples.is_newly_dropped(now, &entry.header) {
+                self.pool.add_header(now, entry);
+                interesting_count += usize::from(entry.interest != Interest::Ordinary);
+            }
+        }
+        self.schedule
+            .record_round(now, interesting_count, &self.pool, &self.thresholds);
+    }
+
+    /// Counts a proposed query on this server's samples.
+    fn answer_query(
+        &mut self,
+        now: MonotonicTime,
+        id: QueryId,
+        query: &Query,
+        decision: &mut Decision,
+    ) {
+        let mut tally = self.samples.answer_query(now, query, self.server_count);
+        match id.kind {
+            QueryKind::Guard => {
+                for candidate in &query.candidates {
+                    let hold = self.guard.record_query(now, candidate);
+                    self.apply_hold(hold, decision);
+                }
+                for counts in &mut tally.candidates {
+                    counts.counterexamples.truncate(1);
+                }
+            }
+            QueryKind::Survey => {
+                self.last_survey_time = now;
+                tally.rule_rates = self.rule_counters.take_rates(now, query.first_rule);
+                if id.author == self.config.server {
+                    tally.held_rules = self.guard.list_held_rules();
+                }
+            }
+            QueryKind::Signature | QueryKind::Consolidation => {}
+        }
+        decision.start_next_round |= query.is_urgent;
+        self.answered_queries.push(AnsweredQuery {
+            id,
+            query: query.clone(),
+            tally: Some(tally),
+        });
+    }
+
+    /// Returns whether this server has seen enough traffic to tell a flood by its shape.
+    pub fn has_baseline(&self) -> bool {
+        self.samples.history.get_span_ms(self.last_round_time) >= MIN_BASELINE_MS
+    }
+
+    /// Returns the attacks and alerts in progress at this site.
+    pub fn list_attacks(&self) -> Vec<Attack> {
+        self.attacks.iter().cloned().collect()
+    }
+
+    /// Estimates what `matcher` applies to, from this server's last few seconds of samples.
+    pub fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
+        self.samples.recent.estimate_match(now, matcher)
+    }
+
+    /// Encodes the baseline for storage, in at most about 260 KB.
+    pub fn export_baseline(&self, now: MonotonicTime) -> Vec<u8> {
+        self.samples.history.export_samples(now, self.site_rate)
+    }
+
+    /// Restores the result of [`Self::export_baseline`]. On an error nothing changes.
+    pub fn import_baseline(
+        &mut self,
+        now: MonotonicTime,
+        bytes: &[u8],
+    ) -> Result<(), BaselineError> {
+        self.site_rate = self
+            .site_rate
+            .max(self.samples.history.import_samples(now, bytes)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,246 @@
+//! The duty that rotates among a site's servers: choosing what the site counts next.
+
+use std::time::Duration;
+
+use flooddrop_core::{MonotonicTime, Prefix};
+
+use super::{Detector, Round};
+use crate::baseline::MIN_BASELINE_MS;
+use crate::decision::Decision;
+use crate::excess::{MAX_SUSPECT_COUNT, find_suspects};
+use crate::header_sample::Interest;
+use crate::mining::{
+    BaselineSample, BaselineView, MiningInput, START_UP_FLOOD_MS, WeightedHeader,
+    consolidate_rules, mine_candidates, mine_without_baseline,
+};
+use crate::pool::{HEADER_RETENTION, PooledHeader};
+use crate::query::{Candidate, Query, QueryKind};
+use crate::recent::EXAMPLE_HEADER_COUNT;
+use crate::renewal::ActiveRule;
+use crate::segments::SegmentCounts;
+use crate::thresholds::get_host_prefix;
+use crate::volume::Volume;
+
+/// A third of the shortest rule TTL.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(280);
+/// Unless a flood has just begun, one server mines at most once in this interval. It bounds the
+/// CPU time in a site so small that the duty hardly rotates.
+const LOCAL_MINING_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_MINED_HEADER_COUNT: usize = 1536;
+/// Without a baseline, mining waits for this much traffic, so that its ratios are reliable.
+const MIN_START_UP_SPAN_MS: u64 = 500;
+/// A query gets extra rounds if the shared headers that it matches amount to this percentage of a
+/// second's traffic at the threshold.
+const MIN_URGENT_LOAD_PERCENT: u64 = 20;
+
+impl Detector {
+    /// Proposes the queries that are due, if this server has the round's mining duty.
+    pub(super) fn propose_queries(&mut self, round: Round, decision: &mut Decision) {
+        let now = round.now;
+        let is_counting = self
+            .answered_queries
+            .iter()
+            .any(|answered| answered.id.kind == QueryKind::Signature && answered.query.is_urgent);
+        let mining_window = if is_counting {
+            None
+        } else {
+            self.schedule.poll_mining(now)
+        };
+        if round.merged.miner.server != self.config.server {
+            return;
+        }
+        if let Some(window) = mining_window
+            && (self.schedule.is_active(now)
+                || now - self.last_local_mining_time >= LOCAL_MINING_INTERVAL)
+        {
+            self.last_local_mining_time = now;
+            let candidates = self.mine_signatures(now, window);
+            let is_urgent = self.schedule.allows_urgent_query(now)
+                && (self.schedule.is_active(now)
+                    || self.estimate_load_percent(now, &candidates) >= MIN_URGENT_LOAD_PERCENT);
+            self.propose_query(now, QueryKind::Signature, is_urgent, candidates, decision);
+        }
+        if now - self.last_survey_time >= SURVEY_INTERVAL {
+            self.propose_survey(now);
+        }
+    }
+
+    fn propose_query(
+        &mut self,
+        now: MonotonicTime,
+        kind: QueryKind,
+        is_urgent: bool,
+        candidates: Vec<Candidate>,
+        decision: &mut Decision,
+    ) {
+        if !candidates.is_empty() {
+            decision.start_next_round |= is_urgent;
+            let span_ms = self.samples.history.get_span_ms(now);
+            self.proposals
+                .push((kind, Query::new(span_ms, is_urgent, candidates)));
+        }
+    }
+
+    /// Returns the load of `candidates` over the last second, from the shared headers.
+    fn estimate_load_percent(&self, now: MonotonicTime, candidates: &[Candidate]) -> u64 {
+        let is_matched = |pooled: &&PooledHeader| {
+            candidates
+                .iter()
+                .flat_map(|candidate| &candidate.matches)
+                .any(|matcher| matcher.matches(&pooled.header))
+        };
+        let headers = self.pool.iter_newest(now, Duration::from_secs(1));
+        self.thresholds.get_highest_load_percent(
+            headers
+                .filter(is_matched)
+                .map(PooledHeader::get_volume)
+                .sum::<Volume>(),
+        )
+    }
+
+    fn build_baseline_view(&self, now: MonotonicTime) -> BaselineView<'_> {
+        let history = &self.samples.history;
+        let mut samples = Vec::with_capacity(history.len());
+        let mut totals = SegmentCounts::default();
+        history.visit_segments(now, history.get_span_ms(now), |entry, segment| {
+            totals.add_sample(segment, entry.weight);
+            samples.push(BaselineSample {
+                header: &entry.header,
+                segment,
+                remote_weight: None,
+            });
+        });
+        samples.extend(self.pool.iter_counterexamples(samples.len()));
+        BaselineView { samples, totals }
+    }
+
+    /// Mines the headers that the site shared in the last `window`.
+    fn mine_signatures(&self, now: MonotonicTime, window: Duration) -> Vec<Candidate> {
+        let span_ms = self.samples.history.get_span_ms(now);
+        let shared = self.pool.iter_newest(now, window);
+        let anomalous = shared
+            .clone()
+            .filter(|pooled| pooled.interest != Interest::Ordinary);
+        let (new_shapes, others): (Vec<&PooledHeader>, _) = anomalous
+            .take(MAX_MINED_HEADER_COUNT)
+            .partition(|pooled| pooled.interest == Interest::NewShape);
+        if new_shapes.len() + others.len() < crate::mining::MIN_CLUSTER_SIZE {
+            return Vec::new();
+        }
+        let (local, _) = self.samples.recent.select_window(now, window);
+        let input = MiningInput {
+            header_groups: [new_shapes, others]
+                .map(|group| group.iter().map(|pooled| &pooled.header).collect())
+                .into(),
+            site_traffic: shared
+                .map(|pooled| WeightedHeader {
+                    header: &pooled.header,
+                    weight: pooled.weight,
+                })
+                .collect(),
+            local_traffic: local
+                .filter(|sample| !sample.is_dropped)
+                .map(|sample| WeightedHeader {
+                    header: &sample.header,
+                    weight: sample.get_volume().packets,
+                })
+                .collect(),
+            baseline: self.build_baseline_view(now),
+            is_protected: &|prefix| self.thresholds.is_protected(prefix),
+        };
+        let mut candidates = if span_ms >= MIN_BASELINE_MS {
+            mine_candidates(&input)
+        } else {
+            Vec::new()
+        };
+        let has_enough_traffic = span_ms >= MIN_START_UP_SPAN_MS
+            || self
+                .samples
+                .history
+                .iter()
+                .next()
+                .is_some_and(|oldest| oldest.get_age_ms(now) >= 2 * MIN_START_UP_SPAN_MS);
+        if span_ms < START_UP_FLOOD_MS && has_enough_traffic {
+            let start_up_candidates = mine_without_baseline(&input, span_ms >= MIN_BASELINE_MS);
+            if self.estimate_load_percent(now, &start_up_candidates)
+                > self.estimate_load_percent(now, &candidates)
+                || candidates.is_empty()
+            {
+                candidates = start_up_candidates;
+            }
+        }
+        for candidate in &mut candidates {
+            candidate.aggregate = self.attacks.find_aggregate(candidate.destination);
+        }
+        candidates
+    }
+
+    fn propose_survey(&mut self, now: MonotonicTime) {
+        let history = &self.samples.history;
+        let span_ms = history.get_span_ms(now);
+        let mut suspects: Vec<_> = self
+            .excess_start_times
+            .iter()
+            .map(|(prefix, _)| *prefix)
+            .take(MAX_SUSPECT_COUNT)
+            .collect();
+        if span_ms >= MIN_BASELINE_MS {
+            suspects.extend(find_suspects(
+                now,
+                &self.pool,
+                history,
+                self.site_rate,
+                &self.thresholds,
+            ));
+        }
+        suspects.sort_unstable();
+        suspects.dedup_by(|next, previous| previous.covers(next));
+        let build_candidate = |prefix: Prefix| {
+            let headers = self
+                .pool
+                .iter_newest(now, HEADER_RETENTION)
+                .map(|pooled| pooled.header);
+            Candidate {
+                example_headers: headers
+                    .filter(|header| prefix.covers(&get_host_prefix(header)))
+                    .take(EXAMPLE_HEADER_COUNT / 2)
+                    .collect(),
+                ..Candidate::from_destination(prefix)
+            }
+        };
+        let query = Query::new(
+            span_ms,
+            false,
+            suspects.into_iter().map(build_candidate).collect(),
+        );
+        self.proposals.push((
+            QueryKind::Survey,
+            Query {
+                first_rule: self.next_surveyed_rule,
+                ..query
+            },
+        ));
+    }
+
+    /// Proposes fewer, wider rules in place of `active_rules`, if this server has the mining duty.
+    pub(super) fn propose_consolidation(
+        &mut self,
+        round: Round,
+        active_rules: &[ActiveRule],
+        decision: &mut Decision,
+    ) {
+        if round.merged.miner.server == self.config.server && active_rules.len() > 1 {
+            let baseline = self.build_baseline_view(round.now);
+            let candidates = consolidate_rules(active_rules, &baseline, &|prefix| {
+                self.thresholds.is_protected(prefix)
+            });
+            self.propose_query(
+                round.now,
+                QueryKind::Consolidation,
+                true,
+                candidates,
+                decision,
+            );
+        }
+    }
+}

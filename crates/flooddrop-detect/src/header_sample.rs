@@ -1,0 +1,129 @@
+//! A mergeable priority sample of whole headers.
+//!
+//! Each entry has the priority `weight * boost / u`, with `u` uniform in (0, 1]. Keeping the
+//! highest priorities does not depend on the order of merging, and raising each kept weight to
+//! `threshold / boost` keeps the sum over any subset of the headers unbiased.
+
+use std::cmp::Reverse;
+
+use flooddrop_core::PacketHeader;
+use serde::{Deserialize, Serialize};
+
+use crate::volume::scale_count;
+
+/// The most entries that a merge keeps. It is more than fit in [`MAX_SAMPLE_BYTES`].
+pub(crate) const MAX_ENTRY_COUNT: usize = 320;
+/// The encoded size of a sample with few anomalies. With the rest of a summary it is one datagram.
+pub(crate) const IDLE_SAMPLE_BYTES: usize = 900;
+/// The largest encoded size of a sample: five datagrams.
+pub(crate) const MAX_SAMPLE_BYTES: usize = 6000;
+
+/// Why a header is of interest. More interesting headers are more likely to be shared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Interest {
+    /// Nothing is unusual.
+    Ordinary,
+    /// The destination has unexplained excess, or the header has protocol evidence at start-up.
+    Suspect,
+    /// The destination is far busier than in the server's baseline.
+    NewDestination,
+    /// A value or a combination of values is far more frequent than in the server's baseline.
+    NewShape,
+}
+
+impl Interest {
+    const fn get_boost(self) -> u64 {
+        match self {
+            Self::Ordinary => 1,
+            Self::Suspect => 64,
+            Self::NewDestination => 256,
+            Self::NewShape => 4096,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SampledHeader {
+    /// The number of packets that the entry stands for.
+    pub(crate) weight: u64,
+    /// A uniform random number: `u` is `(rank + 1) / 65536`.
+    pub(crate) rank: u16,
+    pub(crate) interest: Interest,
+    pub(crate) header: PacketHeader,
+}
+
+impl SampledHeader {
+    fn get_priority(&self) -> u64 {
+        self.weight.saturating_mul(self.interest.get_boost() << 16) / (u64::from(self.rank) + 1)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HeaderSample {
+    entries: Vec<SampledHeader>,
+    /// The highest priority that was discarded since the weights were last adjusted.
+    threshold: u64,
+}
+
+impl HeaderSample {
+    /// Returns the entries. Their weights are unbiased after [`Self::shrink_to_bytes`].
+    pub(crate) fn entries(&self) -> &[SampledHeader] {
+        &self.entries
+    }
+
+    #[inline]
+    pub(crate) fn insert(&mut self, entry: SampledHeader) {
+        if self.threshold == 0 || entry.get_priority() > self.threshold {
+            self.entries.push(entry);
+            if self.entries.len() >= 2 * MAX_ENTRY_COUNT {
+                self.sort_entries();
+                self.truncate(MAX_ENTRY_COUNT);
+            }
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.threshold = self.threshold.max(other.threshold);
+        self.entries.extend_from_slice(&other.entries);
+        self.sort_entries();
+        self.truncate(MAX_ENTRY_COUNT);
+    }
+
+    /// Keeps `min_bytes` of entries, and up to `max_bytes` while they are of interest.
+    pub(crate) fn shrink_to_bytes(&mut self, min_bytes: usize, max_bytes: usize) {
+        self.sort_entries();
+        let mut total_bytes = 0;
+        let is_kept = |entry: &&SampledHeader| {
+            total_bytes += postcard::serialized_size(*entry).unwrap_or(max_bytes) + 1;
+            total_bytes
+                <= if entry.interest == Interest::Ordinary {
+                    min_bytes
+                } else {
+                    max_bytes
+                }
+        };
+        self.truncate(self.entries.iter().take_while(is_kept).count());
+        let threshold = std::mem::take(&mut self.threshold);
+        for entry in &mut self.entries {
+            let weight = entry.weight.max(threshold / entry.interest.get_boost());
+            // Scaling the rank too preserves the priority for the next level of sampling.
+            let rank = scale_count(u64::from(entry.rank) + 1, weight, entry.weight);
+            entry.rank = u16::try_from(rank.saturating_sub(1)).unwrap_or(u16::MAX);
+            entry.weight = weight;
+        }
+        self.sort_entries();
+    }
+
+    fn sort_entries(&mut self) {
+        self.entries.sort_by(|left, right| {
+            (Reverse(left.get_priority()), left).cmp(&(Reverse(right.get_priority()), right))
+        });
+    }
+
+    fn truncate(&mut self, entry_count: usize) {
+        if let Some(first_discarded) = self.entries.get(entry_count) {
+            self.threshold = self.threshold.max(first_discarded.get_priority());
+            self.entries.truncate(entry_count);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Flood detection for one site, with no sockets or clock.
+//!
+//! Each server runs a [`Detector`], and the site merges their [`Summary`] values in rounds. A flood
+//! becomes a rule in three rounds, which start back to back:
+//!
+//! 1. **Share.** Each server scores its samples against its own history, and the merge keeps a
+//!    priority sample of whole headers that favors the anomalous ones.
+//! 2. **Propose.** One server, a different one in each round, mines candidate matches from them.
+//! 3. **Count.** Every server counts the candidates on its current and its baseline samples, and
+//!    decides from the sums. Baseline headers that contradict a candidate return to step 2.
+//!
+//! ```
+//! use flooddrop_core::{PacketHeader, protocol, tcp_flags};
+//!
+//! let mut syn = PacketHeader::new("192.0.2.1".parse()?, protocol::TCP);
+//! (syn.tcp_flags, syn.dst_port, syn.length, syn.ttl) = (tcp_flags::SYN, 443, 40, 64);
+//! let flood: Vec<_> = (1024..2048).map(|src_port| PacketHeader { src_port, ..syn }).collect();
+//!
+//! let analysis = flooddrop_detect::analyze(&flood, None);
+//! assert_eq!(analysis.matched_count, flood.len());
+//! # Ok::<(), std::net::AddrParseError>(())
+//! ```
+
+mod analysis;
+mod anomaly;
+mod attacks;
+mod baseline;
+mod collateral;
+mod counting;
+mod decision;
+mod detector;
+mod excess;
+mod guard;
+mod header_sample;
+mod mining;
+mod pool;
+mod query;
+mod recent;
+mod region;
+mod renewal;
+mod samples;
+mod schedule;
+mod segments;
+mod summary;
+mod thresholds;
+mod verdict;
+mod volume;
+
+pub use analysis::{Analysis, AnalyzedRule, analyze};
+pub use baseline::BaselineError;
+pub use decision::{
+    Attack, AttackEvent, AttackEventKind, AttackStatus, Decision, Hold, MatchEstimate, NewRule,
+    RuleView,
+};
+pub use detector::{Detector, DetectorConfig};
+pub use summary::Summary;

@@ -1,0 +1,121 @@
+//! The legitimate samples that mining compares with.
+
+use flooddrop_core::PacketHeader;
+
+use crate::region::Region;
+use crate::segments::{SEGMENT_COUNT, SegmentCounts};
+
+/// A sample from the miner's own history, or a counterexample from another server's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BaselineSample<'a> {
+    pub(crate) header: &'a PacketHeader,
+    pub(crate) segment: u8,
+    /// For a counterexample: the number of the miner's own samples that it stands for.
+    pub(crate) remote_weight: Option<f64>,
+}
+
+impl<'a> BaselineSample<'a> {
+    /// Creates a local sample in the oldest segment.
+    pub(crate) const fn from_established(header: &'a PacketHeader) -> Self {
+        Self {
+            header,
+            segment: 0,
+            remote_weight: None,
+        }
+    }
+}
+
+/// Returns the `samples` whose header satisfies `predicate`.
+pub(super) fn select_samples<'a>(
+    samples: &[BaselineSample<'a>],
+    predicate: impl Fn(&PacketHeader) -> bool,
+) -> Vec<BaselineSample<'a>> {
+    samples
+        .iter()
+        .filter(|sample| predicate(sample.header))
+        .copied()
+        .collect()
+}
+
+/// Returns a low estimate of the number of the miner's own samples that `samples` stand for.
+pub(super) fn estimate_local_count(samples: &[BaselineSample]) -> f64 {
+    let local_count = samples
+        .iter()
+        .filter(|sample| sample.remote_weight.is_none())
+        .count() as f64;
+    let remote_count: f64 = samples
+        .iter()
+        .filter_map(|sample| sample.remote_weight)
+        .map(|weight| weight.min(1.0))
+        .sum();
+    (local_count - local_count.sqrt()).max(remote_count.min(local_count + 1.0))
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct BaselineView<'a> {
+    pub(crate) samples: Vec<BaselineSample<'a>>,
+    /// The miner's own samples per segment.
+    pub(crate) totals: SegmentCounts,
+}
+
+impl<'a> BaselineView<'a> {
+    /// Creates a baseline in which all `headers` are established.
+    pub(crate) fn from_established(headers: impl IntoIterator<Item = &'a PacketHeader>) -> Self {
+        let mut view = Self::default();
+        for header in headers {
+            view.totals.add_sample(0, 1);
+            view.samples.push(BaselineSample::from_established(header));
+        }
+        view
+    }
+
+    pub(super) fn count_local_samples(&self) -> u64 {
+        self.totals.count_oldest(SEGMENT_COUNT)
+    }
+
+    /// Returns the number of segments before the share of `samples` began to rise.
+    pub(super) fn find_onset(&self, samples: &[BaselineSample]) -> usize {
+        let mut counts = SegmentCounts::default();
+        for sample in samples {
+            counts.add_sample(sample.segment, 1);
+        }
+        counts.find_onset(&self.totals)
+    }
+
+    /// Returns the `samples` from before their share began to rise.
+    pub(super) fn select_established<'b>(
+        &self,
+        samples: &[BaselineSample<'b>],
+    ) -> Vec<BaselineSample<'b>> {
+        let onset = self.find_onset(samples);
+        samples
+            .iter()
+            .filter(|sample| usize::from(sample.segment) < onset)
+            .copied()
+            .collect()
+    }
+
+    /// Returns the number of the miner's own samples whose header satisfies `predicate`.
+    pub(super) fn count_local(&self, predicate: impl Fn(&PacketHeader) -> bool) -> f64 {
+        self.samples
+            .iter()
+            .filter(|sample| sample.remote_weight.is_none() && predicate(sample.header))
+            .count() as f64
+    }
+
+    /// Returns whether the site would certainly reject `region`, given the `established` samples in
+    /// it. In doubt the site is asked, because it has many times the samples.
+    pub(super) fn is_clearly_excessive(
+        &self,
+        region: &Region,
+        reference: &Region,
+        established: &[BaselineSample],
+    ) -> bool {
+        let count = estimate_local_count(established);
+        count > 0.0
+            && (count > 0.001 * self.count_local_samples() as f64 + 1.0
+                || count
+                    > 0.01 * (self.count_local(|header| region.contains_destination(header)) + 3.0)
+                || count > 0.1 * (self.count_local(|header| reference.contains(header)) + 3.0))
+    }
+}

@@ -1,0 +1,258 @@
+//! Excludes legitimate flows from a region, which leaves several smaller regions.
+
+use flooddrop_core::{PacketHeader, ValueRange};
+
+use super::baseline_view::{BaselineSample, select_samples};
+use super::contrast::{Contrast, ContrastGoal, find_contrast};
+use super::select_headers;
+use crate::region::{
+    BitPattern, Dimension, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, get_width,
+};
+
+/// A smaller part of a flood is not worth a rule.
+const MIN_FLOOD_SHARE: f64 = 0.0007;
+/// Bounds the CPU time and the number of parts.
+const MAX_EXCLUSION_COUNT: usize = 40;
+/// Excluding one value of a narrower range loses too much of the flood.
+const MIN_WIDTH_FOR_VALUE: u64 = 200;
+
+/// A region that remains, and the baseline samples that could not be excluded from it.
+#[derive(Debug)]
+pub(super) struct Part<'a> {
+    pub(super) region: Region,
+    pub(super) headers: Vec<&'a PacketHeader>,
+    /// Samples to the region's destination.
+    pub(super) samples: Vec<BaselineSample<'a>>,
+    /// Samples of services that the destination probably has too. Only their ports are excluded.
+    pub(super) nearby_samples: Vec<BaselineSample<'a>>,
+    /// The share of the flood that would lie in the region if it were uniform.
+    pub(super) volume_share: f64,
+}
+
+impl Part<'_> {
+    fn restrict_to(&self, region: Region, fraction: f64) -> Self {
+        Self {
+            region,
+            headers: select_headers(&self.headers, |header| region.contains(header)),
+            samples: select_samples(&self.samples, |header| {
+                region.contains_shape(header)
+                    && (region.contains_destination(header)
+                        || !self.region.contains_destination(header))
+            }),
+            nearby_samples: select_samples(&self.nearby_samples, |header| {
+                region.contains_shape(header)
+            }),
+            volume_share: self.volume_share * fraction,
+        }
+    }
+
+    /// Returns the parts outside `excluded` in `field`, and the part inside it.
+    fn split_range(&self, field: RangeField, excluded: ValueRange) -> (Vec<Self>, Self) {
+        let range = self.region.get_range(field);
+        let restrict_range = |part: ValueRange| {
+            self.restrict_to(
+                self.region.with_range(field, part),
+                get_width(part) as f64 / get_width(range) as f64,
+            )
+        };
+        let below =
+            (range.min < excluded.min).then(|| ValueRange::new(range.min, excluded.min - 1));
+        let above =
+            (excluded.max < range.max).then(|| ValueRange::new(excluded.max + 1, range.max));
+        (
+            below.into_iter().chain(above).map(restrict_range).collect(),
+            restrict_range(excluded),
+        )
+    }
+
+    /// Returns the parts outside `excluded` in `field`, one per bit, and the part inside it.
+    fn split_pattern(&self, field: MaskField, excluded: BitPattern) -> (Vec<Self>, Self) {
+        let mut mask = self.region.get_pattern(field).mask;
+        let mut inside = self.restrict_to(self.region, 1.0);
+        let mut outside = Vec::new();
+        while excluded.mask & !mask != 0
+            && (!inside.headers.is_empty() || inside.volume_share > 3.0 * MIN_FLOOD_SHARE)
+        {
+            let bit = 1 << (excluded.mask & !mask).ilog2();
+            mask |= bit;
+            let [sibling, child] = [excluded.value ^ bit, excluded.value].map(|bits| {
+                inside.restrict_to(
+                    self.region.with_pattern(field, BitPattern::new(bits, mask)),
+                    0.5,
+                )
+            });
+            outside.push(sibling);
+            inside = child;
+        }
+        (outside, inside)
+    }
+
+    fn split_contrast(&self, contrast: &Contrast) -> Option<(Vec<Self>, Self)> {
+        match contrast.dimension {
+            Dimension::Range(field) => {
+                let excluded =
+                    ValueRange::new(contrast.min.try_into().ok()?, contrast.max.try_into().ok()?);
+                Some(self.split_range(field, self.add_margin(field, excluded)))
+            }
+            Dimension::Mask(field) => {
+                let current_mask = self.region.get_pattern(field).mask;
+                let field_mask = Region::from_header(self.headers.first()?)
+                    .get_pattern(field)
+                    .mask;
+                let mut mask =
+                    field_mask & MaskField::Source.build_mask(contrast.min ^ contrast.max);
+                // An interval that straddles the first free bit is split at that bit.
+                if mask & !current_mask == 0 {
+                    mask = 1 << (field_mask & !current_mask).checked_ilog2()?;
+                }
+                Some(self.split_pattern(field, BitPattern::new(contrast.min, mask | current_mask)))
+            }
+        }
+    }
+
+    /// Extends a range of baseline values toward the true ends of their distribution, up to the
+    /// nearest headers of the flood.
+    fn add_margin(&self, field: RangeField, excluded: ValueRange) -> ValueRange {
+        let sample_count = self
+            .samples
+            .iter()
+            .filter(|sample| excluded.contains(field.get_value(sample.header)))
+            .count();
+        let margin = (get_width(excluded) - 1) * 3 / (sample_count as u64).max(3);
+        let (range, extended) = (
+            self.region.get_range(field),
+            crate::region::extend_range(field, excluded, margin),
+        );
+        let values = self.headers.iter().map(|header| field.get_value(header));
+        let min = values
+            .clone()
+            .filter(|value| *value < excluded.min)
+            .max()
+            .map_or(range.min, |value| value + 1);
+        let max = values
+            .filter(|value| *value > excluded.max)
+            .min()
+            .map_or(range.max, |value| value - 1);
+        ValueRange::new(extended.min.max(min), extended.max.min(max))
+    }
+
+    /// Returns the value of one of `fields` that the most `samples` share and the flood hardly uses.
+    /// With `accepts_single`, one sample suffices.
+    fn find_shared_value(
+        &self,
+        samples: &[BaselineSample],
+        fields: &[RangeField],
+        accepts_single: bool,
+    ) -> Option<(RangeField, u32)> {
+        let mut best = None;
+        let mut best_count = 0;
+        for &field in fields {
+            let width = get_width(self.region.get_range(field));
+            if width < MIN_WIDTH_FOR_VALUE && field != RangeField::Protocol || width == 1 {
+                continue;
+            }
+            let mut values: Vec<_> = samples
+                .iter()
+                .map(|sample| field.get_value(sample.header))
+                .collect();
+            values.sort_unstable();
+            let expected_count = values.len() as f64 / width as f64;
+            for run in values.chunk_by(PartialEq::eq) {
+                let count = run.len() as f64;
+                let is_well_known = field == RangeField::Protocol
+                    || RangeField::PORTS.contains(&field) && run[0] < FIRST_EPHEMERAL_PORT;
+                // The Chernoff bound on a Poisson count, over all values of the range.
+                let is_significant =
+                    || count * (count / expected_count).ln() - count > (width as f64).ln() + 2.0;
+                let is_rare_in_flood = || {
+                    self.headers
+                        .iter()
+                        .filter(|header| field.get_value(header) == run[0])
+                        .count()
+                        <= 1 + self.headers.len() / 100
+                };
+                if run.len() > best_count
+                    && (accepts_single || is_well_known || is_significant())
+                    && is_rare_in_flood()
+                {
+                    (best, best_count) = (Some((field, run[0])), run.len());
+                }
+            }
+        }
+        best
+    }
+
+    /// Returns the parts that remain after the best exclusion, if there is one.
+    fn exclude_once(&self) -> Option<Vec<Self>> {
+        const SERVICE_FIELDS: [RangeField; 3] = [
+            RangeField::Protocol,
+            RangeField::DstPort,
+            RangeField::SrcPort,
+        ];
+        let exclude_value = |(field, value)| self.split_range(field, ValueRange::exact(value)).0;
+        let exclude_interval = || {
+            let contrast = find_contrast(
+                &self.headers,
+                &self.samples,
+                ContrastGoal::BaselineConcentration,
+            )?;
+            let (mut parts, inside) = self.split_contrast(&contrast)?;
+            if matches!(contrast.dimension, Dimension::Range(_)) {
+                parts.retain(|part| !part.headers.is_empty());
+            }
+            parts.extend((!inside.headers.is_empty()).then_some(inside));
+            Some(parts)
+        };
+        self.find_shared_value(&self.samples, &SERVICE_FIELDS, false)
+            .map(exclude_value)
+            .or_else(exclude_interval)
+            .or_else(|| {
+                self.find_shared_value(&self.samples, &RangeField::ALL, false)
+                    .map(exclude_value)
+            })
+            .or_else(|| {
+                self.find_shared_value(&self.nearby_samples, &SERVICE_FIELDS, false)
+                    .map(exclude_value)
+            })
+    }
+}
+
+/// Returns the parts of `whole` that remain, largest first. `is_rejected` tells whether the site
+/// would refuse a part for its samples, in which case even a single sample's port is excluded.
+pub(super) fn exclude_baseline(
+    whole: Part<'_>,
+    is_rejected: impl Fn(&Part) -> bool,
+) -> Vec<Part<'_>> {
+    let header_count = whole.headers.len() as f64;
+    // A part without headers is kept if it is too small for that to be significant.
+    let may_hold_flood = |part: &Part| {
+        !part.headers.is_empty()
+            || (MIN_FLOOD_SHARE..6.0 / header_count).contains(&part.volume_share)
+    };
+    let mut pending = std::collections::VecDeque::from([whole]);
+    let mut finished = Vec::new();
+    let mut exclusion_count = 0;
+    while let Some(part) = pending.pop_front() {
+        let exclude_single_port = || {
+            let (field, port) = (part.samples.len() <= 8 && is_rejected(&part))
+                .then(|| part.find_shared_value(&part.samples, &[RangeField::DstPort], true))??;
+            Some(part.split_range(field, ValueRange::exact(port)).0)
+        };
+        let remaining = (exclusion_count < MAX_EXCLUSION_COUNT)
+            .then(|| part.exclude_once().or_else(exclude_single_port));
+        if let Some(parts) = remaining.flatten() {
+            exclusion_count += 1;
+            pending.extend(parts.into_iter().filter(may_hold_flood));
+        } else {
+            finished.push(part);
+        }
+    }
+    finished.sort_by(|left, right| {
+        right
+            .headers
+            .len()
+            .cmp(&left.headers.len())
+            .then(right.volume_share.total_cmp(&left.volume_share))
+    });
+    finished
+}

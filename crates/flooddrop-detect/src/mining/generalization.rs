@@ -1,0 +1,111 @@
+//! Extends the bounding box of a few headers to the flood that they were drawn from.
+
+use flooddrop_core::{PacketHeader, ValueRange};
+
+use super::{BaselineSample, count_distinct};
+use crate::region::{BitPattern, MaskField, RangeField, Region, extend_range, get_width};
+
+/// A range of `n` values is extended by this many `n`ths of its width on each side. The true end
+/// of a uniform range lies beyond that with a probability of about e^-8.
+const MARGIN_FACTOR: u64 = 8;
+/// Lengths above the usual MTU are too rare to count toward the width of the field.
+const USUAL_MAX_LENGTH: u64 = 1500;
+
+/// Returns a region that very likely holds the distribution of `headers`. Constant fields stay
+/// constant, because the rule will meet traffic that this site has never seen.
+pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
+    let mut region = Region::from_headers(headers);
+    for field in RangeField::ALL {
+        let range = region.get_range(field);
+        let margin =
+            (get_width(range) - 1) * MARGIN_FACTOR / (headers.len() as u64).max(MARGIN_FACTOR);
+        let extended = extend_range(field, range, margin);
+        let full_range = field.get_full_range();
+        let field_width = if field == RangeField::Length {
+            USUAL_MAX_LENGTH
+        } else {
+            get_width(full_range)
+        };
+        // Ports keep their lower bound, which excludes the well-known services.
+        let is_unconstrained =
+            get_width(extended) * 10 > field_width * 9 && !RangeField::PORTS.contains(&field);
+        region = region.with_range(
+            field,
+            if is_unconstrained {
+                full_range
+            } else {
+                extended
+            },
+        );
+    }
+    if count_distinct(headers, |header| header.tcp_flags) > 2 {
+        region = region.with_pattern(MaskField::Flags, BitPattern::ANY);
+    }
+    let source_length = region.get_pattern(MaskField::Source).mask.leading_ones();
+    match count_distinct(headers, |header| header.src_addr) {
+        _ if source_length < 4 => region.with_shorter_source(source_length),
+        2..10 => region.with_shorter_source(2),
+        _ => region,
+    }
+}
+
+/// Extends `hull` toward `target`, one field at a time, without including more of `samples`.
+pub(super) fn extend_until_baseline(
+    hull: &Region,
+    target: &Region,
+    samples: &[BaselineSample],
+) -> Region {
+    let outside: Vec<_> = samples
+        .iter()
+        .map(|sample| sample.header)
+        .filter(|header| target.contains_shape(header) && !hull.contains_shape(header))
+        .collect();
+    let mut region = *hull;
+    // The field in which most of the samples lie outside the hull separates the flood from them.
+    // It is extended last, so that it is the only one that they restrict.
+    let mut fields = RangeField::ALL;
+    fields.sort_by_cached_key(|field| {
+        outside
+            .iter()
+            .filter(|header| !hull.get_range(*field).contains(field.get_value(header)))
+            .count()
+    });
+    for field in fields {
+        let (range, mut limit) = (hull.get_range(field), target.get_range(field));
+        let extended = region.with_range(field, limit);
+        for header in outside
+            .iter()
+            .filter(|header| extended.contains_shape(header))
+        {
+            let value = field.get_value(header);
+            // A port is one service. Any other value is the edge of a distribution that may reach
+            // further than its samples, so half of the distance is left.
+            let get_allowed = |distance: u32| {
+                if RangeField::PORTS.contains(&field) && value < 1024 {
+                    distance - 1
+                } else {
+                    distance / 2
+                }
+            };
+            limit = if value < range.min {
+                ValueRange::new(
+                    limit.min.max(range.min - get_allowed(range.min - value)),
+                    limit.max,
+                )
+            } else {
+                ValueRange::new(
+                    limit.min,
+                    limit.max.min(range.max + get_allowed(value - range.max)),
+                )
+            };
+        }
+        region = region.with_range(field, limit);
+    }
+    for field in [MaskField::Flags, MaskField::Source] {
+        let extended = region.with_pattern(field, target.get_pattern(field));
+        if !outside.iter().any(|header| extended.contains_shape(header)) {
+            region = extended;
+        }
+    }
+    region
+}

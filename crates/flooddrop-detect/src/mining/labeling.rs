@@ -1,0 +1,167 @@
+//! Separates the headers that are unlike all of a site's legitimate traffic from those that are like it.
+//!
+//! This is a decision tree that splits only where the two distributions differ significantly, and
+//! ignores the destination. A surge of an ordinary service has no such split, at any address.
+
+use flooddrop_core::PacketHeader;
+
+use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
+use super::contrast::{ContrastGoal, find_contrast};
+use super::generalization::extrapolate_region;
+use super::{get_class, group_by_class};
+use crate::region::{FIRST_EPHEMERAL_PORT, RangeField, Region, get_width};
+
+/// Bounds the CPU time of one pass. Headers that remain undecided are taken as ordinary.
+const MAX_SPLIT_COUNT: usize = 48;
+/// The bounding box of fewer headers covers too little of their distribution.
+const MIN_HULL_HEADER_COUNT: usize = 12;
+
+/// Headers by their resemblance to the baseline.
+#[derive(Debug, Default)]
+pub(super) struct Labels<'a> {
+    pub(super) unusual: Vec<&'a PacketHeader>,
+    pub(super) ordinary: Vec<&'a PacketHeader>,
+}
+
+/// Adds each of `headers` to one of the lists of `labels`.
+pub(super) fn label_headers<'a>(
+    headers: &[&'a PacketHeader],
+    baseline: &BaselineView,
+    labels: &mut Labels<'a>,
+) {
+    for class_headers in group_by_class(headers) {
+        let class = get_class(class_headers[0]);
+        let class_samples = select_samples(&baseline.samples, |header| get_class(header) == class);
+        let mut tree = Tree {
+            baseline,
+            class_samples: &class_samples,
+            labels,
+            split_count: 0,
+        };
+        tree.label_node(&class_headers, &class_samples);
+    }
+}
+
+struct Tree<'a, 'b> {
+    baseline: &'b BaselineView<'b>,
+    class_samples: &'b [BaselineSample<'b>],
+    labels: &'b mut Labels<'a>,
+    split_count: usize,
+}
+
+impl<'a> Tree<'a, '_> {
+    fn label_node(&mut self, headers: &[&'a PacketHeader], samples: &[BaselineSample]) {
+        let hull = match headers.len() {
+            0 => return,
+            1..4 => None,
+            4..MIN_HULL_HEADER_COUNT => Some(extrapolate_region(headers)),
+            _ => Some(Region::from_headers(headers)),
+        };
+        let mut inside = select_samples(samples, |header| {
+            hull.as_ref().is_none_or(|hull| hull.contains_shape(header))
+        });
+        for field in RangeField::PORTS {
+            remove_other_services(headers, &mut inside, field);
+        }
+        let established = self.baseline.select_established(&inside);
+        // A flood with random ports overlaps one sample each of many small services.
+        let has_random_ports = hull.is_some_and(|hull| {
+            RangeField::PORTS
+                .iter()
+                .all(|field| get_width(hull.get_range(*field)) > 4096)
+        }) && super::count_distinct(headers, |header| {
+            header.dst_port.min(header.src_port)
+        }) * 10
+            > headers.len() * 9;
+        if established.len() <= if has_random_ports { 12 } else { 2 } {
+            return self.labels.unusual.extend(headers);
+        }
+        self.split_count += 1;
+        let contrast = (self.split_count <= MAX_SPLIT_COUNT)
+            .then(|| find_contrast(headers, &established, ContrastGoal::ShapeDifference))
+            .flatten()
+            .or_else(|| self.find_contrast_with_oldest(headers, &established));
+        if let Some(contrast) = contrast {
+            for side in 0..3 {
+                let is_on_side = |header: &PacketHeader| contrast.get_side(header) == side;
+                self.label_node(
+                    &super::select_headers(headers, is_on_side),
+                    &select_samples(&inside, is_on_side),
+                );
+            }
+        } else if hull.is_some_and(|hull| self.is_small_part_of_neighborhood(&hull)) {
+            self.labels.unusual.extend(headers);
+        } else {
+            self.labels.ordinary.extend(headers);
+        }
+    }
+
+    /// Compares with the oldest samples alone. A ramp may make up most of the others, beside a flow
+    /// so large that their sum shows no onset.
+    fn find_contrast_with_oldest(
+        &self,
+        headers: &[&PacketHeader],
+        samples: &[BaselineSample],
+    ) -> Option<super::contrast::Contrast> {
+        let oldest: Vec<_> = samples
+            .iter()
+            .filter(|sample| sample.segment < 3)
+            .copied()
+            .collect();
+        (self.split_count <= MAX_SPLIT_COUNT && oldest.len() * 2 < samples.len())
+            .then(|| find_contrast(headers, &oldest, ContrastGoal::ShapeDifference))
+            .flatten()
+    }
+
+    /// Returns whether the headers are concentrated where the baseline is spread out, as when they
+    /// all have one window size.
+    fn is_small_part_of_neighborhood(&self, hull: &Region) -> bool {
+        let neighborhood = hull.build_neighborhood();
+        let (inside, outside): (Vec<_>, Vec<_>) = select_samples(self.class_samples, |header| {
+            neighborhood.contains_shape(header)
+        })
+        .into_iter()
+        .partition(|sample| hull.contains_shape(sample.header));
+        let neighbor_count = outside
+            .iter()
+            .filter(|sample| sample.remote_weight.is_none())
+            .count();
+        neighbor_count as f64
+            > 4.0 * estimate_local_count(&self.baseline.select_established(&inside)) + 1.0
+    }
+}
+
+/// Removes the samples of the services, known by their port in `field`, that no header belongs to.
+fn remove_other_services(
+    headers: &[&PacketHeader],
+    samples: &mut Vec<BaselineSample>,
+    field: RangeField,
+) {
+    let mut used_ports: Vec<_> = headers
+        .iter()
+        .map(|header| field.get_value(header))
+        .collect();
+    used_ports.sort_unstable();
+    used_ports.dedup();
+    let subset = samples.iter().step_by(samples.len().div_ceil(256).max(1));
+    let mut ports: Vec<_> = subset
+        .map(|sample| field.get_value(sample.header))
+        .collect();
+    ports.sort_unstable();
+    // Ephemeral ports, and the ports of a service that has a range of them, repeat by chance.
+    let spread = ports
+        .last()
+        .zip(ports.first())
+        .map_or(1, |(last, first)| (last - first) as usize + 1);
+    let min_count = 2 + 8 * ports.len() / spread;
+    let service_ports: Vec<_> = ports
+        .chunk_by(PartialEq::eq)
+        .filter(|run| run.len() >= min_count)
+        .map(|run| run[0])
+        .collect();
+    samples.retain(|sample| {
+        let port = field.get_value(sample.header);
+        let is_service = port < FIRST_EPHEMERAL_PORT || service_ports.binary_search(&port).is_ok();
+        !is_service || used_ports.binary_search(&port).is_ok()
+    });
+}

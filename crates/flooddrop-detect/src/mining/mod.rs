@@ -1,0 +1,143 @@
+//! Derives candidate matches from a site's shared headers and one server's history.
+//!
+//! Mining is a heuristic and decides nothing: the whole site counts each candidate before it
+//! becomes a rule. It may therefore use floating point, and data that only this server has.
+
+mod baseline_view;
+mod consolidation;
+mod contrast;
+mod covering;
+mod exclusion;
+mod generalization;
+mod labeling;
+mod partition;
+mod protocol_evidence;
+mod start_up;
+
+use flooddrop_core::{PacketHeader, Prefix, protocol};
+
+pub(crate) use baseline_view::{BaselineSample, BaselineView};
+pub(crate) use consolidation::consolidate_rules;
+pub(crate) use protocol_evidence::find_evidence;
+pub(crate) use start_up::{START_UP_FLOOD_MS, mine_without_baseline};
+
+use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
+use covering::Covering;
+use labeling::{Labels, label_headers};
+use protocol_evidence::{exempt_bulk_transfers, find_evident_floods};
+
+/// Fewer headers make no candidate.
+pub(crate) const MIN_CLUSTER_SIZE: usize = 4;
+
+/// A header and the number of packets that it stands for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WeightedHeader<'a> {
+    pub(crate) header: &'a PacketHeader,
+    pub(crate) weight: u64,
+}
+
+/// The inputs of one mining pass.
+pub(crate) struct MiningInput<'a> {
+    /// The anomalous headers. Each group is compared with the baseline separately, so that a large
+    /// group of mostly ordinary headers does not hide a small one.
+    pub(crate) header_groups: Vec<Vec<&'a PacketHeader>>,
+    /// A sample of all traffic that the site currently passes.
+    pub(crate) site_traffic: Vec<WeightedHeader<'a>>,
+    /// The miner's own samples of that traffic.
+    pub(crate) local_traffic: Vec<WeightedHeader<'a>>,
+    pub(crate) baseline: BaselineView<'a>,
+    pub(crate) is_protected: &'a dyn Fn(&Prefix) -> bool,
+}
+
+/// Returns candidates for the headers that are unlike the baseline.
+pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
+    let mut labels = Labels::default();
+    for headers in &input.header_groups {
+        label_headers(headers, &input.baseline, &mut labels);
+    }
+    // A SYN flood may have the exact shape of other addresses' SYNs, but a surge is not all SYNs.
+    let floods = find_evident_floods(&labels.ordinary, input);
+    let is_evident = |header: &mut &PacketHeader| {
+        floods.iter().any(|flood| {
+            flood.victim.contains(header.family(), header.dst_addr)
+                && find_evidence(header) == Some(flood.kind)
+        })
+    };
+    let mut evident: Vec<_> = labels.ordinary.extract_if(.., is_evident).collect();
+    evident.extend(
+        labels
+            .unusual
+            .iter()
+            .copied()
+            .filter(|header| is_evident(&mut &**header)),
+    );
+    exempt_bulk_transfers(&mut labels, &input.baseline);
+
+    let mut covering = Covering::new(&input.baseline, &labels.ordinary, input.is_protected);
+    covering.cover_headers(&labels.unusual, Comparison::Site);
+    covering.cover_headers(&evident, Comparison::Destination);
+    covering.into_candidates()
+}
+
+/// Returns the first `candidates` that fit in one query.
+fn limit_candidates(candidates: impl Iterator<Item = Candidate>) -> Vec<Candidate> {
+    let mut match_count = 0;
+    let fits_in_query = |candidate: &Candidate| {
+        match_count += candidate.matches.len();
+        match_count <= MAX_MATCH_COUNT
+    };
+    let mut candidates: Vec<_> = candidates
+        .take(MAX_CANDIDATE_COUNT)
+        .take_while(fits_in_query)
+        .collect();
+    for candidate in candidates.iter_mut().skip(4) {
+        candidate.example_headers.truncate(1);
+    }
+    candidates
+}
+
+/// Returns a number that is equal for headers with the same set of fields and fragment state.
+#[inline]
+pub(crate) fn get_class(header: &PacketHeader) -> u16 {
+    let has_own_fields = matches!(
+        header.protocol,
+        protocol::TCP | protocol::UDP | protocol::ICMP | protocol::ICMPV6
+    );
+    u16::from_be_bytes([
+        header.attributes,
+        if has_own_fields { header.protocol } else { 0 },
+    ])
+}
+
+/// Returns the headers of each class, the largest class first.
+fn group_by_class<'a>(headers: &[&'a PacketHeader]) -> Vec<Vec<&'a PacketHeader>> {
+    let mut sorted = headers.to_vec();
+    sorted.sort_by_key(|header| get_class(header));
+    let mut groups: Vec<_> = sorted
+        .chunk_by(|left, right| get_class(left) == get_class(right))
+        .map(<[_]>::to_vec)
+        .collect();
+    groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
+    groups
+}
+
+fn select_headers<'a>(
+    headers: &[&'a PacketHeader],
+    predicate: impl Fn(&PacketHeader) -> bool,
+) -> Vec<&'a PacketHeader> {
+    headers
+        .iter()
+        .copied()
+        .filter(|header| predicate(header))
+        .collect()
+}
+
+fn count_distinct<K: Ord>(
+    headers: &[&PacketHeader],
+    get_key: impl Fn(&PacketHeader) -> K,
+) -> usize {
+    let mut keys: Vec<_> = headers.iter().map(|header| get_key(header)).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.len()
+}

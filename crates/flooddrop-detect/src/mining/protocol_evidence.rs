@@ -1,0 +1,214 @@
+//! What the protocols themselves say about traffic, without a baseline.
+
+use flooddrop_core::tcp_flags::{ACK, CWR, ECE, FIN, PSH, RST, SYN};
+use flooddrop_core::{Family, Fragment, PacketHeader, Prefix, protocol};
+
+use super::labeling::Labels;
+use super::{BaselineView, MiningInput, WeightedHeader, count_distinct, get_class};
+use crate::region::{RangeField, Region};
+use crate::thresholds::get_host_prefix;
+
+/// UDP services that answer a small request with a large reply, other than DNS and NTP.
+const REFLECTION_PORTS: [u16; 24] = [
+    17, 19, 69, 111, 137, 161, 177, 389, 427, 520, 623, 1434, 1900, 3283, 3702, 5093, 5351, 5353,
+    5683, 10001, 10074, 11211, 32414, 37810,
+];
+const DNS_PORT: u16 = 53;
+const NTP_PORT: u16 = 123;
+/// Packets of at least this IP length carry bulk data.
+const LARGE_LENGTH: u16 = 1000;
+const MIN_HEADER_COUNT: usize = 16;
+/// A transfer has at most about this many sources.
+const MAX_BULK_SOURCE_COUNT: usize = 40;
+
+/// A kind of packet that is suspicious in quantity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EvidenceKind {
+    /// TCP flags that no stack sends, or a SYN with no options or no window.
+    InvalidTcp,
+    /// A SYN, SYN-ACK or RST. Connections consist mostly of other packets.
+    Handshake,
+    /// A large reply from a service that is used for amplification.
+    Reflection,
+    /// A DNS reply beyond the classic size limit. Most replies to a resolver are smaller.
+    LargeDnsReply,
+}
+
+impl EvidenceKind {
+    const ALL: [Self; 4] = [
+        Self::InvalidTcp,
+        Self::Handshake,
+        Self::Reflection,
+        Self::LargeDnsReply,
+    ];
+
+    /// Returns whether packets of this kind are an abnormal share of `traffic` to `victim`.
+    fn is_abnormal_share(self, traffic: &[WeightedHeader], victim: &Prefix) -> bool {
+        let (is_comparable, min_percent): (fn(&PacketHeader) -> bool, u128) = match self {
+            Self::InvalidTcp | Self::Reflection => return true,
+            Self::Handshake => (|header| header.protocol == protocol::TCP, 40),
+            Self::LargeDnsReply => (
+                |header| header.protocol == protocol::UDP && header.src_port == DNS_PORT,
+                85,
+            ),
+        };
+        let (mut sample_count, mut total_weight, mut evident_weight) = (0, 0, 0);
+        for WeightedHeader { header, weight } in traffic {
+            if victim.covers(&get_host_prefix(header)) && is_comparable(header) {
+                sample_count += 1;
+                total_weight += u128::from(*weight);
+                evident_weight += if find_evidence(header) == Some(self) {
+                    u128::from(*weight)
+                } else {
+                    0
+                };
+            }
+        }
+        sample_count < MIN_HEADER_COUNT || evident_weight * 100 >= total_weight * min_percent
+    }
+}
+
+/// Returns what is suspicious about `header`.
+#[inline]
+pub(crate) fn find_evidence(header: &PacketHeader) -> Option<EvidenceKind> {
+    let ip_header_length = if header.family() == Family::V4 {
+        20
+    } else {
+        40
+    };
+    let transport_length = header.length.saturating_sub(ip_header_length);
+    if let Some(flags) = header.get_tcp_flags().map(|flags| flags & !(ECE | CWR)) {
+        let is_invalid = (flags & (SYN | FIN | RST)).count_ones() > 1
+            || flags & ACK == 0 && flags != SYN && flags != RST
+            || flags == SYN
+                && (transport_length <= 20 || header.tcp_window == 0 && header.ttl != 0);
+        return if is_invalid {
+            Some(EvidenceKind::InvalidTcp)
+        } else {
+            (flags & (SYN | RST) != 0).then_some(EvidenceKind::Handshake)
+        };
+    }
+    if header.protocol != protocol::UDP || !header.has_transport() {
+        return None;
+    }
+    match header.src_port {
+        DNS_PORT => (transport_length > 520).then_some(EvidenceKind::LargeDnsReply),
+        NTP_PORT => (transport_length > 128).then_some(EvidenceKind::Reflection),
+        port => REFLECTION_PORTS
+            .contains(&port)
+            .then_some(EvidenceKind::Reflection),
+    }
+}
+
+/// Headers of one kind that are an abnormal share of the traffic to one address or prefix.
+#[derive(Debug)]
+pub(super) struct EvidentFlood<'a> {
+    pub(super) kind: EvidenceKind,
+    pub(super) victim: Prefix,
+    pub(super) headers: Vec<&'a PacketHeader>,
+}
+
+/// Returns the floods with protocol evidence among `headers`.
+pub(super) fn find_evident_floods<'a>(
+    headers: &[&'a PacketHeader],
+    input: &MiningInput,
+) -> Vec<EvidentFlood<'a>> {
+    let mut floods = Vec::new();
+    for kind in EvidenceKind::ALL {
+        let mut evident =
+            super::select_headers(headers, |header| find_evidence(header) == Some(kind));
+        evident.sort_by_key(|header| get_host_prefix(header));
+        // Each busy address is a group, and the other addresses of each family are one.
+        let mut groups = vec![Vec::new(), Vec::new()];
+        for run in evident.chunk_by(|left, right| get_host_prefix(left) == get_host_prefix(right)) {
+            if run.len() >= MIN_HEADER_COUNT {
+                groups.push(run.to_vec());
+            } else {
+                groups[usize::from(run[0].family() == Family::V6)].extend(run);
+            }
+        }
+        for headers in groups
+            .into_iter()
+            .filter(|group| group.len() >= MIN_HEADER_COUNT)
+        {
+            let victim = Region::from_headers(&headers).get_destination();
+            if kind.is_abnormal_share(&input.site_traffic, &victim)
+                && kind.is_abnormal_share(&input.local_traffic, &victim)
+            {
+                floods.push(EvidentFlood {
+                    kind,
+                    victim,
+                    headers,
+                });
+            }
+        }
+    }
+    floods
+}
+
+/// Relabels bulk transfers as ordinary: large data packets from a few sources to one address.
+///
+/// A transfer's source, port, TTL and window are constant, so it is unlike the baseline. But they
+/// are constant in every connection, and so are no evidence of a flood.
+pub(super) fn exempt_bulk_transfers(labels: &mut Labels, baseline: &BaselineView) {
+    let get_service = |header: &&PacketHeader| {
+        (
+            get_class(header),
+            header.dst_addr,
+            header.dst_port.min(1024),
+        )
+    };
+    let mut large = super::select_headers(&labels.unusual, |header| {
+        header.length >= LARGE_LENGTH
+            && header.fragment() == Fragment::None
+            && header
+                .get_tcp_flags()
+                .is_none_or(|flags| flags & !(PSH | ECE | CWR) == ACK)
+            && find_evidence(header).is_none()
+    });
+    large.sort_by_key(get_service);
+    for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
+        let source_count = count_distinct(group, |header| header.src_addr);
+        if source_count > MAX_BULK_SOURCE_COUNT || source_count * 10 > group.len() * 9 {
+            continue;
+        }
+        let is_in_transfer = |header: &&PacketHeader| {
+            get_service(header) == get_service(&group[0])
+                && group.iter().any(|large| large.src_addr == header.src_addr)
+        };
+        let service_count = labels
+            .unusual
+            .iter()
+            .filter(|header| is_in_transfer(header))
+            .count();
+        if group.len() * 10 >= service_count * 7 && is_bulk_service(group, baseline) {
+            labels.ordinary.extend(
+                labels
+                    .unusual
+                    .extract_if(.., |header| is_in_transfer(header)),
+            );
+        }
+    }
+}
+
+/// Returns whether `headers` are TCP, or of a service that normally has packets of their length.
+fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
+    if headers[0].protocol == protocol::TCP {
+        return true;
+    }
+    let hull = Region::from_headers(headers);
+    let service = hull.build_service();
+    let same_length = service.with_range(RangeField::Length, hull.get_range(RangeField::Length));
+    let count_established = |region: &Region| {
+        baseline
+            .select_established(&super::baseline_view::select_samples(
+                &baseline.samples,
+                |header| region.contains_shape(header),
+            ))
+            .len()
+    };
+    RangeField::PORTS
+        .iter()
+        .any(|field| hull.get_range(*field).is_exact())
+        && count_established(&same_length) * 10 > count_established(&service)
+}

@@ -1,0 +1,108 @@
+//! Mines floods that are as old as the history, and so have no baseline to differ from.
+
+use flooddrop_core::{Fragment, PacketHeader, protocol};
+
+use super::baseline_view::{BaselineView, select_samples};
+use super::covering::Covering;
+use super::labeling::{Labels, label_headers};
+use super::partition::list_partitions;
+use super::protocol_evidence::{EvidenceKind, EvidentFlood, find_evidence, find_evident_floods};
+use super::{MiningInput, select_headers};
+use crate::query::{Candidate, Comparison};
+use crate::thresholds::get_host_prefix;
+
+/// Once the history is this long, what has been in it from the start is taken as legitimate.
+pub(crate) const START_UP_FLOOD_MS: u64 = 60_000;
+
+/// Returns candidates for the floods with protocol evidence. If `has_history`, only for those that
+/// the history has no time without.
+pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> Vec<Candidate> {
+    let shared: Vec<_> = input
+        .site_traffic
+        .iter()
+        .map(|weighted| weighted.header)
+        .collect();
+    let mut floods = find_evident_floods(&shared, input);
+    floods.retain(|flood| !has_history || is_as_old_as_history(flood, input));
+    if floods.is_empty() {
+        return Vec::new();
+    }
+    let is_victim =
+        |flood: &EvidentFlood, header: &PacketHeader| flood.victim.covers(&get_host_prefix(header));
+    let all_headers = input
+        .baseline
+        .samples
+        .iter()
+        .map(|sample| sample.header)
+        .chain(shared.iter().copied());
+    let bystanders = BaselineView::from_established(
+        all_headers.filter(|header| !floods.iter().any(|flood| is_victim(flood, header))),
+    );
+
+    let mut headers: Vec<_> = floods
+        .iter()
+        .flat_map(|flood| remove_legitimate_headers(flood, &bystanders))
+        .collect();
+    // Large replies arrive in fragments, of which only the first has a port.
+    let fragmented: Vec<_> = floods
+        .iter()
+        .filter(|flood| {
+            flood.kind != EvidenceKind::Handshake && flood.headers[0].protocol == protocol::UDP
+        })
+        .collect();
+    headers.extend(select_headers(&shared, |header| {
+        header.fragment() == Fragment::Later
+            && header.protocol == protocol::UDP
+            && fragmented.iter().any(|flood| is_victim(flood, header))
+    }));
+    let mut covering = Covering::new(&bystanders, &[], input.is_protected);
+    covering.cover_headers(&headers, Comparison::NoBaseline);
+    covering.into_candidates()
+}
+
+/// Returns whether `flood` had about its present share, or was rising, when the history began.
+fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
+    let is_in_flood = |header: &PacketHeader| {
+        flood.victim.contains(header.family(), header.dst_addr)
+            && find_evidence(header) == Some(flood.kind)
+    };
+    let baseline = &input.baseline;
+    let mut samples = select_samples(&baseline.samples, is_in_flood);
+    samples.retain(|sample| sample.remote_weight.is_none());
+    let early_total = baseline.totals.count_oldest(baseline.find_onset(&samples));
+    let early_count = baseline.select_established(&samples).len();
+    let current_count = input
+        .local_traffic
+        .iter()
+        .filter(|weighted| is_in_flood(weighted.header))
+        .count();
+    let current_share = current_count as f64 / input.local_traffic.len().max(1) as f64;
+    let is_steady =
+        current_count > 0 && early_count as f64 >= 0.6 * current_share * early_total as f64;
+    early_count >= 3 && (is_steady || early_total * 8 <= baseline.count_local_samples())
+}
+
+/// Returns the headers of `flood` without the victim's legitimate packets of the same kind.
+fn remove_legitimate_headers<'a>(
+    flood: &EvidentFlood<'a>,
+    bystanders: &BaselineView,
+) -> Vec<&'a PacketHeader> {
+    let mut labels = Labels::default();
+    label_headers(&flood.headers, bystanders, &mut labels);
+    if !labels.ordinary.is_empty() && labels.unusual.len() >= labels.ordinary.len() {
+        return labels.unusual;
+    }
+    let mut headers = flood.headers.clone();
+    // With nothing to compare with, the flood is taken to be the dense majority.
+    while matches!(
+        flood.kind,
+        EvidenceKind::Handshake | EvidenceKind::LargeDnsReply
+    ) && let Some(partition) = list_partitions(&headers, flood.headers.len() * 2 / 3)
+        .into_iter()
+        .filter(|partition| partition.gain_bits > 2.0 * headers.len() as f64)
+        .max_by(|left, right| left.gain_bits.total_cmp(&right.gain_bits))
+    {
+        headers = partition.cluster;
+    }
+    headers
+}

@@ -1,0 +1,150 @@
+//! One server's latest samples, which give current rates.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flooddrop_core::{Match, MonotonicTime, PacketHeader};
+
+use crate::decision::MatchEstimate;
+use crate::region::Region;
+use crate::volume::{Volume, convert_to_millis};
+
+/// The intervals over which rates are measured. A large flood is significant in the shortest, and
+/// one at the threshold, or with few samples, in a longer one.
+pub(crate) const WINDOWS: [Duration; 4] = [
+    Duration::from_millis(40),
+    Duration::from_millis(160),
+    Duration::from_millis(640),
+    Duration::from_millis(2560),
+];
+const LONGEST_WINDOW: Duration = WINDOWS[WINDOWS.len() - 1];
+const CAPACITY: usize = 16_384;
+/// A longer pause is an interruption of the traffic, not an exporter's batch interval.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(1200);
+pub(crate) const EXAMPLE_HEADER_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecentSample {
+    pub(crate) header: PacketHeader,
+    /// Whether a drop rule matches the header.
+    pub(crate) is_dropped: bool,
+    weight: u32,
+    time: MonotonicTime,
+}
+
+impl RecentSample {
+    #[inline]
+    pub(crate) fn get_volume(&self) -> Volume {
+        Volume::from_sample(&self.header, self.weight.into())
+    }
+}
+
+/// The samples of the longest window, passed or dropped, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct RecentSamples {
+    samples: VecDeque<RecentSample>,
+    /// The longest recent pause between samples, and when it ended.
+    batch_interval: (Duration, MonotonicTime),
+}
+
+impl RecentSamples {
+    #[inline]
+    pub(crate) fn add_sample(
+        &mut self,
+        now: MonotonicTime,
+        header: &PacketHeader,
+        weight: u32,
+        is_dropped: bool,
+    ) {
+        let pause = self
+            .samples
+            .back()
+            .map_or(Duration::ZERO, |newest| now - newest.time);
+        let (interval, measured_at) = self.batch_interval;
+        if pause <= MAX_BATCH_INTERVAL
+            && (pause >= interval || now - measured_at > MAX_BATCH_INTERVAL)
+        {
+            self.batch_interval = (pause, now);
+        }
+        let expiry = now - LONGEST_WINDOW;
+        while self.samples.len() >= CAPACITY
+            || self
+                .samples
+                .front()
+                .is_some_and(|oldest| oldest.time < expiry)
+        {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(RecentSample {
+            header: *header,
+            is_dropped,
+            weight,
+            time: now,
+        });
+    }
+
+    /// Returns the samples of the last `window`, and the interval whose traffic they stand for.
+    ///
+    /// An exporter may send a second's samples at once. The interval includes the longest recent
+    /// pause, so that a batch is not mistaken for a high rate.
+    pub(crate) fn select_window(
+        &self,
+        now: MonotonicTime,
+        window: Duration,
+    ) -> (impl Iterator<Item = &RecentSample> + Clone, Duration) {
+        let start = self
+            .samples
+            .partition_point(|sample| now - sample.time >= window);
+        let covered = match self.samples.front() {
+            Some(oldest) if self.samples.len() == CAPACITY => window.min(now - oldest.time),
+            _ => window,
+        };
+        (self.samples.range(start..), covered + self.batch_interval.0)
+    }
+
+    /// Records that a new drop rule covers `region`.
+    pub(crate) fn mark_dropped(&mut self, region: &Region) {
+        for sample in &mut self.samples {
+            sample.is_dropped |= region.contains(&sample.header);
+        }
+    }
+
+    pub(crate) fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
+        let (samples, window) = self.select_window(now, LONGEST_WINDOW);
+        let oldest_age = samples
+            .clone()
+            .next()
+            .map_or(window, |oldest| now - oldest.time);
+        let window = window.min(oldest_age + self.batch_interval.0);
+        let matching = samples
+            .clone()
+            .filter(|sample| matcher.matches(&sample.header));
+        let passed = matching.clone().filter(|sample| !sample.is_dropped);
+        let total = samples
+            .map(RecentSample::get_volume)
+            .sum::<Volume>()
+            .to_rate(window);
+        let rate = matching
+            .clone()
+            .map(RecentSample::get_volume)
+            .sum::<Volume>()
+            .to_rate(window);
+        MatchEstimate {
+            window_ms: convert_to_millis(window),
+            sample_count: total.sample_count,
+            matched_sample_count: rate.sample_count,
+            total_pps: total.packets,
+            matched_pps: rate.packets,
+            matched_bps: rate.bits,
+            newly_matched_pps: passed
+                .map(RecentSample::get_volume)
+                .sum::<Volume>()
+                .to_rate(window)
+                .packets,
+            example_headers: matching
+                .take(EXAMPLE_HEADER_COUNT)
+                .map(|sample| sample.header)
+                .collect(),
+        }
+    }
+}

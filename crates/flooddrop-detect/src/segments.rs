@@ -1,0 +1,221 @@
+//! Baseline counts by age, and the change point that separates established traffic from new.
+//!
+//! A slow ramp enters the baseline long before it reaches the threshold. No fixed lag excludes
+//! every ramp, so each match gets its own: the baseline ends where the match's share starts to rise.
+
+use serde::{Deserialize, Serialize};
+
+use crate::volume::scale_count;
+
+pub(crate) const SEGMENT_COUNT: usize = 16;
+/// The segments that give a destination's normal rate: the oldest third of the history.
+pub(crate) const OLD_SEGMENT_COUNT: usize = 5;
+/// Traffic that has passed for this long is established.
+pub(crate) const MAX_RAMP_MS: u64 = 600_000;
+
+/// Where each segment ends, in thousandths of the history before the lag. Segments are short at
+/// both ends, because a flood may have begun just now, or just after the history did.
+const SEGMENT_END_PERMILLE: [u64; SEGMENT_COUNT] = [
+    1000, 950, 890, 820, 730, 620, 500, 380, 270, 180, 110, 60, 30, 12, 4, 0,
+];
+
+/// The fractional bits of a fixed-point logarithm.
+const FRACTION_BITS: u32 = 24;
+/// The log-likelihood ratio, in bits, above which a rise is taken as real.
+const CHANGE_POINT_BITS: i128 = 10;
+/// The same for the first, sparse samples of a ramp whose later rise is certain.
+const RAMP_START_BITS: i128 = 3;
+
+/// Returns the least age of each segment's samples, oldest segment first, for a history that began
+/// `span_ms` ago. Younger samples than the last segment's are not in the baseline.
+pub(crate) fn list_segment_ages(span_ms: u64) -> [u64; SEGMENT_COUNT] {
+    let span_ms = span_ms.min(MAX_RAMP_MS);
+    let lag_ms = (span_ms / 5).min(1000);
+    let first_segment_ms = (span_ms / 25).max(1000);
+    let rest_ms = span_ms.saturating_sub(first_segment_ms + lag_ms);
+    SEGMENT_END_PERMILLE.map(|permille| lag_ms + rest_ms * permille / 1000)
+}
+
+/// A number of samples and their total weight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub(crate) sample_count: u32,
+    pub(crate) packets: u64,
+}
+
+impl Count {
+    fn saturating_add(self, other: Self) -> Self {
+        Self {
+            sample_count: self.sample_count.saturating_add(other.sample_count),
+            packets: self.packets.saturating_add(other.packets),
+        }
+    }
+}
+
+/// Counts per segment, oldest first, without trailing empty segments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentCounts(Vec<Count>);
+
+impl SegmentCounts {
+    #[inline]
+    pub(crate) fn add_sample(&mut self, segment: u8, weight: u32) {
+        self.add_count(
+            segment.into(),
+            Count {
+                sample_count: 1,
+                packets: weight.into(),
+            },
+        );
+    }
+
+    #[inline]
+    fn add_count(&mut self, segment: usize, count: Count) {
+        if self.0.len() <= segment {
+            self.0.resize(segment + 1, Count::default());
+        }
+        self.0[segment] = self.0[segment].saturating_add(count);
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for (segment, count) in other.0.iter().enumerate() {
+            self.add_count(segment, *count);
+        }
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.0.len() <= SEGMENT_COUNT
+    }
+
+    /// Returns the sum over the oldest `segment_count` segments.
+    pub(crate) fn sum_oldest(&self, segment_count: usize) -> Count {
+        self.0
+            .iter()
+            .take(segment_count)
+            .copied()
+            .fold(Count::default(), Count::saturating_add)
+    }
+
+    /// Returns the number of samples in the oldest `segment_count` segments.
+    pub(crate) fn count_oldest(&self, segment_count: usize) -> u64 {
+        self.sum_oldest(segment_count).sample_count.into()
+    }
+
+    /// Returns the number of segments before these counts' share of `totals` began to rise.
+    pub(crate) fn find_onset(&self, totals: &Self) -> usize {
+        let mut end = SEGMENT_COUNT;
+        while let Some((bits, onset)) = self.find_rise(totals, end) {
+            if bits >= CHANGE_POINT_BITS << FRACTION_BITS {
+                end = onset;
+                continue;
+            }
+            let kept_percent =
+                scale_count(totals.count_oldest(onset), 100, totals.count_oldest(end));
+            let is_ramp_start = end < SEGMENT_COUNT
+                && bits >= RAMP_START_BITS << FRACTION_BITS
+                && kept_percent >= 65;
+            return if is_ramp_start { onset } else { end };
+        }
+        end
+    }
+
+    /// Returns the log-likelihood ratio and the position of the most likely fourfold rise among
+    /// the oldest `end` segments.
+    fn find_rise(&self, totals: &Self, end: usize) -> Option<(i128, usize)> {
+        let (matched, total) = (self.count_oldest(end), totals.count_oldest(end));
+        let evaluate_onset = |onset| {
+            let (early_matched, early_total) =
+                (self.count_oldest(onset), totals.count_oldest(onset));
+            let (late_matched, late_total) = (matched - early_matched, total - early_total);
+            let is_rise = late_total > 0
+                && u128::from(late_matched * early_total)
+                    > 4 * u128::from(early_matched * late_total);
+            is_rise.then(|| {
+                let bits = compute_log_likelihood(early_matched, early_total)
+                    + compute_log_likelihood(late_matched, late_total)
+                    - compute_log_likelihood(matched, total);
+                (bits, onset)
+            })
+        };
+        (1..end)
+            .filter(|_| matched > 0)
+            .filter_map(evaluate_onset)
+            .max()
+    }
+}
+
+/// Returns `matched * log2(matched / total)` in fixed point.
+fn compute_log_likelihood(matched: u64, total: u64) -> i128 {
+    i128::from(matched) * (compute_log2(matched) - compute_log2(total))
+}
+
+/// Returns `log2(max(value, 1))` in fixed point. Every server must reach the same decision, and
+/// floating-point logarithms differ between math libraries.
+fn compute_log2(value: u64) -> i128 {
+    let exponent = value.max(1).ilog2();
+    let mut mantissa = u128::from(value.max(1)) << 62 >> exponent;
+    let mut logarithm = i128::from(exponent);
+    for _ in 0..FRACTION_BITS {
+        mantissa = (mantissa * mantissa) >> 62;
+        let is_bit_set = mantissa >> 63 != 0;
+        mantissa >>= u8::from(is_bit_set);
+        logarithm = logarithm << 1 | i128::from(is_bit_set);
+    }
+    logarithm
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_counts(sample_counts: [u32; SEGMENT_COUNT]) -> SegmentCounts {
+        SegmentCounts(
+            sample_counts
+                .map(|sample_count| Count {
+                    sample_count,
+                    packets: 0,
+                })
+                .to_vec(),
+        )
+    }
+
+    fn find_onset(sample_counts: [u32; SEGMENT_COUNT]) -> usize {
+        build_counts(sample_counts).find_onset(&build_counts([50_000; SEGMENT_COUNT]))
+    }
+
+    #[test]
+    fn fixed_point_logarithm_matches_floating_point() {
+        for value in [1, 2, 3, 1000, 123_456_789, u64::MAX] {
+            let actual = compute_log2(value) as f64 / f64::from(1 << FRACTION_BITS);
+            assert!(
+                (actual - (value as f64).log2()).abs() < 1e-6,
+                "log2({value}) = {actual}"
+            );
+        }
+    }
+
+    #[test]
+    fn steady_flow_has_no_onset() {
+        assert_eq!(
+            find_onset([0, 3, 1, 2, 4, 0, 2, 2, 1, 3, 5, 2, 0, 1, 3, 2]),
+            SEGMENT_COUNT
+        );
+    }
+
+    #[test]
+    fn onset_of_a_ramp_precedes_its_first_samples() {
+        assert_eq!(
+            find_onset([
+                0, 0, 0, 0, 0, 3, 40, 90, 140, 190, 240, 290, 340, 390, 440, 490
+            ]),
+            5
+        );
+    }
+
+    #[test]
+    fn small_flow_stays_in_the_baseline_when_it_surges() {
+        assert_eq!(
+            find_onset([2, 1, 3, 2, 2, 1, 3, 2, 2, 2, 400, 900, 900, 900, 900, 900]),
+            10
+        );
+    }
+}

@@ -1,0 +1,149 @@
+//! What the servers of a site exchange in each round.
+
+use flooddrop_core::{MergeableSummary, ServerId, ValueError};
+use serde::{Deserialize, Serialize};
+
+use crate::baseline::SiteRate;
+use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, MAX_ENTRY_COUNT, MAX_SAMPLE_BYTES};
+use crate::query::{Query, QueryKind, Tally};
+
+const FORMAT_VERSION: u8 = 1;
+/// One proposed and one counted query of each kind.
+const MAX_INQUIRY_COUNT: usize = 8;
+
+/// A server's claim to the mining duty of one round. The highest claim wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct MinerClaim {
+    /// Whether the server's history is among the site's longest and largest.
+    pub(crate) has_full_history: bool,
+    /// The rendezvous score for this round.
+    pub(crate) score: u16,
+    pub(crate) server: ServerId,
+}
+
+/// Identifies a query by its origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct QueryId {
+    pub(crate) kind: QueryKind,
+    pub(crate) round: u64,
+    pub(crate) author: ServerId,
+}
+
+/// A query in one of its two rounds: it is proposed in the first, and counted in the second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    pub(crate) id: QueryId,
+    /// Only the author sends the query. It does so in both rounds, so that a server that missed
+    /// the first can still decide.
+    pub(crate) query: Option<Query>,
+    /// Present in the second round.
+    pub(crate) tally: Option<Tally>,
+}
+
+impl Inquiry {
+    /// A summary has one inquiry per slot: the one with the highest ID.
+    fn get_slot(&self) -> (QueryKind, bool) {
+        (self.id.kind, self.tally.is_none())
+    }
+
+    fn merge(&mut self, other: &Self) {
+        if other.id > self.id {
+            self.clone_from(other);
+        } else if other.id == self.id {
+            if other.query > self.query {
+                self.query.clone_from(&other.query);
+            }
+            if let Some((tally, other)) = self.tally.as_mut().zip(other.tally.as_ref()) {
+                tally.merge(other);
+            }
+        }
+    }
+}
+
+/// One server's contribution to a round, or the merge of several.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) contributor_count: u32,
+    /// The sum of the servers' rates of traffic that no drop rule matches.
+    pub(crate) passed_pps: u64,
+    pub(crate) site_rate: SiteRate,
+    pub(crate) max_history_length: u32,
+    pub(crate) max_history_span_ms: u64,
+    pub(crate) miner: MinerClaim,
+    /// The size to which [`MergeableSummary::compact`] reduces `headers`.
+    pub(crate) header_byte_limit: u16,
+    /// The headers that passed since the previous round.
+    pub(crate) headers: HeaderSample,
+    /// Sorted by slot.
+    pub(crate) inquiries: Vec<Inquiry>,
+}
+
+impl Summary {
+    pub(crate) fn add_inquiry(&mut self, inquiry: &Inquiry) {
+        match self
+            .inquiries
+            .binary_search_by_key(&inquiry.get_slot(), Inquiry::get_slot)
+        {
+            Ok(index) => self.inquiries[index].merge(inquiry),
+            Err(index) => self.inquiries.insert(index, inquiry.clone()),
+        }
+    }
+
+    fn is_valid(&self) -> bool {
+        self.headers.entries().len() <= MAX_ENTRY_COUNT
+            && self.inquiries.len() <= MAX_INQUIRY_COUNT
+            && self
+                .inquiries
+                .is_sorted_by(|left, right| left.get_slot() < right.get_slot())
+            && self.inquiries.iter().all(|inquiry| {
+                inquiry.query.as_ref().is_none_or(Query::is_valid)
+                    && inquiry.tally.as_ref().is_none_or(Tally::is_valid)
+            })
+    }
+}
+
+impl MergeableSummary for Summary {
+    fn merge(&mut self, other: &Self) {
+        self.contributor_count = self
+            .contributor_count
+            .saturating_add(other.contributor_count);
+        self.passed_pps = self.passed_pps.saturating_add(other.passed_pps);
+        self.site_rate = self.site_rate.max(other.site_rate);
+        self.max_history_length = self.max_history_length.max(other.max_history_length);
+        self.max_history_span_ms = self.max_history_span_ms.max(other.max_history_span_ms);
+        self.miner = self.miner.max(other.miner);
+        self.header_byte_limit = self.header_byte_limit.max(other.header_byte_limit);
+        self.headers.merge(&other.headers);
+        for inquiry in &other.inquiries {
+            self.add_inquiry(inquiry);
+        }
+    }
+
+    fn compact(&mut self) {
+        let max_bytes =
+            usize::from(self.header_byte_limit).clamp(IDLE_SAMPLE_BYTES, MAX_SAMPLE_BYTES);
+        self.headers.shrink_to_bytes(IDLE_SAMPLE_BYTES, max_bytes);
+    }
+
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.push(FORMAT_VERSION);
+        postcard::to_extend(self, buffer).expect("every sequence has a known length");
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, ValueError> {
+        let [FORMAT_VERSION, body @ ..] = bytes else {
+            return Err(ValueError::new(format!(
+                "the summary does not start with format version {FORMAT_VERSION}"
+            )));
+        };
+        let summary: Self = postcard::from_bytes_exact(body)
+            .map_err(|error| ValueError::new(format!("the summary is malformed: {error}")))?;
+        if summary.is_valid() {
+            Ok(summary)
+        } else {
+            Err(ValueError::new(
+                "the summary has an oversized list or an inconsistent query",
+            ))
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Decides which candidates become rules: a pure integer function of a merged tally and the policy.
+
+use flooddrop_core::{Action, Evidence, Field, Prefix};
+
+use crate::collateral::{Collateral, CountedCandidate};
+use crate::counting::UNMATCHED_WINDOW_INDEX;
+use crate::decision::NewRule;
+use crate::query::Comparison;
+use crate::recent::WINDOWS;
+use crate::region::join_prefixes;
+use crate::thresholds::Thresholds;
+use crate::volume::{Volume, convert_to_millis, scale_count};
+
+/// Excess at the threshold must get a rule, and excess below this percentage of it must not.
+pub(crate) const NO_RULE_LOAD_PERCENT: u64 = 50;
+/// The least measured load of a flood: about midway between the two on a logarithmic scale.
+const MIN_LOAD_PERCENT: u64 = 68;
+/// The standard deviations by which the load must exceed [`NO_RULE_LOAD_PERCENT`]. The test is
+/// repeated many times a second, hence the high value.
+const LOAD_Z_SCORE: u64 = 5;
+/// No attack rests on fewer samples, whatever their weight.
+pub(crate) const MIN_ATTACK_SAMPLE_COUNT: u64 = 24;
+/// No rule rests on fewer samples of its own.
+const MIN_RULE_SAMPLE_COUNT: u64 = 5;
+/// A smaller part of an attack than 1 in this many gets no rule, unless it is a flood by itself.
+const MAX_ATTACK_TO_RULE_RATIO: u64 = 2000;
+/// A rule matches at least this many times the traffic that it matched in the baseline.
+const MIN_GROWTH_RATIO: u64 = 8;
+
+/// The accepted candidates of one victim.
+#[derive(Debug)]
+pub(crate) struct Mitigation {
+    pub(crate) victim: Prefix,
+    pub(crate) excess: Volume,
+    pub(crate) rules: Vec<NewRule>,
+}
+
+/// Returns whether the baseline contradicts a candidate, so that its counterexamples are of use.
+pub(crate) fn is_contradicted(counted: &CountedCandidate) -> bool {
+    let has_collateral = || {
+        !counted
+            .estimate_collateral()
+            .is_acceptable(&Collateral::default())
+    };
+    match counted.candidate.comparison {
+        Comparison::Site => has_collateral() || counted.resembles_ordinary_service(),
+        Comparison::Destination => has_collateral(),
+        Comparison::NoBaseline => false,
+    }
+}
+
+/// Accepts the candidates that the baseline allows, where together they exceed the threshold.
+pub(crate) fn judge_signatures(
+    candidates: &[CountedCandidate],
+    thresholds: &Thresholds,
+) -> Vec<Mitigation> {
+    let (contradicted, mut allowed): (Vec<_>, Vec<_>) =
+        candidates.iter().copied().partition(is_contradicted);
+    allowed.retain(|counted| {
+        thresholds.is_protected(&counted.candidate.destination)
+            && find_significant_window(counted).is_some()
+            && !contradicted
+                .iter()
+                .any(|larger| may_be_part_of(counted, larger))
+    });
+    let is_linked = |left: &CountedCandidate, right: &CountedCandidate| {
+        let (left, right) = (left.candidate, right.candidate);
+        left.vector_id == right.vector_id || left.aggregate.overlaps(&right.aggregate)
+    };
+    group_linked(allowed, is_linked)
+        .iter()
+        .filter_map(|attack| judge_attack(attack, thresholds))
+        .collect()
+}
+
+/// Returns the connected components of `items` under `is_linked`, each in its original order.
+pub(crate) fn group_linked<T>(items: Vec<T>, is_linked: impl Fn(&T, &T) -> bool) -> Vec<Vec<T>> {
+    let mut labels: Vec<_> = (0..items.len()).collect();
+    for (index, item) in items.iter().enumerate() {
+        for (earlier_index, earlier) in items[..index].iter().enumerate() {
+            let (kept, replaced) = (labels[earlier_index], labels[index]);
+            if kept != replaced && is_linked(earlier, item) {
+                labels
+                    .iter_mut()
+                    .filter(|label| **label == replaced)
+                    .for_each(|label| *label = kept);
+            }
+        }
+    }
+    let mut groups: Vec<Vec<T>> = labels.iter().map(|_| Vec::new()).collect();
+    for (item, label) in items.into_iter().zip(labels) {
+        groups[label].push(item);
+    }
+    groups.retain(|group| !group.is_empty());
+    groups
+}
+
+/// Returns whether `counted` may be a rare kind of packet in a small flow that surges, the bulk of
+/// which is `contradicted`. Mining settles that once it has the counterexamples.
+fn may_be_part_of(counted: &CountedCandidate, contradicted: &CountedCandidate) -> bool {
+    let get_protocol = |counted: &CountedCandidate| {
+        counted
+            .candidate
+            .matches
+            .first()
+            .map(|matcher| matcher.get_range(Field::Protocol))
+    };
+    let get_rate = |counted: &CountedCandidate| counted.counts.matched_rates[WINDOWS.len() - 1];
+    let excess_pps = get_rate(contradicted).packets.saturating_sub(
+        contradicted
+            .estimate_collateral()
+            .rate_pps
+            .saturating_mul(2),
+    );
+    !contradicted.candidate.is_refined
+        && counted
+            .candidate
+            .destination
+            .overlaps(&contradicted.candidate.destination)
+        && get_protocol(counted) == get_protocol(contradicted)
+        && get_rate(counted).packets < excess_pps
+}
+
+fn get_collateral(counted: &CountedCandidate) -> Collateral {
+    match counted.candidate.comparison {
+        Comparison::NoBaseline => Collateral::default(),
+        Comparison::Site | Comparison::Destination => counted.estimate_collateral(),
+    }
+}
+
+/// Returns the shortest window in which the candidate matches far more than in the baseline.
+fn find_significant_window(counted: &CountedCandidate) -> Option<usize> {
+    let min_pps = get_collateral(counted)
+        .rate_pps
+        .saturating_mul(MIN_GROWTH_RATIO);
+    let mut rates = counted.counts.matched_rates.iter();
+    rates.position(|rate| rate.sample_count >= MIN_RULE_SAMPLE_COUNT && rate.packets >= min_pps)
+}
+
+/// Returns whether `rate` is a flood at `destination`, by a Poisson test against half the threshold.
+fn is_flood(rate: Volume, destination: &Prefix, thresholds: &Thresholds) -> bool {
+    let load_percent = thresholds.get_load_percent(rate, destination);
+    let expected_count = scale_count(rate.sample_count, NO_RULE_LOAD_PERCENT, load_percent);
+    load_percent >= MIN_LOAD_PERCENT
+        && rate.sample_count >= MIN_ATTACK_SAMPLE_COUNT
+        && rate.sample_count - expected_count >= LOAD_Z_SCORE * (expected_count.isqrt() + 1)
+}
+
+/// Returns the rate that existing rules drop at the aggregates of `attack`, counting each once.
+fn sum_dropped_rates(attack: &[CountedCandidate]) -> Volume {
+    let mut rates: Vec<_> = attack
+        .iter()
+        .map(|counted| (counted.candidate.aggregate, counted.counts.dropped_rate))
+        .collect();
+    rates.sort_unstable();
+    rates.dedup_by(|(next, _), (previous, _)| previous.covers(next));
+    rates.into_iter().map(|(_, rate)| rate).sum()
+}
+
+fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<Mitigation> {
+    let victim = attack
+        .iter()
+        .map(|counted| counted.candidate.aggregate)
+        .reduce(join_prefixes)?;
+    let dropped_rate = sum_dropped_rates(attack);
+    let excess_rates: [Volume; WINDOWS.len()] = std::array::from_fn(|window_index| {
+        let rates = attack
+            .iter()
+            .map(|counted| counted.counts.matched_rates[window_index]);
+        rates.chain([dropped_rate]).sum()
+    });
+    let mut mitigation = Mitigation {
+        victim,
+        excess: Volume::default(),
+        rules: Vec::new(),
+    };
+    let mut accepted: Vec<(Prefix, Collateral)> = Vec::new();
+    for counted in attack {
+        let destination = counted.candidate.destination;
+        let Some(window_index) = excess_rates
+            .iter()
+            .position(|rate| is_flood(*rate, &destination, thresholds))
+        else {
+            continue;
+        };
+        let excess = excess_rates[window_index];
+        let window_index = window_index.max(find_significant_window(counted)?);
+        let rate = counted.counts.matched_rates[window_index];
+        let is_negligible = rate.packets < excess.packets / MAX_ATTACK_TO_RULE_RATIO
+            && thresholds.get_load_percent(rate.scale_by(10, 1), &destination) == 0;
+        let collateral = get_collateral(counted);
+        if is_negligible || !collateral.is_acceptable(&sum_collateral(&accepted, &destination)) {
+            continue;
+        }
+        accepted.push((destination, collateral));
+        mitigation.excess = excess;
+        let limits = thresholds.resolve_destination(&destination);
+        let window_ms = convert_to_millis(WINDOWS[window_index]);
+        let unmatched_count = scale_count(
+            counted.counts.unmatched_rate.sample_count,
+            window_ms,
+            convert_to_millis(WINDOWS[UNMATCHED_WINDOW_INDEX]),
+        );
+        let evidence = Evidence {
+            window_ms: u32::try_from(window_ms).unwrap_or(u32::MAX),
+            sample_count: rate.sample_count.saturating_add(unmatched_count),
+            matched_sample_count: rate.sample_count,
+            ..counted.build_evidence(victim, excess, &limits, &collateral)
+        };
+        mitigation.rules.extend(build_rules(counted, &evidence));
+    }
+    (!mitigation.rules.is_empty()).then_some(mitigation)
+}
+
+/// Returns the collateral of the `accepted` candidates at the site and at `destination`.
+fn sum_collateral(accepted: &[(Prefix, Collateral)], destination: &Prefix) -> Collateral {
+    let mut total = Collateral::default();
+    for (prefix, collateral) in accepted {
+        total.site_ppm += collateral.site_ppm;
+        if prefix.overlaps(destination) {
+            total.destination_ppm += collateral.destination_ppm;
+        }
+    }
+    total
+}
+
+fn build_rules(counted: &CountedCandidate, evidence: &Evidence) -> Vec<NewRule> {
+    let valid_matches = counted
+        .candidate
+        .matches
+        .iter()
+        .filter(|matcher| matcher.validate().is_ok());
+    valid_matches
+        .map(|matcher| {
+            let mut evidence = evidence.clone();
+            evidence
+                .example_headers
+                .retain(|header| matcher.matches(header));
+            NewRule {
+                matcher: matcher.clone(),
+                action: Action::Drop,
+                evidence,
+            }
+        })
+        .collect()
+}
+
+/// Accepts the wider replacements for existing rules that the baseline allows.
+pub(crate) fn judge_consolidation(
+    candidates: &[CountedCandidate],
+    thresholds: &Thresholds,
+) -> Vec<NewRule> {
+    let mut rules = Vec::new();
+    let mut accepted = Vec::new();
+    for counted in candidates {
+        let (destination, victim) = (counted.candidate.destination, counted.candidate.aggregate);
+        let (collateral, rate) = (counted.estimate_collateral(), counted.counts.dropped_rate);
+        if thresholds.is_protected(&destination)
+            && rate.sample_count >= MIN_RULE_SAMPLE_COUNT
+            && collateral.is_acceptable(&sum_collateral(&accepted, &destination))
+        {
+            accepted.push((destination, collateral));
+            let limits = thresholds.resolve_destination(&destination);
+            let evidence = Evidence {
+                sample_count: rate.sample_count,
+                matched_sample_count: rate.sample_count,
+                ..counted.build_evidence(victim, rate, &limits, &collateral)
+            };
+            rules.extend(build_rules(counted, &evidence));
+        }
+    }
+    rules
+}
