@@ -79,6 +79,11 @@ impl Collection {
     pub(super) fn solicit_missing<S: MergeableSummary>(&mut self, context: &mut Context<S>) {
         let round = context.clock.round();
         let members: Vec<_> = context.list_missing_members().collect();
+        tracing::debug!(
+            round,
+            missing_count = members.len(),
+            "contributions solicited"
+        );
         for member in members {
             let missing = context.inbox.missing_fragments(round, member);
             context.send_round_message(member, round, RoundMessage::Solicit(missing));

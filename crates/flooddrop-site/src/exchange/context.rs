@@ -145,6 +145,13 @@ impl<S: MergeableSummary> Context<S> {
         self.transport.counters.rounds_completed += 1;
         let contributor_count = merge.contributors.len();
         let member_count = self.membership.member_count().max(contributor_count);
+        tracing::debug!(
+            round,
+            contributor_count,
+            merged_bytes = merge.encoded_summary.len(),
+            fragment_count,
+            "round closed"
+        );
         self.events.push_back(SiteEvent::Merged {
             round,
             summary,
@@ -164,6 +171,7 @@ impl<S: MergeableSummary> Context<S> {
         self.membership
             .run_maintenance(self.now, &mut self.transport);
         self.clock.open_round(round, self.now);
+        tracing::debug!(round, "round opened");
         self.events
             .push_back(SiteEvent::ContributionRequested { round });
     }
