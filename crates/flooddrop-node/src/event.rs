@@ -1,0 +1,135 @@
+//! The changes that a server applies. Filter changes are derived from events, so the two agree.
+
+use std::sync::Arc;
+
+use flooddrop_core::{Author, FilterChange, Mode, Policy, Prefix, Revision, RuleId, ServerId};
+use flooddrop_log::{EncodedRule, Refusal, Suppression};
+
+/// A rule as this server's filter holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EnforcedRule {
+    /// The rule.
+    pub rule: EncodedRule,
+    /// Whether an override or the collateral guard keeps this rule from dropping.
+    pub is_observed: bool,
+}
+
+/// The mode of every destination at this server, after the policy and the overrides.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DestinationModes {
+    /// The mode of destinations outside `prefixes`.
+    pub default: Mode,
+    /// Modes by destination prefix. The longest wins.
+    pub prefixes: Vec<(Prefix, Mode)>,
+}
+
+/// A change that creates or ends no rule. The API shows each as a `policy` event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PolicyChange {
+    /// The policy was replaced.
+    Replaced {
+        /// The new policy.
+        policy: Arc<Policy>,
+        /// Who replaced it.
+        author: Author,
+        /// The modes that result at this server.
+        modes: DestinationModes,
+    },
+    /// An override of all dropping was set or cleared.
+    Modes(DestinationModes),
+    /// An override or the collateral guard changed [`EnforcedRule::is_observed`].
+    RuleMode(EnforcedRule),
+    /// An operator withdrew a local rule of some site.
+    SuppressionStarted(Suppression),
+    /// The suppression for this withdrawn rule was cleared or has expired.
+    SuppressionEnded(RuleId),
+    /// A server's credential was revoked (`true`) or reinstated (`false`).
+    Revocation(ServerId, bool),
+    /// The log started this epoch.
+    Epoch(u64),
+    /// An operator told diverged agents to adopt the log.
+    Adoption,
+}
+
+/// What changed. A rule that ends is shown with one more version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    /// A rule was added.
+    Create(EnforcedRule),
+    /// A rule has a new version.
+    Update(EnforcedRule),
+    /// An operator ended a rule, directly or through its global twin or the policy.
+    Withdraw(EncodedRule),
+    /// A rule expired.
+    Expire(EncodedRule),
+    /// A rule ended because another replaces it.
+    Merge {
+        /// The rule that ended.
+        rule: EncodedRule,
+        /// The rule that replaces it.
+        merged_into: RuleId,
+    },
+    /// The log's limit kept a local rule from becoming global, or the local limit kept it from
+    /// being created.
+    Refuse {
+        /// The refused rule.
+        rule: EncodedRule,
+        /// Which limit was reached.
+        refusal: Box<Refusal>,
+    },
+    /// Something other than the set of rules changed.
+    Policy(Box<PolicyChange>),
+    /// Everything was replaced.
+    Snapshot {
+        /// All rules, global and local.
+        rules: Arc<[EnforcedRule]>,
+        /// The mode of every destination.
+        modes: Box<DestinationModes>,
+    },
+}
+
+/// One change at this server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The log's revision. `None` for a local change, a refusal, or a snapshot without the global
+    /// drop rules.
+    pub revision: Option<Revision>,
+    /// What changed.
+    pub kind: EventKind,
+}
+
+impl Event {
+    /// Returns the changes that make a filter enforce this event.
+    pub fn iter_filter_changes(&self) -> impl Iterator<Item = FilterChange> {
+        let (mut removal, mut new_modes, mut upserts) = (None, None, [].as_slice());
+        match &self.kind {
+            EventKind::Create(rule) | EventKind::Update(rule) => {
+                upserts = std::slice::from_ref(rule)
+            }
+            EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
+                removal = Some(FilterChange::Remove(rule.decode_id()));
+            }
+            EventKind::Refuse { .. } => {}
+            EventKind::Policy(change) => match &**change {
+                PolicyChange::Replaced { modes, .. } | PolicyChange::Modes(modes) => {
+                    new_modes = Some(modes)
+                }
+                PolicyChange::RuleMode(rule) => upserts = std::slice::from_ref(rule),
+                _ => {}
+            },
+            EventKind::Snapshot { rules, modes } => {
+                (removal, new_modes, upserts) =
+                    (Some(FilterChange::Clear), Some(&**modes), &**rules);
+            }
+        }
+        let new_modes = new_modes.map(|modes| FilterChange::SetModes {
+            default: modes.default,
+            prefixes: modes.prefixes.clone(),
+        });
+        let upserts = upserts.iter().map(|entry| FilterChange::Upsert {
+            rule: Arc::new(entry.rule.decode()),
+            observe: entry.is_observed,
+        });
+        removal.into_iter().chain(new_modes).chain(upserts)
+    }
+}

@@ -1,0 +1,69 @@
+//! Start-up gating: what a server may enforce before it knows that its stored state is current.
+
+use flooddrop_log::Cursor;
+use serde::{Deserialize, Serialize};
+
+use crate::summary::Position;
+
+/// What a server enforces. It only advances during the life of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EnforcementLevel {
+    /// The allowlist may be out of date, so nothing is dropped.
+    None,
+    /// The allowlist is as new as that of an enforcing peer. Local rules apply under it; global
+    /// drop rules wait for the log.
+    Local,
+    /// Every rule applies.
+    Full,
+}
+
+#[derive(Debug)]
+pub(crate) struct Gate {
+    level: EnforcementLevel,
+    /// The furthest position that any process has enforced since the host booted.
+    mark: Option<Cursor>,
+    /// The position of an enforcing peer, heard after this process started.
+    peer_position: Option<Position>,
+}
+
+impl Gate {
+    pub(crate) const fn new(mark: Option<Cursor>) -> Self {
+        Self {
+            level: EnforcementLevel::None,
+            mark,
+            peer_position: None,
+        }
+    }
+
+    /// Returns whether the stored state at `cursor` includes all that this host has enforced.
+    pub(crate) fn vouches_for(&self, cursor: Cursor) -> bool {
+        !cursor.is_empty() && self.mark.is_some_and(|mark| cursor.has_reached(&mark))
+    }
+
+    pub(crate) const fn level(&self) -> EnforcementLevel {
+        self.level
+    }
+
+    /// Raises the level to `level`, and returns whether it changed.
+    pub(crate) fn raise_level(&mut self, level: EnforcementLevel) -> bool {
+        let is_higher = level > self.level;
+        self.level = self.level.max(level);
+        is_higher
+    }
+
+    /// Keeps the lowest position heard: the highest moves with the log, or its holder may fail.
+    pub(crate) fn record_peer_position(&mut self, position: Position) {
+        self.peer_position = Some(
+            self.peer_position
+                .map_or(position, |earlier| earlier.min(position)),
+        );
+    }
+
+    /// Returns whether the allowlist at `cursor` is as new as a peer's and as any enforced here.
+    pub(crate) fn has_peer_allowlist(&self, cursor: Cursor) -> bool {
+        self.peer_position
+            .is_some_and(|position| Position::from(cursor) >= position)
+            && self.mark.is_none_or(|mark| cursor.has_reached(&mark))
+    }
+}

@@ -1,0 +1,283 @@
+//! The rules of one site, which every server derives or fetches from a peer.
+//!
+//! A local rule never changes. Its ID is the hash of site, deciding round, action and match, so
+//! servers that decide in the same round agree without a message. Of two rules with equal matches
+//! the later one wins. An ended ID never returns: if a peer still holds a rule that has expired
+//! here, this server creates a successor, which then replaces the peer's rule without a gap.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use flooddrop_core::{Match, MonotonicTime, Rule, RuleId};
+use serde::{Deserialize, Serialize};
+
+use crate::format::hash_value;
+use crate::match_index::MatchIndex;
+
+/// The most local rules that a site creates.
+pub const MAX_LOCAL_RULES: usize = 4096;
+/// Both halves of a split site may be at the limit when they reconnect.
+const MAX_ADOPTED_RULES: usize = 2 * MAX_LOCAL_RULES;
+const MAX_TOMBSTONES: usize = 2 * MAX_ADOPTED_RULES;
+/// Servers that miss different rounds expire a rule at slightly different times.
+const MAX_EXPIRY_SKEW: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub(crate) struct LocalRule {
+    pub(crate) rule: Rule,
+    /// The round that decided the rule.
+    pub(crate) round: u64,
+    pub(crate) ttl: Duration,
+    pub(crate) deadline: MonotonicTime,
+}
+
+impl LocalRule {
+    /// Sets the round, and the ID that follows from it.
+    pub(crate) fn with_round(mut self, round: u64) -> Self {
+        let Rule {
+            author,
+            action,
+            matcher,
+            ..
+        } = &self.rule;
+        self.rule.id = RuleId::Local(hash_value(&(author.site, round, action, matcher)));
+        self.round = round;
+        self
+    }
+
+    /// Returns the time since the site last reported the rule's flood.
+    pub(crate) fn get_idle_time(&self, now: MonotonicTime) -> Duration {
+        self.ttl.saturating_sub(self.deadline - now)
+    }
+}
+
+/// Why a local rule ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EndCause {
+    Expired,
+    Withdrawn,
+    MergedInto(u64),
+}
+
+#[derive(Debug)]
+pub(crate) enum LocalChange {
+    Created(Rule),
+    Ended(LocalRule, EndCause),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LocalRules {
+    /// By the number of the ID.
+    rules: BTreeMap<u64, LocalRule>,
+    index: MatchIndex<u64>,
+    tombstones: BTreeMap<u64, EndCause>,
+    tombstone_order: VecDeque<u64>,
+    digest: u64,
+    changed_round: u64,
+    /// No rule expires before this time.
+    next_expiry: Option<MonotonicTime>,
+    changes: Vec<LocalChange>,
+}
+
+impl LocalRules {
+    pub(crate) fn len(&self) -> usize {
+        self.rules.len()
+    }
+
+    /// Returns the exclusive or of the live IDs.
+    pub(crate) const fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// Returns the latest round that decided a rule known here, live or ended.
+    pub(crate) const fn changed_round(&self) -> u64 {
+        self.changed_round
+    }
+
+    pub(crate) const fn next_expiry(&self) -> Option<MonotonicTime> {
+        self.next_expiry
+    }
+
+    pub(crate) fn get(&self, id: RuleId) -> Option<&LocalRule> {
+        self.rules.get(&id.number()).filter(|_| id.is_local())
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &LocalRule> {
+        self.rules.values()
+    }
+
+    pub(crate) fn iter_range(
+        &self,
+        numbers: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &LocalRule> {
+        let (first, last) = numbers.into_inner();
+        self.rules
+            .range(first..)
+            .take_while(move |(number, _)| **number <= last)
+            .map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn find_equal(&self, matcher: &Match) -> Option<&LocalRule> {
+        self.rules.get(self.index.get(matcher)?)
+    }
+
+    pub(crate) fn has_overlapping_rule(&self, matcher: &Match) -> bool {
+        self.index.iter_overlapping(matcher).next().is_some()
+    }
+
+    /// Returns the rules that cover `matcher` or that it covers.
+    pub(crate) fn iter_nested(&self, matcher: &Match) -> impl Iterator<Item = &LocalRule> {
+        self.index
+            .iter_nested(matcher)
+            .filter_map(|(_, number)| self.rules.get(number))
+    }
+
+    /// Returns the changes since the last call, in order.
+    pub(crate) fn take_changes(&mut self) -> Vec<LocalChange> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Adds `entry` unless it has ended or a later rule has its match. Returns the ID of the live
+    /// rule with that match.
+    pub(crate) fn insert_rule(&mut self, mut entry: LocalRule) -> Option<RuleId> {
+        let number = entry.rule.id.number();
+        self.changed_round = self.changed_round.max(entry.round);
+        let equal = self
+            .index
+            .get(&entry.rule.matcher)
+            .and_then(|equal| self.rules.get_mut(equal));
+        if self.tombstones.contains_key(&number) {
+            return equal.map(|equal| equal.rule.id);
+        }
+        let mut replaced_id = None;
+        if let Some(equal) = equal {
+            entry.deadline = entry.deadline.max(equal.deadline);
+            let equal_id = equal.rule.id;
+            if (equal.round, equal_id) >= (entry.round, entry.rule.id) {
+                if equal_id != entry.rule.id {
+                    equal.deadline = entry.deadline;
+                    self.insert_tombstone(number, EndCause::MergedInto(equal_id.number()));
+                }
+                return Some(equal_id);
+            }
+            replaced_id = Some(equal_id);
+        }
+        self.changes.push(LocalChange::Created(entry.rule.clone()));
+        if let Some(id) = replaced_id {
+            self.end_rule(id, EndCause::MergedInto(number));
+        }
+        self.digest ^= number;
+        self.next_expiry = Some(
+            self.next_expiry
+                .map_or(entry.deadline, |time| time.min(entry.deadline)),
+        );
+        self.index.insert(entry.rule.matcher.clone(), number);
+        self.rules.insert(number, entry);
+        Some(RuleId::Local(number))
+    }
+
+    /// Adds a peer's live rule, or a successor if the rule has expired here.
+    pub(crate) fn adopt_rule(&mut self, now: MonotonicTime, entry: LocalRule) {
+        let is_expiring = entry.deadline - now <= MAX_EXPIRY_SKEW.min(entry.ttl / 2);
+        if is_expiring
+            || self.len() >= MAX_ADOPTED_RULES
+            || self.find_binding_end(entry.rule.id.number()).is_some()
+        {
+            return;
+        }
+        let mut entry = entry;
+        // Every server that has expired the rule derives the same successor.
+        while self.tombstones.contains_key(&entry.rule.id.number()) {
+            let round = entry.round.wrapping_add(1);
+            entry = entry.with_round(round);
+        }
+        self.insert_rule(entry);
+    }
+
+    /// Returns why a peer must end the rule `number` too. An expiry binds no peer, which may still
+    /// see the flood; a merge binds only while its result is live.
+    pub(crate) fn find_binding_end(&self, mut number: u64) -> Option<EndCause> {
+        for _ in 0..self.tombstones.len() {
+            match *self.tombstones.get(&number)? {
+                EndCause::Expired => return None,
+                EndCause::MergedInto(next) if !self.rules.contains_key(&next) => number = next,
+                cause => return Some(cause),
+            }
+        }
+        None
+    }
+
+    /// Ends the rule `id` if it is live.
+    pub(crate) fn end_rule(&mut self, id: RuleId, cause: EndCause) {
+        let number = id.number();
+        let Some(entry) = self.rules.remove(&number) else {
+            return;
+        };
+        self.digest ^= number;
+        self.index.remove(&entry.rule.matcher);
+        self.insert_tombstone(number, cause);
+        self.changes.push(LocalChange::Ended(entry, cause));
+    }
+
+    /// Ends `id` in favor of `merged_into`, unless that would open a gap.
+    pub(crate) fn merge_rule(&mut self, id: RuleId, merged_into: RuleId) {
+        if id.is_local() && id != merged_into && self.get(merged_into).is_some() {
+            self.end_rule(id, EndCause::MergedInto(merged_into.number()));
+        }
+    }
+
+    pub(crate) fn renew_rule(&mut self, now: MonotonicTime, id: RuleId) {
+        if let Some(entry) = self.rules.get_mut(&id.number()) {
+            entry.deadline = entry.deadline.max(now + entry.ttl);
+        }
+    }
+
+    pub(crate) fn end_rules(&mut self, cause: EndCause, should_end: impl Fn(&LocalRule) -> bool) {
+        let ids: Vec<_> = self
+            .iter()
+            .filter(|entry| should_end(entry))
+            .map(|entry| entry.rule.id)
+            .collect();
+        for id in ids {
+            self.end_rule(id, cause);
+        }
+    }
+
+    /// Withdraws the rules that cover `matcher` or that it covers.
+    pub(crate) fn withdraw_twins(&mut self, matcher: &Match) {
+        let ids: Vec<_> = self
+            .iter_nested(matcher)
+            .map(|entry| entry.rule.id)
+            .collect();
+        for id in ids {
+            self.end_rule(id, EndCause::Withdrawn);
+        }
+    }
+
+    pub(crate) fn expire_rules(&mut self, now: MonotonicTime) {
+        if self.next_expiry.is_some_and(|time| time <= now) {
+            self.end_rules(EndCause::Expired, |entry| entry.deadline <= now);
+            self.next_expiry = self.iter().map(|entry| entry.deadline).min();
+        }
+    }
+
+    pub(crate) fn insert_tombstone(&mut self, number: u64, cause: EndCause) {
+        if self.tombstones.insert(number, cause).is_none() {
+            self.tombstone_order.push_back(number);
+        }
+        if self.tombstone_order.len() > MAX_TOMBSTONES
+            && let Some(oldest) = self.tombstone_order.pop_front()
+        {
+            self.tombstones.remove(&oldest);
+        }
+    }
+
+    /// Returns the ended rules, oldest first.
+    pub(crate) fn list_tombstones(&self) -> Vec<(u64, EndCause)> {
+        self.tombstone_order
+            .iter()
+            .map(|number| (*number, self.tombstones[number]))
+            .collect()
+    }
+}

@@ -1,0 +1,40 @@
+//! The unicast messages between the servers of a site.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use flooddrop_core::Rule;
+use serde::{Deserialize, Serialize};
+
+use crate::local_rules::EndCause;
+use crate::overrides::Register;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    RepairRequest(RepairRequest),
+    RepairReply { nonce: u32, items: Vec<RepairItem> },
+}
+
+/// Lists what the sender holds, and asks for the differences.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RepairRequest {
+    pub(crate) nonce: u32,
+    /// The part of the ID space that this datagram describes.
+    pub(crate) range: RangeInclusive<u64>,
+    /// The sender's live IDs in `range`, ascending.
+    pub(crate) numbers: Vec<u64>,
+    /// Present in the first datagram of a request.
+    pub(crate) override_digest: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RepairItem {
+    Live {
+        rule: Rule,
+        round: u64,
+        ttl: Duration,
+        remaining: Duration,
+    },
+    Ended(u64, EndCause),
+    Override(Register),
+}

@@ -1,0 +1,197 @@
+//! Carries out the detector's decision: new local rules, renewals, holds and attack reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_core::{Action, Author, Evidence, Match, Origin, Rule, RuleId};
+use flooddrop_detect::{Attack, Decision, Hold};
+use flooddrop_log::{EncodedRule, RefusalKind};
+
+use super::Node;
+use super::enforcement::{is_permitted, set_membership};
+use crate::local_rules::{EndCause, LocalRule};
+use crate::{AttackNotification, AttackReport, EventKind, MAX_LOCAL_RULES, Output};
+
+/// Keeps a rule within one datagram.
+const MAX_EXAMPLE_HEADERS: usize = 8;
+/// The detector repeats a refused rule, so refusals at the local limit share events.
+const LOCAL_REFUSAL_EVENT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub(super) fn apply_decision(&mut self, round: u64, decision: Decision) {
+        self.apply_holds(&decision.holds);
+        for new_rule in decision.new_rules {
+            match self.find_covering_rule(&new_rule.matcher, new_rule.action) {
+                Some(id) => self.renew_rule(round, id),
+                None => self.create_local_rule(
+                    round,
+                    new_rule.matcher,
+                    new_rule.action,
+                    new_rule.evidence,
+                ),
+            }
+        }
+        for id in decision.renewals {
+            self.renew_rule(round, id);
+        }
+        for event in decision.attack_events {
+            self.outputs
+                .push_back(Output::Attack(Box::new(AttackNotification {
+                    kind: event.kind,
+                    report: self.build_attack_report(event.attack),
+                    is_webhook_sender: self.control.notifier.1.server == self.identity.server,
+                })));
+        }
+        if decision.start_next_round {
+            self.site.request_round(self.now);
+        }
+    }
+
+    fn apply_holds(&mut self, holds: &[Hold]) {
+        let mut has_changed = false;
+        for hold in holds {
+            if let Some(rule) = self.log.state().rules().get(hold.rule)
+                && set_membership(&mut self.held_rules, hold.rule, hold.is_held)
+            {
+                has_changed = true;
+                if hold.is_held
+                    && let Some(twin) = self.local_rules.find_equal(&rule.decode().matcher)
+                {
+                    self.local_rules.end_rule(twin.rule.id, EndCause::Withdrawn);
+                }
+            }
+        }
+        if has_changed {
+            self.refresh_modes();
+        }
+    }
+
+    pub(super) fn build_attack_report(&self, attack: Attack) -> AttackReport {
+        let started_at_unix_ms = self
+            .convert_to_unix_ms(self.now)
+            .saturating_sub(attack.duration_ms);
+        AttackReport {
+            site: self.identity.site,
+            started_at_unix_ms,
+            attack,
+        }
+    }
+
+    /// Returns a local rule that makes a new one with `matcher` and `action` redundant. Global rules
+    /// do not count: they reach the servers of a site in different rounds.
+    fn find_covering_rule(&self, matcher: &Match, action: Action) -> Option<RuleId> {
+        let mut rules = self
+            .local_rules
+            .iter_nested(matcher)
+            .map(|entry| &entry.rule);
+        rules
+            .find(|rule| {
+                [Action::Drop, action].contains(&rule.action) && rule.matcher.covers(matcher)
+            })
+            .map(|rule| rule.id)
+    }
+
+    /// Renews the rule `id` and its twins. The filter reports only one of the rules that match.
+    fn renew_rule(&mut self, round: u64, id: RuleId) {
+        if id.is_local() {
+            return self.local_rules.renew_rule(self.now, id);
+        }
+        let global_rule = self.log.state().rules().get(id).map(EncodedRule::decode);
+        let Some(rule) = global_rule
+            .filter(|rule| rule.origin == Origin::Automatic && !self.held_rules.contains(&id))
+        else {
+            return;
+        };
+        for twin_id in self.list_covered_rules(&rule.matcher) {
+            self.local_rules.renew_rule(self.now, twin_id);
+        }
+        // An attacked site must not depend on the log: the global rule expires if its renewal is
+        // delayed, and a server that has just rebooted does not enforce it.
+        if !self.local_rules.has_overlapping_rule(&rule.matcher) {
+            let evidence = rule.evidence.as_deref().cloned().unwrap_or_default();
+            self.create_local_rule(round, rule.matcher.clone(), rule.action, evidence);
+        }
+        if self.local_rules.find_equal(&rule.matcher).is_none() {
+            self.publish_rule(id);
+        }
+    }
+
+    fn list_covered_rules(&self, matcher: &Match) -> Vec<RuleId> {
+        self.local_rules
+            .iter_nested(matcher)
+            .filter(|entry| matcher.covers(&entry.rule.matcher))
+            .map(|entry| entry.rule.id)
+            .collect()
+    }
+
+    fn create_local_rule(
+        &mut self,
+        round: u64,
+        matcher: Match,
+        action: Action,
+        mut evidence: Evidence,
+    ) {
+        let state = self.log.state();
+        if !is_permitted(state, &self.suppressions, &matcher) {
+            return;
+        }
+        let replaced_ids = if action == Action::Drop {
+            self.list_covered_rules(&matcher)
+        } else {
+            Vec::new()
+        };
+        let ttl = self
+            .pulses
+            .compute_ttl(self.now, &matcher, state.policy().rule_ttl);
+        let deadline = self.now + ttl;
+        evidence.example_headers.truncate(MAX_EXAMPLE_HEADERS);
+        let rule = Rule {
+            id: RuleId::Local(0),
+            version: 1,
+            origin: Origin::Automatic,
+            action,
+            matcher,
+            created_at_unix_ms: self.convert_to_unix_ms(self.now),
+            expires_at_unix_ms: Some(self.convert_to_unix_ms(deadline)),
+            author: Author {
+                site: self.identity.site,
+                server: self.control.notifier.1.server,
+                ..Author::default()
+            },
+            evidence: Some(Arc::new(evidence)),
+        };
+        let entry = LocalRule {
+            rule,
+            round,
+            ttl,
+            deadline,
+        }
+        .with_round(round);
+        if self.local_rules.len() >= MAX_LOCAL_RULES && replaced_ids.is_empty() {
+            self.refuse_local_rule(&entry.rule);
+        } else if let Some(id) = self.local_rules.insert_rule(entry) {
+            for replaced_id in replaced_ids {
+                self.local_rules.merge_rule(replaced_id, id);
+            }
+        }
+    }
+
+    fn refuse_local_rule(&mut self, rule: &Rule) {
+        self.counters.local_rules_refused += 1;
+        self.publisher.record_limit(self.now);
+        if self.now >= self.next_local_refusal_event {
+            self.next_local_refusal_event = self.now + LOCAL_REFUSAL_EVENT_INTERVAL;
+            let refusal = RefusalKind::RuleLimit.with_message(format!(
+                "site {} has the limit of {MAX_LOCAL_RULES} local rules",
+                self.identity.site
+            ));
+            self.push_event(
+                None,
+                EventKind::Refuse {
+                    rule: rule.into(),
+                    refusal: Box::new(refusal),
+                },
+            );
+        }
+    }
+}

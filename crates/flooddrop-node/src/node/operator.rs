@@ -1,0 +1,109 @@
+//! An operator's requests: writes to the log, and overrides that bypass it.
+
+use flooddrop_core::{Author, MonotonicTime, Origin, ServerId};
+use flooddrop_log::{Operation, Request, RequestId};
+
+use super::Node;
+use crate::{EnforcementLevel, Override, OverrideError, OverrideScope, OverrideTarget};
+
+impl Node {
+    /// Sends a request to the log. Exactly one [`crate::Output::Reply`] follows, within
+    /// [`flooddrop_log::REQUEST_TIMEOUT`]. [`Operation::Withdraw`] also takes a local rule's ID.
+    pub fn submit_request(&mut self, now: MonotonicTime, mut request: Request) -> RequestId {
+        self.begin_input(now);
+        let mut local_id = None;
+        if let Operation::Withdraw(id) = request.operation
+            && let Some(entry) = self.local_rules.get(id)
+        {
+            request.operation = Operation::Suppress(id, entry.rule.matcher.clone());
+            local_id = Some(id);
+        }
+        let request_id = self.log.submit(now, request);
+        self.local_withdrawals
+            .extend(local_id.map(|id| (request_id, id)));
+        self.finish_input();
+        request_id
+    }
+
+    /// Sets an override. It applies here at once, and at the site's other servers within a round.
+    pub fn set_override(
+        &mut self,
+        now: MonotonicTime,
+        scope: OverrideScope,
+        target: OverrideTarget,
+        author: Author,
+    ) -> Result<(), OverrideError> {
+        let mut matcher = None;
+        if let OverrideTarget::DisableRule(id) = target {
+            let rule = self
+                .find_enforced_rule(id)
+                .ok_or(OverrideError::UnknownRule(id))?
+                .decode();
+            matcher = (rule.origin == Origin::Automatic).then_some(rule.matcher);
+        }
+        let trusts_own_disk = (scope, target) == (OverrideScope::Server, OverrideTarget::TrustDisk);
+        if trusts_own_disk && self.log.state().cursor().is_empty() {
+            return Err(OverrideError::EmptyDisk);
+        }
+        let value = Override {
+            scope,
+            target,
+            matcher,
+            author,
+            created_at_unix_ms: self.convert_to_unix_ms(now),
+        };
+        self.overrides
+            .set_override(value, self.build_override_stamp())?;
+        self.begin_input(now);
+        if target == OverrideTarget::TrustDisk {
+            self.trust_disk();
+        }
+        self.finish_override_request(scope);
+        Ok(())
+    }
+
+    /// Clears an override.
+    pub fn clear_override(
+        &mut self,
+        now: MonotonicTime,
+        scope: OverrideScope,
+        target: OverrideTarget,
+    ) -> Result<(), OverrideError> {
+        self.overrides
+            .clear_override(scope, target, self.build_override_stamp())?;
+        self.begin_input(now);
+        self.finish_override_request(scope);
+        Ok(())
+    }
+
+    const fn build_override_stamp(&self) -> (u64, ServerId) {
+        (self.site_status.round + 1, self.identity.server)
+    }
+
+    fn finish_override_request(&mut self, scope: OverrideScope) {
+        self.apply_overrides();
+        if scope == OverrideScope::Site {
+            self.site.request_round(self.now);
+        }
+        self.finish_input();
+    }
+
+    /// Stores and enforces the overrides after a change.
+    pub(super) fn apply_overrides(&mut self) {
+        self.is_local_state_dirty = true;
+        self.collect_local_changes();
+        self.refresh_modes();
+        if self
+            .first_shared_round
+            .is_some_and(|round| self.overrides.trusts_disk_since(round))
+        {
+            self.trust_disk();
+        }
+    }
+
+    fn trust_disk(&mut self) {
+        if !self.log.state().cursor().is_empty() {
+            self.raise_enforcement_level(EnforcementLevel::Full);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Read-only views of a node.
+
+use std::time::Duration;
+
+use flooddrop_core::{Endpoint, Match, MonotonicTime, Rule, RuleId};
+use flooddrop_detect::MatchEstimate;
+use flooddrop_log::{EncodedRule, LogState};
+use flooddrop_site::SiteCounters;
+
+use super::Node;
+use crate::local_rules::LocalRule;
+use crate::{AttackReport, EnforcedRule, EnforcementLevel, NodeCounters, NodeStatus, Override};
+
+/// A server that can reach the log passes its barrier within this time. Until then one that
+/// enforces only local rules is not ready, so that `ready` normally implies every global rule.
+const BARRIER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Returns whether the server enforces every rule, or is cut off and enforces the local ones.
+    pub fn is_ready(&self, now: MonotonicTime) -> bool {
+        match self.gate.level() {
+            EnforcementLevel::None => false,
+            EnforcementLevel::Local => now - self.start_time >= BARRIER_GRACE_PERIOD,
+            EnforcementLevel::Full => true,
+        }
+    }
+
+    /// Returns the state of the server and of its site.
+    pub fn get_status(&self, now: MonotonicTime) -> NodeStatus {
+        NodeStatus {
+            is_ready: self.is_ready(now),
+            enforcement: self.gate.level(),
+            revision: self.log.state().revision(),
+            mode: self.modes.default,
+            global_rule_count: self.log.state().rules().len(),
+            local_rule_count: self.local_rules.len(),
+            held_rules: self.held_rules.iter().copied().collect(),
+            log: self.log.get_status(now),
+            site: self.site_status,
+        }
+    }
+
+    /// Returns the enforced rules with an ID above `after`, ascending: global ones, then local ones.
+    /// Each expiry is the current one, on this server's wall clock.
+    pub fn list_rules(
+        &self,
+        now: MonotonicTime,
+        after: Option<RuleId>,
+    ) -> impl Iterator<Item = EnforcedRule> {
+        let (global_number, first_local_number) = match after {
+            None => (0, Some(0)),
+            Some(RuleId::Global(number)) => (number, Some(0)),
+            Some(RuleId::Local(number)) => (u64::MAX, number.checked_add(1)),
+        };
+        let log_clock_offset_ms = self.compute_log_clock_offset_ms(now);
+        let global_rules = self
+            .iter_enforced_global_rules(global_number)
+            .map(move |rule| shift_expiry(rule, log_clock_offset_ms));
+        let local_rules = first_local_number
+            .filter(|_| self.gate.level() > EnforcementLevel::None)
+            .into_iter()
+            .flat_map(|number| self.local_rules.iter_range(number..=u64::MAX))
+            .map(|entry| self.encode_local_rule(entry));
+        global_rules
+            .chain(local_rules)
+            .map(|rule| self.attach_rule_mode(rule))
+    }
+
+    /// Returns the enforced rule `id`, as [`list_rules`](Self::list_rules) shows it.
+    pub fn get_rule(&self, now: MonotonicTime, id: RuleId) -> Option<EnforcedRule> {
+        let rule = self.find_enforced_rule(id)?;
+        Some(self.attach_rule_mode(match self.local_rules.get(id) {
+            Some(entry) => self.encode_local_rule(entry),
+            None => shift_expiry(&rule, self.compute_log_clock_offset_ms(now)),
+        }))
+    }
+
+    fn encode_local_rule(&self, entry: &LocalRule) -> EncodedRule {
+        EncodedRule::from(&Rule {
+            expires_at_unix_ms: Some(self.convert_to_unix_ms(entry.deadline)),
+            ..entry.rule.clone()
+        })
+    }
+
+    /// Returns how far log time, which omits outages of the whole log, is behind the wall clock. An
+    /// offset that delay and clock skew can explain counts as 0, so that servers list equal rules.
+    fn compute_log_clock_offset_ms(&self, now: MonotonicTime) -> u64 {
+        const RESOLUTION_MS: u64 = 5000;
+        let tick_age_ms = self.log.get_status(now).tick_age_ms.unwrap_or(u64::MAX);
+        let log_time_ms = self.log.state().time_ms().saturating_add(tick_age_ms);
+        self.convert_to_unix_ms(now).saturating_sub(log_time_ms) / RESOLUTION_MS * RESOLUTION_MS
+    }
+
+    /// Returns the log's state: policy, suppressions and revocations. Its rules are all enforced
+    /// only at [`EnforcementLevel::Full`].
+    pub const fn log_state(&self) -> &LogState {
+        self.log.state()
+    }
+
+    /// Returns the site's members, this server included, in ascending order of ID.
+    pub fn members(&self) -> &[Endpoint] {
+        &self.members
+    }
+
+    /// Returns the overrides in force.
+    pub fn iter_overrides(&self) -> impl Iterator<Item = &Override> {
+        self.overrides.iter_set()
+    }
+
+    /// Returns the site's ongoing attacks.
+    pub fn list_attacks(&self) -> Vec<AttackReport> {
+        self.detector
+            .list_attacks()
+            .into_iter()
+            .map(|attack| self.build_attack_report(attack))
+            .collect()
+    }
+
+    /// Estimates from this server's recent samples what `matcher` would apply to.
+    pub fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
+        self.detector.estimate_match(now, matcher)
+    }
+
+    /// Returns the node's counters.
+    pub const fn counters(&self) -> NodeCounters {
+        self.counters
+    }
+
+    /// Returns the site exchange's counters.
+    pub fn site_counters(&self) -> SiteCounters {
+        self.site.counters()
+    }
+}
+
+fn shift_expiry(rule: &EncodedRule, offset_ms: u64) -> EncodedRule {
+    if offset_ms == 0 {
+        return rule.clone();
+    }
+    let mut rule = rule.decode();
+    rule.expires_at_unix_ms = rule
+        .expires_at_unix_ms
+        .map(|expiry_ms| expiry_ms.saturating_add(offset_ms));
+    EncodedRule::from(&rule)
+}

@@ -1,0 +1,295 @@
+//! Tests that need a node's private parts. Those of whole fleets are in `flooddrop-simulator`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_core::{
+    Action, Author, Evidence, Family, Match, MergeableSummary, PacketHeader, Policy, Prefix, Role,
+    SiteId,
+};
+use flooddrop_detect::{Decision, Hold, NewRule};
+use flooddrop_log::{Command, Genesis, Operation, Proposal, StateMachine, Submission};
+use flooddrop_site::{ExchangeKind, MAX_MESSAGE_BYTES};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::message::Message;
+use crate::repair::{build_replies, build_requests};
+use crate::{EventKind, MAX_LOCAL_RULES, OverrideScope, OverrideTarget};
+
+fn build_match(index: usize, length: u8) -> Match {
+    Match::from_destination(Prefix::new(
+        Family::V6,
+        0x2001_0db8 << 96 | index as u128,
+        length,
+    ))
+}
+
+/// Creates an enforcing node whose log has one automatic rule, for address 9999.
+fn create_node(server: u32) -> Node {
+    let policy = Policy {
+        protected_prefixes: vec!["2001:db8::/32".parse().unwrap()],
+        ..Policy::default()
+    };
+    let mut machine = StateMachine::default();
+    let genesis = Some(Genesis {
+        log_id: 1,
+        policy: Arc::new(policy),
+        rules: Vec::new(),
+    });
+    machine.apply(&Command {
+        genesis,
+        ..Command::default()
+    });
+    let proposal = Operation::Propose(Proposal {
+        matcher: build_match(9999, 128),
+        ttl: Duration::ZERO,
+        evidence: None,
+    });
+    let submissions = vec![Submission::new(
+        1,
+        Author::default(),
+        machine.state(),
+        &proposal,
+    )];
+    machine.apply(&Command {
+        submissions,
+        ..Command::default()
+    });
+    let stored = StoredState {
+        records: vec![machine.state().encode_snapshot()],
+        mark: Some(encode_value(&machine.state().cursor()).into()),
+        ..StoredState::default()
+    };
+    let identity = PeerIdentity {
+        role: Role::Agent,
+        site: SiteId(0),
+        server: ServerId(server),
+    };
+    let site = SiteConfig {
+        site: identity.site,
+        local: Endpoint {
+            identity,
+            address: ([127, 0, 0, 1], 1).into(),
+        },
+        seeds: Vec::new(),
+        keys: vec![[0; 32]],
+        revoked: Vec::new(),
+        exchange: ExchangeKind::default(),
+        initial_round: 0,
+        session_seed: server.into(),
+    };
+    Node::new(
+        NodeConfig {
+            site,
+            replicas: Vec::new(),
+        },
+        stored,
+        MonotonicTime::ZERO,
+        0,
+    )
+    .unwrap()
+}
+
+fn decide_rules(node: &mut Node, round: u64, matches: impl IntoIterator<Item = Match>) {
+    let header = PacketHeader {
+        src_addr: u128::MAX,
+        ..PacketHeader::new("ffff::".parse().unwrap(), 6)
+    };
+    let evidence = Evidence {
+        example_headers: vec![header; 64],
+        ..Evidence::default()
+    };
+    let new_rules = matches
+        .into_iter()
+        .map(|matcher| NewRule {
+            matcher,
+            action: Action::Drop,
+            evidence: evidence.clone(),
+        })
+        .collect();
+    node.apply_decision(
+        round,
+        Decision {
+            new_rules,
+            ..Decision::default()
+        },
+    );
+    node.flush_events();
+}
+
+/// Returns the encoded requests of `node`, and the encoded replies of `peer`.
+fn exchange_messages(node: &Node, peer: &Node) -> [Vec<Vec<u8>>; 2] {
+    let requests = build_requests(node.now, &node.local_rules, &node.overrides);
+    let replies = requests.iter().flat_map(|message| match message {
+        Message::RepairRequest(request) => {
+            build_replies(peer.now, request, &peer.local_rules, &peer.overrides)
+        }
+        Message::RepairReply { .. } => Vec::new(),
+    });
+    let replies: Vec<_> = replies.collect();
+    let payloads =
+        [requests, replies].map(|messages| messages.iter().map(encode_value).collect::<Vec<_>>());
+    assert!(
+        payloads
+            .iter()
+            .flatten()
+            .all(|payload| payload.len() <= MAX_MESSAGE_BYTES)
+    );
+    payloads
+}
+
+fn repair_node(
+    nodes: &mut [Node],
+    index: usize,
+    peer_index: usize,
+    mut is_delivered: impl FnMut() -> bool,
+) {
+    let [_, replies] = exchange_messages(&nodes[index], &nodes[peer_index]);
+    let sender = nodes[peer_index].identity.server;
+    for payload in replies.iter().filter(|_| is_delivered()) {
+        nodes[index].handle_peer_message(sender, payload);
+    }
+    nodes[index].flush_events();
+}
+
+fn take_events(node: &mut Node) -> Vec<EventKind> {
+    let batches = node.outputs.drain(..).filter_map(|output| {
+        if let Output::Apply(events) = output {
+            Some(events)
+        } else {
+            None
+        }
+    });
+    batches.flatten().map(|event| event.kind).collect()
+}
+
+#[test]
+fn random_decisions_converge_and_no_ended_id_returns() {
+    for seed in 0..200 {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut nodes = [0, 1, 2].map(create_node);
+        for round in 0..60 {
+            let now = nodes[0].now + Duration::from_secs(5 * rng.random_range(0..3));
+            let matcher = build_match(rng.random_range(0..4), rng.random_range(126..=128));
+            for node in &mut nodes {
+                node.begin_input(now);
+                match rng.random_range(0..20) {
+                    0 => node.local_rules.withdraw_twins(&matcher),
+                    1..10 => decide_rules(node, round, [matcher.clone()]),
+                    _ => {}
+                }
+            }
+            repair_node(
+                &mut nodes,
+                rng.random_range(0..3),
+                rng.random_range(0..3),
+                || rng.random_bool(0.7),
+            );
+        }
+        for step in 0..4 * 9 {
+            repair_node(&mut nodes, step % 3, step / 3 % 3, || true);
+        }
+        assert!(
+            nodes
+                .iter()
+                .all(|node| node.local_rules.digest() == nodes[0].local_rules.digest()),
+            "seed {seed}"
+        );
+        for node in &mut nodes {
+            let mut created_ids = BTreeSet::new();
+            for event in take_events(node) {
+                if let EventKind::Create(entry) = event {
+                    assert!(created_ids.insert(entry.rule.decode_id()), "seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn full_table_refuses_visibly_merges_and_is_repaired() {
+    let mut nodes = [0, 1].map(create_node);
+    decide_rules(
+        &mut nodes[0],
+        1,
+        (0..=MAX_LOCAL_RULES).map(|index| build_match(index, 128)),
+    );
+    assert!(
+        take_events(&mut nodes[0])
+            .iter()
+            .any(|event| matches!(event, EventKind::Refuse { .. }))
+    );
+    assert_eq!(nodes[0].counters().local_rules_refused, 1);
+    for _ in 0..8 {
+        repair_node(&mut nodes, 1, 0, || true);
+    }
+    assert!(nodes[1].local_rules.len() > 400);
+    decide_rules(&mut nodes[0], 2, [build_match(0, 115)]);
+    repair_node(&mut nodes, 1, 0, || true);
+    repair_node(&mut nodes, 1, 0, || true);
+    assert_eq!(nodes.map(|node| node.local_rules.len()), [1, 1]);
+}
+
+#[test]
+fn held_rule_is_observed_and_gets_no_local_twin() {
+    let mut node = create_node(0);
+    let rule = node
+        .list_rules(node.now, None)
+        .next()
+        .unwrap()
+        .rule
+        .decode_id();
+    for is_held in [true, false, true] {
+        node.apply_decision(
+            1,
+            Decision {
+                holds: vec![Hold { rule, is_held }],
+                renewals: vec![rule],
+                ..Decision::default()
+            },
+        );
+        assert_eq!(node.get_rule(node.now, rule).unwrap().is_observed, is_held);
+        assert_eq!(node.local_rules.len(), usize::from(!is_held));
+    }
+}
+
+#[test]
+fn mutated_messages_and_summaries_cause_no_panic_and_no_forbidden_rule() {
+    let [mut node, mut peer] = [0, 1].map(create_node);
+    decide_rules(&mut node, 1, (0..3).map(|index| build_match(index, 128)));
+    decide_rules(&mut peer, 2, (2..5).map(|index| build_match(index, 127)));
+    let author = Author {
+        reason: Some("x".repeat(1024).into()),
+        ..Author::default()
+    };
+    let target = OverrideTarget::DisableRule(peer.local_rules.iter().next().unwrap().rule.id);
+    peer.set_override(peer.now, OverrideScope::Site, target, author)
+        .unwrap();
+    let mut corpus = exchange_messages(&node, &peer).concat();
+    let summary = SiteSummary {
+        control: node.control,
+        traffic: node.detector.build_summary(node.now, 1),
+    };
+    summary.encode(corpus.push_mut(Vec::new()));
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+    for mut payload in corpus.into_iter().cycle().take(50_000) {
+        for _ in 0..rng.random_range(1..4) {
+            let index = rng.random_range(0..payload.len().min(96));
+            payload[index] = rng.random();
+        }
+        node.handle_peer_message(ServerId(1), &payload);
+        node.flush_events();
+        node.outputs.clear();
+        if let Ok(mut decoded) = SiteSummary::decode(&payload) {
+            decoded.merge(&summary);
+        }
+    }
+    assert!(node.counters().malformed_messages > 0 && node.counters().local_rules_fetched > 0);
+    assert!(
+        node.local_rules
+            .iter()
+            .all(|entry| build_match(0, 32).covers(&entry.rule.matcher))
+    );
+}

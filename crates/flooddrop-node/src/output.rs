@@ -1,0 +1,26 @@
+//! What a node asks of its I/O shell.
+
+use flooddrop_core::LinkCommand;
+use flooddrop_log::{Reply, RequestId};
+use flooddrop_site::Transmit;
+
+use crate::{AttackNotification, Event, StorageCommand};
+
+/// One action. Carry out actions in order: a record is written before the high-water mark, and the
+/// mark before the filter changes.
+#[derive(Debug)]
+pub enum Output {
+    /// Send a datagram from the site's UDP socket.
+    Datagram(Transmit),
+    /// Act on a connection of the rule log.
+    Link(LinkCommand),
+    /// Write to storage, without fsync.
+    Storage(StorageCommand),
+    /// Apply the [`Event::iter_filter_changes`] of all these events as one atomic batch, then
+    /// publish the events.
+    Apply(Vec<Event>),
+    /// Answer an operator's request.
+    Reply(RequestId, Reply),
+    /// Record that an attack started or ended.
+    Attack(Box<AttackNotification>),
+}

@@ -1,0 +1,190 @@
+//! Digest repair: a server whose local rules or site overrides differ from a peer's fetches the
+//! difference. Under datagram loss this is on the time-to-drop path, so it retries within a round.
+
+use std::time::Duration;
+
+use flooddrop_core::{MonotonicTime, ServerId};
+use flooddrop_site::MAX_MESSAGE_BYTES;
+
+use crate::local_rules::LocalRules;
+use crate::message::{Message, RepairItem, RepairRequest};
+use crate::overrides::Overrides;
+use crate::summary::{ControlSummary, Digest, DigestHolder};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(15);
+const MAX_ATTEMPTS: u8 = 3;
+/// A reply states remaining lifetimes, so a late one would extend them.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(500);
+/// After this many rounds of the same mismatch, a server fetches only once per `SLOW_ROUNDS`.
+const FAST_ROUNDS: u64 = 3;
+const SLOW_ROUNDS: u64 = 3;
+/// An ID takes up to 10 bytes, and the rest of a request up to 48.
+const IDS_PER_REQUEST: usize = (MAX_MESSAGE_BYTES - 48) / 10;
+const MAX_ITEM_BYTES: usize = MAX_MESSAGE_BYTES - 16;
+/// The most datagrams that answer one request datagram.
+const MAX_REPLY_DATAGRAMS: usize = 48;
+
+#[derive(Debug)]
+struct Fetch {
+    peer: ServerId,
+    send_time: MonotonicTime,
+    attempt_count: u8,
+}
+
+/// Decides when to fetch, and from which peer.
+#[derive(Debug, Default)]
+pub(crate) struct Repair {
+    fetch: Option<Fetch>,
+    /// This server's digest and the newest one, when they last differed.
+    mismatch: (Digest, Digest),
+    mismatch_round_count: u64,
+}
+
+/// A request's nonce is the time of sending, in wrapping milliseconds.
+#[expect(clippy::cast_possible_truncation, reason = "the nonce wraps")]
+const fn compute_nonce(now: MonotonicTime) -> u32 {
+    now.as_millis() as u32
+}
+
+impl Repair {
+    /// Compares `digest` with those of a merged round, and schedules a fetch if they differ.
+    pub(crate) fn compare_digests(
+        &mut self,
+        now: MonotonicTime,
+        digest: Digest,
+        server: ServerId,
+        control: &ControlSummary,
+    ) {
+        let differs =
+            |holder: &DigestHolder| holder.digest != digest && holder.candidate.server != server;
+        let newest = Some(control.newest_holder.1).filter(differs);
+        let random = Some(control.random_holder.1).filter(differs);
+        let mismatch = (digest, control.newest_holder.1.digest);
+        if mismatch != self.mismatch {
+            (self.mismatch, self.mismatch_round_count) = (mismatch, 0);
+        }
+        self.mismatch_round_count += 1;
+        let holder = match self.mismatch_round_count {
+            ..=FAST_ROUNDS => newest,
+            count if count % (2 * SLOW_ROUNDS) == 0 => newest.or(random),
+            count if count % SLOW_ROUNDS == 0 || newest.is_none() => random.or(newest),
+            _ => None,
+        };
+        self.fetch = holder.map(|holder| Fetch {
+            peer: holder.candidate.server,
+            send_time: now,
+            attempt_count: 0,
+        });
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.fetch.as_ref().map(|fetch| fetch.send_time)
+    }
+
+    /// Returns the peer to which a request is due.
+    pub(crate) fn poll_request(&mut self, now: MonotonicTime) -> Option<ServerId> {
+        let fetch = self.fetch.as_mut().filter(|fetch| fetch.send_time <= now)?;
+        fetch.attempt_count += 1;
+        fetch.send_time = now + RETRY_INTERVAL * u32::from(fetch.attempt_count);
+        let peer = fetch.peer;
+        self.fetch
+            .take_if(|fetch| fetch.attempt_count == MAX_ATTEMPTS);
+        Some(peer)
+    }
+
+    /// Returns how long ago the request was sent, or `None` if the reply is too late to use.
+    pub(crate) fn accept_reply(
+        &mut self,
+        now: MonotonicTime,
+        sender: ServerId,
+        nonce: u32,
+    ) -> Option<Duration> {
+        self.fetch.take_if(|fetch| fetch.peer == sender);
+        let delay = Duration::from_millis(compute_nonce(now).wrapping_sub(nonce).into());
+        (delay <= MAX_REPLY_DELAY).then_some(delay)
+    }
+}
+
+/// Builds the datagrams of one request. Their ranges partition the ID space.
+pub(crate) fn build_requests(
+    now: MonotonicTime,
+    rules: &LocalRules,
+    overrides: &Overrides,
+) -> Vec<Message> {
+    let numbers: Vec<_> = rules.iter().map(|entry| entry.rule.id.number()).collect();
+    (0..numbers.len().max(1))
+        .step_by(IDS_PER_REQUEST)
+        .map(|start| {
+            let end = numbers.len().min(start + IDS_PER_REQUEST);
+            let first = if start == 0 { 0 } else { numbers[start] };
+            Message::RepairRequest(RepairRequest {
+                nonce: compute_nonce(now),
+                range: first..=numbers.get(end).map_or(u64::MAX, |next| next - 1),
+                numbers: numbers[start..end].to_vec(),
+                override_digest: (start == 0).then(|| overrides.site_digest()),
+            })
+        })
+        .collect()
+}
+
+/// Builds at least one datagram with what the sender of `request` lacks.
+pub(crate) fn build_replies(
+    now: MonotonicTime,
+    request: &RepairRequest,
+    rules: &LocalRules,
+    overrides: &Overrides,
+) -> Vec<Message> {
+    let overrides_differ = request
+        .override_digest
+        .is_some_and(|digest| digest != overrides.site_digest());
+    let registers = overrides
+        .iter_site_registers()
+        .filter(|_| overrides_differ)
+        .cloned()
+        .map(RepairItem::Override);
+    let live = rules
+        .iter_range(request.range.clone())
+        .filter(|entry| {
+            request
+                .numbers
+                .binary_search(&entry.rule.id.number())
+                .is_err()
+        })
+        .map(|entry| RepairItem::Live {
+            rule: entry.rule.clone(),
+            round: entry.round,
+            ttl: entry.ttl,
+            remaining: entry.deadline - now,
+        });
+    // A merge is accepted only after the rule that results from it, so ends come last.
+    let ended = request
+        .numbers
+        .iter()
+        .filter_map(|&number| Some(RepairItem::Ended(number, rules.find_binding_end(number)?)));
+
+    let mut datagrams = vec![Vec::new()];
+    let mut size_bytes = 0;
+    for item in registers.chain(live).chain(ended) {
+        let item_bytes =
+            postcard::serialized_size(&item).expect("every sequence has a known length");
+        size_bytes += item_bytes;
+        if size_bytes > MAX_ITEM_BYTES {
+            if datagrams.len() == MAX_REPLY_DATAGRAMS {
+                break;
+            }
+            datagrams.push(Vec::new());
+            size_bytes = item_bytes;
+        }
+        datagrams
+            .last_mut()
+            .expect("there is always one datagram")
+            .push(item);
+    }
+    datagrams
+        .into_iter()
+        .map(|items| Message::RepairReply {
+            nonce: request.nonce,
+            items,
+        })
+        .collect()
+}

@@ -1,0 +1,76 @@
+//! What a node reports about itself and its site.
+
+use flooddrop_core::{Mode, Revision, RuleId};
+use flooddrop_log::ClientStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::{EnforcementLevel, SiteTotals};
+
+/// A server's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct NodeStatus {
+    /// See [`crate::Node::is_ready`].
+    pub is_ready: bool,
+    /// What the server enforces.
+    pub enforcement: EnforcementLevel,
+    /// The last revision applied.
+    pub revision: Revision,
+    /// The mode of destinations that have none of their own.
+    pub mode: Mode,
+    /// The log's live rules, allowlist included.
+    pub global_rule_count: usize,
+    /// The site's live rules.
+    pub local_rule_count: usize,
+    /// The global rules that the collateral guard holds in observe mode.
+    pub held_rules: Vec<RuleId>,
+    /// The connection to the log.
+    pub log: ClientStatus,
+    /// The site, as of its last round.
+    pub site: SiteStatus,
+}
+
+/// A site, as of one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteStatus {
+    /// The round.
+    pub round: u64,
+    /// The servers heard recently.
+    pub member_count: usize,
+    /// The servers that contributed to the round.
+    pub contributor_count: usize,
+    /// The revision of the contributor that lags most.
+    pub min_revision: Revision,
+    /// The revision of the enforcing contributor that is furthest ahead.
+    pub max_revision: Revision,
+    /// Sums over the contributors.
+    pub totals: SiteTotals,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    /// Samples given to the detector.
+    pub samples: u64,
+    /// Samples ignored because of a suppression.
+    pub suppressed_samples: u64,
+    /// Local rules created, whether decided here or fetched.
+    pub local_rules_created: u64,
+    /// Local rules received from a peer.
+    pub local_rules_fetched: u64,
+    /// Local rules that another replaced.
+    pub local_rules_merged: u64,
+    /// Decisions that created no rule because of the local limit.
+    pub local_rules_refused: u64,
+    /// Proposals sent to the log, renewals and retries included.
+    pub proposals_sent: u64,
+    /// Proposals into whose rule the log merged others.
+    pub proposals_merged: u64,
+    /// Proposals refused because of a limit of the log.
+    pub proposals_refused: u64,
+    /// Repair requests sent.
+    pub repair_requests: u64,
+    /// Authenticated messages from peers that did not decode or were invalid.
+    pub malformed_messages: u64,
+    /// Stored records that did not decode or continue the state.
+    pub unusable_records: u64,
+}

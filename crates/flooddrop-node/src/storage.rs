@@ -1,0 +1,90 @@
+//! What a node persists, and when the record file is compacted.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::MonotonicTime;
+use flooddrop_log::LogState;
+
+/// Appended records may reach this size, or that of the last snapshot, before a compaction.
+const MIN_COMPACTION_BYTES: usize = 1 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What earlier processes stored. Leave out whatever is missing or fails its checksum.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredState {
+    /// The valid prefix of the record file.
+    pub records: Vec<Bytes>,
+    /// The last [`StorageCommand::WriteMark`].
+    pub mark: Option<Bytes>,
+    /// The last [`StorageCommand::WriteLocalState`].
+    pub local_state: Option<Bytes>,
+    /// The last [`StorageCommand::WriteBaseline`].
+    pub baseline: Option<Bytes>,
+}
+
+/// A write of opaque bytes. Only the mark is outside the data directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StorageCommand {
+    /// Append to the record file. On an error, call [`crate::Node::handle_storage_failure`].
+    AppendRecord(Bytes),
+    /// Atomically replace the record file with this one record. It precedes a process's first
+    /// append. On an error, call [`crate::Node::handle_storage_failure`].
+    ReplaceRecords(Bytes),
+    /// Replace the high-water mark in the runtime directory, even if the record was not written.
+    /// On an error, delete the mark.
+    WriteMark(Bytes),
+    /// Atomically replace the overrides and the IDs of ended local rules.
+    WriteLocalState(Bytes),
+    /// Atomically replace the detector's baseline.
+    WriteBaseline(Bytes),
+}
+
+/// Chooses between appending a batch and rewriting the record file.
+#[derive(Debug, Default)]
+pub(crate) struct RecordFile {
+    /// How much may still be appended. `None` if the file does not hold the state.
+    remaining_bytes: Option<usize>,
+    retry_time: Option<MonotonicTime>,
+}
+
+impl RecordFile {
+    /// Returns the write for `batch`, which has just been applied to `state`.
+    pub(crate) fn store_batch(&mut self, batch: Bytes, state: &LogState) -> Option<StorageCommand> {
+        self.remaining_bytes = self
+            .remaining_bytes
+            .and_then(|bytes| bytes.checked_sub(batch.len()));
+        if self.remaining_bytes.is_some() {
+            Some(StorageCommand::AppendRecord(batch))
+        } else {
+            self.store_snapshot(|| state.encode_snapshot())
+        }
+    }
+
+    /// Returns the write for a snapshot, or `None` while waiting to retry a failed write.
+    pub(crate) fn store_snapshot(
+        &mut self,
+        encode_snapshot: impl FnOnce() -> Bytes,
+    ) -> Option<StorageCommand> {
+        self.retry_time.is_none().then(|| {
+            let snapshot = encode_snapshot();
+            self.remaining_bytes = Some(snapshot.len().max(MIN_COMPACTION_BYTES));
+            StorageCommand::ReplaceRecords(snapshot)
+        })
+    }
+
+    pub(crate) fn record_failure(&mut self, now: MonotonicTime) {
+        self.remaining_bytes = None;
+        self.retry_time.get_or_insert(now + RETRY_INTERVAL);
+    }
+
+    /// Returns the write that repairs the file after a failure, once it is due.
+    pub(crate) fn poll_retry(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+    ) -> Option<StorageCommand> {
+        self.retry_time.take_if(|time| *time <= now)?;
+        self.store_snapshot(|| state.encode_snapshot())
+    }
+}

@@ -1,0 +1,155 @@
+//! The node's part of each round: digests, elections and totals, beside the detector's summary.
+//!
+//! A duty is given to the contributor with the highest score. Its holder was therefore running a
+//! few milliseconds ago, and a dead or paused server loses its duties without any timeout.
+
+use flooddrop_core::{MergeableSummary, Revision, ServerId, ValueError, get_rendezvous_score};
+use flooddrop_detect::Summary;
+use flooddrop_log::Cursor;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{decode_prefix, encode_into};
+
+/// A server's claim to a duty. The highest wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Candidate {
+    score: [u8; 2],
+    pub(crate) server: ServerId,
+}
+
+impl Candidate {
+    pub(crate) fn new(duty: u64, server: ServerId) -> Self {
+        let [first, second, ..] = get_rendezvous_score(duty, server).to_be_bytes();
+        Self {
+            score: [first, second],
+            server,
+        }
+    }
+}
+
+/// The hash of a server's local rules and site overrides.
+pub(crate) type Digest = [u8; 4];
+
+/// A server from which peers with another digest can fetch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct DigestHolder {
+    pub(crate) candidate: Candidate,
+    pub(crate) digest: Digest,
+}
+
+/// A position in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    epoch: u64,
+    pub(crate) revision: Revision,
+}
+
+impl From<Cursor> for Position {
+    fn from(cursor: Cursor) -> Self {
+        Self {
+            epoch: cursor.epoch,
+            revision: cursor.revision,
+        }
+    }
+}
+
+/// Sums over the contributors of a round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteTotals {
+    /// The servers that are ready.
+    pub ready_count: u64,
+    /// The servers that are connected to the log.
+    pub log_connected_count: u64,
+    /// The traffic that the servers last reported.
+    pub rates: TrafficRates,
+}
+
+/// Packet and bit rates at a filter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficRates {
+    /// Passed packets per second.
+    pub passed_pps: u64,
+    /// Dropped packets per second.
+    pub dropped_pps: u64,
+    /// Passed bits per second.
+    pub passed_bps: u64,
+    /// Dropped bits per second.
+    pub dropped_bps: u64,
+}
+
+impl SiteTotals {
+    fn add_totals(&mut self, other: &Self) {
+        for (sum, value) in [
+            (&mut self.ready_count, other.ready_count),
+            (&mut self.log_connected_count, other.log_connected_count),
+            (&mut self.rates.passed_pps, other.rates.passed_pps),
+            (&mut self.rates.dropped_pps, other.rates.dropped_pps),
+            (&mut self.rates.passed_bps, other.rates.passed_bps),
+            (&mut self.rates.dropped_bps, other.rates.dropped_bps),
+        ] {
+            *sum = sum.saturating_add(value);
+        }
+    }
+}
+
+/// Every field merges by maximum, except `min_revision` and `totals`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ControlSummary {
+    /// The holder of the latest change, by round and then by rule count.
+    pub(crate) newest_holder: ((u64, usize), DigestHolder),
+    /// The holder of a digest drawn anew each round, so that every server's rules spread.
+    pub(crate) random_holder: (u8, DigestHolder),
+    /// A server that is connected to the log and is not a relay. It rotates.
+    pub(crate) publisher: Option<Candidate>,
+    /// The server that sends webhooks. The number prefers one that enforces and is connected.
+    pub(crate) notifier: (u8, Candidate),
+    /// The enforcing server that is furthest in the log.
+    pub(crate) log_holder: Option<(Position, Candidate)>,
+    /// Whether the log has recently refused a proposal because of a limit.
+    pub(crate) is_log_full: bool,
+    pub(crate) min_revision: Revision,
+    pub(crate) totals: SiteTotals,
+}
+
+/// What the servers of a site exchange each round.
+#[derive(Clone, Debug)]
+pub(crate) struct SiteSummary {
+    pub(crate) control: ControlSummary,
+    pub(crate) traffic: Summary,
+}
+
+impl MergeableSummary for SiteSummary {
+    fn merge(&mut self, other: &Self) {
+        self.traffic.merge(&other.traffic);
+        let (own, other) = (&mut self.control, &other.control);
+        own.newest_holder = own.newest_holder.max(other.newest_holder);
+        own.random_holder = own.random_holder.max(other.random_holder);
+        own.publisher = own.publisher.max(other.publisher);
+        own.notifier = own.notifier.max(other.notifier);
+        own.log_holder = own.log_holder.max(other.log_holder);
+        own.is_log_full |= other.is_log_full;
+        own.min_revision = own.min_revision.min(other.min_revision);
+        own.totals.add_totals(&other.totals);
+    }
+
+    fn compact(&mut self) {
+        self.traffic.compact();
+    }
+
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        encode_into(&self.control, buffer);
+        self.traffic.encode(buffer);
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, ValueError> {
+        let (control, remainder) = decode_prefix(bytes).ok_or_else(|| {
+            ValueError::new(
+                "the summary's control section is malformed or has another format version",
+            )
+        })?;
+        Ok(Self {
+            control,
+            traffic: Summary::decode(remainder)?,
+        })
+    }
+}
