@@ -1,0 +1,54 @@
+// The table of history entries, and the view that searches them.
+
+/** @import { Column } from "./dom.js" */
+/** @import { HistoryEntry, HistoryPage, Tone } from "./types.js" */
+import { fetchJson } from "./api.js";
+import { createBadge, createElement, createMatch, createTable, getElement, getTypedElement, readField } from "./dom.js";
+import { formatDateTime, formatQuantity } from "./format.js";
+import { Pager } from "./pager.js";
+import { createActionBadge, describeAuthor, describeCause } from "./rules.js";
+
+/** @type {Record<string, Tone>} */
+const TONES = { attack_started: "critical", attack_ended: "good", refuse: "critical", withdraw: "warning", override: "warning" };
+
+/** @param {HistoryEntry} entry */
+function describeSubject({ rule, attack, message }) {
+  if (attack) return `${attack.victim}: ${attack.status.replace("_", " ")}, peak ${formatQuantity(attack.peak_pps, "pps")}`;
+  if (!rule) return message ?? "the policy was replaced";
+  const subject = createMatch(rule.match);
+  subject.prepend(createElement("code", "", rule.id), createActionBadge(rule));
+  return subject;
+}
+
+/** @param {HistoryEntry} entry */
+function describeOrigin({ type, rule, author, message }) {
+  if (!rule) return author ? describeAuthor(author) : "";
+  return message ?? (type === "withdraw" ? describeAuthor(rule.author) : describeCause(rule));
+}
+
+/** @type {Column<HistoryEntry>[]} */
+const COLUMNS = [
+  { title: "Time (UTC)", render: (entry) => formatDateTime(entry.time_unix_ms) },
+  { title: "Event", render: (entry) => createBadge(TONES[entry.type] ?? "neutral", entry.type) },
+  { title: "Subject", className: "text", render: describeSubject },
+  { title: "Who and why", className: "text", render: describeOrigin },
+];
+
+/** @param {Record<string, string>} parameters */
+export async function loadHistoryTable(parameters) {
+  /** @type {HistoryPage} */
+  const page = await fetchJson("v1/history", parameters);
+  return { table: createTable(page.entries, COLUMNS, "No matching entry."), nextCursor: page.next_cursor };
+}
+
+const form = getTypedElement("history-search", HTMLFormElement);
+
+/** @param {string} name */
+function readUnixMs(name) {
+  const text = readField(form, name);
+  return text && String(Math.max(0, Date.parse(`${text}Z`)));
+}
+
+export const historyPager = new Pager(form, getElement("history-list"), (page) =>
+  loadHistoryTable({ ...page, address: readField(form, "address"), category: readField(form, "category"), since_unix_ms: readUnixMs("since"), until_unix_ms: readUnixMs("until") }),
+);

@@ -1,0 +1,74 @@
+// The grid of sites, and one site's servers.
+
+/** @import { Server, Site, Tone } from "./types.js" */
+import { fetchJson } from "./api.js";
+import { openDetails } from "./details.js";
+import { createBadge, createButton, createElement, createTable } from "./dom.js";
+import { formatCount, formatInteger, formatQuantity } from "./format.js";
+
+/** @type {Tone[]} */
+const TONE_ORDER = ["critical", "warning", "good"];
+const NAME_ORDER = new Intl.Collator("en", { numeric: true });
+
+/**
+ * Returns the site's most serious condition.
+ * @param {Site} site
+ * @returns {{tone: Tone, state: string}}
+ */
+function assessSite(site) {
+  if (!site.reachable) return { tone: "critical", state: "unreachable" };
+  if (site.attack_count > 0) return { tone: "critical", state: formatCount(site.attack_count, "attack") };
+  if (site.missing_servers.length > 0) return { tone: "warning", state: `${formatCount(site.missing_servers.length, "server")} missing` };
+  if (site.current_count < site.server_count && site.lag_revisions > 0) return { tone: "warning", state: `${formatCount(site.lag_revisions, "revision")} behind` };
+  const [alert] = site.alerts;
+  return alert ? { tone: "warning", state: alert.code.replaceAll("_", " ") } : { tone: "good", state: "normal" };
+}
+
+/**
+ * Returns one tile per site, those that need attention first.
+ * @param {Site[]} sites
+ */
+export function createSiteTiles(sites) {
+  const assessed = sites.map((site) => ({ site, ...assessSite(site) }));
+  assessed.sort((left, right) => TONE_ORDER.indexOf(left.tone) - TONE_ORDER.indexOf(right.tone) || NAME_ORDER.compare(left.site.name, right.site.name));
+  return assessed.map(({ site, tone, state }) =>
+    createButton(
+      `site ${tone}`,
+      () => openDetails(`Servers of ${site.name}`, () => loadServers(site)),
+      createElement("strong", "", site.name),
+      createElement("span", "state", state),
+      ...describeSite(site).map((line) => createElement("span", "muted", line)),
+    ),
+  );
+}
+
+/** @param {Site} site */
+function describeSite(site) {
+  if (!site.reachable) return [site.error, formatCount(site.server_count, "server")];
+  const { passed_pps: passedPps, dropped_pps: droppedPps } = site.traffic;
+  return [
+    site.attack_count > 0 ? `${formatQuantity(droppedPps, "pps")} dropped` : `${formatQuantity(passedPps, "pps")} passed`,
+    `${site.current_count} of ${site.server_count} current`,
+  ];
+}
+
+/** @param {Server} server */
+function createServerBadge(server) {
+  if (!server.reachable) return createBadge("critical", "unreachable");
+  if (!server.ready) return createBadge("critical", "not ready");
+  return server.log_connected ? createBadge("good", "current") : createBadge("warning", "disconnected");
+}
+
+/** @param {Site} site */
+async function loadServers(site) {
+  /** @type {{servers: Server[]}} */
+  const { servers } = await fetchJson(`v1/fleet/sites/${encodeURIComponent(site.name)}`);
+  const table = createTable(servers, [
+    { title: "Server", render: (server) => server.name },
+    { title: "State", render: createServerBadge },
+    { title: "Revision", className: "number", render: (server) => formatInteger(server.revision) },
+    { title: "Release", render: (server) => server.version ?? "" },
+    { title: "Alerts", className: "text", render: (server) => server.error ?? (server.alerts ?? []).map((alert) => alert.message).join(". ") },
+  ], "The site has no server.");
+  return [table];
+}

@@ -1,0 +1,580 @@
+# build.rs adds info.version and schemas.yaml, and converts the result to /openapi.json.
+openapi: 3.1.0
+info:
+  title: flooddrop
+  description: Every agent serves this API. An unknown key in a body or query is a 400.
+security:
+  - token: []
+paths:
+  /v1/rules:
+    get:
+      operationId: listRules
+      summary: List the rules that this server enforces now
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Address"
+        - { name: action, in: query, schema: { $ref: "#/components/schemas/Action" }, description: "Only this action" }
+        - { name: origin, in: query, schema: { enum: [operator, automatic] }, description: "Only this origin" }
+        - { name: scope, in: query, schema: { enum: [global, local] }, description: "Only this scope" }
+        - { name: search, in: query, schema: { type: string }, description: "Words in the ID, action, match or author" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/RulePage" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    post:
+      operationId: createRule
+      summary: Create a rule
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RuleSpec" } } }
+      responses:
+        "201":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/WriteReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/rules/{id}:
+    get:
+      operationId: getRule
+      summary: Get a live rule
+      parameters:
+        - $ref: "#/components/parameters/RuleId"
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Rule" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    put:
+      operationId: updateRule
+      summary: Replace a rule, which makes an automatic one the operator's
+      parameters:
+        - $ref: "#/components/parameters/RuleId"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RuleSpec" } } }
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/WriteReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: withdrawRule
+      summary: Withdraw a global or local rule
+      parameters:
+        - $ref: "#/components/parameters/RuleId"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/WriteReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/rules/import:
+    post:
+      operationId: importRules
+      summary: Create all of the rules, or none
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ImportRequest" } } }
+      responses:
+        "201":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/ImportReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/rules/batch:
+    post:
+      operationId: runBatch
+      summary: Send independent operations together
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BatchRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/BatchReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/rules/dry-run:
+    post:
+      operationId: estimateRule
+      summary: Estimate from this server's recent samples what a rule would match
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RuleSpec" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Estimate" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/classify:
+    post:
+      operationId: classifyPackets
+      summary: Classify headers with the live filter, without sampling or counting
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ClassifyRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ClassifyReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/explain:
+    post:
+      operationId: explainPacket
+      summary: Name the rule that decides a header
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ExplainRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: List the changes that this process applied, oldest first
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - { name: after, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "The last sequence seen" }
+        - { name: wait_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Long-poll timeout" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/EventPage" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/history:
+    get:
+      operationId: searchHistory
+      summary: Search the stored attacks and changes, newest first
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Site"
+        - $ref: "#/components/parameters/Address"
+        - { name: category, in: query, schema: { $ref: "#/components/schemas/Category" }, description: "Only this category" }
+        - { name: rule, in: query, schema: { $ref: "#/components/schemas/RuleId" }, description: "Only this rule" }
+        - { name: attack, in: query, schema: { $ref: "#/components/schemas/AttackId" }, description: "Only this attack" }
+        - { name: since_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Earliest time" }
+        - { name: until_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Latest time" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/HistoryPage" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/attacks:
+    get:
+      operationId: listAttacks
+      summary: List ongoing and recent attacks
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Site"
+        - { name: active, in: query, schema: { type: boolean }, description: "Only ongoing, or only ended, attacks" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/AttackList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/attacks/{id}:
+    get:
+      operationId: getAttack
+      summary: Get an attack at any site
+      parameters:
+        - $ref: "#/components/parameters/AttackId"
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Attack" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/attacks/{id}/pcap:
+    get:
+      operationId: exportEvidence
+      summary: Export an attack's example headers
+      parameters:
+        - $ref: "#/components/parameters/AttackId"
+      responses:
+        "200":
+          description: Success
+          content: { application/vnd.tcpdump.pcap: {} }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      summary: Get the policy and its ETag
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    put:
+      operationId: replacePolicy
+      summary: Replace the whole policy
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - { name: If-Match, in: header, schema: { type: string }, description: "The ETag of the policy that was read" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } }
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/overrides:
+    get:
+      operationId: listOverrides
+      summary: List the overrides in force at this server
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/OverrideList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/overrides/{scope}/{target}:
+    put:
+      operationId: setOverride
+      summary: Set an override, without the log
+      parameters:
+        - $ref: "#/components/parameters/OverrideScope"
+        - $ref: "#/components/parameters/OverrideTarget"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/OverrideList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: clearOverride
+      summary: Clear an override
+      parameters:
+        - $ref: "#/components/parameters/OverrideScope"
+        - $ref: "#/components/parameters/OverrideTarget"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/OverrideList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/suppressions:
+    get:
+      operationId: listSuppressions
+      summary: List the traffic that detection ignores
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SuppressionList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: clearAllSuppressions
+      summary: Clear every suppression
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/suppressions/{id}:
+    delete:
+      operationId: clearSuppression
+      summary: Clear the suppression for one withdrawn rule
+      parameters:
+        - $ref: "#/components/parameters/RuleId"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/revocations:
+    get:
+      operationId: listRevocations
+      summary: List the revoked agents
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevocationList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/revocations/{host}:
+    put:
+      operationId: revokeServer
+      summary: Revoke another agent's credential
+      parameters:
+        - $ref: "#/components/parameters/Host"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: reinstateServer
+      summary: Reinstate an agent's credential
+      parameters:
+        - $ref: "#/components/parameters/Host"
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/log/adopt:
+    post:
+      operationId: adoptLog
+      summary: Tell diverged agents to take the log's state
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this server's status
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/fleet:
+    get:
+      operationId: getFleet
+      summary: Get the status of every site and replica
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Fleet" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/fleet/sites/{site}:
+    get:
+      operationId: getSite
+      summary: Ask each server of a site for its status
+      parameters:
+        - { name: site, in: path, required: true, schema: { type: string }, description: "A name or number" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SiteServers" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Get the last 5 minutes of traffic rates
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Traffic" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the Prometheus metrics
+      responses:
+        "200":
+          description: Success
+          content: { text/plain: {} }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Check that the agent's threads respond
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: { application/json: {} }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the server enforces rules
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: { application/json: {} }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /openapi.json:
+    get:
+      operationId: getOpenApi
+      summary: Get this document
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: { application/json: {} }
+  /:
+    get:
+      operationId: getDashboard
+      summary: Get the dashboard
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: { text/html: {} }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 1 }, description: "The page length" }
+    Cursor: { name: cursor, in: query, schema: { type: string }, description: "The previous page's next_cursor" }
+    Site: { name: site, in: query, schema: { type: string }, description: "A site's name or number" }
+    Address: { name: address, in: query, schema: { type: string }, description: "An address or prefix to overlap" }
+    User: { name: user, in: query, schema: { type: string, maxLength: 64 }, description: "Who makes the change" }
+    Reason: { name: reason, in: query, schema: { type: string, maxLength: 256 }, description: "Why it is made" }
+    IdempotencyKey: { name: Idempotency-Key, in: header, schema: { type: string }, description: "Makes a retry safe" }
+    RuleId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/RuleId" }, description: "A rule" }
+    AttackId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/AttackId" }, description: "An attack" }
+    Host: { name: host, in: path, required: true, schema: { type: string }, description: "A name or number" }
+    OverrideScope: { name: scope, in: path, required: true, schema: { enum: [server, site] }, description: "This server, or its site" }
+    OverrideTarget: { name: target, in: path, required: true, schema: { type: string }, description: "all, trust-disk or a rule ID" }
+  responses:
+    InvalidRequest:
+      description: The request is malformed
+      content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unauthorized:
+      description: The token is missing, wrong, or read-only on a write
+      content: *error
+    NotFound:
+      description: The resource is unknown or has ended
+      content: *error
+    RuleLimit:
+      description: A limit on rules or overrides is reached
+      content: *error
+    Gone:
+      description: The events are no longer retained
+      content: *error
+    PreconditionFailed:
+      description: If-Match is not the policy's ETag
+      content: *error
+    TooLarge:
+      description: The body is over 32 MB
+      content: *error
+    Unavailable:
+      description: No answer within 10 s. A write may or may not have been saved
+      content: *error

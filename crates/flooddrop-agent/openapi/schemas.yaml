@@ -1,0 +1,432 @@
+# The components.schemas of paths.yaml.
+Count: { type: integer, minimum: 0 }
+OptionalCount: { type: [integer, "null"], minimum: 0 }
+Rate: { type: [number, string], description: "A number, with an optional k, M, G or T suffix", examples: [1000, 2.5M] }
+OptionalRate: { anyOf: [{ $ref: "#/components/schemas/Rate" }, { type: "null" }] }
+RuleId: { type: string, pattern: "^(g[0-9]+|l[0-9a-f]{16})$", examples: [g42] }
+AttackId: { type: string, pattern: "^[0-9]+-[0-9a-f]{16}$" }
+Prefix: { type: string, description: An address or prefix, examples: [198.18.0.1, "2001:db8::/32"] }
+Range: { type: [integer, string], description: A constant or an inclusive range, examples: [443, 1024-65535] }
+Action: { enum: [drop, allow, rate_limit] }
+Mode: { enum: [enforce, observe] }
+Verdict: { enum: [pass, drop] }
+Category: { enum: [attack, automatic, operator, policy] }
+Error:
+  type: object
+  required: [error, message]
+  properties:
+    error: { enum: [invalid_request, unauthorized, not_found, method_not_allowed, rule_limit, gone, precondition_failed, too_large, unavailable] }
+    message: { type: string }
+Match:
+  type: object
+  additionalProperties: false
+  description: In a rule an omitted field matches anything. In a header each value is a constant, by default zero
+  properties:
+    dst_addr: { $ref: "#/components/schemas/Prefix" }
+    src_addr: { $ref: "#/components/schemas/Prefix" }
+    protocol: { type: [integer, string], examples: [tcp, udp, icmp, icmpv6, gre, esp, 132] }
+    src_port: { $ref: "#/components/schemas/Range" }
+    dst_port: { $ref: "#/components/schemas/Range" }
+    length: { $ref: "#/components/schemas/Range" }
+    ttl: { $ref: "#/components/schemas/Range" }
+    tcp_window: { $ref: "#/components/schemas/Range" }
+    icmp_type: { $ref: "#/components/schemas/Range" }
+    icmp_code: { $ref: "#/components/schemas/Range" }
+    payload_prefix: { $ref: "#/components/schemas/Range" }
+    tcp_flags: { type: string, description: "Letters of FSRPAUEC, exact or VALUE/MASK", examples: [S, S/SA] }
+    fragment: { type: string, examples: [none, first, later] }
+RuleSpec:
+  type: object
+  additionalProperties: false
+  required: [action, match]
+  properties:
+    action: { $ref: "#/components/schemas/Action" }
+    match: { $ref: "#/components/schemas/Match" }
+    ttl_s: { type: [number, "null"], exclusiveMinimum: 0, description: By default the rule does not expire }
+    pps: { $ref: "#/components/schemas/OptionalRate" }
+    confirm_broad: { type: boolean, description: "Required for a match with no prefix of at least /8 (IPv6: /16)" }
+Author:
+  type: object
+  required: [site, server]
+  properties:
+    site: { $ref: "#/components/schemas/Count" }
+    server: { $ref: "#/components/schemas/Count" }
+    user: { type: [string, "null"] }
+    reason: { type: [string, "null"] }
+Evidence:
+  type: object
+  required: [victim, rate_pps, baseline_pps, threshold_pps, example_headers]
+  description: What the detector measured. Rates are totals of one site
+  properties:
+    victim: { type: [string, "null"] }
+    rate_pps: { $ref: "#/components/schemas/Count" }
+    rate_bps: { $ref: "#/components/schemas/Count" }
+    baseline_pps: { $ref: "#/components/schemas/Count" }
+    threshold_pps: { $ref: "#/components/schemas/Count" }
+    threshold_bps: { $ref: "#/components/schemas/OptionalCount" }
+    window_ms: { $ref: "#/components/schemas/Count" }
+    sample_count: { $ref: "#/components/schemas/Count" }
+    matched_sample_count: { $ref: "#/components/schemas/Count" }
+    baseline_sample_count: { $ref: "#/components/schemas/Count" }
+    matched_baseline_sample_count: { $ref: "#/components/schemas/Count" }
+    estimated_collateral_ppm: { $ref: "#/components/schemas/Count" }
+    example_headers: { type: array, items: { $ref: "#/components/schemas/Match" } }
+Rule:
+  type: object
+  required: [id, version, scope, origin, action, match, expires_at_unix_ms, counters, author, evidence]
+  properties:
+    id: { $ref: "#/components/schemas/RuleId" }
+    version: { $ref: "#/components/schemas/Count" }
+    scope: { enum: [global, local] }
+    origin: { enum: [operator, automatic] }
+    action: { $ref: "#/components/schemas/Action" }
+    pps: { $ref: "#/components/schemas/Count" }
+    match: { $ref: "#/components/schemas/Match" }
+    mode: { $ref: "#/components/schemas/Mode" }
+    created_at_unix_ms: { $ref: "#/components/schemas/Count" }
+    expires_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
+    counters: { type: object, properties: { packets: { type: integer }, bytes: { type: integer } } }
+    author: { $ref: "#/components/schemas/Author" }
+    evidence: { anyOf: [{ $ref: "#/components/schemas/Evidence" }, { type: "null" }] }
+RulePage:
+  type: object
+  required: [revision, rules, next_cursor]
+  properties:
+    revision: { $ref: "#/components/schemas/Count" }
+    rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
+    next_cursor: { type: [string, "null"] }
+WriteReply:
+  type: object
+  required: [id, version, revision]
+  properties:
+    id: { $ref: "#/components/schemas/RuleId" }
+    version: { $ref: "#/components/schemas/Count" }
+    revision: { $ref: "#/components/schemas/Count" }
+RevisionReply:
+  type: object
+  required: [revision]
+  properties:
+    revision: { $ref: "#/components/schemas/Count" }
+ImportRequest:
+  type: object
+  additionalProperties: false
+  required: [rules]
+  properties:
+    rules: { type: array, maxItems: 250000, items: { $ref: "#/components/schemas/RuleSpec" } }
+ImportReply:
+  type: object
+  required: [first_id, rule_count, revision]
+  properties:
+    first_id: { type: [string, "null"] }
+    rule_count: { $ref: "#/components/schemas/Count" }
+    revision: { $ref: "#/components/schemas/Count" }
+Operation:
+  type: object
+  additionalProperties: false
+  required: [operation]
+  description: create needs rule, update needs id and rule, and withdraw needs id
+  properties:
+    operation: { enum: [create, update, withdraw] }
+    id: { $ref: "#/components/schemas/RuleId" }
+    rule: { $ref: "#/components/schemas/RuleSpec" }
+BatchRequest:
+  type: object
+  additionalProperties: false
+  required: [operations]
+  properties:
+    operations: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Operation" } }
+BatchResult:
+  required: [status]
+  properties: { status: { type: integer } }
+  oneOf: [{ $ref: "#/components/schemas/WriteReply" }, { $ref: "#/components/schemas/Error" }]
+BatchReply:
+  type: object
+  required: [results]
+  properties:
+    results: { type: array, items: { $ref: "#/components/schemas/BatchResult" } }
+Estimate:
+  type: object
+  required: [sample_count, matched_sample_count, matched_pps]
+  properties:
+    window_ms: { $ref: "#/components/schemas/Count" }
+    sample_count: { $ref: "#/components/schemas/Count" }
+    matched_sample_count: { $ref: "#/components/schemas/Count" }
+    total_pps: { $ref: "#/components/schemas/Count" }
+    matched_pps: { $ref: "#/components/schemas/Count" }
+    matched_bps: { $ref: "#/components/schemas/Count" }
+    newly_matched_pps: { $ref: "#/components/schemas/Count" }
+    example_headers: { type: array, items: { $ref: "#/components/schemas/Match" } }
+ClassifyRequest:
+  type: object
+  additionalProperties: false
+  required: [packets]
+  properties:
+    packets: { type: array, maxItems: 2000000, items: { $ref: "#/components/schemas/Match" } }
+ClassifyReply:
+  type: object
+  required: [verdicts]
+  properties:
+    verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
+ExplainRequest:
+  type: object
+  additionalProperties: false
+  required: [packet]
+  properties:
+    packet: { $ref: "#/components/schemas/Match" }
+Explanation:
+  type: object
+  required: [verdict, reason, packet, rule]
+  properties:
+    verdict: { $ref: "#/components/schemas/Verdict" }
+    reason: { enum: [drop_rule, allowlisted, rate_limited, observed, no_rule] }
+    packet: { $ref: "#/components/schemas/Match" }
+    rule: { anyOf: [{ $ref: "#/components/schemas/Rule" }, { type: "null" }] }
+Event:
+  type: object
+  required: [sequence, time_unix_ms, type, revision]
+  properties:
+    sequence: { $ref: "#/components/schemas/Count" }
+    time_unix_ms: { $ref: "#/components/schemas/Count" }
+    type: { enum: [create, update, withdraw, expire, merge, refuse, policy, snapshot] }
+    revision: { $ref: "#/components/schemas/OptionalCount" }
+    rule: { $ref: "#/components/schemas/Rule" }
+    rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
+    merged_into: { $ref: "#/components/schemas/RuleId" }
+    message: { type: string, description: Why the rule was refused }
+    change: { type: string, description: What a policy event changed }
+    policy: { $ref: "#/components/schemas/Policy" }
+EventPage:
+  type: object
+  required: [events, last_sequence, started_at_unix_ms]
+  properties:
+    events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+    last_sequence: { $ref: "#/components/schemas/Count" }
+    started_at_unix_ms: { $ref: "#/components/schemas/Count" }
+Attack:
+  type: object
+  required: [id, site, victim, active, status, started_at_unix_ms, ended_at_unix_ms, matches, evidence]
+  properties:
+    id: { $ref: "#/components/schemas/AttackId" }
+    site: { $ref: "#/components/schemas/Count" }
+    victim: { $ref: "#/components/schemas/Prefix" }
+    active: { type: boolean }
+    status: { enum: [mitigated, unmitigated, rate_limited, rule_held] }
+    started_at_unix_ms: { $ref: "#/components/schemas/Count" }
+    ended_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
+    duration_ms: { $ref: "#/components/schemas/Count" }
+    excess_pps: { $ref: "#/components/schemas/Count" }
+    peak_pps: { $ref: "#/components/schemas/Count" }
+    peak_bps: { $ref: "#/components/schemas/Count" }
+    matches: { type: array, items: { $ref: "#/components/schemas/Match" } }
+    evidence: { $ref: "#/components/schemas/Evidence" }
+AttackList:
+  type: object
+  required: [attacks, active_count, unreachable_sites]
+  properties:
+    attacks: { type: array, items: { $ref: "#/components/schemas/Attack" } }
+    active_count: { $ref: "#/components/schemas/Count" }
+    unreachable_sites: { type: array, items: { type: string } }
+HistoryEntry:
+  type: object
+  required: [time_unix_ms, revision, category, type]
+  properties:
+    time_unix_ms: { $ref: "#/components/schemas/Count" }
+    revision: { $ref: "#/components/schemas/OptionalCount" }
+    category: { $ref: "#/components/schemas/Category" }
+    type: { type: string }
+    message: { type: string }
+    rule: { $ref: "#/components/schemas/Rule" }
+    attack: { $ref: "#/components/schemas/Attack" }
+    policy: { $ref: "#/components/schemas/Policy" }
+    author: { anyOf: [{ $ref: "#/components/schemas/Author" }, { type: "null" }] }
+HistoryPage:
+  type: object
+  required: [entries, next_cursor]
+  properties:
+    entries: { type: array, items: { $ref: "#/components/schemas/HistoryEntry" } }
+    next_cursor: { type: [string, "null"] }
+Policy:
+  type: object
+  additionalProperties: false
+  properties:
+    protected_prefixes: { type: array, items: { $ref: "#/components/schemas/Prefix" } }
+    threshold_pps: { $ref: "#/components/schemas/Rate" }
+    threshold_bps: { $ref: "#/components/schemas/OptionalRate" }
+    overload_pps: { $ref: "#/components/schemas/Rate" }
+    rule_limit: { type: integer, minimum: 1, maximum: 1000000, default: 100000 }
+    rule_ttl_s: { type: number, minimum: 1, maximum: 604800, default: 60 }
+    suppress_s: { type: number, minimum: 0, maximum: 604800, default: 600 }
+    mode: { $ref: "#/components/schemas/Mode" }
+    site_overrides: { type: array, items: { $ref: "#/components/schemas/SitePolicy" } }
+    prefix_overrides: { type: array, items: { $ref: "#/components/schemas/PrefixPolicy" } }
+SitePolicy:
+  type: object
+  additionalProperties: false
+  required: [site]
+  properties:
+    site: { $ref: "#/components/schemas/Count" }
+    mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
+    threshold_pps: { $ref: "#/components/schemas/OptionalRate" }
+    threshold_bps: { $ref: "#/components/schemas/OptionalRate" }
+    overload_pps: { $ref: "#/components/schemas/OptionalRate" }
+PrefixPolicy:
+  type: object
+  additionalProperties: false
+  required: [prefix]
+  properties:
+    prefix: { $ref: "#/components/schemas/Prefix" }
+    threshold_pps: { $ref: "#/components/schemas/OptionalRate" }
+    threshold_bps: { $ref: "#/components/schemas/OptionalRate" }
+    mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
+Override:
+  type: object
+  required: [scope, target, author, created_at_unix_ms]
+  properties:
+    scope: { enum: [server, site] }
+    target: { type: string }
+    match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }] }
+    author: { $ref: "#/components/schemas/Author" }
+    created_at_unix_ms: { $ref: "#/components/schemas/Count" }
+OverrideList:
+  type: object
+  required: [overrides]
+  properties:
+    overrides: { type: array, items: { $ref: "#/components/schemas/Override" } }
+Suppression:
+  type: object
+  required: [id, match, expires_at_unix_ms, author]
+  properties:
+    id: { $ref: "#/components/schemas/RuleId" }
+    match: { $ref: "#/components/schemas/Match" }
+    expires_at_unix_ms: { $ref: "#/components/schemas/Count" }
+    author: { $ref: "#/components/schemas/Author" }
+SuppressionList:
+  type: object
+  required: [suppressions]
+  properties:
+    suppressions: { type: array, items: { $ref: "#/components/schemas/Suppression" } }
+Revocation:
+  type: object
+  required: [server, name]
+  properties:
+    server: { $ref: "#/components/schemas/Count" }
+    name: { type: [string, "null"] }
+RevocationList:
+  type: object
+  required: [revocations]
+  properties:
+    revocations: { type: array, items: { $ref: "#/components/schemas/Revocation" } }
+Alert:
+  type: object
+  required: [code, message]
+  properties:
+    code: { type: string }
+    message: { type: string }
+SampleSource:
+  type: object
+  required: [kind, name, sample_count]
+  properties:
+    kind: { enum: [data_plane, sflow] }
+    name: { type: string }
+    sample_count: { $ref: "#/components/schemas/Count" }
+Status:
+  type: object
+  required: [ready, revision, log_connected]
+  properties:
+    ready: { type: boolean }
+    revision: { $ref: "#/components/schemas/Count" }
+    log_connected: { type: boolean }
+    name: { type: string }
+    site_name: { type: string }
+    version: { type: string }
+    server: { $ref: "#/components/schemas/Count" }
+    site: { $ref: "#/components/schemas/Count" }
+    enforcement: { enum: [none, local, full] }
+    mode: { $ref: "#/components/schemas/Mode" }
+    log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
+    rule_count: { $ref: "#/components/schemas/Count" }
+    local_rule_count: { $ref: "#/components/schemas/Count" }
+    attack_count: { $ref: "#/components/schemas/Count" }
+    override_count: { $ref: "#/components/schemas/Count" }
+    packets_passed: { $ref: "#/components/schemas/Count" }
+    packets_dropped: { $ref: "#/components/schemas/Count" }
+    site_member_count: { $ref: "#/components/schemas/Count" }
+    last_event_sequence: { $ref: "#/components/schemas/Count" }
+    sample_sources: { type: array, items: { $ref: "#/components/schemas/SampleSource" } }
+    data_planes: { type: array, items: { type: string } }
+    alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+Rates:
+  type: object
+  required: [passed_pps, dropped_pps, passed_bps, dropped_bps]
+  properties:
+    passed_pps: { $ref: "#/components/schemas/Count" }
+    dropped_pps: { $ref: "#/components/schemas/Count" }
+    passed_bps: { $ref: "#/components/schemas/Count" }
+    dropped_bps: { $ref: "#/components/schemas/Count" }
+Site:
+  type: object
+  required: [site, name, server_count, reachable, error]
+  properties:
+    site: { $ref: "#/components/schemas/Count" }
+    name: { type: string }
+    reachable: { type: boolean }
+    error: { type: [string, "null"] }
+    server_count: { $ref: "#/components/schemas/Count" }
+    member_count: { $ref: "#/components/schemas/Count" }
+    ready_count: { $ref: "#/components/schemas/Count" }
+    current_count: { $ref: "#/components/schemas/Count" }
+    missing_servers: { type: array, items: { type: string } }
+    min_revision: { $ref: "#/components/schemas/Count" }
+    max_revision: { $ref: "#/components/schemas/Count" }
+    lag_revisions: { $ref: "#/components/schemas/Count" }
+    attack_count: { $ref: "#/components/schemas/Count" }
+    log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
+    traffic: { $ref: "#/components/schemas/Rates" }
+    alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+Host:
+  type: object
+  required: [server, name, reachable, error]
+  description: An agent or a replica. The optional keys are present if it is reachable and they apply to its role
+  properties:
+    server: { $ref: "#/components/schemas/Count" }
+    revision: { $ref: "#/components/schemas/Count" }
+    name: { type: string }
+    version: { type: string }
+    reachable: { type: boolean }
+    ready: { type: boolean }
+    log_connected: { type: boolean }
+    is_leader: { type: boolean }
+    is_voter: { type: boolean }
+    error: { type: [string, "null"] }
+    log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
+    alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+Fleet:
+  type: object
+  required: [revision, sites, replicas]
+  properties:
+    revision: { $ref: "#/components/schemas/Count" }
+    server_count: { $ref: "#/components/schemas/Count" }
+    ready_count: { $ref: "#/components/schemas/Count" }
+    current_count: { $ref: "#/components/schemas/Count" }
+    missing_server_count: { $ref: "#/components/schemas/Count" }
+    unreachable_site_count: { $ref: "#/components/schemas/Count" }
+    max_lag_revisions: { $ref: "#/components/schemas/Count" }
+    attack_count: { $ref: "#/components/schemas/Count" }
+    traffic: { $ref: "#/components/schemas/Rates" }
+    sites: { type: array, items: { $ref: "#/components/schemas/Site" } }
+    replicas: { type: array, items: { $ref: "#/components/schemas/Host" } }
+SiteServers:
+  type: object
+  required: [site, name, servers]
+  properties:
+    site: { $ref: "#/components/schemas/Count" }
+    name: { type: string }
+    servers: { type: array, items: { $ref: "#/components/schemas/Host" } }
+Traffic:
+  type: object
+  required: [end_unix_ms, interval_ms, passed_pps, dropped_pps]
+  properties:
+    end_unix_ms: { $ref: "#/components/schemas/Count" }
+    interval_ms: { $ref: "#/components/schemas/Count" }
+    passed_pps: { type: array, items: { $ref: "#/components/schemas/Count" } }
+    dropped_pps: { type: array, items: { $ref: "#/components/schemas/Count" } }

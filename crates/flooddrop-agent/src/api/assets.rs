@@ -1,0 +1,66 @@
+//! The dashboard's files and the `OpenAPI` document, embedded in the binary.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::{MethodRouter, get};
+
+/// The page can load nothing from elsewhere, run no inline script, and be framed by no other page.
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! embed_files {
+    ($($content_type:literal => [$($name:literal),*],)*) => {
+        [$($(($name, $content_type, include_str!(concat!("../../dashboard/src/", $name))),)*)*]
+    };
+}
+
+/// The name, content type and content of each file under `/dashboard/`.
+const DASHBOARD_FILES: &[(&str, &str, &str)] = &embed_files! {
+    "image/svg+xml" => ["icon.svg"],
+    "text/css; charset=utf-8" => ["components.css", "layout.css"],
+    "text/javascript; charset=utf-8" => [
+        "api.js", "attacks.js", "details.js", "dom.js", "format.js", "history.js", "main.js",
+        "overview.js", "pager.js", "plot.js", "rules.js", "sites.js", "withdrawal.js"
+    ],
+};
+
+fn serve_file<S: Clone + Send + Sync + 'static>(
+    content_type: &'static str,
+    content: &'static str,
+) -> MethodRouter<S> {
+    get(async move || {
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        (headers, content)
+    })
+}
+
+pub(super) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    let router = Router::new()
+        .route(
+            "/",
+            serve_file(
+                "text/html; charset=utf-8",
+                include_str!("../../dashboard/src/index.html"),
+            ),
+        )
+        .route(
+            "/openapi.json",
+            serve_file(
+                "application/json",
+                include_str!(concat!(env!("OUT_DIR"), "/openapi.json")),
+            ),
+        );
+    DASHBOARD_FILES
+        .iter()
+        .fold(router, |router, (name, content_type, content)| {
+            router.route(
+                &format!("/dashboard/{name}"),
+                serve_file(content_type, content),
+            )
+        })
+}

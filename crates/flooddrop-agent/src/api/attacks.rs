@@ -1,0 +1,152 @@
+//! Attacks at any site, with their evidence.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use flooddrop_core::SiteId;
+use flooddrop_traffic::capture::write_pcap;
+use serde::{Deserialize, Serialize};
+
+use super::Api;
+use super::error::{ApiResult, ErrorCode};
+use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length};
+use crate::attacks::{AttackRecord, sort_attacks};
+use crate::fleet::Query;
+use crate::view::{AttackView, format_attack_id};
+
+const DEFAULT_PAGE_LENGTH: usize = 200;
+const MAX_PAGE_LENGTH: usize = 2500;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AttackParameters {
+    site: Option<String>,
+    active: Option<bool>,
+    limit: Option<NonZeroUsize>,
+}
+
+#[derive(Default, Serialize)]
+struct AttackList<'a> {
+    attacks: Vec<AttackView<'a>>,
+    /// Includes the attacks that `attacks` omits.
+    active_count: usize,
+    unreachable_sites: Vec<String>,
+}
+
+pub(super) async fn list_attacks(
+    State(api): State<Arc<Api>>,
+    Parameters(parameters): Parameters<AttackParameters>,
+) -> ApiResult {
+    let (mut list, mut records) = (AttackList::default(), Vec::new());
+    let site = if let Some(name) = &parameters.site {
+        api.fleet.find_site(name).await?.id
+    } else {
+        let reports = api.fleet.collect_reports().await?;
+        for (site, result) in reports
+            .iter_sites()
+            .filter(|(site, _)| site.id != api.fleet.get_own_site())
+        {
+            if let Ok(report) = result {
+                list.active_count = list.active_count.saturating_add(report.active_attack_count);
+                records.extend_from_slice(&report.attacks);
+            } else {
+                list.unreachable_sites.push(site.name.clone());
+            }
+        }
+        api.fleet.get_own_site()
+    };
+    let site_records: Vec<AttackRecord> = api.fleet.query_site(site, Query::Attacks).await?;
+    list.active_count = list.active_count.saturating_add(
+        site_records
+            .iter()
+            .filter(|record| record.is_active)
+            .count(),
+    );
+    records.extend(site_records);
+    records.retain(|record| {
+        parameters
+            .active
+            .is_none_or(|expected| expected == record.is_active)
+    });
+    sort_attacks(&mut records);
+    list.attacks = records
+        .iter()
+        .take(get_page_length(
+            parameters.limit,
+            DEFAULT_PAGE_LENGTH,
+            MAX_PAGE_LENGTH,
+        ))
+        .map(AttackView::from)
+        .collect();
+    Ok(Json(list).into_response())
+}
+
+/// The inverse of [`format_attack_id`].
+pub(super) fn parse_attack_id(text: &str) -> Result<(SiteId, u64), String> {
+    let parsed = text.split_once('-').and_then(|(site, number)| {
+        Some((
+            SiteId(site.parse().ok()?),
+            u64::from_str_radix(number, 16).ok()?,
+        ))
+    });
+    parsed.ok_or_else(|| format!("{text:?} is not an attack ID, such as 3-00c0ffee00c0ffee"))
+}
+
+async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
+    let (site, number) =
+        parse_attack_id(id).map_err(|message| ErrorCode::NotFound.with_message(message))?;
+    let record: Option<AttackRecord> = api.fleet.query_site(site, Query::Attack(number)).await?;
+    record.ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!("attack {id} is unknown or no longer retained"))
+    })
+}
+
+pub(super) async fn get_attack(
+    State(api): State<Arc<Api>>,
+    _: NoParameters,
+    PathSegments(id): PathSegments<String>,
+) -> ApiResult {
+    Ok(Json(AttackView::from(&find_attack(&api, &id).await?)).into_response())
+}
+
+pub(super) async fn export_evidence(
+    State(api): State<Arc<Api>>,
+    _: NoParameters,
+    PathSegments(id): PathSegments<String>,
+) -> ApiResult {
+    let record = find_attack(&api, &id).await?;
+    let timestamp = Duration::from_millis(record.report.started_at_unix_ms);
+    let mut capture = Vec::new();
+    write_pcap(
+        &mut capture,
+        record
+            .report
+            .attack
+            .evidence
+            .example_headers
+            .iter()
+            .map(|header| (timestamp, *header)),
+    )
+    .map_err(|error| {
+        ErrorCode::Unavailable.with_message(format!(
+            "cannot encode the evidence of attack {id}: {error}"
+        ))
+    })?;
+    let disposition = format!(
+        "attachment; filename=\"attack-{}.pcap\"",
+        format_attack_id(&record)
+    );
+    Ok((
+        [
+            (header::CONTENT_TYPE, "application/vnd.tcpdump.pcap"),
+            (header::CONTENT_DISPOSITION, &disposition),
+        ],
+        capture,
+    )
+        .into_response())
+}

@@ -1,0 +1,176 @@
+//! Listing and searching the rules that this server enforces.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use flooddrop_core::{Action, Origin, Prefix, Revision, Rule, RuleId};
+use flooddrop_node::EnforcedRule;
+use serde::{Deserialize, Serialize};
+
+use super::Api;
+use super::error::{ApiResult, ErrorCode};
+use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length, parse_rule_id};
+use super::response::build_json_response;
+use crate::history::names_address;
+use crate::status::get_enforced_revision;
+use crate::view::RuleView;
+
+const DEFAULT_PAGE_LENGTH: usize = 1000;
+const MAX_PAGE_LENGTH: usize = 10_000;
+/// A search takes this many rules from the control thread at a time.
+const SCAN_LENGTH: usize = 2000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ActionName {
+    Allow,
+    Drop,
+    RateLimit,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Scope {
+    Global,
+    Local,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ListParameters {
+    limit: Option<NonZeroUsize>,
+    cursor: Option<String>,
+    action: Option<ActionName>,
+    origin: Option<Origin>,
+    scope: Option<Scope>,
+    address: Option<Prefix>,
+    search: Option<String>,
+}
+
+impl ListParameters {
+    fn has_conditions(&self) -> bool {
+        self.action.is_some()
+            || self.origin.is_some()
+            || self.scope.is_some()
+            || self.address.is_some()
+            || self.search.is_some()
+    }
+
+    /// `self.search` must be in lower case.
+    fn matches_rule(&self, rule: &Rule) -> bool {
+        let action = match rule.action {
+            Action::Allow => ActionName::Allow,
+            Action::Drop => ActionName::Drop,
+            Action::RateLimit { .. } => ActionName::RateLimit,
+        };
+        self.action.is_none_or(|expected| expected == action)
+            && self.origin.is_none_or(|expected| expected == rule.origin)
+            && self
+                .scope
+                .is_none_or(|expected| (expected == Scope::Local) == rule.id.is_local())
+            && self
+                .address
+                .is_none_or(|address| names_address(&rule.matcher, &address))
+            && self.search.as_ref().is_none_or(|terms| {
+                let [user, reason] = [&rule.author.user, &rule.author.reason]
+                    .map(|text| text.as_deref().unwrap_or_default());
+                let text = format!(
+                    "{} {} {} {user} {reason}",
+                    rule.id,
+                    rule.action.name(),
+                    rule.matcher
+                )
+                .to_lowercase();
+                terms.split_whitespace().all(|term| text.contains(term))
+            })
+    }
+}
+
+#[derive(Serialize)]
+struct RulePage {
+    revision: Revision,
+    rules: Vec<RuleView>,
+    next_cursor: Option<RuleId>,
+}
+
+/// The cursor is the last ID of the previous page. IDs are ordered and never reused, so under any
+/// churn a rule that lives throughout a listing appears exactly once.
+pub(super) async fn list_rules(
+    State(api): State<Arc<Api>>,
+    Parameters(mut parameters): Parameters<ListParameters>,
+) -> ApiResult {
+    let cursor = parameters
+        .cursor
+        .as_deref()
+        .filter(|cursor| !cursor.is_empty())
+        .map(str::parse::<RuleId>)
+        .transpose();
+    let mut after = cursor
+        .map_err(|error| ErrorCode::InvalidRequest.with_message(format!("cursor: {error}")))?;
+    parameters.search = parameters.search.map(|terms| terms.to_lowercase());
+    let page_length = get_page_length(parameters.limit, DEFAULT_PAGE_LENGTH, MAX_PAGE_LENGTH);
+    // One rule past the page tells whether it is the last.
+    let scan_length = if parameters.has_conditions() {
+        SCAN_LENGTH
+    } else {
+        page_length + 1
+    };
+    let mut rules: Vec<EnforcedRule> = Vec::new();
+    let revision = loop {
+        let scan = api.context.control.call_node(move |node, now| {
+            (
+                get_enforced_revision(&node.get_status(now)),
+                node.list_rules(now, after)
+                    .take(scan_length)
+                    .collect::<Vec<_>>(),
+            )
+        });
+        let (revision, scanned) = scan.await?;
+        after = scanned
+            .get(scan_length - 1)
+            .map(|entry| entry.rule.decode_id());
+        rules.extend(scanned.into_iter().filter(|entry| {
+            !parameters.has_conditions() || parameters.matches_rule(&entry.rule.decode())
+        }));
+        if after.is_none() || rules.len() > page_length {
+            break revision;
+        }
+    };
+    let next_cursor = (rules.len() > page_length).then(|| rules[page_length - 1].rule.decode_id());
+    let rules: Vec<_> = rules
+        .into_iter()
+        .take(page_length)
+        .map(|rule| RuleView::with_counters(rule, &api.context.filter))
+        .collect();
+    Ok(build_json_response(
+        rules.len(),
+        RulePage {
+            revision,
+            rules,
+            next_cursor,
+        },
+    )
+    .await)
+}
+
+pub(super) async fn get_rule(
+    State(api): State<Arc<Api>>,
+    _: NoParameters,
+    PathSegments(id): PathSegments<String>,
+) -> ApiResult<Json<RuleView>> {
+    let rule = find_rule(&api, parse_rule_id(&id)?).await?;
+    rule.map(Json).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!("rule {id} is unknown or has ended"))
+    })
+}
+
+pub(super) async fn find_rule(api: &Api, id: RuleId) -> ApiResult<Option<RuleView>> {
+    let rule = api
+        .context
+        .control
+        .call_node(move |node, now| node.get_rule(now, id))
+        .await?;
+    Ok(rule.map(|rule| RuleView::with_counters(rule, &api.context.filter)))
+}

@@ -1,0 +1,263 @@
+//! Gives the node its inputs and its clock, and routes each output to the thread that carries it out.
+
+use std::collections::HashMap;
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flooddrop_config::{AgentConfig, ConfigError, Credentials};
+use flooddrop_core::{LinkEvent, MonotonicTime, Sample};
+use flooddrop_log::Reply;
+use flooddrop_net::{Connection, LinkDriver, Service};
+use flooddrop_node::{AttackNotification, Node, NodeConfig, Output, RequestId, StorageCommand};
+use flooddrop_site::{SiteConfig, Transmit};
+use tokio::sync::{mpsc, oneshot};
+
+use super::client::Job;
+use super::traffic::{RateMeter, TRAFFIC_INTERVAL};
+use crate::context::AgentContext;
+use crate::enforcer::{EnforcerMessage, Step};
+use crate::storage::load_stored_state;
+
+/// The queues from the control thread to the other threads.
+pub(crate) struct ControlOutputs {
+    pub(crate) enforcer: std::sync::mpsc::SyncSender<EnforcerMessage>,
+    pub(crate) attacks: mpsc::Sender<Box<AttackNotification>>,
+    pub(crate) queries: mpsc::Sender<Connection>,
+}
+
+pub(super) struct NodeDriver {
+    context: Arc<AgentContext>,
+    node: Box<Node>,
+    clock_origin: Instant,
+    site_sender: UdpSocket,
+    links: LinkDriver,
+    outputs: ControlOutputs,
+    /// Steps that have not been sent to the enforcer.
+    steps: Vec<Step>,
+    reply_senders: HashMap<RequestId, oneshot::Sender<Reply>>,
+    sample_buffer: Vec<Sample>,
+    rate_meter: RateMeter,
+    next_maintenance_at: MonotonicTime,
+}
+
+fn create_node(config: &AgentConfig, credentials: &Credentials) -> Result<Node, ConfigError> {
+    let site = SiteConfig {
+        site: config.node.identity.site,
+        local: config.node.get_endpoint(),
+        seeds: config.seeds.clone(),
+        keys: credentials.site_keys.iter().map(|key| key.0).collect(),
+        revoked: Vec::new(),
+        exchange: config.agent.exchange,
+        initial_round: 0,
+        session_seed: rand::random(),
+    };
+    let unix_ms = config.node.emulation.read_unix_ms();
+    let stored = load_stored_state(&config.node.data_directory, &config.node.runtime_directory);
+    Node::new(
+        NodeConfig {
+            site,
+            replicas: config.node.replicas.clone(),
+        },
+        stored,
+        MonotonicTime::ZERO,
+        unix_ms,
+    )
+    .map_err(|error| ConfigError::new(&config.node.credentials_file, error))
+}
+
+impl NodeDriver {
+    pub(super) fn new(
+        context: Arc<AgentContext>,
+        credentials: &Credentials,
+        site_sender: UdpSocket,
+        outputs: ControlOutputs,
+    ) -> Result<Self, ConfigError> {
+        Ok(Self {
+            clock_origin: Instant::now(),
+            node: Box::new(create_node(&context.config, credentials)?),
+            site_sender,
+            links: LinkDriver::new(context.network.clone(), Service::Log),
+            outputs,
+            steps: Vec::new(),
+            reply_senders: HashMap::new(),
+            sample_buffer: Vec::new(),
+            rate_meter: RateMeter::default(),
+            next_maintenance_at: MonotonicTime::ZERO + TRAFFIC_INTERVAL,
+            context,
+        })
+    }
+
+    fn read_clock(&self) -> MonotonicTime {
+        MonotonicTime::ZERO + self.clock_origin.elapsed()
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub(super) fn get_deadline(&self) -> Instant {
+        self.clock_origin
+            + Duration::from_micros(
+                self.node
+                    .poll_timeout()
+                    .min(self.next_maintenance_at)
+                    .as_micros(),
+            )
+    }
+
+    pub(super) async fn wait_for_link_event(&mut self) -> LinkEvent {
+        self.links.next_event().await
+    }
+
+    pub(super) fn collect_worker_samples(&mut self) {
+        let mut samples = std::mem::take(&mut self.sample_buffer);
+        self.context.samples.take_samples(&mut samples);
+        self.add_samples(&samples);
+        self.sample_buffer = samples;
+    }
+
+    pub(super) fn add_samples(&mut self, samples: &[Sample]) {
+        if !samples.is_empty() {
+            self.context
+                .counters
+                .samples_received
+                .add_count(samples.len());
+            self.node.add_samples(self.read_clock(), samples);
+        }
+    }
+
+    pub(super) fn handle_datagram(&mut self, datagram: &[u8]) {
+        self.node.handle_datagram(self.read_clock(), datagram);
+        self.flush_outputs();
+    }
+
+    pub(super) fn handle_link_event(&mut self, event: LinkEvent) {
+        self.node.handle_link_event(self.read_clock(), event);
+    }
+
+    pub(super) fn adopt_connection(&mut self, connection: Connection) {
+        match connection.service {
+            Service::Log => self.links.adopt_connection(connection),
+            Service::Query => drop(self.outputs.queries.try_send(connection)),
+            Service::Raft => {}
+        }
+    }
+
+    pub(super) fn run_job(&mut self, job: Job) {
+        let now = self.read_clock();
+        match job {
+            Job::Call(call) => {
+                let send_reply = call(&mut self.node, now);
+                self.route_outputs();
+                self.steps.push(Step::Reply(send_reply));
+            }
+            Job::Submit(request, sender) => {
+                self.reply_senders
+                    .insert(self.node.submit_request(now, *request), sender);
+            }
+        }
+    }
+
+    pub(super) fn handle_timeout(&mut self) {
+        let now = self.read_clock();
+        if now >= self.next_maintenance_at {
+            self.next_maintenance_at = now + TRAFFIC_INTERVAL;
+            self.run_maintenance(now);
+        }
+        if now >= self.node.poll_timeout() {
+            self.node.handle_timeout(now);
+        }
+    }
+
+    fn run_maintenance(&mut self, now: MonotonicTime) {
+        let context = &self.context;
+        self.node
+            .set_wall_clock(now, context.config.node.emulation.read_unix_ms());
+        self.node.set_traffic_rates(
+            self.rate_meter
+                .measure_rates(now, context.filter.get_totals()),
+        );
+        context
+            .traffic
+            .append_point(self.node.get_status(now).site.totals.rates);
+        context.sources.expire_exporters(Instant::now());
+        if context.writes.take_rules_failure() {
+            self.node.handle_storage_failure(now);
+        }
+    }
+
+    /// Starts everything that the node has asked for.
+    pub(super) fn flush_outputs(&mut self) {
+        self.route_outputs();
+        if !self.steps.is_empty() {
+            // This fails only after a panic of the enforcer, which stops the agent.
+            drop(
+                self.outputs
+                    .enforcer
+                    .send(EnforcerMessage::Steps(std::mem::take(&mut self.steps))),
+            );
+        }
+    }
+
+    fn route_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Datagram(transmit) => self.send_datagram(&transmit),
+                Output::Link(command) => self.links.execute_command(command),
+                Output::Storage(command) => self.queue_write(command),
+                Output::Apply(events) => self.steps.push(Step::Apply(events)),
+                Output::Reply(id, reply) => {
+                    if let Some(sender) = self.reply_senders.remove(&id) {
+                        self.steps
+                            .push(Step::Reply(Box::new(move || drop(sender.send(reply)))));
+                    }
+                }
+                Output::Attack(notification) => {
+                    if self.outputs.attacks.try_send(notification).is_err() {
+                        self.context.counters.history_lost_entries.add_count(1);
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_datagram(&self, transmit: &Transmit) {
+        let counters = &self.context.counters;
+        counters.site_datagrams_sent.add_count(1);
+        counters.site_bytes_sent.add_count(transmit.payload.len());
+        // The exchange tolerates loss, so a full socket buffer is not waited for.
+        if self
+            .site_sender
+            .send_to(&transmit.payload, transmit.destination)
+            .is_err()
+        {
+            counters.site_send_errors.add_count(1);
+        }
+    }
+
+    fn queue_write(&mut self, command: StorageCommand) {
+        let writes = &self.context.writes;
+        self.steps.push(match command {
+            StorageCommand::AppendRecord(record) => Step::AwaitWrite(writes.append_record(record)),
+            StorageCommand::ReplaceRecords(record) => {
+                Step::AwaitWrite(writes.replace_records(record))
+            }
+            StorageCommand::WriteLocalState(state) => {
+                Step::AwaitWrite(writes.write_local_state(state))
+            }
+            StorageCommand::WriteMark(mark) => Step::WriteMark(mark),
+            StorageCommand::WriteBaseline(baseline) => return writes.write_baseline(baseline),
+        });
+    }
+}
+
+impl Drop for NodeDriver {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.node.store_baseline(self.read_clock());
+            while let Some(output) = self.node.poll_output() {
+                if let Output::Storage(command) = output {
+                    self.queue_write(command);
+                }
+            }
+        }
+    }
+}

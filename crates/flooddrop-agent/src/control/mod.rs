@@ -1,0 +1,142 @@
+//! The control thread: waits on the node's sockets, timer and jobs. It never touches the disk
+//! after start-up.
+
+mod client;
+mod driver;
+mod sflow;
+mod socket;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flooddrop_config::Credentials;
+use flooddrop_core::LinkEvent;
+use flooddrop_net::{Connection, Listener};
+use tokio::sync::mpsc;
+
+use self::client::Job;
+pub(crate) use self::client::{ControlClient, ControlStopped};
+pub(crate) use self::driver::ControlOutputs;
+use self::driver::NodeDriver;
+use self::socket::DatagramSocket;
+pub(crate) use self::traffic::{TRAFFIC_INTERVAL, TrafficPoint, TrafficSeries};
+use crate::AgentError;
+use crate::agent::bind_address;
+use crate::context::AgentContext;
+
+const STALL_THRESHOLD: Duration = Duration::from_millis(50);
+
+enum Input {
+    SiteReadable,
+    SflowReadable,
+    Timeout,
+    SampleBacklog,
+    Link(LinkEvent),
+    Connection(Box<Connection>),
+    Job(Job),
+}
+
+pub(crate) struct ControlLoop {
+    context: Arc<AgentContext>,
+    site_socket: DatagramSocket,
+    sflow_socket: DatagramSocket,
+    listener: Listener,
+    jobs: mpsc::Receiver<Job>,
+    driver: NodeDriver,
+}
+
+impl ControlLoop {
+    /// Binds the sockets in the current Tokio runtime, then creates the node. A second process with
+    /// the same configuration therefore fails before it reads or writes a file.
+    pub(crate) fn bind(
+        context: Arc<AgentContext>,
+        credentials: &Credentials,
+        jobs: mpsc::Receiver<Job>,
+        outputs: ControlOutputs,
+    ) -> Result<Self, AgentError> {
+        let peer_address = context.config.node.peer_address;
+        let site_socket = bind_address("node.peer_address", peer_address, DatagramSocket::bind)?;
+        Ok(Self {
+            listener: bind_address("node.peer_address", peer_address, |address| {
+                context.network.listen(address)
+            })?,
+            sflow_socket: bind_address(
+                "agent.sflow_address",
+                context.config.agent.sflow_address,
+                DatagramSocket::bind,
+            )?,
+            driver: NodeDriver::new(
+                Arc::clone(&context),
+                credentials,
+                site_socket.clone_sender()?,
+                outputs,
+            )?,
+            site_socket,
+            jobs,
+            context,
+        })
+    }
+
+    pub(crate) async fn run_loop(mut self) {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            self.driver.flush_outputs();
+            let deadline = self.driver.get_deadline();
+            if timer.deadline() != deadline.into() {
+                timer.as_mut().reset(deadline.into());
+            }
+            let input = tokio::select! {
+                () = self.site_socket.wait_until_readable() => Input::SiteReadable,
+                () = self.sflow_socket.wait_until_readable() => Input::SflowReadable,
+                () = &mut timer => Input::Timeout,
+                // The timer rounds up to the next millisecond.
+                () = tokio::task::yield_now(), if deadline <= Instant::now() => Input::Timeout,
+                () = self.context.samples.wait_for_backlog() => Input::SampleBacklog,
+                event = self.driver.wait_for_link_event() => Input::Link(event),
+                connection = self.listener.accept() => Input::Connection(Box::new(connection)),
+                Some(job) = self.jobs.recv() => Input::Job(job),
+            };
+            let started_at = Instant::now();
+            self.handle_input(input);
+            if started_at.elapsed() > STALL_THRESHOLD {
+                self.context.counters.control_stalls.add_count(1);
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        // Any input can start a round, whose summary must include every sample taken so far.
+        self.driver.collect_worker_samples();
+        match input {
+            Input::SiteReadable => self.read_site_socket(),
+            Input::SflowReadable => self.sflow_socket.read_datagrams(|payload, source| {
+                self.driver.add_samples(&sflow::convert_datagram(
+                    &self.context,
+                    payload,
+                    source.ip(),
+                ));
+            }),
+            Input::Timeout => {
+                self.read_site_socket();
+                self.driver.handle_timeout();
+            }
+            Input::SampleBacklog => {}
+            Input::Link(event) => self.driver.handle_link_event(event),
+            Input::Connection(connection) => self.driver.adopt_connection(*connection),
+            Input::Job(job) => self.driver.run_job(job),
+        }
+    }
+
+    fn read_site_socket(&mut self) {
+        let emulator = self.context.network.emulator();
+        self.site_socket.read_datagrams(|datagram, _| {
+            let is_lost = emulator.is_enabled()
+                && flooddrop_site::peek_sender(datagram)
+                    .is_some_and(|sender| emulator.is_datagram_lost(sender));
+            if !is_lost {
+                self.driver.handle_datagram(datagram);
+            }
+        });
+    }
+}

@@ -1,0 +1,42 @@
+//! Values for unit tests.
+
+use flooddrop_core::{Action, Author, Evidence, Origin, Rule, RuleId, SiteId};
+use flooddrop_detect::{Attack, AttackStatus};
+use flooddrop_node::AttackReport;
+
+pub(crate) fn build_rule(id: RuleId, match_text: &str) -> Rule {
+    Rule {
+        id,
+        version: 1,
+        origin: if id.is_local() {
+            Origin::Automatic
+        } else {
+            Origin::Operator
+        },
+        action: Action::Drop,
+        matcher: match_text.parse().unwrap(),
+        created_at_unix_ms: 0,
+        expires_at_unix_ms: None,
+        author: Author::default(),
+        evidence: None,
+    }
+}
+
+pub(crate) fn build_attack_report(victim: &str) -> AttackReport {
+    let attack = Attack {
+        id: 0xab,
+        victim: victim.parse().unwrap(),
+        status: AttackStatus::Mitigated,
+        duration_ms: 30_000,
+        excess_pps: 2_000_000,
+        peak_pps: 2_500_000,
+        peak_bps: 800_000_000,
+        evidence: Evidence::default(),
+        matches: Vec::new(),
+    };
+    AttackReport {
+        site: SiteId(3),
+        started_at_unix_ms: 1000,
+        attack,
+    }
+}

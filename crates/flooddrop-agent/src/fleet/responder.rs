@@ -1,0 +1,104 @@
+//! Answers queries about this server and its site.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_net::Connection;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::protocol::{Query, ServerReport, SiteReport, decode_frame, encode_frame};
+use crate::Status;
+use crate::attacks::AttackTracker;
+use crate::context::AgentContext;
+use crate::control::ControlStopped;
+use crate::history::History;
+
+const MAX_CONNECTIONS: usize = 256;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Keeps the reports of 300 attacked sites within 2 MB. [`Query::Attacks`] has the others.
+const MAX_REPORTED_ATTACKS: usize = 8;
+
+pub(crate) struct Responder {
+    pub(crate) context: Arc<AgentContext>,
+    pub(crate) history: Arc<History>,
+    pub(crate) attacks: AttackTracker,
+}
+
+impl Responder {
+    /// Returns the frame that answers `query`.
+    pub(super) async fn answer_query(&self, query: Query) -> Result<Vec<u8>, ControlStopped> {
+        Ok(match query {
+            Query::Site => encode_frame(&self.build_site_report().await?),
+            Query::Server => {
+                encode_frame(&ServerReport::from(Status::collect(&self.context).await?))
+            }
+            Query::Attacks => encode_frame(&self.attacks.list_attacks().await?),
+            Query::Attack(id) => encode_frame(&self.attacks.find_attack(id).await?),
+            Query::History(search) => encode_frame(&self.history.search_entries(*search).await),
+        })
+    }
+
+    pub(super) async fn build_site_report(&self) -> Result<SiteReport, ControlStopped> {
+        let status = Status::collect(&self.context).await?;
+        let members = self
+            .context
+            .control
+            .call_node(|node, _| {
+                node.members()
+                    .iter()
+                    .map(|member| member.identity.server)
+                    .collect()
+            })
+            .await?;
+        let mut attacks = self.attacks.list_attacks().await?;
+        attacks.truncate(MAX_REPORTED_ATTACKS);
+        Ok(SiteReport {
+            status: status.site_status,
+            members,
+            log_age_ms: status.log_age_ms,
+            alerts: status.alerts,
+            active_attack_count: status.attack_count,
+            attacks,
+            traffic: self.context.traffic.list_points(),
+        })
+    }
+
+    /// Serves each of `connections` in its own task. Past the limit, the peer asks another server.
+    pub(crate) async fn serve_connections(
+        self: &Arc<Self>,
+        mut connections: mpsc::Receiver<Connection>,
+    ) {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Some(mut connection) = connections.recv().await {
+            let Ok(permit) = Arc::clone(&permits).try_acquire_owned() else {
+                continue;
+            };
+            let responder = Arc::clone(self);
+            tokio::spawn(async move {
+                let _permit = permit;
+                while let Ok(Ok(())) =
+                    timeout(IDLE_TIMEOUT, responder.answer_frame(&mut connection)).await
+                {
+                }
+            });
+        }
+    }
+
+    async fn answer_frame(&self, connection: &mut Connection) -> io::Result<()> {
+        let query = decode_frame(&connection.receiver.receive().await?)?;
+        let server = connection.peer.server;
+        let is_revoked = self
+            .context
+            .control
+            .call_node(move |node, _| node.log_state().revoked_servers().contains(&server));
+        if is_revoked.await.map_err(io::Error::other)? {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        connection
+            .sender
+            .send(&self.answer_query(query).await.map_err(io::Error::other)?)
+            .await
+    }
+}

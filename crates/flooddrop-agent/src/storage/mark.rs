@@ -1,0 +1,88 @@
+//! The high-water mark in the runtime directory.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::MARK_FILE;
+use super::record_file::{RecordWriter, create_parent_directory};
+
+/// The mark is overwritten in place by one system call, which a killed process cannot leave half
+/// done. That costs a fraction of a rename, and the mark is written with every batch.
+pub(crate) struct MarkFile {
+    path: PathBuf,
+    /// The open file, and its length if this process has written it.
+    file: Option<(File, usize)>,
+    is_failing: bool,
+}
+
+impl MarkFile {
+    pub(crate) fn new(runtime_directory: &Path) -> Self {
+        Self {
+            path: runtime_directory.join(MARK_FILE),
+            file: None,
+            is_failing: false,
+        }
+    }
+
+    /// Replaces the mark. On an error it deletes the old one, which would vouch for an old disk.
+    pub(crate) fn write_mark(&mut self, mark: &[u8]) -> io::Result<()> {
+        let result = self.overwrite_file(mark);
+        if let Err(error) = &result {
+            let is_deleted = fs::remove_file(&self.path).is_ok();
+            if !self.is_failing {
+                tracing::error!(path = %self.path.display(), %error, is_deleted, "cannot write the high-water mark");
+            }
+        }
+        self.is_failing = result.is_err();
+        result
+    }
+
+    fn overwrite_file(&mut self, mark: &[u8]) -> io::Result<()> {
+        let mut data = Vec::with_capacity(64);
+        RecordWriter::new(&mut data)?.append_record(mark)?;
+        let (file, length) = if let Some(open_file) = self.file.take() {
+            open_file
+        } else {
+            create_parent_directory(&self.path)?;
+            (
+                File::options()
+                    .write(true)
+                    .create(true)
+                    .truncate(false)
+                    .open(&self.path)?,
+                0,
+            )
+        };
+        file.write_all_at(&data, 0)?;
+        if length != data.len() {
+            file.set_len(data.len() as u64)?;
+        }
+        self.file = Some((file, data.len()));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::load_stored_state;
+
+    #[test]
+    fn mark_is_replaced_or_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_mark = || load_stored_state(directory.path(), directory.path()).mark;
+        let mut mark_file = MarkFile::new(directory.path());
+        for mark in ["a long mark", "short", "a longer mark"] {
+            mark_file.write_mark(mark.as_bytes()).unwrap();
+            assert_eq!(load_mark().unwrap(), mark);
+        }
+        let read_only_file = File::open(&mark_file.path).unwrap();
+        mark_file.file = Some((read_only_file, 0));
+        mark_file.write_mark(b"unwritten").unwrap_err();
+        assert_eq!(load_mark(), None);
+        mark_file.write_mark(b"recovered").unwrap();
+        assert_eq!(load_mark().unwrap(), "recovered");
+    }
+}

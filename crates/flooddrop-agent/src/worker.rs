@@ -1,0 +1,146 @@
+//! A packet thread's classifier, and the queue that carries its samples to the node.
+
+use std::sync::Arc;
+
+use flooddrop_core::{PacketHeader, Sample, Verdict};
+use flooddrop_filter::{Worker, WorkerConfig};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::context::AgentContext;
+use crate::sources::DataPlane;
+
+/// About 30 s of samples at 1 Mpps, and 0.3 s at 100 Mpps.
+const MAX_QUEUED_SAMPLES: usize = 32_768;
+/// The control thread drains the queue before each input, so only a long queue has to wake it.
+const WAKE_SAMPLE_COUNT: usize = 2048;
+
+#[derive(Default)]
+pub(crate) struct SampleQueue {
+    samples: Mutex<Vec<Sample>>,
+    backlog: Notify,
+}
+
+impl SampleQueue {
+    /// Moves `samples` to the queue and returns how many were discarded. It never blocks: while
+    /// another thread holds the lock, `samples` keeps them for the next call.
+    fn offer_samples(&self, samples: &mut Vec<Sample>) -> usize {
+        let mut queue = self.samples.try_lock();
+        let free_count = MAX_QUEUED_SAMPLES - queue.as_ref().map_or(0, |queue| queue.len());
+        let discarded_count = samples.len().saturating_sub(free_count);
+        samples.truncate(free_count);
+        if let Some(queue) = &mut queue {
+            let was_short = queue.len() < WAKE_SAMPLE_COUNT;
+            queue.append(samples);
+            if was_short && queue.len() >= WAKE_SAMPLE_COUNT {
+                self.backlog.notify_one();
+            }
+        }
+        discarded_count
+    }
+
+    /// Replaces the content of `buffer` with the queued samples.
+    pub(crate) fn take_samples(&self, buffer: &mut Vec<Sample>) {
+        buffer.clear();
+        std::mem::swap(buffer, &mut self.samples.lock());
+    }
+
+    pub(crate) async fn wait_for_backlog(&self) {
+        self.backlog.notified().await;
+    }
+}
+
+/// Classifies, counts and samples the packets of one thread.
+pub struct AgentWorker {
+    context: Arc<AgentContext>,
+    data_plane: Arc<DataPlane>,
+    worker: Worker,
+    samples: Vec<Sample>,
+}
+
+fn create_filter_worker(context: &AgentContext, packet_weight: u32) -> Worker {
+    context.filter.create_worker(WorkerConfig {
+        sample_rate: context.config.agent.sample_rate.get(),
+        packet_weight,
+    })
+}
+
+impl AgentWorker {
+    pub(crate) fn new(context: Arc<AgentContext>, name: &str) -> Self {
+        Self {
+            data_plane: context.sources.attach_data_plane(name),
+            worker: create_filter_worker(&context, 1),
+            samples: Vec::new(),
+            context,
+        }
+    }
+
+    /// Makes each packet stand for `packet_weight` packets, in samples, counters and rate limits.
+    /// It is for thinned traffic, and at most the agent's `sample_rate`.
+    pub fn set_packet_weight(&mut self, packet_weight: u32) {
+        self.worker = create_filter_worker(&self.context, packet_weight);
+    }
+
+    /// Writes the verdict of each header, and sends a random sample of them to the detector.
+    ///
+    /// # Panics
+    ///
+    /// If `headers` and `verdicts` differ in length.
+    pub fn classify(&mut self, headers: &[PacketHeader], verdicts: &mut [Verdict]) {
+        let retained_count = self.samples.len();
+        self.worker.classify(headers, verdicts, &mut self.samples);
+        if self.samples.is_empty() {
+            return;
+        }
+        self.data_plane
+            .sample_count
+            .add_count(self.samples.len() - retained_count);
+        let discarded_count = self.context.samples.offer_samples(&mut self.samples);
+        if discarded_count > 0 {
+            self.context
+                .counters
+                .samples_dropped
+                .add_count(discarded_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_samples(count: usize) -> Vec<Sample> {
+        vec![
+            Sample {
+                header: PacketHeader::default(),
+                weight: 1,
+                rule: None,
+                verdict: Verdict::Pass
+            };
+            count
+        ]
+    }
+
+    #[test]
+    fn full_queue_discards_and_counts_the_excess() {
+        let queue = SampleQueue::default();
+        assert_eq!(
+            queue.offer_samples(&mut build_samples(MAX_QUEUED_SAMPLES - 1)),
+            0
+        );
+        assert_eq!(queue.offer_samples(&mut build_samples(10)), 9);
+        let mut buffer = Vec::new();
+        queue.take_samples(&mut buffer);
+        assert_eq!(buffer.len(), MAX_QUEUED_SAMPLES);
+        assert_eq!(queue.offer_samples(&mut build_samples(10)), 0);
+    }
+
+    #[test]
+    fn contended_queue_leaves_the_samples_with_the_worker() {
+        let (queue, mut samples) = (SampleQueue::default(), build_samples(3));
+        let guard = queue.samples.lock();
+        assert_eq!((queue.offer_samples(&mut samples), samples.len()), (0, 3));
+        drop(guard);
+        assert_eq!((queue.offer_samples(&mut samples), samples.len()), (0, 0));
+    }
+}
