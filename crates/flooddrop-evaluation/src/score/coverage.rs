@@ -1,0 +1,221 @@
+//! The fraction of each flow that a rule set drops, by the reference matcher on fresh headers.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use flooddrop_core::{Match, PacketHeader};
+use flooddrop_traffic::{FlowGenerator, FlowKind};
+
+use crate::Scenario;
+use crate::record::{RuleSet, Snapshot};
+
+const STREAM_SEED: u64 = u64::MAX;
+const HEADERS_PER_FLOW: usize = 10_000;
+const MIN_VICTIM_HEADERS: usize = 1000;
+/// Ends the search for `MIN_VICTIM_HEADERS` in a flow that rarely reaches a victim.
+const MAX_EXTRA_HEADERS: usize = 100_000;
+
+/// Fractions of a flow's packets.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Coverage {
+    pub(super) dropped: f64,
+    /// Matched by a rate limit and by no drop rule.
+    limited: f64,
+}
+
+/// Headers sorted by destination, so that a rule is tested only on those that it can match.
+struct HeaderSet(Vec<PacketHeader>);
+
+impl HeaderSet {
+    fn new(mut headers: Vec<PacketHeader>) -> Self {
+        headers.sort_unstable_by_key(|header| header.dst_addr);
+        Self(headers)
+    }
+
+    fn measure_coverage(&self, rules: &RuleSet, scenario: &Scenario) -> Coverage {
+        let mut is_matched = vec![false; self.0.len()];
+        let mut count_new_matches = |matcher: &Match| {
+            let (first, last) = matcher.dst_addr.map_or((0, u128::MAX), |prefix| {
+                (prefix.bits(), prefix.bits() | !prefix.mask())
+            });
+            let start = self.0.partition_point(|header| header.dst_addr < first);
+            let end = self.0.partition_point(|header| header.dst_addr <= last);
+            let mut count = 0_usize;
+            for (header, is_matched) in self.0[start..end].iter().zip(&mut is_matched[start..end]) {
+                if !*is_matched && matcher.matches(header) && !scenario.is_allowlisted(header) {
+                    *is_matched = true;
+                    count += 1;
+                }
+            }
+            count
+        };
+        let total = self.0.len().max(1) as f64;
+        Coverage {
+            dropped: rules
+                .drops
+                .iter()
+                .map(&mut count_new_matches)
+                .sum::<usize>() as f64
+                / total,
+            limited: rules
+                .rate_limits
+                .iter()
+                .map(|(matcher, _)| count_new_matches(matcher))
+                .sum::<usize>() as f64
+                / total,
+        }
+    }
+}
+
+/// The scored headers of one flow.
+struct FlowHeaders {
+    all: HeaderSet,
+    to_victims: HeaderSet,
+    victim_share: f64,
+}
+
+/// A flow's coverage as a whole, and restricted to the victims.
+type FlowCoverage = (Coverage, Coverage);
+
+/// The traffic of one flow at one site.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct FlowRates {
+    pub(super) offered: f64,
+    pub(super) dropped: f64,
+    pub(super) victim_offered: f64,
+    pub(super) victim_dropped: f64,
+}
+
+impl FlowRates {
+    pub(super) fn add_scaled(&mut self, other: &Self, factor: f64) {
+        self.offered += other.offered * factor;
+        self.dropped += other.dropped * factor;
+        self.victim_offered += other.victim_offered * factor;
+        self.victim_dropped += other.victim_dropped * factor;
+    }
+}
+
+/// Measures each distinct rule set once.
+pub(super) struct CoverageCache<'a> {
+    scenario: &'a Scenario,
+    headers: OnceCell<Vec<FlowHeaders>>,
+    results: RefCell<HashMap<Rc<RuleSet>, Rc<[FlowCoverage]>>>,
+}
+
+impl<'a> CoverageCache<'a> {
+    pub(super) fn new(scenario: &'a Scenario) -> Self {
+        let empty_result = (
+            Rc::default(),
+            vec![FlowCoverage::default(); scenario.flows.len()].into(),
+        );
+        Self {
+            scenario,
+            headers: OnceCell::new(),
+            results: RefCell::new([empty_result].into()),
+        }
+    }
+
+    /// Returns the coverage of each flow by `rules`.
+    pub(super) fn get_coverage(&self, rules: &Rc<RuleSet>) -> Rc<[FlowCoverage]> {
+        let measure = |flow: &FlowHeaders| {
+            (
+                flow.all.measure_coverage(rules, self.scenario),
+                flow.to_victims.measure_coverage(rules, self.scenario),
+            )
+        };
+        let mut results = self.results.borrow_mut();
+        Rc::clone(
+            results
+                .entry(Rc::clone(rules))
+                .or_insert_with(|| self.get_headers().iter().map(measure).collect()),
+        )
+    }
+
+    /// Returns each flow's rates at `site` and `time_s`, under the rules of `snapshot`.
+    pub(super) fn compute_rates(
+        &self,
+        site: usize,
+        snapshot: &Snapshot,
+        time_s: f64,
+    ) -> Vec<FlowRates> {
+        let (flows, headers) = (&self.scenario.flows, self.get_headers());
+        let running: Vec<_> = snapshot.servers.iter().map(Option::is_some).collect();
+        let mut rates = vec![FlowRates::default(); flows.len()];
+        for (server, rules) in snapshot.servers.iter().enumerate() {
+            let Some(rules) = rules else { continue };
+            let coverage = self.get_coverage(rules);
+            let offered: Vec<_> = flows
+                .iter()
+                .map(|flow| {
+                    flow.schedule
+                        .get_server_rate(site, server, time_s, &running)
+                })
+                .collect();
+            // A server's rate limits are scored as one, with the sum of their rates.
+            let limit_pps: f64 = rules.rate_limits.iter().map(|&(_, pps)| pps as f64).sum();
+            let limited_pps: f64 = offered
+                .iter()
+                .zip(&*coverage)
+                .map(|(pps, (all, _))| pps * all.limited)
+                .sum();
+            let excess = if limited_pps > limit_pps {
+                1.0 - limit_pps / limited_pps
+            } else {
+                0.0
+            };
+            for (index, (all, to_victims)) in coverage.iter().enumerate() {
+                let victim_share = headers[index].victim_share;
+                let fractions = FlowRates {
+                    offered: 1.0,
+                    dropped: all.dropped + all.limited * excess,
+                    victim_offered: victim_share,
+                    victim_dropped: victim_share
+                        * (to_victims.dropped + to_victims.limited * excess),
+                };
+                rates[index].add_scaled(&fractions, offered[index]);
+            }
+        }
+        rates
+    }
+
+    fn get_headers(&self) -> &[FlowHeaders] {
+        self.headers.get_or_init(|| {
+            (0..self.scenario.flows.len())
+                .map(|index| self.draw_headers(index))
+                .collect()
+        })
+    }
+
+    fn draw_headers(&self, index: usize) -> FlowHeaders {
+        let (scenario, flow) = (self.scenario, &self.scenario.flows[index]);
+        let floods: Vec<_> = scenario.iter_flows(FlowKind::Flood).collect();
+        let is_to_victim = |header: &PacketHeader| {
+            floods
+                .iter()
+                .any(|(_, flood)| flood.can_produce_destination(header))
+        };
+        let mut generator = FlowGenerator::new(flow, STREAM_SEED);
+        let mut all: Vec<_> = generator.by_ref().take(HEADERS_PER_FLOW).collect();
+        let mut to_victims = Vec::new();
+        match flow.kind {
+            FlowKind::Flood => all.retain(|header| !scenario.is_allowlisted(header)),
+            FlowKind::Legitimate => to_victims.extend(all.iter().copied().filter(is_to_victim)),
+        }
+        let victim_share = to_victims.len() as f64 / HEADERS_PER_FLOW as f64;
+        if !to_victims.is_empty() {
+            let missing_count = MIN_VICTIM_HEADERS.saturating_sub(to_victims.len());
+            to_victims.extend(
+                generator
+                    .take(MAX_EXTRA_HEADERS)
+                    .filter(is_to_victim)
+                    .take(missing_count),
+            );
+        }
+        FlowHeaders {
+            all: HeaderSet::new(all),
+            to_victims: HeaderSet::new(to_victims),
+            victim_share,
+        }
+    }
+}
