@@ -1,0 +1,110 @@
+//! Arguments that several commands share.
+
+use std::env;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use flooddrop_core::{Match, Prefix};
+
+/// Who makes a change, and why.
+#[derive(Clone, Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub(crate) struct WriteOptions {
+    /// Why, for the history
+    #[arg(long, value_name = "TEXT")]
+    pub(crate) reason: Option<String>,
+    /// Who, for the history [default: the login name]
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+    /// Makes a repeat of the same command return the first outcome
+    #[arg(long, value_name = "KEY")]
+    pub(crate) idempotency_key: Option<String>,
+}
+
+impl WriteOptions {
+    pub(crate) fn get_user(&self) -> Option<String> {
+        self.user.clone().or_else(|| {
+            ["SUDO_USER", "USER", "LOGNAME"]
+                .into_iter()
+                .find_map(|name| env::var(name).ok())
+        })
+    }
+}
+
+/// Parses `FIELD=VALUE` terms. A bare address or prefix is the source.
+pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
+    let name_field = |term: &String| {
+        if term.parse::<Prefix>().is_ok() {
+            format!("src_addr={term}")
+        } else {
+            term.clone()
+        }
+    };
+    Ok(terms
+        .iter()
+        .map(name_field)
+        .collect::<Vec<_>>()
+        .join(" ")
+        .parse()?)
+}
+
+/// Parses a duration such as `10m` or `1h 30m`. A bare number is seconds.
+pub(crate) fn parse_duration(text: &str) -> Result<Duration> {
+    let seconds = text
+        .parse()
+        .ok()
+        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    // Lower case, since `10M` would otherwise be ten months.
+    seconds
+        .or_else(|| humantime::parse_duration(&text.to_ascii_lowercase()).ok())
+        .with_context(|| format!("{text:?} is not a duration, such as 90s, 10m, 2h or 7d"))
+}
+
+/// Parses a UTC date or time, or a duration before now, into Unix milliseconds.
+pub(crate) fn parse_time(text: &str) -> Result<u128> {
+    let time = ["", ":00", " 00:00:00"]
+        .into_iter()
+        .find_map(|suffix| humantime::parse_rfc3339_weak(&format!("{text}{suffix}")).ok())
+        .or_else(|| {
+            SystemTime::now().checked_sub(parse_duration(text.trim_end_matches(" ago")).ok()?)
+        })
+        .with_context(|| {
+            format!(
+                "{text:?} is neither an age such as 2h, nor a UTC time such as 2027-01-08T14:30"
+            )
+        })?;
+    Ok(time
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_millis())
+}
+
+/// Checks a name or ID that becomes a segment of a URL path.
+pub(crate) fn parse_path_segment(text: &str) -> Result<String> {
+    let is_valid = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+    ensure!(
+        !text.is_empty() && text.chars().all(is_valid),
+        "expected letters, digits, '.', '_' and '-'"
+    );
+    Ok(text.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_and_times_parse_as_people_type_them() {
+        for text in ["600", "600s", "10m", "10M", "10 min", "9m 60s"] {
+            assert_eq!(
+                parse_duration(text).unwrap(),
+                Duration::from_mins(10),
+                "{text}"
+            );
+        }
+        assert!(parse_duration("-1").is_err());
+        for text in ["1970-01-02", "1970-01-02 00:00", "1970-01-02T00:00:00Z"] {
+            assert_eq!(parse_time(text).unwrap(), 86_400_000, "{text}");
+        }
+    }
+}

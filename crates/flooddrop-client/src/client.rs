@@ -1,0 +1,258 @@
+//! Requests to one agent's HTTP API.
+
+use std::fmt::Display;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use ureq::http::{Response, Uri};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+use ureq::{Agent, Body, RequestBuilder};
+
+use crate::arguments::WriteOptions;
+use crate::format::format_text;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Above the 10 s in which an agent answers a write, and the wait of `watch`.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_RESPONSE_BYTES: u64 = 1 << 30;
+
+/// Query parameters.
+#[derive(Clone, Default)]
+pub(crate) struct Query(Vec<(&'static str, String)>);
+
+impl Query {
+    pub(crate) fn with(self, key: &'static str, value: impl Display) -> Self {
+        self.with_optional(key, Some(value))
+    }
+
+    pub(crate) fn with_optional(mut self, key: &'static str, value: Option<impl Display>) -> Self {
+        self.0.extend(value.map(|value| (key, value.to_string())));
+        self
+    }
+}
+
+/// A request that changes state.
+#[derive(Clone, Copy)]
+pub(crate) enum Write<'a> {
+    Post(&'a Value),
+    Put(&'a Value),
+    PutIfMatch(&'a Value, &'a str),
+    PutEmpty,
+    Delete,
+}
+
+pub(crate) struct Client {
+    agent: Agent,
+    base_url: String,
+    authorization: String,
+}
+
+impl Client {
+    /// Calls `read_authority_pem` only for an HTTPS URL.
+    pub(crate) fn new(
+        url: &str,
+        token: &str,
+        read_authority_pem: impl FnOnce() -> Result<String>,
+    ) -> Result<Self> {
+        let uri: Uri = url
+            .parse()
+            .with_context(|| format!("--api-url {url:?} is not a URL"))?;
+        // A proxy or a redirect would hand the token to another host.
+        let mut config = Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_global(Some(REQUEST_TIMEOUT));
+        match uri.scheme_str() {
+            Some("https") => config = config.tls_config(build_tls_config(&read_authority_pem()?)?),
+            Some("http") => ensure!(
+                is_loopback(&uri),
+                "--api-url {url} would send the token unencrypted; use https://"
+            ),
+            _ => bail!("--api-url {url:?} must start with http:// or https://"),
+        }
+        Ok(Self {
+            agent: config.build().into(),
+            base_url: url.trim_end_matches('/').to_owned(),
+            authorization: format!("Bearer {token}"),
+        })
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        let request = self
+            .agent
+            .get(self.build_url("/readyz"))
+            .config()
+            .timeout_global(Some(PROBE_TIMEOUT))
+            .build();
+        request
+            .call()
+            .is_ok_and(|response| response.status().is_success())
+    }
+
+    pub(crate) fn get_response(&self, path: &str, query: &Query) -> Result<Response<Vec<u8>>> {
+        self.read_response(
+            self.prepare_request(self.agent.get(self.build_url(path)), query)
+                .call(),
+            "",
+        )
+    }
+
+    pub(crate) fn query_json(&self, path: &str, query: &Query) -> Result<Value> {
+        parse_body(&self.get_response(path, query)?)
+    }
+
+    pub(crate) fn get_json(&self, path: &str) -> Result<Value> {
+        self.query_json(path, &Query::default())
+    }
+
+    /// Follows `next_cursor` until `limit` items, and returns the last page with all of them in `key`.
+    pub(crate) fn get_pages(
+        &self,
+        path: &str,
+        query: &Query,
+        key: &str,
+        limit: usize,
+    ) -> Result<Value> {
+        const PAGE_LENGTH: usize = 10_000;
+        let (mut items, mut cursor) = (Vec::new(), None);
+        loop {
+            let page_query = query
+                .clone()
+                .with("limit", PAGE_LENGTH.min(limit - items.len()))
+                .with_optional("cursor", cursor);
+            let mut page = self.query_json(path, &page_query)?;
+            items.append(
+                page.get_mut(key)
+                    .and_then(Value::as_array_mut)
+                    .with_context(|| format!("the reply has no `{key}`"))?,
+            );
+            if page["next_cursor"].is_null() || items.len() >= limit {
+                page[key] = items.into();
+                return Ok(page);
+            }
+            cursor = Some(format_text(&page["next_cursor"]));
+        }
+    }
+
+    /// Sends a `POST` that changes nothing.
+    pub(crate) fn post_query(&self, path: &str, body: &Value) -> Result<Value> {
+        let request =
+            self.prepare_request(self.agent.post(self.build_url(path)), &Query::default());
+        parse_body(&self.read_response(request.send(body.to_string()), "")?)
+    }
+
+    pub(crate) fn send_write(
+        &self,
+        path: &str,
+        write: Write<'_>,
+        options: &WriteOptions,
+    ) -> Result<Value> {
+        let key = options
+            .idempotency_key
+            .clone()
+            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let url = self.build_url(path);
+        let (request, body) = match write {
+            Write::Post(body) => (self.agent.post(url), Some(body)),
+            Write::Put(body) => (self.agent.put(url), Some(body)),
+            Write::PutIfMatch(body, tag) => {
+                (self.agent.put(url).header("If-Match", tag), Some(body))
+            }
+            Write::PutEmpty => (self.agent.put(url), None),
+            Write::Delete => (self.agent.delete(url).force_send_body(), None),
+        };
+        let query = Query::default()
+            .with_optional("user", options.get_user())
+            .with_optional("reason", options.reason.as_ref());
+        let result = self
+            .prepare_request(request, &query)
+            .header("Idempotency-Key", &key)
+            .send(body.map(Value::to_string).unwrap_or_default());
+        let retry_hint =
+            format!("\nTo retry without applying it twice, add --idempotency-key {key}");
+        parse_body(&self.read_response(result, &retry_hint)?)
+    }
+
+    fn build_url(&self, path: &str) -> String {
+        format!("{}{path}", self.base_url)
+    }
+
+    fn prepare_request<B>(&self, request: RequestBuilder<B>, query: &Query) -> RequestBuilder<B> {
+        request
+            .header("Authorization", &self.authorization)
+            .query_pairs(query.0.clone())
+    }
+
+    /// Appends `retry_hint` to the errors after which a write's outcome is unknown.
+    fn read_response(
+        &self,
+        result: Result<Response<Body>, ureq::Error>,
+        retry_hint: &str,
+    ) -> Result<Response<Vec<u8>>> {
+        let (head, body) = result
+            .and_then(|response| {
+                let (head, body) = response.into_parts();
+                Ok((
+                    head,
+                    body.into_with_config()
+                        .limit(MAX_RESPONSE_BYTES)
+                        .read_to_vec()?,
+                ))
+            })
+            .map_err(|error| {
+                anyhow::anyhow!(
+                    "no reply from the agent at {}: {error}{retry_hint}",
+                    self.base_url
+                )
+            })?;
+        if head.status.is_success() {
+            return Ok(Response::from_parts(head, body));
+        }
+        let error: Value = serde_json::from_slice(&body)
+            .with_context(|| format!("{} answered {}", self.base_url, head.status))?;
+        let hint = if head.status.is_server_error() {
+            retry_hint
+        } else {
+            ""
+        };
+        bail!(
+            "{} ({}){hint}",
+            format_text(&error["message"]),
+            format_text(&error["error"])
+        )
+    }
+}
+
+pub(crate) fn parse_body(response: &Response<Vec<u8>>) -> Result<Value> {
+    serde_json::from_slice(response.body()).context("the reply is not JSON")
+}
+
+fn is_loopback(uri: &Uri) -> bool {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost"
+        || host
+            .parse::<IpAddr>()
+            .is_ok_and(|address| address.is_loopback())
+}
+
+fn build_tls_config(authority_pem: &str) -> Result<TlsConfig> {
+    let mut certificates = Vec::new();
+    for item in parse_pem(authority_pem.as_bytes()) {
+        if let PemItem::Certificate(certificate) = item.context("--ca-file is not PEM")? {
+            certificates.push(certificate);
+        }
+    }
+    ensure!(!certificates.is_empty(), "--ca-file has no certificate");
+    #[expect(deprecated, reason = "the provider that the nodes use")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    Ok(TlsConfig::builder()
+        .root_certs(RootCerts::new_with_certs(&certificates))
+        .unversioned_rustls_crypto_provider(provider)
+        .build())
+}

@@ -1,0 +1,102 @@
+//! `allow`: the rules whose action is `allow`.
+
+use anyhow::{Result, ensure};
+use flooddrop_core::RuleId;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::Session;
+use super::rule::{ActionName, ActionOptions, AddCommand, build_rule_path, withdraw_rules};
+use super::rule_list::{RuleFilter, RuleSearch, list_rules};
+use super::rule_transfer::ImportCommand;
+use crate::arguments::{WriteOptions, parse_match_terms};
+use crate::format::get_items;
+
+const ALLOW: ActionOptions = ActionOptions {
+    action: Some(ActionName::Allow),
+    pps: None,
+};
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum AllowCommand {
+    /// Never drop matching packets, and leave them out of detection
+    #[command(
+        after_help = "`flooddrop rule add --help` lists the fields. A bare address is src_addr.\n\nExamples:\n  flooddrop allow add 192.0.2.0/24\n  flooddrop allow add src_addr=192.0.2.53 protocol=udp src_port=53 --ttl 1h"
+    )]
+    Add(AddCommand),
+    /// List the allowlist
+    #[command(after_help = "Example:\n  flooddrop allow list --address 192.0.2.7")]
+    List(RuleSearch),
+    /// Remove an entry
+    #[command(
+        after_help = "Examples:\n  flooddrop allow remove g7\n  flooddrop allow remove 192.0.2.0/24"
+    )]
+    Remove {
+        /// The entry's ID, or its whole match
+        #[arg(required = true, value_name = "ID|FIELD=VALUE")]
+        terms: Vec<String>,
+        #[command(flatten)]
+        write: WriteOptions,
+    },
+    /// Add all entries of an address list or a JSON export, or none
+    #[command(
+        after_help = "Example:\n  flooddrop allow import partners.txt --reason 'partner networks'"
+    )]
+    Import(ImportCommand),
+}
+
+impl AllowCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        match self {
+            Self::Add(command) => command.execute(session, ALLOW),
+            Self::List(search) => list_rules(session, &build_filter(search)),
+            Self::Remove { terms, write } => {
+                withdraw_rules(session, &find_entries(session, &terms)?, &write)
+            }
+            Self::Import(command) => command.execute(session, ALLOW),
+        }
+    }
+}
+
+fn build_filter(search: RuleSearch) -> RuleFilter {
+    RuleFilter {
+        action: ALLOW.action,
+        origin: None,
+        scope: None,
+        search,
+    }
+}
+
+fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<RuleId>> {
+    if let Ok(ids) = terms
+        .iter()
+        .map(|term| term.parse())
+        .collect::<Result<Vec<RuleId>, _>>()
+    {
+        for id in &ids {
+            let rule = session.client.get_json(&build_rule_path(*id))?;
+            ensure!(
+                rule["action"] == "allow",
+                "{id} is not an allowlist entry; use `flooddrop rule withdraw`"
+            );
+        }
+        return Ok(ids);
+    }
+    let matcher = parse_match_terms(terms)?;
+    let search = RuleSearch {
+        address: matcher.src_addr.or(matcher.dst_addr),
+        ..RuleSearch::default()
+    };
+    let (page, expected) = (build_filter(search).fetch_rules(session)?, json!(matcher));
+    let entries = get_items(&page["rules"])
+        .iter()
+        .filter(|rule| rule["match"] == expected);
+    let ids: Vec<_> = entries
+        .map(|rule| RuleId::deserialize(&rule["id"]))
+        .collect::<Result<_, _>>()?;
+    ensure!(
+        !ids.is_empty(),
+        "no allowlist entry has exactly the match {matcher}; see `flooddrop allow list`"
+    );
+    Ok(ids)
+}

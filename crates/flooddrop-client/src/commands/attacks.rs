@@ -1,0 +1,141 @@
+//! `attacks`: ongoing and recent attacks, and their evidence.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+use super::Session;
+use crate::arguments::parse_path_segment;
+use crate::client::Query;
+use crate::format::{
+    format_duration, format_fields, format_quantity, format_text, format_time, get_items,
+    join_items, list_evidence_properties,
+};
+use crate::output::{format_properties, format_table};
+
+#[derive(Debug, clap::Args)]
+pub(super) struct AttacksCommand {
+    /// The attack to show
+    #[arg(value_parser = parse_path_segment, conflicts_with_all = ["site", "active", "limit"])]
+    id: Option<String>,
+    /// Write the attack's example headers to a pcap file
+    #[arg(long, value_name = "FILE", requires = "id")]
+    pcap: Option<PathBuf>,
+    /// Only this site, and all of its attacks
+    #[arg(long)]
+    site: Option<String>,
+    /// Only ongoing attacks
+    #[arg(long)]
+    active: bool,
+    /// At most this many attacks
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<usize>,
+}
+
+impl AttacksCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        let Some(id) = self.id else {
+            let query = Query::default()
+                .with_optional("site", self.site)
+                .with_optional("active", self.active.then_some(true))
+                .with_optional("limit", self.limit);
+            return session.output.print_result(
+                &session.client.query_json("/v1/attacks", &query)?,
+                format_attack_list,
+            );
+        };
+        if let Some(path) = self.pcap {
+            let response = session
+                .client
+                .get_response(&format!("/v1/attacks/{id}/pcap"), &Query::default())?;
+            std::fs::write(&path, response.body()).with_context(|| path.display().to_string())?;
+        }
+        session.output.print_result(
+            &session.client.get_json(&format!("/v1/attacks/{id}"))?,
+            format_attack_details,
+        )
+    }
+}
+
+fn format_attack_list(reply: &Value) -> String {
+    let list = match get_items(&reply["attacks"]) {
+        [] => "No attacks.".to_owned(),
+        attacks => format_attack_table(attacks),
+    };
+    match join_items(&reply["unreachable_sites"], ", ", format_text).as_str() {
+        "" => list,
+        sites => format!("{list}\nThese sites did not answer: {sites}"),
+    }
+}
+
+fn format_attack_duration(attack: &Value) -> String {
+    format_duration(Duration::from_millis(
+        attack["duration_ms"].as_u64().unwrap_or_default(),
+    ))
+}
+
+fn format_attack_state(attack: &Value) -> String {
+    format!(
+        "{}, {}",
+        if attack["active"] == true {
+            "ongoing"
+        } else {
+            "ended"
+        },
+        format_text(&attack["status"])
+    )
+}
+
+fn format_attack_site(attack: &Value) -> String {
+    format_text(attack.get("site_name").unwrap_or(&attack["site"]))
+}
+
+pub(super) fn format_attack_table(attacks: &[Value]) -> String {
+    let rows = attacks.iter().map(|attack| {
+        [
+            format_text(&attack["id"]),
+            format_attack_site(attack),
+            format_text(&attack["victim"]),
+            format_quantity(&attack["peak_pps"]),
+            format_time(&attack["started_at_unix_ms"]),
+            format_attack_duration(attack),
+            format_attack_state(attack),
+        ]
+    });
+    format_table(
+        [
+            "ATTACK", "SITE", "VICTIM", "PEAK PPS", "STARTED", "DURATION", "STATE",
+        ],
+        rows,
+    )
+}
+
+fn format_attack_details(attack: &Value) -> String {
+    let properties = [
+        ("Attack", format_text(&attack["id"])),
+        ("Site", format_attack_site(attack)),
+        ("Victim", format_text(&attack["victim"])),
+        ("State", format_attack_state(attack)),
+        ("Started", format_time(&attack["started_at_unix_ms"])),
+        ("Duration", format_attack_duration(attack)),
+        (
+            "Peak",
+            format!(
+                "{} pps, {} bit/s",
+                format_quantity(&attack["peak_pps"]),
+                format_quantity(&attack["peak_bps"])
+            ),
+        ),
+        (
+            "Matches",
+            join_items(&attack["matches"], "\n", format_fields),
+        ),
+    ];
+    format_properties(
+        properties
+            .into_iter()
+            .chain(list_evidence_properties(&attack["evidence"])),
+    )
+}

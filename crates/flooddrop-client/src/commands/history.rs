@@ -1,0 +1,109 @@
+//! `history`: past attacks and changes.
+
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use flooddrop_core::{Prefix, RuleId};
+use serde_json::Value;
+
+use super::Session;
+use crate::arguments::parse_time;
+use crate::client::Query;
+use crate::format::{
+    format_author, format_fields, format_quantity, format_rule_line, format_text, format_time,
+    get_items,
+};
+use crate::output::{format_table, run_with_spinner};
+
+#[derive(Debug, clap::Args)]
+pub(super) struct HistoryCommand {
+    /// Only entries about this address or prefix
+    #[arg(long)]
+    address: Option<Prefix>,
+    /// From this age (2h) or UTC time (2027-01-08T14:30)
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u128>,
+    /// Up to this age or UTC time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u128>,
+    /// Only entries of this category
+    #[arg(long, value_parser = ["attack", "operator", "automatic", "policy"])]
+    category: Option<String>,
+    /// Only the changes of this rule
+    #[arg(long, value_name = "ID")]
+    rule: Option<RuleId>,
+    /// Only the timeline of this attack
+    #[arg(long, value_name = "ID")]
+    attack: Option<String>,
+    /// Read another site's history, which has that site's attacks
+    #[arg(long)]
+    site: Option<String>,
+    /// At most this many entries, newest first
+    #[arg(long, value_name = "COUNT", default_value = "100")]
+    limit: NonZeroUsize,
+}
+
+impl HistoryCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        let query = Query::default()
+            .with_optional("address", self.address)
+            .with_optional("since_unix_ms", self.since)
+            .with_optional("until_unix_ms", self.until)
+            .with_optional("category", self.category)
+            .with_optional("rule", self.rule)
+            .with_optional("attack", self.attack)
+            .with_optional("site", self.site);
+        let page = run_with_spinner("Searching", || {
+            session
+                .client
+                .get_pages("/v1/history", &query, "entries", self.limit.get())
+        })?;
+        session
+            .output
+            .print_result(&page, |page| match get_items(&page["entries"]) {
+                [] => "No entries.".to_owned(),
+                entries => {
+                    let table = format_table(
+                        ["TIME", "TYPE", "DETAILS"],
+                        entries.iter().map(build_entry_row),
+                    );
+                    table
+                        + if page["next_cursor"].is_null() {
+                            ""
+                        } else {
+                            "\nOlder entries follow: raise --limit."
+                        }
+                }
+            })
+    }
+}
+
+/// Returns the time, type and details of a history entry or an event.
+pub(super) fn build_entry_row(entry: &Value) -> [String; 3] {
+    let describe_key = |key: &str, format: fn(&Value) -> String| {
+        entry.get(key).filter(|value| !value.is_null()).map(format)
+    };
+    let author = format_author(entry.get("author").unwrap_or(&entry["rule"]["author"]));
+    let parts = [
+        describe_key("change", format_text),
+        describe_key("rule", format_rule_line),
+        describe_key("merged_into", |id| format!("into {}", format_text(id))),
+        describe_key("rules", |rules| format!("{} rules", get_items(rules).len())),
+        describe_key("attack", |attack| {
+            let [id, victim, status] =
+                ["id", "victim", "status"].map(|key| format_text(&attack[key]));
+            format!(
+                "{id} on {victim}, peak {} pps, {status}",
+                format_quantity(&attack["peak_pps"])
+            )
+        }),
+        describe_key("policy", format_fields),
+        describe_key("message", format_text),
+        (!author.is_empty()).then(|| format!("({author})")),
+    ];
+    [
+        format_time(&entry["time_unix_ms"]),
+        format_text(&entry["type"]),
+        parts.into_iter().flatten().collect::<Vec<_>>().join(" "),
+    ]
+}

@@ -1,0 +1,70 @@
+//! `host`: revokes and reinstates agents' credentials.
+
+use anyhow::Result;
+
+use super::Session;
+use crate::arguments::{WriteOptions, parse_path_segment};
+use crate::client::Write;
+use crate::format::{format_text, get_items};
+use crate::output::format_table;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct HostSelection {
+    /// The agent's name in the inventory, or its number
+    #[arg(value_parser = parse_path_segment)]
+    host: String,
+    #[command(flatten)]
+    write: WriteOptions,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum HostCommand {
+    /// Make every node refuse an agent's credential
+    #[command(
+        after_help = "If the host's keys may have been read, also rotate them with `flooddrop init --rotate-keys`.\n\nExample:\n  flooddrop host revoke ams-7 --reason 'disk stolen'"
+    )]
+    Revoke(HostSelection),
+    /// Accept a revoked agent again
+    #[command(after_help = "Example:\n  flooddrop host reinstate ams-7")]
+    Reinstate(HostSelection),
+    /// List the revoked agents
+    #[command(after_help = "Example:\n  flooddrop host list-revoked --json")]
+    ListRevoked,
+}
+
+impl HostCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        let (selection, write, verb) = match self {
+            Self::Revoke(selection) => (selection, Write::PutEmpty, "Revoked"),
+            Self::Reinstate(selection) => (selection, Write::Delete, "Reinstated"),
+            Self::ListRevoked => return list_revocations(session),
+        };
+        let HostSelection {
+            host,
+            write: options,
+        } = selection;
+        session.save_change(
+            &format!("/v1/revocations/{host}"),
+            write,
+            &options,
+            &format!("{verb} {host}"),
+        )
+    }
+}
+
+fn list_revocations(session: &Session) -> Result<()> {
+    session
+        .output
+        .print_result(
+            &session.client.get_json("/v1/revocations")?,
+            |reply| match get_items(&reply["revocations"]) {
+                [] => "No revoked hosts.".to_owned(),
+                items => format_table(
+                    ["SERVER", "NAME"],
+                    items
+                        .iter()
+                        .map(|item| ["server", "name"].map(|key| format_text(&item[key]))),
+                ),
+            },
+        )
+}

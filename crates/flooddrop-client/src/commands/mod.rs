@@ -1,0 +1,137 @@
+//! The commands, one module for each noun.
+
+mod allow;
+mod attacks;
+mod explain;
+mod history;
+mod host;
+mod overrides;
+mod policy;
+mod rule;
+mod rule_list;
+mod rule_transfer;
+mod status;
+mod suppression;
+mod watch;
+
+use anyhow::Result;
+
+use crate::arguments::WriteOptions;
+use crate::client::{Client, Write};
+use crate::{ConnectionOptions, Output, run_with_spinner};
+
+/// A command that talks to an agent.
+#[derive(Debug, clap::Subcommand)]
+#[command(about = None, long_about = None)]
+#[expect(private_interfaces, reason = "only clap builds the variants")]
+pub enum ClientCommand {
+    /// Show attacks, dropped traffic, and whether every server is current
+    #[command(after_help = "Examples:\n  flooddrop status\n  flooddrop status --site ams")]
+    Status(status::StatusCommand),
+    /// List attacks, or show one with its evidence
+    #[command(
+        after_help = "Examples:\n  flooddrop attacks --active\n  flooddrop attacks 0-5f3a9c0d12e4b687 --pcap evidence.pcap"
+    )]
+    Attacks(attacks::AttacksCommand),
+    /// Name the rule or allowlist entry that decides a packet
+    #[command(
+        after_help = "Example:\n  flooddrop explain src_addr=192.0.2.7 dst_addr=198.18.0.1 protocol=tcp dst_port=443 tcp_flags=S length=60"
+    )]
+    Explain(explain::ExplainCommand),
+    /// Add, inspect and withdraw rules
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  flooddrop rule list --origin automatic\n  flooddrop rule withdraw g42 --reason 'false positive'"
+    )]
+    Rule(rule::RuleCommand),
+    /// Edit the allowlist: traffic that is never dropped
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop allow add 192.0.2.0/24 --reason monitoring"
+    )]
+    Allow(allow::AllowCommand),
+    /// Show or change thresholds, protected prefixes and the mode
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop policy set threshold_pps=2M"
+    )]
+    Policy(policy::PolicyCommand),
+    /// Manage what detection ignores after an automatic rule was withdrawn
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  flooddrop suppression list\n  flooddrop suppression clear g42"
+    )]
+    Suppression(suppression::SuppressionCommand),
+    /// Stop dropping on one server or site at once, without the rule log
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop override set all --scope site --reason 'ticket 42'"
+    )]
+    Override(overrides::OverrideCommand),
+    /// Revoke a compromised or retired host
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop host revoke ams-7 --reason 'disk stolen'"
+    )]
+    Host(host::HostCommand),
+    /// Search past attacks and changes
+    #[command(
+        after_help = "Examples:\n  flooddrop history --address 198.18.0.1 --since 2h\n  flooddrop history --category operator --since 2027-01-08"
+    )]
+    History(history::HistoryCommand),
+    /// Print each change as this server's filter applies it
+    #[command(after_help = "Example:\n  flooddrop watch --json | jq .rule.match")]
+    Watch,
+}
+
+impl ClientCommand {
+    /// Runs the command and prints its result.
+    pub fn execute(self, connection: &ConnectionOptions, output: Output) -> Result<()> {
+        let session = &Session {
+            client: connection.create_client()?,
+            output,
+        };
+        match self {
+            Self::Status(command) => command.execute(session),
+            Self::Attacks(command) => command.execute(session),
+            Self::Explain(command) => command.execute(session),
+            Self::Rule(command) => command.execute(session),
+            Self::Allow(command) => command.execute(session),
+            Self::Policy(command) => command.execute(session),
+            Self::Suppression(command) => command.execute(session),
+            Self::Override(command) => command.execute(session),
+            Self::Host(command) => command.execute(session),
+            Self::History(command) => command.execute(session),
+            Self::Watch => watch::watch_events(session),
+        }
+    }
+}
+
+/// The agent that a command asks, and the form of its result.
+struct Session {
+    client: Client,
+    output: Output,
+}
+
+impl Session {
+    /// Sends a write to the log, and prints `confirmation` with the ID and revision of the reply.
+    fn save_change(
+        &self,
+        path: &str,
+        write: Write<'_>,
+        options: &WriteOptions,
+        confirmation: &str,
+    ) -> Result<()> {
+        let reply = run_with_spinner("Saving", || self.client.send_write(path, write, options))?;
+        self.output.print_result(&reply, |reply| {
+            let id = reply["id"]
+                .as_str()
+                .map(|id| format!(" {id}"))
+                .unwrap_or_default();
+            let revision = reply["revision"]
+                .as_u64()
+                .map(|revision| format!(" (revision {revision})"));
+            format!("{confirmation}{id}{}.", revision.unwrap_or_default())
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! `policy`: shows and changes the fleet's policy.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use flooddrop_config::{read_json_file, read_toml_file};
+use flooddrop_core::{Policy, Prefix};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Session;
+use crate::arguments::{WriteOptions, parse_duration, parse_path_segment};
+use crate::client::{Query, Write, parse_body};
+use crate::format::{format_fields, format_text, join_items};
+use crate::output::format_properties;
+
+const SET_HELP: &str = "Keys:
+  mode                  enforce, or observe to only count
+  threshold_pps         the excess over the baseline, per site, that is a flood
+  threshold_bps         the same in bits per second
+  overload_pps          the passed rate of a server above which excess is rate-limited
+  protected_prefixes    the whole list, separated by commas; += adds and -= removes
+  rule_limit, rule_ttl_s, suppress_s
+An empty value restores the default, or with --site or --prefix, the inherited value.
+
+Examples:
+  flooddrop policy set threshold_pps=2M rule_ttl_s=10m
+  flooddrop policy set mode=observe --site ams
+  flooddrop policy set protected_prefixes+=203.0.113.0/24";
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum PolicyCommand {
+    /// Show the policy
+    #[command(after_help = "Example:\n  flooddrop policy show --json > policy.json")]
+    Show,
+    /// Change some settings and keep the others
+    #[command(after_help = SET_HELP)]
+    Set(SetCommand),
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct SetCommand {
+    /// The settings to change
+    #[arg(value_name = "KEY=VALUE", required_unless_present = "file")]
+    settings: Vec<String>,
+    /// Change them only at this site
+    #[arg(long, conflicts_with = "prefix", value_parser = parse_path_segment)]
+    site: Option<String>,
+    /// Change them only for destinations in this prefix
+    #[arg(long)]
+    prefix: Option<Prefix>,
+    /// Replace the whole policy with a JSON file, or a file named *.toml
+    #[arg(long, conflicts_with_all = ["settings", "site", "prefix"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    write: WriteOptions,
+}
+
+impl PolicyCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        let response = session
+            .client
+            .get_response("/v1/policy", &Query::default())?;
+        let current = parse_body(&response)?;
+        let Self::Set(command) = self else {
+            return session.output.print_result(&current, format_policy);
+        };
+        let policy = match &command.file {
+            Some(path) => json!(read_policy_file(path)?),
+            None => command.edit_policy(session, current)?,
+        };
+        let tag = response
+            .headers()
+            .get("etag")
+            .context("the policy has no ETag")?
+            .to_str()?;
+        session.save_change(
+            "/v1/policy",
+            Write::PutIfMatch(&policy, tag),
+            &command.write,
+            "Saved the policy",
+        )
+    }
+}
+
+fn read_policy_file(path: &Path) -> Result<Policy> {
+    let is_toml = path
+        .extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
+    Ok(if is_toml {
+        read_toml_file(path)
+    } else {
+        read_json_file(path)
+    }?)
+}
+
+impl SetCommand {
+    fn edit_policy(&self, session: &Session, mut policy: Value) -> Result<Value> {
+        let selector = match (&self.site, self.prefix) {
+            (Some(name), _) => Some((
+                "site",
+                session
+                    .client
+                    .get_json(&format!("/v1/fleet/sites/{name}"))?["site"]
+                    .take(),
+            )),
+            (None, prefix) => prefix.map(|prefix| ("prefix", json!(prefix))),
+        };
+        let Some((key, value)) = selector else {
+            self.apply_settings(&mut policy)?;
+            return Ok(policy);
+        };
+        let entries = policy[format!("{key}_overrides")]
+            .as_array_mut()
+            .context("the policy has no overrides")?;
+        let mut entry = entries
+            .extract_if(.., |entry| entry[key] == value)
+            .next()
+            .unwrap_or_else(|| json!({key: value}));
+        self.apply_settings(&mut entry)?;
+        let entry = remove_nulls(&entry);
+        if entry != json!({key: value}) {
+            entries.push(entry);
+        }
+        Ok(policy)
+    }
+
+    fn apply_settings(&self, target: &mut Value) -> Result<()> {
+        self.settings.iter().try_for_each(|setting| {
+            apply_setting(target, setting).with_context(|| format!("invalid setting {setting:?}"))
+        })
+    }
+}
+
+fn apply_setting(target: &mut Value, setting: &str) -> Result<()> {
+    let (left, text) = setting
+        .split_once('=')
+        .context("expected KEY=VALUE, such as threshold_pps=2M")?;
+    let (key, operator) = left.split_at(left.trim_end_matches(['+', '-']).len());
+    let key = key.to_ascii_lowercase().replace('-', "_");
+    let settings = target
+        .as_object_mut()
+        .context("the policy is not an object")?;
+    if key == "protected_prefixes" {
+        let current = settings
+            .get(&key)
+            .context("it cannot be set for a site or a prefix")?;
+        let prefixes = edit_prefixes(Vec::deserialize(current)?, operator, text)?;
+        settings.insert(key, json!(prefixes));
+        return Ok(());
+    }
+    anyhow::ensure!(
+        operator.is_empty(),
+        "only protected_prefixes takes += and -="
+    );
+    if text.is_empty() {
+        anyhow::ensure!(json!(Policy::default()).get(&key).is_some(), "unknown key");
+        settings.shift_remove(&key);
+    } else if key.ends_with("_s") {
+        settings.insert(key, parse_duration(text)?.as_secs_f64().into());
+    } else {
+        let value = flooddrop_core::number::parse_count(text)
+            .map_or_else(|_| text.to_ascii_lowercase().into(), Value::from);
+        settings.insert(key, value);
+    }
+    Ok(())
+}
+
+fn edit_prefixes(mut prefixes: Vec<Prefix>, operator: &str, text: &str) -> Result<Vec<Prefix>> {
+    if operator.is_empty() {
+        prefixes.clear();
+    }
+    for item in text.split(',').filter(|item| !item.trim().is_empty()) {
+        let prefix = item.parse()?;
+        if operator == "-" {
+            anyhow::ensure!(prefixes.contains(&prefix), "{prefix} is not in the list");
+            prefixes.retain(|listed| *listed != prefix);
+        } else if !prefixes.contains(&prefix) {
+            prefixes.push(prefix);
+        }
+    }
+    Ok(prefixes)
+}
+
+fn remove_nulls(object: &Value) -> Value {
+    object
+        .as_object()
+        .into_iter()
+        .flatten()
+        .filter(|(_, value)| !value.is_null())
+        .map(|(key, value)| (key.clone(), value.clone()))
+        .collect()
+}
+
+fn format_policy(policy: &Value) -> String {
+    let format_item = |item: &Value| {
+        if item.is_object() {
+            format_fields(&remove_nulls(item))
+        } else {
+            format_text(item)
+        }
+    };
+    format_properties(
+        policy
+            .as_object()
+            .into_iter()
+            .flatten()
+            .map(|(key, value)| {
+                let text = if value.is_array() {
+                    join_items(value, "\n", format_item)
+                } else {
+                    format_text(value)
+                };
+                (
+                    key.as_str(),
+                    if text.is_empty() {
+                        "none".to_owned()
+                    } else {
+                        text
+                    },
+                )
+            }),
+    )
+}

@@ -1,0 +1,138 @@
+//! `rule list` and `rule show`.
+
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use flooddrop_core::Prefix;
+use serde_json::{Value, json};
+
+use super::Session;
+use super::rule::ActionName;
+use crate::client::Query;
+use crate::format::{
+    format_action, format_author, format_expiry, format_fields, format_quantity, format_text,
+    format_time, get_items, list_evidence_properties,
+};
+use crate::output::{format_properties, format_table, run_with_spinner};
+
+/// The criteria that rules and allowlist entries share.
+#[derive(Debug, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub(super) struct RuleSearch {
+    /// Only rules whose source or destination overlaps this address or prefix
+    #[arg(long)]
+    pub(super) address: Option<Prefix>,
+    /// Only rules whose ID, match, user or reason contain these words
+    #[arg(long, value_name = "WORDS")]
+    pub(super) search: Option<String>,
+    /// At most this many rules [default: all]
+    #[arg(long, value_name = "COUNT")]
+    pub(super) limit: Option<NonZeroUsize>,
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct RuleFilter {
+    /// Only rules with this action
+    #[arg(long)]
+    pub(super) action: Option<ActionName>,
+    /// Only rules of this origin
+    #[arg(long, value_parser = ["operator", "automatic"])]
+    pub(super) origin: Option<String>,
+    /// Only rules of the log (global), or of this site (local)
+    #[arg(long, value_parser = ["global", "local"])]
+    pub(super) scope: Option<String>,
+    #[command(flatten)]
+    pub(super) search: RuleSearch,
+}
+
+impl RuleFilter {
+    pub(super) fn fetch_rules(&self, session: &Session) -> Result<Value> {
+        let query = Query::default()
+            .with_optional(
+                "action",
+                self.action.map(|action| format_text(&json!(action))),
+            )
+            .with_optional("origin", self.origin.as_ref())
+            .with_optional("scope", self.scope.as_ref())
+            .with_optional("address", self.search.address)
+            .with_optional("search", self.search.search.as_ref());
+        let limit = self.search.limit.map_or(usize::MAX, NonZeroUsize::get);
+        run_with_spinner("Reading rules", || {
+            session
+                .client
+                .get_pages("/v1/rules", &query, "rules", limit)
+        })
+    }
+}
+
+pub(super) fn list_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
+    session
+        .output
+        .print_result(&filter.fetch_rules(session)?, |page| {
+            match get_items(&page["rules"]) {
+                [] => "No rules.".to_owned(),
+                rules if page["next_cursor"].is_null() => format_rule_table(rules),
+                rules => format_rule_table(rules) + "\nMore rules follow: raise --limit.",
+            }
+        })
+}
+
+pub(super) fn format_rule_table(rules: &[Value]) -> String {
+    let rows = rules.iter().map(|rule| {
+        [
+            format_text(&rule["id"]),
+            format_text(&rule["origin"]),
+            format_action_with_mode(rule),
+            format_quantity(&rule["counters"]["packets"]),
+            format_expiry(rule),
+            format_fields(&rule["match"]),
+        ]
+    });
+    format_table(
+        ["ID", "ORIGIN", "ACTION", "PACKETS", "EXPIRES", "MATCH"],
+        rows,
+    )
+}
+
+fn format_action_with_mode(rule: &Value) -> String {
+    format_action(rule)
+        + if rule["mode"] == "observe" {
+            " (observed)"
+        } else {
+            ""
+        }
+}
+
+pub(super) fn format_rule_details(rule: &Value) -> String {
+    let [id, version, scope, origin] =
+        ["id", "version", "scope", "origin"].map(|key| format_text(&rule[key]));
+    let (author, counters) = (&rule["author"], &rule["counters"]);
+    let properties = [
+        (
+            "Rule",
+            format!("{id}, version {version}, {scope}, {origin}"),
+        ),
+        ("Action", format_action_with_mode(rule)),
+        ("Match", format_fields(&rule["match"])),
+        (
+            "Matched",
+            format!(
+                "{} packets, {} bytes on this server",
+                format_quantity(&counters["packets"]),
+                format_quantity(&counters["bytes"])
+            ),
+        ),
+        ("Created", format_time(&rule["created_at_unix_ms"])),
+        ("Expires", format_expiry(rule)),
+        ("Author", format_author(author)),
+        (
+            "Written at",
+            format!("site {}, server {}", author["site"], author["server"]),
+        ),
+    ];
+    format_properties(
+        properties
+            .into_iter()
+            .chain(list_evidence_properties(&rule["evidence"])),
+    )
+}

@@ -1,0 +1,265 @@
+//! `status`: the state of the fleet as one server sees it.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::Session;
+use super::attacks::format_attack_table;
+use super::rule_list::format_rule_table;
+use crate::arguments::parse_path_segment;
+use crate::client::{Client, Query};
+use crate::format::{format_quantity, format_text, get_items, join_items};
+use crate::output::{format_properties, format_table, run_with_spinner};
+
+/// The attacks, rules and missing servers that fit on a screen with the rest.
+const MAX_LISTED_ITEMS: usize = 8;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct StatusCommand {
+    /// List each server of this site instead
+    #[arg(long, value_parser = parse_path_segment)]
+    site: Option<String>,
+}
+
+impl StatusCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        if let Some(site) = self.site {
+            let reply = run_with_spinner("Asking the site's servers", || {
+                session.client.get_json(&format!("/v1/fleet/sites/{site}"))
+            })?;
+            return session.output.print_result(&reply, format_servers);
+        }
+        let status = run_with_spinner("Asking the sites", || collect_status(&session.client))?;
+        session.output.print_result(&status, format_status)
+    }
+}
+
+/// Returns the server's status with further keys. If one of those fails, the rest is still shown.
+fn collect_status(client: &Client) -> Result<Value> {
+    let mut status = client.get_json("/v1/status")?;
+    let limited = Query::default().with("limit", MAX_LISTED_ITEMS);
+    for (key, path, query) in [
+        ("fleet", "/v1/fleet", Query::default()),
+        (
+            "attacks",
+            "/v1/attacks",
+            limited.clone().with("active", true),
+        ),
+        (
+            "automatic_rules",
+            "/v1/rules",
+            limited.with("origin", "automatic"),
+        ),
+    ] {
+        status[key] = client
+            .query_json(path, &query)
+            .unwrap_or_else(|error| json!({"error": format!("{path}: {error:#}")}));
+    }
+    Ok(status)
+}
+
+fn format_status(status: &Value) -> String {
+    let format_section = |items: &Value, format: fn(&[Value]) -> String| {
+        Some(get_items(items))
+            .filter(|items| !items.is_empty())
+            .map(format)
+    };
+    let rules = &status["automatic_rules"];
+    let sections = [
+        Some(format_overview(status)),
+        format_section(&status["attacks"]["attacks"], format_attack_table),
+        format_section(&rules["rules"], |rules| {
+            format_rule_table(rules)
+                + "\nAll: flooddrop rule list. Why: flooddrop rule show ID. Undo: flooddrop rule withdraw ID."
+        }),
+        format_section(&status["fleet"]["sites"], format_sites),
+        format_section(&status["fleet"]["replicas"], format_replicas),
+    ];
+    sections
+        .into_iter()
+        .flatten()
+        .collect::<Vec<_>>()
+        .join("\n\n")
+}
+
+fn format_overview(status: &Value) -> String {
+    let [name, site, mode, revision, rule_count] =
+        ["name", "site_name", "mode", "revision", "rule_count"]
+            .map(|key| format_text(&status[key]));
+    let format_attached = |list: String| {
+        if list.is_empty() {
+            "none attached".to_owned()
+        } else {
+            list
+        }
+    };
+    let sources = join_items(&status["sample_sources"], ", ", |source| {
+        format!(
+            "{} ({})",
+            format_text(&source["name"]),
+            format_text(&source["kind"])
+        )
+    });
+    let mut properties = list_fleet_properties(&status["fleet"]);
+    properties.extend([
+        (
+            "This server",
+            format!(
+                "{name} at {site}: {}, revision {revision}, {rule_count} rules, {mode} mode",
+                format_server_state(status)
+            ),
+        ),
+        ("Sample sources", format_attached(sources)),
+        (
+            "Data planes",
+            format_attached(join_items(&status["data_planes"], ", ", format_text)),
+        ),
+    ]);
+    properties.extend(
+        get_items(&status["alerts"])
+            .iter()
+            .map(|alert| ("Alert", format_text(&alert["message"]))),
+    );
+    properties.extend(
+        ["fleet", "attacks", "automatic_rules"]
+            .map(|key| ("Error", format_text(&status[key]["error"]))),
+    );
+    format_properties(properties)
+}
+
+fn list_fleet_properties(fleet: &Value) -> Vec<(&'static str, String)> {
+    let Some(attack_count) = fleet["attack_count"].as_u64() else {
+        return Vec::new();
+    };
+    let [passed, dropped] =
+        ["passed_pps", "dropped_pps"].map(|key| format_quantity(&fleet["traffic"][key]));
+    let unreachable = match fleet["unreachable_site_count"].as_u64() {
+        None | Some(0) => String::new(),
+        Some(count) => format!("{count} of {} sites", get_items(&fleet["sites"]).len()),
+    };
+    vec![
+        (
+            "Attacks",
+            if attack_count == 0 {
+                "none".to_owned()
+            } else {
+                format!("{attack_count} ONGOING")
+            },
+        ),
+        (
+            "Fleet traffic",
+            format!("{passed} pps passed, {dropped} pps dropped"),
+        ),
+        (
+            "Fleet servers",
+            format!(
+                "{} of {} current, {} missing, largest lag {} revisions",
+                fleet["current_count"],
+                fleet["server_count"],
+                fleet["missing_server_count"],
+                fleet["max_lag_revisions"]
+            ),
+        ),
+        ("Unreachable", unreachable),
+    ]
+}
+
+fn format_server_state(server: &Value) -> &'static str {
+    if server["reachable"] == false {
+        "UNREACHABLE"
+    } else if server["ready"] == false {
+        "NOT READY"
+    } else if server["log_connected"] == false {
+        "CUT OFF from the log"
+    } else {
+        "ready"
+    }
+}
+
+fn format_problems(item: &Value) -> String {
+    let missing = get_items(&item["missing_servers"]);
+    let mut problems = vec![format_text(&item["error"])];
+    if !missing.is_empty() {
+        let names: Vec<_> = missing
+            .iter()
+            .take(MAX_LISTED_ITEMS)
+            .map(format_text)
+            .collect();
+        problems.push(format!("{} missing: {}", missing.len(), names.join(" ")));
+    }
+    problems.push(join_items(&item["alerts"], ", ", |alert| {
+        format_text(&alert["code"])
+    }));
+    problems.retain(|problem| !problem.is_empty());
+    problems.join("; ")
+}
+
+fn format_sites(sites: &[Value]) -> String {
+    let mut sites: Vec<_> = sites.iter().collect();
+    // Among hundreds of sites, those that need attention come first.
+    sites.sort_by_key(|site| {
+        (
+            site["current_count"] == site["server_count"],
+            site["attack_count"] == 0,
+        )
+    });
+    let rows = sites.into_iter().map(|site| {
+        let current_count = site["current_count"]
+            .as_u64()
+            .map_or("?".to_owned(), |count| count.to_string());
+        [
+            format_text(&site["name"]),
+            format!("{current_count}/{}", site["server_count"]),
+            format_text(&site["lag_revisions"]),
+            format_text(&site["attack_count"]),
+            format_quantity(&site["traffic"]["passed_pps"]),
+            format_quantity(&site["traffic"]["dropped_pps"]),
+            format_problems(site),
+        ]
+    });
+    format_table(
+        [
+            "SITE",
+            "CURRENT",
+            "LAG",
+            "ATTACKS",
+            "PASSED PPS",
+            "DROPPED PPS",
+            "PROBLEMS",
+        ],
+        rows,
+    )
+}
+
+fn format_replicas(replicas: &[Value]) -> String {
+    let rows = replicas.iter().map(|replica| {
+        let role = match (
+            replica["is_leader"].as_bool(),
+            replica["is_voter"].as_bool(),
+        ) {
+            (Some(true), _) => "leader",
+            (_, Some(true)) => "voter",
+            (_, Some(false)) => "learner",
+            _ => "",
+        };
+        build_node_row(replica, role.to_owned())
+    });
+    format_table(["REPLICA", "STATE", "REVISION", "ROLE", "PROBLEMS"], rows)
+}
+
+fn format_servers(site: &Value) -> String {
+    let rows = get_items(&site["servers"])
+        .iter()
+        .map(|server| build_node_row(server, format_text(&server["version"])));
+    format_table(["SERVER", "STATE", "REVISION", "VERSION", "PROBLEMS"], rows)
+}
+
+fn build_node_row(node: &Value, detail: String) -> [String; 5] {
+    [
+        format_text(&node["name"]),
+        format_server_state(node).to_owned(),
+        format_text(&node["revision"]),
+        detail,
+        format_problems(node),
+    ]
+}

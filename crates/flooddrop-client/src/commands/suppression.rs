@@ -1,0 +1,79 @@
+//! `suppression`: the traffic that detection ignores after a withdrawal.
+
+use anyhow::Result;
+use flooddrop_core::RuleId;
+use serde_json::Value;
+
+use super::Session;
+use crate::arguments::WriteOptions;
+use crate::client::Write;
+use crate::format::{format_author, format_expiry, format_fields, format_text, get_items};
+use crate::output::format_table;
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum SuppressionCommand {
+    /// List the suppressions
+    #[command(after_help = "Example:\n  flooddrop suppression list --json")]
+    List,
+    /// Let detection act on the traffic again
+    #[command(
+        after_help = "Examples:\n  flooddrop suppression clear g42\n  flooddrop suppression clear --all"
+    )]
+    Clear {
+        /// The ID of the withdrawn rule
+        #[arg(required_unless_present = "all")]
+        id: Option<RuleId>,
+        /// Clear every suppression
+        #[arg(long, conflicts_with = "id")]
+        all: bool,
+        #[command(flatten)]
+        write: WriteOptions,
+    },
+}
+
+impl SuppressionCommand {
+    pub(super) fn execute(self, session: &Session) -> Result<()> {
+        match self {
+            Self::List => session.output.print_result(
+                &session.client.get_json("/v1/suppressions")?,
+                format_suppressions,
+            ),
+            Self::Clear {
+                id: Some(id),
+                write,
+                ..
+            } => session.save_change(
+                &format!("/v1/suppressions/{id}"),
+                Write::Delete,
+                &write,
+                "Cleared the suppression",
+            ),
+            Self::Clear {
+                id: None, write, ..
+            } => session.save_change(
+                "/v1/suppressions",
+                Write::Delete,
+                &write,
+                "Cleared all suppressions",
+            ),
+        }
+    }
+}
+
+fn format_suppressions(reply: &Value) -> String {
+    let build_row = |item: &Value| {
+        [
+            format_text(&item["id"]),
+            format_expiry(item),
+            format_author(&item["author"]),
+            format_fields(&item["match"]),
+        ]
+    };
+    match get_items(&reply["suppressions"]) {
+        [] => "No suppressions.".to_owned(),
+        items => format_table(
+            ["ID", "EXPIRES", "AUTHOR", "MATCH"],
+            items.iter().map(build_row),
+        ),
+    }
+}

@@ -1,0 +1,160 @@
+//! Formats the API's JSON values for people. An absent value formats as the empty string.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use flooddrop_core::number::format_count;
+use serde_json::Value;
+
+pub(crate) fn get_items(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+pub(crate) fn join_items(
+    value: &Value,
+    separator: &str,
+    format: impl Fn(&Value) -> String,
+) -> String {
+    get_items(value)
+        .iter()
+        .map(format)
+        .collect::<Vec<_>>()
+        .join(separator)
+}
+
+/// Replaces control characters, so that another user's text cannot command the terminal.
+pub(crate) fn format_text(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.replace(char::is_control, "\u{fffd}"),
+        other => format_text(&other.to_string().into()),
+    }
+}
+
+pub(crate) fn format_quantity(value: &Value) -> String {
+    value.as_f64().map(format_count).unwrap_or_default()
+}
+
+/// Formats a match or a header as the `FIELD=VALUE` terms that the commands accept.
+pub(crate) fn format_fields(fields: &Value) -> String {
+    let terms: Vec<_> = fields
+        .as_object()
+        .into_iter()
+        .flatten()
+        .map(|(name, value)| format!("{name}={}", format_text(value)))
+        .collect();
+    if terms.is_empty() && fields.is_object() {
+        "any".to_owned()
+    } else {
+        terms.join(" ")
+    }
+}
+
+pub(crate) fn format_action(rule: &Value) -> String {
+    match &rule["pps"] {
+        Value::Null => format_text(&rule["action"]),
+        pps => format!("limit {} pps", format_quantity(pps)),
+    }
+}
+
+fn convert_unix_ms(unix_ms: &Value) -> Option<SystemTime> {
+    /// RFC 3339 ends with the year 9999.
+    const MAX_UNIX_MS: u64 = 253_402_300_799_000;
+    Some(UNIX_EPOCH + Duration::from_millis(unix_ms.as_u64()?.min(MAX_UNIX_MS)))
+}
+
+pub(crate) fn format_time(unix_ms: &Value) -> String {
+    convert_unix_ms(unix_ms)
+        .map(|time| humantime::format_rfc3339_seconds(time).to_string())
+        .unwrap_or_default()
+}
+
+/// Formats the two largest units of `duration`.
+pub(crate) fn format_duration(duration: Duration) -> String {
+    humantime::format_duration(Duration::from_secs(duration.as_secs()))
+        .to_string()
+        .split(' ')
+        .take(2)
+        .collect()
+}
+
+/// Returns the time until `item` expires, if it does.
+pub(crate) fn get_remaining_time(item: &Value) -> Option<Duration> {
+    Some(
+        convert_unix_ms(&item["expires_at_unix_ms"])?
+            .duration_since(SystemTime::now())
+            .unwrap_or_default(),
+    )
+}
+
+pub(crate) fn format_expiry(item: &Value) -> String {
+    get_remaining_time(item).map_or("never".to_owned(), |remaining| {
+        format!("in {}", format_duration(remaining))
+    })
+}
+
+pub(crate) fn format_author(author: &Value) -> String {
+    let parts = [&author["user"], &author["reason"]].map(format_text);
+    parts
+        .into_iter()
+        .filter(|part| !part.is_empty())
+        .collect::<Vec<_>>()
+        .join(": ")
+}
+
+/// Describes a rule on one line.
+pub(crate) fn format_rule_line(rule: &Value) -> String {
+    format!(
+        "{} {} {}",
+        format_text(&rule["id"]),
+        format_action(rule),
+        format_fields(&rule["match"])
+    )
+}
+
+pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, String)> {
+    if evidence.is_null() {
+        return Vec::new();
+    }
+    let get_quantity = |key: &str| format_quantity(&evidence[key]);
+    let collateral_percent = evidence["estimated_collateral_ppm"]
+        .as_f64()
+        .unwrap_or_default()
+        / 1e4;
+    vec![
+        (
+            "Traffic",
+            format!(
+                "{} pps, {} bit/s to {}",
+                get_quantity("rate_pps"),
+                get_quantity("rate_bps"),
+                format_text(&evidence["victim"])
+            ),
+        ),
+        (
+            "Baseline",
+            format!(
+                "{} pps, with a threshold of {} pps above it",
+                get_quantity("baseline_pps"),
+                get_quantity("threshold_pps")
+            ),
+        ),
+        (
+            "Samples",
+            format!(
+                "{} of {} match; before the flood, {} of {}",
+                evidence["matched_sample_count"],
+                evidence["sample_count"],
+                evidence["matched_baseline_sample_count"],
+                evidence["baseline_sample_count"]
+            ),
+        ),
+        (
+            "Collateral",
+            format!("{collateral_percent:.3}% of the victim's legitimate packets (estimated)"),
+        ),
+        (
+            "Examples",
+            join_items(&evidence["example_headers"], "\n", format_fields),
+        ),
+    ]
+}

@@ -1,0 +1,14 @@
+//! The operator's commands. Each is a client of one agent's HTTP API.
+
+mod address_list;
+mod arguments;
+mod client;
+mod commands;
+mod connection;
+mod format;
+mod output;
+mod rule_file;
+
+pub use commands::ClientCommand;
+pub use connection::ConnectionOptions;
+pub use output::{Output, format_table, run_with_spinner};
