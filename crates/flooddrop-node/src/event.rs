@@ -104,7 +104,7 @@ impl Event {
         let (mut removal, mut new_modes, mut upserts) = (None, None, [].as_slice());
         match &self.kind {
             EventKind::Create(rule) | EventKind::Update(rule) => {
-                upserts = std::slice::from_ref(rule)
+                upserts = std::slice::from_ref(rule);
             }
             EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
                 removal = Some(FilterChange::Remove(rule.decode_id()));
@@ -112,7 +112,7 @@ impl Event {
             EventKind::Refuse { .. } => {}
             EventKind::Policy(change) => match &**change {
                 PolicyChange::Replaced { modes, .. } | PolicyChange::Modes(modes) => {
-                    new_modes = Some(modes)
+                    new_modes = Some(modes);
                 }
                 PolicyChange::RuleMode(rule) => upserts = std::slice::from_ref(rule),
                 _ => {}

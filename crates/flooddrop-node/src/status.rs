@@ -23,6 +23,8 @@ pub struct NodeStatus {
     pub local_rule_count: usize,
     /// The global rules that the collateral guard holds in observe mode.
     pub held_rules: Vec<RuleId>,
+    /// Whether this server's detector has a baseline.
+    pub has_baseline: bool,
     /// The connection to the log.
     pub log: ClientStatus,
     /// The site, as of its last round.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Action, Author, Evidence, Match, Origin, Rule, RuleId};
-use flooddrop_detect::{Attack, Decision, Hold};
+use flooddrop_core::{Action, Author, Match, Origin, Rule, RuleId};
+use flooddrop_detect::{Attack, Decision, Hold, NewRule};
 use flooddrop_log::{EncodedRule, RefusalKind};
 
 use super::Node;
@@ -23,12 +23,7 @@ impl Node {
         for new_rule in decision.new_rules {
             match self.find_covering_rule(&new_rule.matcher, new_rule.action) {
                 Some(id) => self.renew_rule(round, id),
-                None => self.create_local_rule(
-                    round,
-                    new_rule.matcher,
-                    new_rule.action,
-                    new_rule.evidence,
-                ),
+                None => self.create_local_rule(round, new_rule, None),
             }
         }
         for id in decision.renewals {
@@ -54,8 +49,10 @@ impl Node {
                 && set_membership(&mut self.held_rules, hold.rule, hold.is_held)
             {
                 has_changed = true;
+                // A rule that this site derived by itself was checked against its own baseline.
                 if hold.is_held
                     && let Some(twin) = self.local_rules.find_equal(&rule.decode().matcher)
+                    && twin.rule.author.reason.is_some()
                 {
                     self.local_rules.end_rule(twin.rule.id, EndCause::Withdrawn);
                 }
@@ -109,7 +106,12 @@ impl Node {
         // delayed, and a server that has just rebooted does not enforce it.
         if !self.local_rules.has_overlapping_rule(&rule.matcher) {
             let evidence = rule.evidence.as_deref().cloned().unwrap_or_default();
-            self.create_local_rule(round, rule.matcher.clone(), rule.action, evidence);
+            let twin = NewRule {
+                matcher: rule.matcher.clone(),
+                action: rule.action,
+                evidence,
+            };
+            self.create_local_rule(round, twin, Some(format!("copy of rule {id}").into()));
         }
         if self.local_rules.find_equal(&rule.matcher).is_none() {
             self.publish_rule(id);
@@ -124,13 +126,13 @@ impl Node {
             .collect()
     }
 
-    fn create_local_rule(
-        &mut self,
-        round: u64,
-        matcher: Match,
-        action: Action,
-        mut evidence: Evidence,
-    ) {
+    /// Only a copy of a global rule has a `reason`.
+    fn create_local_rule(&mut self, round: u64, new_rule: NewRule, reason: Option<Arc<str>>) {
+        let NewRule {
+            matcher,
+            action,
+            mut evidence,
+        } = new_rule;
         let state = self.log.state();
         if !is_permitted(state, &self.suppressions, &matcher) {
             return;
@@ -156,7 +158,8 @@ impl Node {
             author: Author {
                 site: self.identity.site,
                 server: self.control.notifier.1.server,
-                ..Author::default()
+                user: None,
+                reason,
             },
             evidence: Some(Arc::new(evidence)),
         };

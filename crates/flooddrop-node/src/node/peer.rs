@@ -86,7 +86,7 @@ impl Node {
                 .local_rules
                 .merge_rule(RuleId::Local(number), RuleId::Local(result)),
             RepairItem::Ended(number, cause) => {
-                self.local_rules.end_rule(RuleId::Local(number), cause)
+                self.local_rules.end_rule(RuleId::Local(number), cause);
             }
             RepairItem::Override(register) => {
                 if register.value.scope == OverrideScope::Site

@@ -35,6 +35,7 @@ impl Node {
             global_rule_count: self.log.state().rules().len(),
             local_rule_count: self.local_rules.len(),
             held_rules: self.held_rules.iter().copied().collect(),
+            has_baseline: self.detector.has_baseline(),
             log: self.log.get_status(now),
             site: self.site_status,
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flooddrop_core::{MonotonicTime, Rule, RuleId};
-use flooddrop_detect::RuleView;
+use flooddrop_detect::{RuleView, Summary};
 use flooddrop_log::{EncodedRule, RuleTable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -80,9 +80,14 @@ impl Node {
     }
 
     pub(super) fn contribute_summary(&mut self, round: u64) {
+        // A server that takes no decisions must not claim the mining duty.
+        let traffic = match self.gate.level() {
+            EnforcementLevel::None => Summary::default(),
+            _ => self.detector.build_summary(self.now, round),
+        };
         let summary = SiteSummary {
             control: self.build_control_summary(round),
-            traffic: self.detector.build_summary(self.now, round),
+            traffic,
         };
         if let Err(error) = self.site.contribute(self.now, round, &summary) {
             tracing::error!(%error, round, "this server's summary was not sent");

@@ -1,0 +1,356 @@
+//! A replica: the product's `LogServer` over a model of Raft.
+//!
+//! Replication, fsync and commitment use messages and Raft's rules. An election is one atomic step,
+//! which the simulation takes when no leader reaches a majority.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use flooddrop_core::MonotonicTime;
+use flooddrop_log::{LogServer, StateMachine};
+
+use crate::fleet::MAJORITY;
+use crate::scheduler::Input;
+use crate::{FleetConfig, HostIndex, PlantedBug};
+
+const SNAPSHOT_INTERVAL_ENTRIES: usize = 32;
+/// Without fsync, the kernel still writes entries back in blocks of this many.
+const WRITEBACK_ENTRIES: usize = 64;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    term: u64,
+    pub(crate) command: Bytes,
+}
+
+/// A state machine, and the number of entries applied to it.
+type Snapshot = (usize, Bytes);
+
+#[derive(Debug)]
+pub(crate) enum ConsensusMessage {
+    Append {
+        term: u64,
+        start: usize,
+        previous_term: u64,
+        entries: Vec<Entry>,
+        committed_length: usize,
+        snapshot: Option<Snapshot>,
+    },
+    /// `length` is the synced prefix that matches, or after a mismatch where to resume.
+    Acknowledge {
+        term: u64,
+        length: usize,
+        is_match: bool,
+        is_voter: bool,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaDisk {
+    pub(crate) term: u64,
+    pub(crate) entries: Vec<Entry>,
+    synced_length: usize,
+    snapshot: Option<Snapshot>,
+    /// Set after the loss of the disk, until the replica has caught up.
+    pub(crate) is_learner: bool,
+}
+
+impl ReplicaDisk {
+    pub(crate) fn discard_unsynced_entries(&mut self) {
+        self.entries.truncate(self.synced_length);
+        self.snapshot
+            .take_if(|(length, _)| *length > self.synced_length);
+    }
+
+    /// Returns the key by which Raft compares logs in an election.
+    pub(crate) fn get_log_rank(&self) -> (u64, usize) {
+        (self.get_term_at(self.entries.len()), self.entries.len())
+    }
+
+    pub(crate) fn get_synced_log_rank(&self) -> (u64, usize) {
+        (self.get_term_at(self.synced_length), self.synced_length)
+    }
+
+    /// Returns the term of the last of the first `length` entries.
+    fn get_term_at(&self, length: usize) -> u64 {
+        self.entries[..length].last().map_or(0, |entry| entry.term)
+    }
+}
+
+#[derive(Default)]
+struct FollowerProgress {
+    sent_length: usize,
+    matched_length: usize,
+    /// Mismatches are ignored until the last retransmission can have been answered.
+    next_rewind_time: MonotonicTime,
+}
+
+pub(crate) struct Replica {
+    host: HostIndex,
+    config: FleetConfig,
+    pub(crate) server: LogServer,
+    pub(crate) applied_length: usize,
+    /// Present on the leader.
+    followers: Option<BTreeMap<HostIndex, FollowerProgress>>,
+    /// The leader, and the length to acknowledge after the next fsync.
+    pending_acknowledgement: Option<(HostIndex, usize)>,
+    pub(crate) needs_sync: bool,
+    pub(crate) outbox: Vec<(HostIndex, ConsensusMessage)>,
+}
+
+impl Replica {
+    pub(crate) fn new(
+        host: HostIndex,
+        config: FleetConfig,
+        server: LogServer,
+        disk: &ReplicaDisk,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut replica = Self {
+            host,
+            config,
+            server,
+            applied_length: 0,
+            followers: None,
+            pending_acknowledgement: None,
+            needs_sync: false,
+            outbox: Vec::new(),
+        };
+        if let Some(snapshot) = &disk.snapshot {
+            replica.install_snapshot(now, snapshot);
+        }
+        replica
+    }
+
+    pub(crate) const fn is_leader(&self) -> bool {
+        self.followers.is_some()
+    }
+
+    pub(crate) fn adopt_term(&mut self, now: MonotonicTime, disk: &mut ReplicaDisk, term: u64) {
+        if term > disk.term {
+            disk.term = term;
+            (self.followers, self.pending_acknowledgement) = (None, None);
+            self.server.set_leader(now, false);
+        }
+    }
+
+    pub(crate) fn become_leader(&mut self, now: MonotonicTime, disk: &ReplicaDisk) {
+        let peers = self.config.replicas().filter(|peer| *peer != self.host);
+        self.followers = Some(
+            peers
+                .map(|peer| {
+                    (
+                        peer,
+                        FollowerProgress {
+                            sent_length: disk.entries.len(),
+                            ..FollowerProgress::default()
+                        },
+                    )
+                })
+                .collect(),
+        );
+        self.server.set_leader(now, true);
+    }
+
+    pub(crate) fn handle_input(
+        &mut self,
+        now: MonotonicTime,
+        disk: &mut ReplicaDisk,
+        input: Input,
+    ) {
+        match input {
+            Input::Timer => self.server.handle_timeout(now),
+            Input::Link(event) => self.server.handle_link_event(now, event),
+            Input::Consensus(sender, message) => self.handle_message(now, disk, sender, message),
+            Input::Synced => self.complete_sync(now, disk),
+            Input::Datagram(_) => {}
+        }
+        while let Some(command) = self.server.poll_command(now) {
+            disk.entries.push(Entry {
+                term: disk.term,
+                command,
+            });
+            self.needs_sync = true;
+            self.replicate_entries(disk);
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: MonotonicTime,
+        disk: &mut ReplicaDisk,
+        sender: HostIndex,
+        message: ConsensusMessage,
+    ) {
+        let (ConsensusMessage::Append { term, .. } | ConsensusMessage::Acknowledge { term, .. }) =
+            message;
+        self.adopt_term(now, disk, term);
+        match message {
+            ConsensusMessage::Append {
+                start,
+                previous_term,
+                entries,
+                committed_length,
+                snapshot,
+                ..
+            } => {
+                if term < disk.term
+                    || start > disk.entries.len()
+                    || disk.get_term_at(start) != previous_term
+                {
+                    return self.send_acknowledgement(
+                        disk,
+                        sender,
+                        self.applied_length
+                            .min(disk.entries.len())
+                            .min(start.saturating_sub(1)),
+                        false,
+                    );
+                }
+                let end = start + entries.len();
+                for (index, entry) in (start..).zip(entries) {
+                    if disk
+                        .entries
+                        .get(index)
+                        .is_none_or(|own| own.term != entry.term)
+                    {
+                        disk.entries.truncate(index);
+                        disk.synced_length = disk.synced_length.min(index);
+                        disk.entries.push(entry);
+                    }
+                }
+                if let Some(snapshot) = snapshot.filter(|(length, _)| *length > self.applied_length)
+                {
+                    self.install_snapshot(now, &snapshot);
+                }
+                if end > start {
+                    (self.pending_acknowledgement, self.needs_sync) = (Some((sender, end)), true);
+                }
+                self.apply_entries(now, disk, committed_length.min(end));
+            }
+            ConsensusMessage::Acknowledge {
+                length,
+                is_match,
+                is_voter,
+                ..
+            } => {
+                let followers = self.followers.as_mut().filter(|_| term == disk.term);
+                let Some(progress) = followers.and_then(|followers| followers.get_mut(&sender))
+                else {
+                    return;
+                };
+                if is_match {
+                    progress.matched_length = if is_voter { length } else { 0 };
+                    self.commit_entries(now, disk);
+                } else if now >= progress.next_rewind_time {
+                    *progress = FollowerProgress {
+                        sent_length: length,
+                        matched_length: 0,
+                        next_rewind_time: now + self.config.wan_rtt,
+                    };
+                    self.replicate_entries(disk);
+                }
+            }
+        }
+    }
+
+    fn complete_sync(&mut self, now: MonotonicTime, disk: &mut ReplicaDisk) {
+        disk.synced_length = match self.config.planted_bug {
+            Some(PlantedBug::SkippedFsync) => {
+                disk.entries.len() / WRITEBACK_ENTRIES * WRITEBACK_ENTRIES
+            }
+            _ => disk.entries.len(),
+        };
+        if let Some((leader, length)) = self.pending_acknowledgement.take() {
+            self.send_acknowledgement(disk, leader, length, true);
+        }
+        self.commit_entries(now, disk);
+    }
+
+    fn send_acknowledgement(
+        &mut self,
+        disk: &ReplicaDisk,
+        leader: HostIndex,
+        length: usize,
+        is_match: bool,
+    ) {
+        self.outbox.push((
+            leader,
+            ConsensusMessage::Acknowledge {
+                term: disk.term,
+                length,
+                is_match,
+                is_voter: !disk.is_learner,
+            },
+        ));
+    }
+
+    fn replicate_entries(&mut self, disk: &ReplicaDisk) {
+        for (follower, progress) in self.followers.iter_mut().flatten() {
+            let start = std::mem::replace(&mut progress.sent_length, disk.entries.len());
+            let message = ConsensusMessage::Append {
+                term: disk.term,
+                start,
+                previous_term: disk.get_term_at(start),
+                entries: disk.entries[start..].to_vec(),
+                committed_length: self.applied_length,
+                snapshot: disk
+                    .snapshot
+                    .as_ref()
+                    .filter(|(length, _)| *length > start)
+                    .cloned(),
+            };
+            self.outbox.push((*follower, message));
+        }
+    }
+
+    fn commit_entries(&mut self, now: MonotonicTime, disk: &mut ReplicaDisk) {
+        let Some(followers) = &self.followers else {
+            return;
+        };
+        let mut lengths: Vec<_> = followers
+            .values()
+            .map(|progress| progress.matched_length)
+            .chain([disk.synced_length])
+            .collect();
+        lengths.sort_unstable();
+        let quorum = if self.config.planted_bug == Some(PlantedBug::AcknowledgeBeforeMajority) {
+            1
+        } else {
+            MAJORITY
+        };
+        let length = lengths[lengths.len() - quorum];
+        if length > self.applied_length && disk.get_term_at(length) == disk.term {
+            self.apply_entries(now, disk, length);
+            self.replicate_entries(disk);
+        }
+    }
+
+    fn apply_entries(
+        &mut self,
+        now: MonotonicTime,
+        disk: &mut ReplicaDisk,
+        committed_length: usize,
+    ) {
+        while self.applied_length < committed_length {
+            self.server
+                .apply(now, &disk.entries[self.applied_length].command)
+                .expect("a leader encoded the command");
+            self.applied_length += 1;
+            if self
+                .applied_length
+                .is_multiple_of(SNAPSHOT_INTERVAL_ENTRIES)
+            {
+                disk.snapshot = Some((self.applied_length, self.server.build_snapshot().encode()));
+            }
+        }
+    }
+
+    fn install_snapshot(&mut self, now: MonotonicTime, (length, bytes): &Snapshot) {
+        self.server.install_snapshot(
+            now,
+            StateMachine::decode(bytes).expect("a replica encoded the snapshot"),
+        );
+        self.applied_length = *length;
+    }
+}

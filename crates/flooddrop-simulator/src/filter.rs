@@ -1,0 +1,79 @@
+//! A filter that applies the reference matcher to every rule.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flooddrop_core::{
+    Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict,
+};
+
+/// What one server enforces.
+#[derive(Clone, Debug, Default)]
+pub struct ReferenceFilter {
+    /// Each rule, and whether it is only observed.
+    pub rules: BTreeMap<RuleId, (Arc<Rule>, bool)>,
+    default_mode: Mode,
+    prefix_modes: Vec<(Prefix, Mode)>,
+}
+
+impl ReferenceFilter {
+    pub(crate) fn apply_change(&mut self, change: FilterChange) {
+        match change {
+            FilterChange::Upsert { rule, observe } => {
+                drop(self.rules.insert(rule.id, (rule, observe)));
+            }
+            FilterChange::Remove(id) => drop(self.rules.remove(&id)),
+            FilterChange::Clear => self.rules.clear(),
+            FilterChange::SetModes { default, prefixes } => {
+                (self.default_mode, self.prefix_modes) = (default, prefixes);
+            }
+        }
+    }
+
+    /// Returns whether `header` is dropped.
+    pub fn drops_header(&self, header: &PacketHeader) -> bool {
+        self.build_sample(header, 1, false)
+            .is_some_and(|sample| sample.verdict == Verdict::Drop)
+    }
+
+    /// Returns `None` for an allowlisted header. A filter may name any of several matching rules:
+    /// this one names the lowest ID, or with `prefers_highest_id` the highest.
+    pub(crate) fn build_sample(
+        &self,
+        header: &PacketHeader,
+        weight: u32,
+        prefers_highest_id: bool,
+    ) -> Option<Sample> {
+        let matching = self
+            .rules
+            .values()
+            .filter(|(rule, _)| rule.matcher.matches(header));
+        let get_precedence = |(rule, is_observed): &&(Arc<Rule>, bool)| (*is_observed, rule.action);
+        let decisive = if prefers_highest_id {
+            matching.rev().min_by_key(get_precedence)
+        } else {
+            matching.min_by_key(get_precedence)
+        };
+        let verdict = match decisive.map(|(rule, is_observed)| (rule.action, is_observed)) {
+            Some((Action::Allow, _)) => return None,
+            Some((Action::Drop, false)) if self.get_mode(header) == Mode::Enforce => Verdict::Drop,
+            _ => Verdict::Pass,
+        };
+        Some(Sample {
+            header: *header,
+            weight,
+            rule: decisive.map(|(rule, _)| rule.id),
+            verdict,
+        })
+    }
+
+    fn get_mode(&self, header: &PacketHeader) -> Mode {
+        let covering = self
+            .prefix_modes
+            .iter()
+            .filter(|(prefix, _)| prefix.contains(header.family(), header.dst_addr));
+        covering
+            .max_by_key(|(prefix, _)| prefix.length())
+            .map_or(self.default_mode, |(_, mode)| *mode)
+    }
+}

@@ -1,0 +1,165 @@
+//! The shape of a simulated fleet.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::{Not, Range};
+use std::time::Duration;
+
+use flooddrop_core::{Endpoint, PeerIdentity, Policy, Role, ServerId, SiteId};
+use flooddrop_site::ExchangeKind;
+
+use crate::traffic;
+
+/// A host's number, which is also its `ServerId`. Agents come first, by site, and then replicas.
+pub type HostIndex = u16;
+
+pub(crate) const REPLICA_COUNT: u16 = 5;
+pub(crate) const MAJORITY: usize = 3;
+
+/// A set of hosts with indexes below 128.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct HostSet(u128);
+
+impl HostSet {
+    /// Returns whether `host` is a member.
+    pub const fn contains(self, host: HostIndex) -> bool {
+        self.0 >> host & 1 == 1
+    }
+}
+
+impl FromIterator<HostIndex> for HostSet {
+    fn from_iter<I: IntoIterator<Item = HostIndex>>(hosts: I) -> Self {
+        Self(hosts.into_iter().fold(0, |bits, host| bits | 1 << host))
+    }
+}
+
+impl Not for HostSet {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(!self.0)
+    }
+}
+
+impl std::fmt::Debug for HostSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.contains(127) {
+            return write!(formatter, "all but {:?}", !*self);
+        }
+        formatter
+            .debug_set()
+            .entries((0..128).filter(|host| self.contains(*host)))
+            .finish()
+    }
+}
+
+/// A deliberate defect in the consensus model or in the agent's I/O shell. Each shows that a
+/// checker can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PlantedBug {
+    /// The leader commits what only its own disk holds.
+    AcknowledgeBeforeMajority,
+    /// Replicas acknowledge entries that a power loss discards.
+    SkippedFsync,
+    /// An agent leaves some revisions out of its filter.
+    SkippedRevision,
+    /// The high-water mark is in the data directory, so a restored backup vouches for itself.
+    ResurrectedRule,
+    /// An agent enforces no local rule, so it waits for the log.
+    IgnoredLocalRules,
+    /// An agent installs a snapshot's drop rules before its allowlist.
+    LateAllowlist,
+    /// An agent reports a rule that was refused at the limit as saved.
+    SilentlyLostRule,
+}
+
+/// The fleet of one simulation: at most 123 agents, and five replicas.
+#[derive(Clone, Debug)]
+pub struct FleetConfig {
+    /// Determines every random choice.
+    pub seed: u64,
+    /// The number of sites. Replica `i` shares the faults of site `i` modulo this.
+    pub site_count: u16,
+    /// The agents at each site.
+    pub servers_per_site: u16,
+    /// The round-trip time between a replica and any other host.
+    pub wan_rtt: Duration,
+    /// The site exchange.
+    pub exchange: ExchangeKind,
+    /// The log's first policy.
+    pub policy: Policy,
+    /// The defect to plant.
+    pub planted_bug: Option<PlantedBug>,
+    /// Whether to print every fault, request and event.
+    pub is_traced: bool,
+}
+
+impl Default for FleetConfig {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            site_count: 3,
+            servers_per_site: 6,
+            wan_rtt: Duration::from_millis(200),
+            exchange: ExchangeKind::default(),
+            policy: Policy {
+                protected_prefixes: traffic::list_protected_prefixes(),
+                threshold_pps: traffic::THRESHOLD_PPS,
+                rule_ttl: Duration::from_secs(10),
+                ..Policy::default()
+            },
+            planted_bug: None,
+            is_traced: false,
+        }
+    }
+}
+
+impl FleetConfig {
+    /// Returns all agents.
+    pub const fn agents(&self) -> Range<HostIndex> {
+        0..self.site_count * self.servers_per_site
+    }
+
+    /// Returns all replicas.
+    pub const fn replicas(&self) -> Range<HostIndex> {
+        self.agents().end..self.agents().end + REPLICA_COUNT
+    }
+
+    /// Returns all agents and replicas.
+    pub const fn hosts(&self) -> Range<HostIndex> {
+        0..self.replicas().end
+    }
+
+    /// Returns the agents of `site`.
+    pub const fn get_site_agents(&self, site: u16) -> Range<HostIndex> {
+        site * self.servers_per_site..(site + 1) * self.servers_per_site
+    }
+
+    /// Returns the site of `host`.
+    pub const fn get_site(&self, host: HostIndex) -> u16 {
+        match host.checked_sub(self.agents().end) {
+            Some(replica) => replica % self.site_count,
+            None => host / self.servers_per_site,
+        }
+    }
+
+    /// The address only names the host: the simulator opens no socket.
+    pub(crate) fn build_endpoint(&self, host: HostIndex) -> Endpoint {
+        let role = if self.agents().contains(&host) {
+            Role::Agent
+        } else {
+            Role::Replica
+        };
+        Endpoint {
+            identity: PeerIdentity {
+                role,
+                site: SiteId(self.get_site(host)),
+                server: ServerId(host.into()),
+            },
+            address: SocketAddr::from((Ipv4Addr::LOCALHOST, host + 1)),
+        }
+    }
+}
+
+pub(crate) const fn resolve_address(address: SocketAddr) -> HostIndex {
+    address.port() - 1
+}

@@ -1,0 +1,24 @@
+//! A deterministic simulator of a whole fleet.
+//!
+//! It runs the product's `Node` and `LogServer` in virtual time. Network, disks, clocks and
+//! consensus are models. [`run_seed`] draws a fleet, a workload and faults from one seed, ends with
+//! a recovery phase and returns a [`History`], which [`check_promises`] judges.
+
+mod checkers;
+mod consensus;
+mod filter;
+mod fleet;
+mod history;
+mod network;
+mod scenario;
+mod scheduler;
+mod simulation;
+pub mod traffic;
+
+pub use checkers::{Promise, Violation, check_promises};
+pub use filter::ReferenceFilter;
+pub use fleet::{FleetConfig, HostIndex, HostSet, PlantedBug};
+pub use history::{AppliedBatch, History, Observation, OperationRecord, Tick};
+pub use network::{Cut, DatagramFaults};
+pub use scenario::run_seed;
+pub use simulation::{DiskFault, Fault, Simulation};

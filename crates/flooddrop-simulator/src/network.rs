@@ -1,0 +1,321 @@
+//! The network: lossy datagrams, ordered connections and one-way partitions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MonotonicTime};
+use rand::RngExt;
+
+use crate::fleet::resolve_address;
+use crate::scheduler::{Input, Scheduler, Task};
+use crate::{FleetConfig, HostIndex, HostSet};
+
+/// TCP's first retransmission timeout. It doubles while the path is cut.
+const INITIAL_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const INITIATOR: usize = 0;
+const ACCEPTOR: usize = 1;
+
+/// A partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cut {
+    /// What these hosts send to `receivers` is lost.
+    pub senders: HostSet,
+    /// The other side.
+    pub receivers: HostSet,
+    /// Whether `senders` still hear `receivers`.
+    pub is_one_way: bool,
+}
+
+impl Cut {
+    /// Cuts `hosts` off from all others. They still reach each other.
+    pub fn around(hosts: impl IntoIterator<Item = HostIndex>) -> Self {
+        let senders: HostSet = hosts.into_iter().collect();
+        Self {
+            senders,
+            receivers: !senders,
+            is_one_way: false,
+        }
+    }
+
+    /// Cuts both directions between two groups.
+    pub fn between(
+        left: impl IntoIterator<Item = HostIndex>,
+        right: impl IntoIterator<Item = HostIndex>,
+    ) -> Self {
+        Self {
+            receivers: right.into_iter().collect(),
+            ..Self::around(left)
+        }
+    }
+
+    fn blocks_path(&self, source: HostIndex, destination: HostIndex) -> bool {
+        let blocks =
+            |sender, receiver| self.senders.contains(sender) && self.receivers.contains(receiver);
+        blocks(source, destination) || !self.is_one_way && blocks(destination, source)
+    }
+}
+
+/// The probability of each fault, for each datagram.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct DatagramFaults {
+    /// It is lost.
+    pub loss: f64,
+    /// It arrives twice.
+    pub duplication: f64,
+    /// It is delayed by up to 300 ms, so that later ones overtake it.
+    pub reordering: f64,
+}
+
+#[derive(Debug)]
+enum Segment {
+    Open,
+    Accept,
+    Frame(Bytes),
+    /// Reports `Flushed` to its sender.
+    Flush,
+    Close,
+}
+
+/// One end of a connection, and the segments on their way to it.
+struct End {
+    host: HostIndex,
+    id: ConnectionId,
+    is_open: bool,
+    incoming: VecDeque<(MonotonicTime, Segment)>,
+    retransmission_timeout: Duration,
+}
+
+struct Connection {
+    ends: [End; 2],
+    /// What the initiator sends before the handshake completes.
+    early_segments: Option<Vec<Segment>>,
+}
+
+pub(crate) struct Network {
+    config: FleetConfig,
+    pub(crate) cuts: Vec<Cut>,
+    pub(crate) datagram_faults: DatagramFaults,
+    connections: Vec<Connection>,
+    /// The connection and the end of each open connection ID.
+    open_ends: BTreeMap<(HostIndex, ConnectionId), (usize, usize)>,
+}
+
+impl Network {
+    pub(crate) fn new(config: FleetConfig) -> Self {
+        Self {
+            config,
+            cuts: Vec::new(),
+            datagram_faults: DatagramFaults::default(),
+            connections: Vec::new(),
+            open_ends: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn is_blocked(&self, source: HostIndex, destination: HostIndex) -> bool {
+        self.cuts
+            .iter()
+            .any(|cut| cut.blocks_path(source, destination))
+    }
+
+    pub(crate) fn are_connected(&self, left: HostIndex, right: HostIndex) -> bool {
+        !self.is_blocked(left, right) && !self.is_blocked(right, left)
+    }
+
+    pub(crate) fn get_latency(&self, source: HostIndex, destination: HostIndex) -> Duration {
+        // In a large fleet a replica is far from the other replicas and from nearly every agent.
+        let is_wan = self.config.replicas().contains(&source.max(destination));
+        Duration::from_micros(100) + self.config.wan_rtt / 2 * u32::from(is_wan)
+    }
+
+    pub(crate) fn send_datagram(
+        &self,
+        scheduler: &mut Scheduler,
+        source: HostIndex,
+        destination: HostIndex,
+        payload: Vec<u8>,
+    ) {
+        let faults = self.datagram_faults;
+        if self.is_blocked(source, destination) || scheduler.rng.random_bool(faults.loss) {
+            return;
+        }
+        let copy_count = 1 + usize::from(scheduler.rng.random_bool(faults.duplication));
+        for payload in std::iter::repeat_n(payload, copy_count) {
+            let max_jitter_us = if scheduler.rng.random_bool(faults.reordering) {
+                300_000
+            } else {
+                200
+            };
+            let delay =
+                self.get_latency(source, destination) + scheduler.draw_micros(0..max_jitter_us);
+            scheduler.schedule_task(delay, Task::Deliver(destination, Input::Datagram(payload)));
+        }
+    }
+
+    pub(crate) fn execute_command(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostIndex,
+        command: LinkCommand,
+    ) {
+        let (id, segment) = match command {
+            LinkCommand::Connect(id, endpoint) => {
+                return self.open_connection(
+                    scheduler,
+                    host,
+                    id,
+                    resolve_address(endpoint.address),
+                );
+            }
+            LinkCommand::Send(id, frame) => (id, Segment::Frame(frame)),
+            LinkCommand::Flush(id) => (id, Segment::Flush),
+            LinkCommand::Close(id) => (id, Segment::Close),
+        };
+        let Some(&(connection, end)) = self.open_ends.get(&(host, id)) else {
+            return;
+        };
+        if matches!(segment, Segment::Close) {
+            self.set_open(connection, end, false);
+        } else if end == INITIATOR
+            && let Some(segments) = &mut self.connections[connection].early_segments
+        {
+            return segments.push(segment);
+        }
+        self.send_segment(scheduler, connection, 1 - end, segment);
+    }
+
+    fn open_connection(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostIndex,
+        id: ConnectionId,
+        peer: HostIndex,
+    ) {
+        let connection = self.connections.len();
+        let ends =
+            [(host, id), (peer, ConnectionId::Inbound(connection as u64))].map(|(host, id)| End {
+                host,
+                id,
+                is_open: false,
+                incoming: VecDeque::new(),
+                retransmission_timeout: INITIAL_RETRANSMISSION_TIMEOUT,
+            });
+        self.connections.push(Connection {
+            ends,
+            early_segments: Some(Vec::new()),
+        });
+        self.set_open(connection, INITIATOR, true);
+        self.send_segment(scheduler, connection, ACCEPTOR, Segment::Open);
+    }
+
+    fn set_open(&mut self, connection: usize, end: usize, is_open: bool) {
+        let state = &mut self.connections[connection].ends[end];
+        state.is_open = is_open;
+        if is_open {
+            self.open_ends
+                .insert((state.host, state.id), (connection, end));
+        } else {
+            self.open_ends.remove(&(state.host, state.id));
+        }
+    }
+
+    /// Closes the connections of a process that has ended. After a power loss no peer is told.
+    pub(crate) fn close_connections(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostIndex,
+        is_silent: bool,
+    ) {
+        let ends: Vec<_> = self
+            .open_ends
+            .iter()
+            .filter(|((owner, _), _)| *owner == host)
+            .map(|(_, end)| *end)
+            .collect();
+        for (connection, end) in ends {
+            self.set_open(connection, end, false);
+            if !is_silent {
+                self.send_segment(scheduler, connection, 1 - end, Segment::Close);
+            }
+        }
+    }
+
+    fn send_segment(
+        &mut self,
+        scheduler: &mut Scheduler,
+        connection: usize,
+        end: usize,
+        segment: Segment,
+    ) {
+        let [initiator, acceptor] = &self.connections[connection].ends;
+        // The TCP and TLS handshakes take two round trips together.
+        let trip_count = if matches!(segment, Segment::Open) {
+            3
+        } else {
+            1
+        };
+        let delay = self.get_latency(initiator.host, acceptor.host) * trip_count
+            + scheduler.draw_micros(0..500);
+        let incoming = &mut self.connections[connection].ends[end].incoming;
+        if incoming.is_empty() {
+            scheduler.schedule_task(delay, Task::Transmit { connection, end });
+        }
+        incoming.push_back((scheduler.now + delay, segment));
+    }
+
+    /// Delivers the next segment unless the path is cut, and returns the event that it causes.
+    pub(crate) fn transmit_segment(
+        &mut self,
+        scheduler: &mut Scheduler,
+        connection: usize,
+        end: usize,
+        is_listening: impl Fn(HostIndex) -> bool,
+    ) -> Option<(HostIndex, LinkEvent)> {
+        let End {
+            host, id, is_open, ..
+        } = self.connections[connection].ends[end];
+        let End {
+            host: peer,
+            id: peer_id,
+            is_open: is_peer_open,
+            ..
+        } = self.connections[connection].ends[1 - end];
+        let is_blocked = self.is_blocked(peer, host);
+        let state = &mut self.connections[connection].ends[end];
+        let task = Task::Transmit { connection, end };
+        if is_blocked {
+            scheduler.schedule_task(state.retransmission_timeout, task);
+            state.retransmission_timeout *= 2;
+            return None;
+        }
+        state.retransmission_timeout = INITIAL_RETRANSMISSION_TIMEOUT;
+        let (_, segment) = state.incoming.pop_front()?;
+        if let Some((arrival_time, _)) = state.incoming.front() {
+            scheduler.schedule_task(*arrival_time - scheduler.now, task);
+        }
+        let connected = LinkEvent::Connected(id, self.config.build_endpoint(peer).identity);
+        match segment {
+            Segment::Open if is_listening(host) => {
+                self.set_open(connection, end, true);
+                self.send_segment(scheduler, connection, INITIATOR, Segment::Accept);
+                Some((host, connected))
+            }
+            Segment::Accept if is_open => {
+                for segment in self.connections[connection].early_segments.take()? {
+                    self.send_segment(scheduler, connection, ACCEPTOR, segment);
+                }
+                Some((host, connected))
+            }
+            Segment::Frame(frame) if is_open => Some((host, LinkEvent::Frame(id, frame))),
+            Segment::Flush => is_peer_open.then_some((peer, LinkEvent::Flushed(peer_id))),
+            Segment::Close => {
+                self.set_open(connection, end, false);
+                is_open.then_some((host, LinkEvent::Closed(id)))
+            }
+            Segment::Open | Segment::Accept | Segment::Frame(_) => {
+                self.send_segment(scheduler, connection, 1 - end, Segment::Close);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The faults that a simulation can inject.
+
+use flooddrop_node::StoredState;
+use rand::RngExt;
+
+use super::{Process, Simulation};
+use crate::consensus::ReplicaDisk;
+use crate::{Cut, DatagramFaults, HostIndex, PlantedBug};
+
+/// Damage to the data directory of a stopped host. A replica treats each as a lost disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// It is empty.
+    Wipe,
+    /// It is replaced with the last [`Fault::BackUpDisk`].
+    RestoreBackup,
+    /// A record fails its checksum, so only those before it can be read.
+    Corrupt,
+}
+
+/// A fault, or the end of one. One that does not apply to the host's state has no effect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// Kills the process. Its writes survive, and its connections close.
+    Kill(HostIndex),
+    /// Kills an agent just after this many more writes, in the middle of its outputs.
+    KillAfterWrites(HostIndex, u8),
+    /// Shuts the host down in order: only its runtime directory is lost.
+    Reboot(HostIndex),
+    /// Cuts the power: unsynced writes and the runtime directory are lost, and no peer is told.
+    PowerLoss(HostIndex),
+    /// Starts the process.
+    Restart(HostIndex),
+    /// Freezes the process.
+    Pause(HostIndex),
+    /// Resumes the process, which then reads what has queued up.
+    Resume(HostIndex),
+    /// Copies the data directory.
+    BackUpDisk(HostIndex),
+    /// Kills the process and damages its data directory.
+    DamageDisk(HostIndex, DiskFault),
+    /// Makes an agent's writes fail, or succeed again.
+    SetDiskFull(HostIndex, bool),
+    /// Sets the error of the wall clock, in milliseconds.
+    JumpClock(HostIndex, i64),
+    /// Starts a partition.
+    Partition(Cut),
+    /// Ends a partition.
+    Heal(Cut),
+    /// Sets the faults of all datagrams.
+    SetDatagramFaults(DatagramFaults),
+}
+
+impl Simulation {
+    /// Injects `fault` now.
+    pub fn inject_fault(&mut self, fault: Fault) {
+        self.write_trace(format_args!("fault: {fault:?}"));
+        match fault {
+            Fault::Kill(host) => self.stop_process(host, false),
+            Fault::KillAfterWrites(host, count) => {
+                self.get_host_mut(host).remaining_write_count = Some(count);
+            }
+            Fault::Reboot(host) => self.stop_host(host, false),
+            Fault::PowerLoss(host) => self.stop_host(host, true),
+            Fault::Restart(host) => {
+                self.get_host_mut(host).remaining_write_count = None;
+                if !self.get_host(host).is_started() {
+                    self.start_process(host);
+                }
+            }
+            Fault::Pause(host) => {
+                if self.is_running(host) {
+                    self.interrupt_operations(host);
+                    self.get_host_mut(host).deferred_inputs = Some(Vec::new());
+                }
+            }
+            Fault::Resume(host) => {
+                for input in self
+                    .get_host_mut(host)
+                    .deferred_inputs
+                    .take()
+                    .into_iter()
+                    .flatten()
+                {
+                    self.deliver_input(host, input);
+                }
+            }
+            Fault::BackUpDisk(host) => {
+                self.get_host_mut(host).agent_backup = self.get_host(host).agent_disk.clone();
+            }
+            Fault::DamageDisk(host, damage) => self.damage_disk(host, damage),
+            Fault::SetDiskFull(host, is_full) => {
+                let state = self.get_host_mut(host);
+                state.disk_fault_count += 1;
+                state.is_disk_full = is_full;
+            }
+            Fault::JumpClock(host, offset_ms) => {
+                self.get_host_mut(host).wall_clock_offset_ms = offset_ms;
+            }
+            Fault::Partition(cut) => self.network.cuts.push(cut),
+            Fault::Heal(cut) => self.network.cuts.retain(|other| *other != cut),
+            Fault::SetDatagramFaults(faults) => self.network.datagram_faults = faults,
+        }
+    }
+
+    fn interrupt_operations(&mut self, host: HostIndex) {
+        if let Process::Agent(agent) = &self.hosts[usize::from(host)].process {
+            for index in agent.pending_operations.values() {
+                self.history.operations[*index].is_interrupted = true;
+            }
+        }
+    }
+
+    fn stop_process(&mut self, host: HostIndex, is_silent: bool) {
+        self.interrupt_operations(host);
+        self.network
+            .close_connections(&mut self.scheduler, host, is_silent);
+        let state = &mut self.hosts[usize::from(host)];
+        (
+            state.process,
+            state.deferred_inputs,
+            state.remaining_write_count,
+        ) = (Process::Stopped, None, None);
+        state.disk_fault_count += u32::from(state.is_disk_full);
+        if let Some(timer) = state.timer.take() {
+            self.scheduler.cancel_task(timer);
+        }
+        // The host is unhealthy now, even if it restarts before the next tick.
+        if let Some(observation) = self.find_last_observation(host) {
+            (observation.is_connected, observation.attacked_mask) = (false, 0);
+        }
+    }
+
+    fn stop_host(&mut self, host: HostIndex, is_power_loss: bool) {
+        self.stop_process(host, is_power_loss);
+        let state = self.get_host_mut(host);
+        state.reboot_count += 1;
+        state.agent_disk.mark = None;
+        if is_power_loss {
+            state.replica_disk.discard_unsynced_entries();
+            self.truncate_records(host);
+        }
+    }
+
+    fn truncate_records(&mut self, host: HostIndex) {
+        let records = &mut self.hosts[usize::from(host)].agent_disk.records;
+        records.truncate(self.scheduler.rng.random_range(0..=records.len()));
+    }
+
+    fn damage_disk(&mut self, host: HostIndex, damage: DiskFault) {
+        self.stop_process(host, false);
+        let restores_mark = self.config.planted_bug == Some(PlantedBug::ResurrectedRule);
+        let state = self.get_host_mut(host);
+        state.disk_fault_count += 1;
+        state.replica_disk = ReplicaDisk::default();
+        (state.replica_disk.is_learner, state.catch_up_rank) = (true, None);
+        let mark = state.agent_disk.mark.clone();
+        match damage {
+            DiskFault::Wipe => {
+                state.agent_disk = StoredState {
+                    mark,
+                    ..StoredState::default()
+                }
+            }
+            DiskFault::RestoreBackup if restores_mark => {
+                state.agent_disk = state.agent_backup.clone();
+            }
+            DiskFault::RestoreBackup => {
+                state.agent_disk = StoredState {
+                    mark,
+                    ..state.agent_backup.clone()
+                }
+            }
+            DiskFault::Corrupt => self.truncate_records(host),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The I/O shell of a simulated replica, and the atomic steps of the consensus model.
+
+use std::sync::Arc;
+
+use flooddrop_core::{Action, MonotonicTime};
+use flooddrop_log::{
+    AppliedChange, AppliedRecord, Command, Genesis, LogServer, LogState, RuleSpec, ServerConfig,
+    StateMachine,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{OPERATOR_TOKEN, Process, Simulation};
+use crate::consensus::Replica;
+use crate::fleet::MAJORITY;
+use crate::scheduler::{Input, Task};
+use crate::{HostIndex, traffic};
+
+impl Simulation {
+    pub(super) fn create_replica(&mut self, host: HostIndex) -> Replica {
+        let server_config = ServerConfig {
+            genesis: Genesis {
+                log_id: self.scheduler.rng.random(),
+                policy: Arc::new(self.config.policy.clone()),
+                rules: [0, 1]
+                    .map(|index| RuleSpec::new(Action::Allow, traffic::build_trusted_source(index)))
+                    .into(),
+            },
+            start_unix_ms: self.get_host(host).read_wall_clock_ms(self.now()),
+            verify_token: Arc::new(|token| token == OPERATOR_TOKEN),
+            // A short history makes lagging subscribers take snapshots.
+            history_bytes: if self.scheduler.rng.random() {
+                1 << 10
+            } else {
+                ServerConfig::DEFAULT_HISTORY_BYTES
+            },
+        };
+        let server = LogServer::new(server_config, MonotonicTime::ZERO);
+        Replica::new(
+            host,
+            self.config.clone(),
+            server,
+            &self.get_host(host).replica_disk,
+            MonotonicTime::ZERO,
+        )
+    }
+
+    pub(super) fn find_replica(&self, host: HostIndex) -> Option<&Replica> {
+        let Process::Replica(replica) = &self.get_host(host).process else {
+            return None;
+        };
+        Some(replica)
+    }
+
+    pub(super) fn drain_replica_outputs(&mut self, host: HostIndex) {
+        let Process::Replica(replica) = &mut self.hosts[usize::from(host)].process else {
+            return;
+        };
+        while let Some(command) = replica.server.poll_link_command() {
+            self.network
+                .execute_command(&mut self.scheduler, host, command);
+        }
+        for (peer, message) in replica.outbox.drain(..) {
+            if !self.network.is_blocked(host, peer) {
+                self.scheduler.schedule_task(
+                    self.network.get_latency(host, peer),
+                    Task::Deliver(peer, Input::Consensus(host, message)),
+                );
+            }
+        }
+        if std::mem::take(&mut replica.needs_sync) {
+            let delay = self.scheduler.draw_micros(500..5000);
+            self.scheduler
+                .schedule_task(delay, Task::Deliver(host, Input::Synced));
+        }
+    }
+
+    /// Returns the running voters with which `host` can exchange messages, itself included.
+    pub(super) fn iter_reachable_voters(
+        &self,
+        host: HostIndex,
+    ) -> impl Iterator<Item = HostIndex> + Clone {
+        self.config.replicas().filter(move |&replica| {
+            self.is_running(host)
+                && self.is_running(replica)
+                && !self.get_host(replica).replica_disk.is_learner
+                && self.network.are_connected(host, replica)
+        })
+    }
+
+    /// Returns the leader of the latest term, if it reaches a majority.
+    pub fn find_leader(&self) -> Option<HostIndex> {
+        self.config.replicas().find(|&host| {
+            self.find_replica(host).is_some_and(Replica::is_leader)
+                && self.get_host(host).replica_disk.term == self.latest_term
+                && self.iter_reachable_voters(host).count() >= MAJORITY
+        })
+    }
+
+    pub(super) fn maintain_consensus(&mut self) {
+        if let Some(leader) = self.find_leader() {
+            self.election_time = None;
+            self.promote_learners(leader);
+        } else if self.election_time.is_none() {
+            self.election_time = Some(self.now() + self.scheduler.draw_micros(400_000..2_000_000));
+        } else if self.election_time <= Some(self.now()) {
+            self.elect_leader();
+        }
+    }
+
+    /// A learner votes once it holds everything that it can have acknowledged on its lost disk.
+    fn promote_learners(&mut self, leader: HostIndex) {
+        let leader_rank = self.get_host(leader).replica_disk.get_log_rank();
+        for state in self
+            .hosts
+            .iter_mut()
+            .filter(|state| state.replica_disk.is_learner && leader_rank.0 == self.latest_term)
+        {
+            state.replica_disk.is_learner = state.replica_disk.get_synced_log_rank()
+                < *state.catch_up_rank.get_or_insert(leader_rank);
+        }
+    }
+
+    fn elect_leader(&mut self) {
+        let get_rank = |host| self.get_host(host).replica_disk.get_log_rank();
+        let elections: Vec<(_, Vec<_>)> = self
+            .config
+            .replicas()
+            .map(|candidate| {
+                (
+                    candidate,
+                    self.iter_reachable_voters(candidate)
+                        .filter(|voter| get_rank(*voter) <= get_rank(candidate))
+                        .collect::<Vec<_>>(),
+                )
+            })
+            .filter(|(candidate, voters)| voters.contains(candidate) && voters.len() >= MAJORITY)
+            .collect();
+        let Some((leader, voters)) = elections.choose(&mut self.scheduler.rng) else {
+            return;
+        };
+        self.latest_term += 1;
+        self.write_trace(format_args!(
+            "host {leader}: leader of term {}",
+            self.latest_term
+        ));
+        for voter in voters {
+            let state = &mut self.hosts[usize::from(*voter)];
+            let now = state.read_monotonic_clock(self.scheduler.now);
+            if let Process::Replica(replica) = &mut state.process {
+                replica.adopt_term(now, &mut state.replica_disk, self.latest_term);
+                if voter == leader {
+                    replica.become_leader(now, &state.replica_disk);
+                }
+            }
+            self.drain_outputs(*voter);
+        }
+    }
+
+    /// Returns the changes in the most up-to-date log, which is that of the last leader.
+    pub(super) fn replay_final_log(&self) -> Vec<AppliedChange> {
+        let newest_disk = self
+            .hosts
+            .iter()
+            .map(|state| &state.replica_disk)
+            .max_by_key(|disk| disk.get_log_rank());
+        let (mut machine, mut subscriber, mut changes) =
+            (StateMachine::default(), LogState::default(), Vec::new());
+        for entry in newest_disk.iter().flat_map(|disk| &disk.entries) {
+            let command = Command::decode(&entry.command).expect("a leader encoded the command");
+            if let Some(record) = machine.apply(&command).record
+                && let Ok(AppliedRecord::Batch(batch)) = subscriber.apply_record(&record)
+            {
+                changes.extend(batch);
+            }
+        }
+        changes
+    }
+}

@@ -1,0 +1,9 @@
+//! Scripted and seeded simulations of a fleet.
+
+mod fixture;
+mod local_rules;
+mod operator;
+mod operator_reports;
+mod publishing;
+mod seeds;
+mod startup;

@@ -1,0 +1,185 @@
+//! Withdrawal, observe mode, overrides and what a site reports.
+
+use flooddrop_core::{Author, Mode, PrefixOverride, SiteId, SiteOverride};
+use flooddrop_detect::AttackEventKind;
+use flooddrop_log::{Operation, RefusalKind};
+use flooddrop_node::{OverrideError, OverrideScope, OverrideTarget, TrafficRates};
+use flooddrop_simulator::traffic::{Flood, Vector, build_victim};
+use flooddrop_simulator::{Fault, Simulation};
+
+use crate::fixture::{SECOND, Script, start_fleet};
+
+fn list_dropping_hosts(fleet: &Simulation, flood: usize) -> Vec<u16> {
+    fleet
+        .config()
+        .agents()
+        .filter(|host| fleet.drops_flood(*host, flood))
+        .collect()
+}
+
+#[test]
+fn withdrawal_by_global_or_local_id_ends_all_twins_until_the_suppression_is_cleared() {
+    for is_local in [false, true] {
+        let mut fleet = start_fleet();
+        let flood = fleet.start_flood(Flood::new(0, Vector::Syn, [0, 1]));
+        fleet.run_for(4 * SECOND);
+        let id = fleet.list_automatic_ids(0, is_local)[0];
+        let outcome = fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+        assert_eq!(outcome.rule.unwrap().0, id);
+        assert!(!fleet.enforces_rule(0, id));
+        assert_eq!(
+            fleet
+                .execute_operation(0, Operation::Withdraw(id))
+                .unwrap_err()
+                .kind,
+            RefusalKind::NotFound
+        );
+        fleet.run_for(SECOND);
+        assert_eq!(
+            fleet.run_until(4 * SECOND, |fleet| !list_dropping_hosts(fleet, flood)
+                .is_empty()),
+            None
+        );
+        fleet
+            .execute_operation(0, Operation::ClearSuppression(None))
+            .unwrap();
+        fleet.wait_until_dropped(0..18, flood, 4 * SECOND);
+        fleet.assert_promises();
+    }
+}
+
+#[test]
+fn observe_mode_applies_to_the_fleet_a_site_or_a_prefix() {
+    let mut fleet = start_fleet();
+    fleet.edit_policy(|policy| policy.mode = Mode::Observe);
+    let floods =
+        [0, 1].map(|victim_index| fleet.start_flood(Flood::new(victim_index, Vector::Ntp, [0])));
+    fleet.run_for(4 * SECOND);
+    let count_dropping_hosts =
+        |fleet: &Simulation| floods.map(|flood| list_dropping_hosts(fleet, flood).len());
+    assert!(fleet.list_automatic_ids(17, false).len() >= 2);
+    assert_eq!(count_dropping_hosts(&fleet), [0, 0]);
+    let mode = Some(Mode::Observe);
+    fleet.edit_policy(|policy| {
+        policy.site_overrides.push(SiteOverride {
+            site: SiteId(0),
+            mode,
+            threshold_pps: None,
+            threshold_bps: None,
+            overload_pps: None,
+        });
+    });
+    assert_eq!(
+        list_dropping_hosts(&fleet, floods[0]),
+        (6..18).collect::<Vec<_>>()
+    );
+    fleet.edit_policy(|policy| {
+        policy.prefix_overrides.push(PrefixOverride {
+            prefix: build_victim(1).truncate(48),
+            mode,
+            threshold_pps: None,
+            threshold_bps: None,
+        });
+    });
+    assert_eq!(count_dropping_hosts(&fleet), [18, 0]);
+    fleet.assert_promises();
+}
+
+#[test]
+fn overrides_apply_to_a_server_or_a_site_without_the_log_and_survive_a_restart() {
+    let mut fleet = start_fleet();
+    fleet.edit_policy(|policy| policy.rule_ttl = 60 * SECOND);
+    let flood = fleet.start_syn_flood();
+    fleet.run_for(4 * SECOND);
+    fleet.cut_off_site();
+    let global_id = fleet.list_automatic_ids(0, false)[0];
+    for target in [
+        OverrideTarget::DisableAll,
+        OverrideTarget::DisableRule(global_id),
+    ] {
+        for (scope, first_dropping_host) in [(OverrideScope::Server, 1), (OverrideScope::Site, 6)] {
+            fleet.call_node(0, |node, now| {
+                node.set_override(now, scope, target, Author::default())
+                    .unwrap();
+            });
+            assert!(!fleet.drops_flood(0, flood));
+            fleet.run_for(SECOND / 4);
+            assert_eq!(
+                list_dropping_hosts(&fleet, flood),
+                (first_dropping_host..18).collect::<Vec<_>>()
+            );
+            fleet.inject_fault(Fault::Kill(0));
+            fleet.inject_fault(Fault::Restart(0));
+            assert_eq!(
+                fleet.run_until(SECOND, |fleet| fleet.drops_flood(0, flood)),
+                None
+            );
+            // A server that is down while the override is cleared must not bring it back.
+            fleet.inject_fault(Fault::Kill(4));
+            fleet.call_node(0, |node, now| {
+                node.clear_override(now, scope, target).unwrap();
+                assert_eq!(
+                    node.clear_override(now, scope, target),
+                    Err(OverrideError::NotSet)
+                );
+            });
+            fleet.run_for(SECOND / 4);
+            fleet.inject_fault(Fault::Restart(4));
+            fleet.run_for(SECOND);
+            assert_eq!(list_dropping_hosts(&fleet, flood).len(), 18);
+        }
+    }
+    fleet.assert_promises();
+}
+
+#[test]
+fn one_server_per_site_sends_each_webhook() {
+    let mut fleet = start_fleet();
+    let flood = fleet.start_syn_flood();
+    let list_senders = |fleet: &Simulation, kind| -> Vec<_> {
+        let attacks = fleet.history().attacks.iter();
+        attacks
+            .filter(|(_, attack)| attack.kind == kind && attack.is_webhook_sender)
+            .map(|(host, _)| *host)
+            .collect()
+    };
+    fleet.run_for(4 * SECOND);
+    let start_senders = list_senders(&fleet, AttackEventKind::Started);
+    assert_eq!(start_senders.len(), 1);
+    fleet.inject_fault(Fault::Kill(start_senders[0]));
+    fleet.stop_flood(flood);
+    fleet.run_for(12 * SECOND);
+    assert_eq!(list_senders(&fleet, AttackEventKind::Ended).len(), 1);
+    fleet.assert_promises();
+}
+
+#[test]
+fn every_server_reports_its_sites_totals() {
+    let mut fleet = start_fleet();
+    for host in 0..6 {
+        let rates = TrafficRates {
+            passed_pps: 1000 * u64::from(host),
+            dropped_pps: 7,
+            ..TrafficRates::default()
+        };
+        fleet.call_node(host, |node, _| node.set_traffic_rates(rates));
+    }
+    fleet.inject_fault(Fault::Kill(5));
+    fleet.run_for(2 * SECOND);
+    for status in (0..5).map(|host| fleet.get_status(host)) {
+        let totals = status.site.totals;
+        assert_eq!(
+            (
+                totals.rates.passed_pps,
+                totals.rates.dropped_pps,
+                totals.ready_count,
+                totals.log_connected_count
+            ),
+            (10_000, 35, 5, 5)
+        );
+        assert_eq!(
+            [status.site.min_revision, status.site.max_revision],
+            [status.revision; 2]
+        );
+    }
+}

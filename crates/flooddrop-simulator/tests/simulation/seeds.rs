@@ -1,0 +1,77 @@
+//! The fixed set of seeds, and the planted bugs that show that each checker can fail.
+
+use flooddrop_simulator::{PlantedBug, Promise, check_promises, run_seed};
+
+fn list_broken_promises(seed: u64, bug: Option<PlantedBug>) -> Vec<Promise> {
+    check_promises(&run_seed(seed, bug, false))
+        .iter()
+        .map(|violation| violation.promise)
+        .collect()
+}
+
+#[track_caller]
+fn assert_bug_is_caught(bug: PlantedBug, promise: Promise) {
+    let seed = (0..300).find(|seed| list_broken_promises(*seed, Some(bug)).contains(&promise));
+    let seed = seed.expect("one of 300 seeds exposes the bug");
+    assert_eq!(
+        list_broken_promises(seed, None),
+        [],
+        "seed {seed} without the bug"
+    );
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    for seed in 0..50 {
+        assert_eq!(
+            check_promises(&run_seed(seed, None, false)),
+            [],
+            "replay: cargo run -p flooddrop-simulator -- --seed {seed} --trace"
+        );
+    }
+}
+
+#[test]
+fn equal_seeds_give_equal_histories() {
+    for seed in 0..4 {
+        assert!(
+            run_seed(seed, None, false) == run_seed(seed, None, false),
+            "seed {seed} is not deterministic"
+        );
+    }
+}
+
+#[test]
+fn durability_checker_catches_acknowledgement_before_majority() {
+    assert_bug_is_caught(PlantedBug::AcknowledgeBeforeMajority, Promise::P1);
+}
+
+#[test]
+fn durability_checker_catches_skipped_fsync() {
+    assert_bug_is_caught(PlantedBug::SkippedFsync, Promise::P1);
+}
+
+#[test]
+fn version_order_checker_catches_resurrected_rule() {
+    assert_bug_is_caught(PlantedBug::ResurrectedRule, Promise::P2);
+}
+
+#[test]
+fn convergence_checker_catches_skipped_revision() {
+    assert_bug_is_caught(PlantedBug::SkippedRevision, Promise::P3);
+}
+
+#[test]
+fn flood_checker_catches_waiting_for_the_log() {
+    assert_bug_is_caught(PlantedBug::IgnoredLocalRules, Promise::P4);
+}
+
+#[test]
+fn allowlist_checker_catches_late_allowlist() {
+    assert_bug_is_caught(PlantedBug::LateAllowlist, Promise::P5);
+}
+
+#[test]
+fn limit_checker_catches_silently_lost_rule() {
+    assert_bug_is_caught(PlantedBug::SilentlyLostRule, Promise::P5);
+}

@@ -1,0 +1,120 @@
+//! What an agent enforces after a restart, with each kind of disk.
+
+use flooddrop_core::{Action, Author};
+use flooddrop_log::Operation;
+use flooddrop_node::{EnforcementLevel, OverrideScope, OverrideTarget};
+use flooddrop_simulator::traffic::build_trusted_source;
+use flooddrop_simulator::{Cut, DiskFault, Fault, Simulation};
+
+use crate::fixture::{SECOND, Script, start_fleet};
+
+fn reboot_hosts(fleet: &mut Simulation, hosts: std::ops::Range<u16>) {
+    for fault in [Fault::Reboot, Fault::Restart] {
+        hosts
+            .clone()
+            .for_each(|host| fleet.inject_fault(fault(host)));
+    }
+}
+
+#[test]
+fn intact_disk_is_enforced_at_once_even_when_cut_off() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    for fault in [
+        Fault::Partition(Cut::around([0])),
+        Fault::Kill(0),
+        Fault::Restart(0),
+    ] {
+        fleet.inject_fault(fault);
+    }
+    assert!(fleet.enforces_rule(0, id) && fleet.get_status(0).is_ready);
+    fleet.assert_promises();
+}
+
+#[test]
+fn restored_disk_does_not_bring_back_a_withdrawn_rule() {
+    let mut fleet = start_fleet();
+    let (withdrawn_id, live_id) = (fleet.save_idle_rule(), fleet.save_idle_rule());
+    fleet.inject_fault(Fault::BackUpDisk(0));
+    fleet
+        .execute_operation(0, Operation::Withdraw(withdrawn_id))
+        .unwrap();
+    let cut = Cut::around([0]);
+    for fault in [
+        Fault::Partition(cut),
+        Fault::DamageDisk(0, DiskFault::RestoreBackup),
+        Fault::Restart(0),
+    ] {
+        fleet.inject_fault(fault);
+    }
+    fleet.run_for(6 * SECOND);
+    assert!(fleet.find_filter(0).unwrap().rules.is_empty() && !fleet.get_status(0).is_ready);
+    fleet.inject_fault(Fault::Heal(cut));
+    fleet.run_for(5 * SECOND);
+    assert!(fleet.enforces_rule(0, live_id) && !fleet.enforces_rule(0, withdrawn_id));
+    fleet.assert_promises();
+}
+
+#[test]
+fn wiped_server_in_a_cut_off_site_drops_the_flood_under_a_peers_allowlist() {
+    let mut fleet = start_fleet();
+    let (allow_id, drop_id) = (
+        fleet.save_rule(Action::Allow, build_trusted_source(2)),
+        fleet.save_idle_rule(),
+    );
+    fleet.cut_off_site();
+    let flood = fleet.start_syn_flood();
+    for host in [fleet.rank_relays()[0], fleet.rank_relays()[5]] {
+        fleet.inject_fault(Fault::DamageDisk(host, DiskFault::Wipe));
+        fleet.inject_fault(Fault::Restart(host));
+        fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+        assert_eq!(fleet.get_status(host).enforcement, EnforcementLevel::Local);
+        assert!(fleet.enforces_rule(host, allow_id) && !fleet.enforces_rule(host, drop_id));
+        fleet.run_for(5 * SECOND);
+        assert!(fleet.get_status(host).is_ready);
+    }
+    fleet.assert_promises();
+}
+
+#[test]
+fn rebooted_cut_off_site_waits_until_an_override_trusts_its_disks() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    fleet.cut_off_site();
+    let count_enforcing =
+        |fleet: &Simulation| (0..6).filter(|host| fleet.enforces_rule(*host, id)).count();
+    for (scope, expected_count) in [
+        (OverrideScope::Site, 6),
+        (OverrideScope::Server, 1),
+        (OverrideScope::Site, 6),
+    ] {
+        reboot_hosts(&mut fleet, 0..6);
+        fleet.run_for(2 * SECOND);
+        assert_eq!(
+            count_enforcing(&fleet),
+            0,
+            "an earlier override must not apply to this boot"
+        );
+        fleet.call_node(3, |node, now| {
+            node.set_override(now, scope, OverrideTarget::TrustDisk, Author::default())
+                .unwrap();
+        });
+        fleet.run_for(SECOND);
+        assert_eq!(count_enforcing(&fleet), expected_count);
+    }
+    fleet.assert_promises();
+}
+
+#[test]
+fn full_disk_does_not_stop_filtering_and_is_rewritten_later() {
+    let mut fleet = start_fleet();
+    fleet.inject_fault(Fault::SetDiskFull(0, true));
+    let id = fleet.save_idle_rule();
+    assert!(fleet.enforces_rule(0, id));
+    fleet.inject_fault(Fault::SetDiskFull(0, false));
+    fleet.run_for(6 * SECOND);
+    fleet.inject_fault(Fault::Kill(0));
+    fleet.inject_fault(Fault::Restart(0));
+    assert!(fleet.enforces_rule(0, id));
+    fleet.assert_promises();
+}
