@@ -33,7 +33,7 @@ impl Snapshot {
 /// The result of a simulation.
 #[derive(Debug, Default)]
 pub(crate) struct Record {
-    /// Each site's snapshots in time order, from time 0.
+    /// Each site's snapshots in time order. The first is at or before time 0.
     pub(crate) sites: Vec<Vec<Snapshot>>,
     /// The local rules that were created, counted once per site.
     pub(crate) rule_count: usize,

@@ -1,4 +1,4 @@
-//! Generated cases are valid and reproducible, and the detector passes the basic ones.
+//! Generated cases are valid and reproducible.
 
 use clap::ValueEnum;
 use flooddrop_evaluation::{Case, FloodFamily, SurgeFamily, select_in_turn};

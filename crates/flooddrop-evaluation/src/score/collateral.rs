@@ -24,6 +24,15 @@ pub struct Collateral {
     pub worst_flow_name: String,
 }
 
+impl Collateral {
+    /// Returns the largest ratio of a fraction to its limit: 0.1%, 1% and 5%.
+    pub fn get_limit_ratio(&self) -> f64 {
+        (self.all / 0.001)
+            .max(self.victim / 0.01)
+            .max(self.worst_flow / 0.05)
+    }
+}
+
 impl Scorer<'_> {
     pub(super) fn measure_collateral(&self) -> Collateral {
         let mut collateral = Collateral::default();

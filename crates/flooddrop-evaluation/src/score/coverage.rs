@@ -11,9 +11,7 @@ use crate::Scenario;
 use crate::record::{RuleSet, Snapshot};
 
 const STREAM_SEED: u64 = u64::MAX;
-const HEADERS_PER_FLOW: usize = 10_000;
-const MIN_VICTIM_HEADERS: usize = 1000;
-/// Ends the search for `MIN_VICTIM_HEADERS` in a flow that rarely reaches a victim.
+/// Ends the search for more headers to the victims in a flow that rarely reaches one.
 const MAX_EXTRA_HEADERS: usize = 100_000;
 
 /// Fractions of a flow's packets.
@@ -99,18 +97,20 @@ impl FlowRates {
 /// Measures each distinct rule set once.
 pub(super) struct CoverageCache<'a> {
     scenario: &'a Scenario,
+    headers_per_flow: usize,
     headers: OnceCell<Vec<FlowHeaders>>,
     results: RefCell<HashMap<Rc<RuleSet>, Rc<[FlowCoverage]>>>,
 }
 
 impl<'a> CoverageCache<'a> {
-    pub(super) fn new(scenario: &'a Scenario) -> Self {
+    pub(super) fn new(scenario: &'a Scenario, headers_per_flow: usize) -> Self {
         let empty_result = (
             Rc::default(),
             vec![FlowCoverage::default(); scenario.flows.len()].into(),
         );
         Self {
             scenario,
+            headers_per_flow,
             headers: OnceCell::new(),
             results: RefCell::new([empty_result].into()),
         }
@@ -196,15 +196,15 @@ impl<'a> CoverageCache<'a> {
                 .any(|(_, flood)| flood.can_produce_destination(header))
         };
         let mut generator = FlowGenerator::new(flow, STREAM_SEED);
-        let mut all: Vec<_> = generator.by_ref().take(HEADERS_PER_FLOW).collect();
+        let mut all: Vec<_> = generator.by_ref().take(self.headers_per_flow).collect();
         let mut to_victims = Vec::new();
         match flow.kind {
             FlowKind::Flood => all.retain(|header| !scenario.is_allowlisted(header)),
             FlowKind::Legitimate => to_victims.extend(all.iter().copied().filter(is_to_victim)),
         }
-        let victim_share = to_victims.len() as f64 / HEADERS_PER_FLOW as f64;
+        let victim_share = to_victims.len() as f64 / self.headers_per_flow as f64;
         if !to_victims.is_empty() {
-            let missing_count = MIN_VICTIM_HEADERS.saturating_sub(to_victims.len());
+            let missing_count = (self.headers_per_flow / 10).saturating_sub(to_victims.len());
             to_victims.extend(
                 generator
                     .take(MAX_EXTRA_HEADERS)

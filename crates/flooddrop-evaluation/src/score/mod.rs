@@ -61,11 +61,20 @@ pub struct Score {
     pub misses: Vec<Miss>,
 }
 
+/// Scores on 10,000 headers per flow, and again on 100,000 if a figure is near or past its limit.
 pub(crate) fn score_record(scenario: &Scenario, record: &Record) -> Score {
+    let score = score_on_headers(scenario, record, 10_000);
+    if score.misses.is_empty() && score.collateral.get_limit_ratio() < 0.5 {
+        return score;
+    }
+    score_on_headers(scenario, record, 100_000)
+}
+
+fn score_on_headers(scenario: &Scenario, record: &Record, headers_per_flow: usize) -> Score {
     let scorer = Scorer {
         scenario,
         record,
-        cache: CoverageCache::new(scenario),
+        cache: CoverageCache::new(scenario, headers_per_flow),
     };
     let floods: Vec<_> = scenario
         .iter_flows(FlowKind::Flood)
@@ -168,7 +177,7 @@ fn check_flood(flood: &FloodScore) -> Option<Miss> {
 fn check_collateral(collateral: &Collateral) -> Option<Miss> {
     let [all, victim, worst_flow] =
         [collateral.all, collateral.victim, collateral.worst_flow].map(|fraction| fraction * 100.0);
-    (all > 0.1 || victim > 1.0 || worst_flow > 5.0).then(|| Miss {
+    (collateral.get_limit_ratio() > 1.0).then(|| Miss {
         target: Target::Collateral,
         description: format!(
             "{all:.3}% of all, {victim:.2}% of the victims', {worst_flow:.1}% of {}",

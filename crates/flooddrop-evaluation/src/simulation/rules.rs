@@ -1,4 +1,4 @@
-//! Models of a site's local rules and of the rule log.
+//! A table of expiring rules, and a model of the rule log.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;

@@ -1,4 +1,4 @@
-//! One server: the product's detector and filter.
+//! One server: the product's detector, site exchange and filter.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -10,6 +10,8 @@ use flooddrop_filter::Filter;
 
 use super::rules::Rules;
 use crate::record::RuleSet;
+
+pub(super) type Exchange = flooddrop_site::Site<Summary>;
 
 /// The versions of the rule tables that a server has received.
 #[derive(Default)]
@@ -34,6 +36,9 @@ impl RuleView for ServerRules {
 
 pub(super) struct Server {
     pub(super) detector: Detector,
+    pub(super) exchange: Exchange,
+    /// When the server will request a round. Infinite if it has no reason to.
+    pub(super) request_s: f64,
     filter: Filter,
     rules: ServerRules,
     /// The rules in observe mode.
@@ -43,11 +48,13 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub(super) fn new(config: DetectorConfig, policy: &Policy) -> Self {
+    pub(super) fn new(config: DetectorConfig, policy: &Policy, exchange: Exchange) -> Self {
         let mut detector = Detector::new(config);
         detector.set_policy(policy);
         Self {
             detector,
+            exchange,
+            request_s: f64::INFINITY,
             filter: Filter::new(),
             rules: ServerRules::default(),
             held_ids: BTreeSet::new(),
@@ -88,9 +95,13 @@ impl Server {
         self.apply_difference(now, &previous, rules);
     }
 
-    pub(super) fn set_global_rules(&mut self, now: MonotonicTime, rules: &Rules) {
+    /// Returns whether a new rule is held, which calls for a round.
+    pub(super) fn set_global_rules(&mut self, now: MonotonicTime, rules: &Rules) -> bool {
         let previous = std::mem::replace(&mut self.rules.global, Rc::clone(rules));
         self.apply_difference(now, &previous, rules);
+        self.held_ids
+            .iter()
+            .any(|id| !id.is_local() && !previous.contains_key(id))
     }
 
     fn apply_difference(&mut self, now: MonotonicTime, previous: &Rules, current: &Rules) {

@@ -1,48 +1,38 @@
-//! A model of one site's rounds: every summary is encoded, decoded and merged, with no sockets.
+//! The servers of one site, joined by an in-memory network.
 
-use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
-use flooddrop_core::{
-    Author, MergeableSummary, MonotonicTime, Origin, Rule, RuleId, ServerId, SiteId,
-};
-use flooddrop_detect::{Decision, DetectorConfig, NewRule, Summary};
+use anyhow::Result;
+use flooddrop_core::{Endpoint, PeerIdentity, Role, ServerId, SiteId};
+use flooddrop_detect::{Decision, DetectorConfig, Summary};
+use flooddrop_site::{ExchangeKind, SiteConfig, SiteEvent, Transmit};
 use rand::{RngExt, SeedableRng};
 
-use super::rules::{Log, RuleTable, Rules};
-use super::server::Server;
+use super::local_rules::LocalRules;
+use super::rules::{Log, RuleTable};
+use super::server::{Exchange, Server};
 use super::traffic::SiteTraffic;
-use super::{Random, Trace};
+use super::{Random, Trace, convert_deadline, convert_time};
 use crate::Scenario;
 use crate::record::Snapshot;
 
-const ROUND_PERIOD_S: f64 = 0.1;
-/// From the contributions to the merged summary.
-const EXCHANGE_S: f64 = 0.002;
-/// From a request for a round to its start. It stands for the detector's CPU time too.
-const REQUEST_DELAY_S: f64 = 0.004;
-/// The token bucket of requested rounds.
-const REQUEST_BURST: f64 = 20.0;
-const REQUESTS_PER_S: f64 = 5.0;
+const DATAGRAM_DELAY_S: f64 = 0.0005;
+/// From a decision to its request for another round. It stands for the detector's CPU time.
+const REQUEST_DELAY_S: f64 = 0.005;
 
 pub(super) struct Site<'a> {
     scenario: &'a Scenario,
     id: SiteId,
     random: Random,
     traffic: SiteTraffic<'a>,
-    servers: Vec<Option<Server>>,
-    /// The union of the servers' decisions. A server that misses a round is repaired in its next one.
-    local_rules: RuleTable,
-    global_rules: Rules,
-    round: u64,
-    round_start_s: f64,
-    /// The merged summary of the round in progress.
-    merged: Option<Summary>,
-    /// When the token bucket of requested rounds was or will be empty.
-    bucket_empty_s: f64,
+    servers: Vec<Option<Box<Server>>>,
+    /// Datagrams in flight, with their arrival times.
+    datagrams: VecDeque<(f64, Transmit)>,
+    /// Most servers reach the same decision in a round. It is applied once.
+    last_decision: (u64, Decision),
+    pub(super) local_rules: LocalRules,
     pub(super) snapshots: Vec<Snapshot>,
-    pub(super) rule_count: usize,
 }
 
 impl<'a> Site<'a> {
@@ -51,216 +41,168 @@ impl<'a> Site<'a> {
             scenario,
             id,
             traffic: SiteTraffic::new(scenario, id.0.into(), Random::from_rng(&mut random)),
-            servers: (0..scenario.fleet.servers_per_site).map(|_| None).collect(),
-            local_rules: RuleTable::new(scenario),
-            global_rules: Rules::default(),
-            round: 1,
-            round_start_s: random.random_range(0.0..ROUND_PERIOD_S),
-            merged: None,
-            bucket_empty_s: f64::NEG_INFINITY,
-            snapshots: Vec::new(),
-            rule_count: 0,
             random,
+            servers: (0..scenario.fleet.servers_per_site).map(|_| None).collect(),
+            datagrams: VecDeque::new(),
+            last_decision: Default::default(),
+            local_rules: LocalRules {
+                site: id,
+                table: RuleTable::new(scenario),
+                created_count: 0,
+            },
+            snapshots: Vec::new(),
         }
     }
 
     pub(super) fn get_next_event_s(&self) -> f64 {
-        self.round_start_s
-            + if self.merged.is_some() {
-                EXCHANGE_S
-            } else {
-                0.0
-            }
+        let arrival_s = self
+            .datagrams
+            .front()
+            .map_or(f64::INFINITY, |&(arrival_s, _)| arrival_s);
+        let servers = self.servers.iter().flatten();
+        servers
+            .map(|server| convert_deadline(server.exchange.poll_timeout()).min(server.request_s))
+            .fold(arrival_s, f64::min)
     }
 
     /// Advances to `time_s`, which is at most [`Self::get_next_event_s`].
     pub(super) fn advance_time(&mut self, time_s: f64, log: &mut Log, trace: Trace) -> Result<()> {
         let site = self.id.0;
         let trace: Trace = &mut |line| trace(format_args!("{time_s:8.3} s, site {site}: {line}"));
-        self.traffic
-            .generate_until(time_s, |server, sample_s, header| {
-                if let Some(server) = &mut self.servers[server] {
+        while let Some((_, datagram)) = self
+            .datagrams
+            .pop_front_if(|(arrival_s, _)| *arrival_s <= time_s)
+        {
+            if let Some(server) = &mut self.servers[usize::from(datagram.destination.port())] {
+                server
+                    .exchange
+                    .handle_datagram(convert_time(time_s), &datagram.payload);
+            }
+        }
+        for index in 0..self.servers.len() {
+            let server = self.servers[index].take();
+            if self.scenario.is_running(site.into(), index, time_s) {
+                let mut server = server.map_or_else(|| self.start_server(time_s, index), Ok)?;
+                while let Some((sample_s, header)) = self.traffic.take_sample(index, time_s) {
                     server.add_sample(
                         convert_time(sample_s),
-                        header,
+                        &header,
                         self.scenario.fleet.sample_rate,
                     );
                 }
-            });
-        self.apply_outages(time_s);
-        if self.get_next_event_s() <= time_s {
-            match self.merged.take() {
-                None => self.merged = Some(self.merge_summaries(time_s)?),
-                Some(merged) => self.finish_round(time_s, &merged, log, trace),
+                self.run_server(time_s, &mut server, log, trace)?;
+                self.servers[index] = Some(server);
             }
-        }
-        if self.merged.is_none() {
-            self.receive_global_rules(time_s, &log.table.rules);
         }
         self.record_snapshot(time_s);
         Ok(())
     }
 
-    fn apply_outages(&mut self, time_s: f64) {
-        let servers = 0..self.servers.len();
-        let running: Vec<_> = servers
-            .map(|server| self.scenario.is_running(self.id.0.into(), server, time_s))
-            .collect();
-        if self
-            .servers
-            .iter()
-            .map(Option::is_some)
-            .eq(running.iter().copied())
-        {
-            return;
-        }
-        self.traffic.set_running(&running);
-        for ((number, slot), is_running) in (0..).zip(&mut self.servers).zip(running) {
-            if !is_running {
-                *slot = None;
-            } else if slot.is_none() {
-                let config = DetectorConfig {
-                    site: self.id,
-                    server: ServerId(number),
-                    seed: self.random.random(),
-                };
-                slot.insert(Server::new(config, &self.scenario.policy))
-                    .set_global_rules(convert_time(time_s), &self.global_rules);
-            }
-        }
+    fn start_server(&mut self, time_s: f64, index: usize) -> Result<Box<Server>> {
+        // An address only names a server in `datagrams`. No socket is opened.
+        let build_address = |number: u16| SocketAddr::from(([127, 0, 0, 1], number));
+        let (now, site, number) = (convert_time(time_s), self.id, u16::try_from(index)?);
+        let server = ServerId(number.into());
+        let config = SiteConfig {
+            site,
+            local: Endpoint {
+                identity: PeerIdentity {
+                    role: Role::Agent,
+                    site,
+                    server,
+                },
+                address: build_address(number),
+            },
+            seeds: (0..).take(self.servers.len()).map(build_address).collect(),
+            keys: vec![[0; 32]],
+            revoked: Vec::new(),
+            exchange: ExchangeKind::default(),
+            initial_round: now.as_millis(),
+            session_seed: self.random.random(),
+        };
+        let detector_config = DetectorConfig {
+            site,
+            server,
+            seed: self.random.random(),
+        };
+        Ok(Server::new(
+            detector_config,
+            &self.scenario.policy,
+            Exchange::new(config, now)?,
+        )
+        .into())
     }
 
-    fn merge_summaries(&mut self, time_s: f64) -> Result<Summary> {
-        let mut merged = Summary::default();
-        for server in self.servers.iter_mut().flatten() {
-            let summary = server
-                .detector
-                .build_summary(convert_time(time_s), self.round);
-            if !self.random.random_bool(self.scenario.fleet.control_loss) {
-                merged.merge(&encode_and_decode(&summary)?);
-            }
-        }
-        merged.compact();
-        encode_and_decode(&merged)
-    }
-
-    fn finish_round(&mut self, time_s: f64, merged: &Summary, log: &mut Log, trace: Trace) {
-        let (now, round) = (convert_time(time_s), self.round);
-        self.round += 1;
-        self.round_start_s += ROUND_PERIOD_S;
-        for id in self.local_rules.expire_rules(time_s) {
-            trace(format_args!("{id} expires"));
-        }
-        let mut previous_decision = Decision::default();
-        for index in 0..self.servers.len() {
-            let is_lost = self.random.random_bool(self.scenario.fleet.control_loss);
-            let Some(mut server) = self.servers[index].take_if(|_| !is_lost) else {
-                continue;
-            };
-            let mut decision = server.handle_merged(now, round, merged, log.is_full());
-            if std::mem::take(&mut decision.start_next_round) {
-                self.request_round(time_s);
-            }
-            if decision != previous_decision {
-                self.apply_decision(time_s, &decision, &server.held_ids, log, trace);
-                previous_decision = decision;
-            }
-            server.set_local_rules(now, &self.local_rules.rules);
-            self.servers[index] = Some(server);
-        }
-    }
-
-    fn apply_decision(
+    /// Does everything that is due on `server`.
+    fn run_server(
         &mut self,
         time_s: f64,
-        decision: &Decision,
-        held_ids: &BTreeSet<RuleId>,
+        server: &mut Server,
+        log: &mut Log,
+        trace: Trace,
+    ) -> Result<()> {
+        let now = convert_time(time_s);
+        if server.set_global_rules(now, &log.table.rules) || server.request_s <= time_s {
+            server.request_s = f64::INFINITY;
+            server.exchange.request_round(now);
+        }
+        loop {
+            match server.exchange.poll_event() {
+                Some(SiteEvent::ContributionRequested { round }) => {
+                    let summary = server.detector.build_summary(now, round);
+                    server.exchange.contribute(now, round, &summary)?;
+                }
+                Some(SiteEvent::Merged { round, summary, .. }) => {
+                    self.finish_round(time_s, server, round, &summary, log, trace);
+                }
+                Some(_) => {}
+                None if server.exchange.poll_timeout() <= now => {
+                    server.exchange.handle_timeout(now);
+                }
+                None => break,
+            }
+        }
+        while let Some(datagram) = server.exchange.poll_transmit() {
+            if !self.random.random_bool(self.scenario.fleet.control_loss) {
+                self.datagrams
+                    .push_back((time_s + DATAGRAM_DELAY_S, datagram));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_round(
+        &mut self,
+        time_s: f64,
+        server: &mut Server,
+        round: u64,
+        merged: &Summary,
         log: &mut Log,
         trace: Trace,
     ) {
-        for event in &decision.attack_events {
-            let (kind, attack) = (event.kind, &event.attack);
-            trace(format_args!(
-                "attack {kind:?}: {}, {} pps, {:?}",
-                attack.victim, attack.excess_pps, attack.status
-            ));
+        let now = convert_time(time_s);
+        let mut decision = server.handle_merged(now, round, merged, log.is_full());
+        if std::mem::take(&mut decision.start_next_round) {
+            server.request_s = server.request_s.min(time_s + REQUEST_DELAY_S);
         }
-        for hold in &decision.holds {
-            trace(format_args!("{hold:?}"));
-        }
-        let mut renewals = decision.renewals.clone();
-        for rule in &decision.new_rules {
-            let tables = [&self.local_rules, &log.table].into_iter();
-            let covering_id = tables
-                .flat_map(|table| table.iter_covering(&rule.matcher, rule.action))
-                .find(|id| !held_ids.contains(id));
-            match covering_id {
-                Some(id) => renewals.push(id),
-                None => self.create_rule(time_s, rule.clone(), log, trace),
+        let decision = (round, decision);
+        if decision != self.last_decision {
+            self.local_rules
+                .apply_decision(time_s, &decision.1, &server.held_ids, log, trace);
+            for id in self.local_rules.table.expire_rules(time_s) {
+                trace(format_args!("{id} expires"));
             }
+            self.last_decision = decision;
         }
-        for id in renewals {
-            self.local_rules.renew_rule(time_s, id);
-            match self.local_rules.rules.get(&id) {
-                Some(rule) => log.propose_rule(time_s, rule),
-                None => log.table.renew_rule(time_s, id),
-            }
-        }
-    }
-
-    fn create_rule(&mut self, time_s: f64, new_rule: NewRule, log: &mut Log, trace: Trace) {
-        self.rule_count += 1;
-        let rule = Rule {
-            id: RuleId::Local(self.rule_count as u64),
-            version: 1,
-            origin: Origin::Automatic,
-            action: new_rule.action,
-            matcher: new_rule.matcher,
-            created_at_unix_ms: convert_time(time_s).as_millis(),
-            expires_at_unix_ms: None,
-            author: Author {
-                site: self.id,
-                ..Author::default()
-            },
-            evidence: Some(new_rule.evidence.into()),
-        };
-        trace(format_args!(
-            "{} {:?} {:?}",
-            rule.id, rule.action, rule.matcher
-        ));
-        log.propose_rule(time_s, &rule);
-        self.local_rules.insert_rule(time_s, rule);
-    }
-
-    fn receive_global_rules(&mut self, time_s: f64, rules: &Rules) {
-        let previous = std::mem::replace(&mut self.global_rules, Rc::clone(rules));
-        let mut holds_new_rule = false;
-        for server in self.servers.iter_mut().flatten() {
-            server.set_global_rules(convert_time(time_s), rules);
-            holds_new_rule |= server.held_ids.iter().any(|id| !previous.contains_key(id));
-        }
-        if holds_new_rule {
-            self.request_round(time_s);
-        }
-    }
-
-    /// Moves the next round forward, as far as the token bucket allows.
-    fn request_round(&mut self, time_s: f64) {
-        let token_s = self
-            .bucket_empty_s
-            .max(time_s - REQUEST_BURST / REQUESTS_PER_S)
-            + 1.0 / REQUESTS_PER_S;
-        let start_s = token_s.max(time_s + REQUEST_DELAY_S);
-        if start_s < self.round_start_s {
-            (self.round_start_s, self.bucket_empty_s) = (start_s, token_s);
-        }
+        // This also repairs a server that missed an earlier round.
+        server.set_local_rules(now, &self.local_rules.table.rules);
     }
 
     fn record_snapshot(&mut self, time_s: f64) {
         let servers: Vec<_> = self
             .servers
             .iter()
-            .map(|server| server.as_ref().map(|server| Rc::clone(&server.rule_set)))
+            .map(|server| Some(server.as_ref()?.rule_set.clone()))
             .collect();
         match self.snapshots.last_mut() {
             // Keeping the new pointers makes the next comparison cheap.
@@ -268,14 +210,4 @@ impl<'a> Site<'a> {
             _ => self.snapshots.push(Snapshot { time_s, servers }),
         }
     }
-}
-
-fn encode_and_decode(summary: &Summary) -> Result<Summary> {
-    let mut bytes = Vec::new();
-    summary.encode(&mut bytes);
-    Summary::decode(&bytes).context("an encoded summary does not decode")
-}
-
-fn convert_time(time_s: f64) -> MonotonicTime {
-    MonotonicTime::ZERO + std::time::Duration::from_secs_f64(time_s)
 }

@@ -1,6 +1,6 @@
 //! The sampled packets of one site. Packets that would not be sampled are never generated.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
 use flooddrop_core::PacketHeader;
 use flooddrop_traffic::MixGenerator;
@@ -10,6 +10,9 @@ use rand_distr::Exp1;
 use super::Random;
 use crate::Scenario;
 
+/// Rates are constant within a step. A step also ends where a flow or a server starts or stops.
+const MAX_STEP_S: f64 = 0.125;
+
 pub(super) struct SiteTraffic<'a> {
     scenario: &'a Scenario,
     site: usize,
@@ -17,10 +20,13 @@ pub(super) struct SiteTraffic<'a> {
     mix: MixGenerator,
     /// Samples have been generated up to this time.
     time_s: f64,
-    /// The remaining times at which a flow starts or stops, the earliest last.
+    /// When a flow starts or stops, in ascending order.
     edges_s: Vec<f64>,
-    /// For each server, its share of each flow.
+    running: Vec<bool>,
+    /// For each server, its share of each flow, given `running`.
     shares: Vec<Vec<f64>>,
+    /// For each server, the undelivered samples with their times.
+    queues: Vec<VecDeque<(f64, PacketHeader)>>,
 }
 
 impl<'a> SiteTraffic<'a> {
@@ -32,8 +38,9 @@ impl<'a> SiteTraffic<'a> {
         let mut edges_s: Vec<_> = intervals
             .flat_map(|interval| [interval.start, interval.end])
             .collect();
-        edges_s.sort_by(|left, right| right.total_cmp(left));
+        edges_s.sort_by(f64::total_cmp);
         let mix = MixGenerator::new(&scenario.flows, random.random());
+        let queues = vec![VecDeque::new(); scenario.fleet.servers_per_site];
         Self {
             scenario,
             site,
@@ -41,69 +48,84 @@ impl<'a> SiteTraffic<'a> {
             mix,
             time_s: 0.0,
             edges_s,
+            running: Vec::new(),
             shares: Vec::new(),
+            queues,
         }
     }
 
-    pub(super) fn set_running(&mut self, running: &[bool]) {
-        let list_shares = |server| {
-            self.scenario
-                .flows
-                .iter()
-                .map(|flow| flow.schedule.get_server_share(server, running))
-                .collect()
-        };
-        self.shares = (0..running.len()).map(list_shares).collect();
-    }
-
-    /// Calls `deliver` with the server, time and header of each sample up to `end_s`.
-    pub(super) fn generate_until(
-        &mut self,
-        end_s: f64,
-        mut deliver: impl FnMut(usize, f64, &PacketHeader),
-    ) {
+    /// Removes and returns the next sample of `server`, unless it is later than `end_s`.
+    pub(super) fn take_sample(&mut self, server: usize, end_s: f64) -> Option<(f64, PacketHeader)> {
         while self.time_s < end_s {
-            let step_end_s = self
-                .edges_s
-                .pop_if(|edge_s| *edge_s < end_s)
-                .unwrap_or(end_s);
-            if step_end_s > self.time_s {
-                self.generate_step(self.time_s..step_end_s, &mut deliver);
-                self.time_s = step_end_s;
-            }
+            self.generate_step();
         }
+        self.queues[server].pop_front_if(|(time_s, _)| *time_s <= end_s)
     }
 
-    /// Generates a Poisson process per server, at the rates of the middle of `interval_s`.
-    fn generate_step(
-        &mut self,
-        interval_s: Range<f64>,
-        deliver: &mut impl FnMut(usize, f64, &PacketHeader),
-    ) {
-        let middle_s = interval_s.start.midpoint(interval_s.end);
-        let sample_rate = f64::from(self.scenario.fleet.sample_rate);
-        let flows = self.scenario.flows.iter();
+    /// Generates a Poisson process per server, at the rates of the middle of the step.
+    fn generate_step(&mut self) {
+        let (scenario, start_s) = (self.scenario, self.time_s);
+        self.update_shares();
+        let next_edge_s = self
+            .edges_s
+            .get(self.edges_s.partition_point(|&edge_s| edge_s <= start_s));
+        let end_s = (start_s + MAX_STEP_S)
+            .min(scenario.get_next_fault_s(start_s))
+            .min(*next_edge_s.unwrap_or(&f64::INFINITY));
+        self.time_s = end_s;
+
+        let flows = scenario.flows.iter();
         let site_rates: Vec<_> = flows
-            .map(|flow| flow.schedule.get_site_rate(self.site, middle_s) / sample_rate)
+            .map(|flow| {
+                flow.schedule
+                    .get_site_rate(self.site, start_s.midpoint(end_s))
+            })
             .collect();
-        for (server, shares) in self.shares.iter().enumerate() {
+        for (queue, shares) in self.queues.iter_mut().zip(&self.shares) {
             let rates: Vec<_> = site_rates
                 .iter()
                 .zip(shares)
                 .map(|(rate, share)| rate * share)
                 .collect();
-            self.mix.set_rates(&rates);
-            let mean_gap_s = rates.iter().sum::<f64>().recip();
-            let (mut time_s, mut headers) = (interval_s.start, [PacketHeader::default()]);
-            while self.mix.fill(&mut headers, &mut [0]) == 1 {
-                time_s += mean_gap_s * self.random.sample::<f64, _>(Exp1);
-                if time_s >= interval_s.end {
-                    break;
-                }
-                if !self.scenario.is_allowlisted(&headers[0]) {
-                    deliver(server, time_s, &headers[0]);
-                }
+            let total_pps: f64 = rates.iter().sum();
+            if total_pps == 0.0 {
+                continue;
             }
+            let mean_gap_s = f64::from(scenario.fleet.sample_rate) / total_pps;
+            let add_gap =
+                |time_s: &f64| Some(time_s + mean_gap_s * self.random.sample::<f64, _>(Exp1));
+            let arrivals_s: Vec<_> = std::iter::successors(Some(start_s), add_gap)
+                .skip(1)
+                .take_while(|&time_s| time_s < end_s)
+                .collect();
+            let mut headers = vec![PacketHeader::default(); arrivals_s.len()];
+            self.mix.set_rates(&rates);
+            self.mix.fill(&mut headers, &mut vec![0; arrivals_s.len()]);
+            queue.extend(
+                arrivals_s
+                    .into_iter()
+                    .zip(headers)
+                    .filter(|(_, header)| !scenario.is_allowlisted(header)),
+            );
+        }
+    }
+
+    fn update_shares(&mut self) {
+        let servers = 0..self.queues.len();
+        let running: Vec<_> = servers
+            .clone()
+            .map(|server| self.scenario.is_running(self.site, server, self.time_s))
+            .collect();
+        if running != self.running {
+            let list_shares = |server| {
+                self.scenario
+                    .flows
+                    .iter()
+                    .map(|flow| flow.schedule.get_server_share(server, &running))
+                    .collect()
+            };
+            self.shares = servers.map(list_shares).collect();
+            self.running = running;
         }
     }
 }
