@@ -1,0 +1,13 @@
+//! Provisions a fleet, and runs its nodes as child processes.
+
+mod api;
+mod fleet;
+mod manifest;
+mod ports;
+mod process;
+
+pub(crate) use self::api::{ApiClient, NodeStatus};
+pub(crate) use self::fleet::Fleet;
+pub(crate) use self::manifest::{FleetManifest, FleetSpec, PORTS_PER_NODE};
+pub(crate) use self::ports::PortReservation;
+pub(crate) use self::process::ExecArguments;

@@ -1,0 +1,22 @@
+//! Runs fleets of real processes through scenarios, and scores what their filters did.
+//!
+//! A run has three stages that communicate only through files in one directory, so they can run on
+//! different machines:
+//!
+//! 1. Preparation validates the scenario and writes every node's configuration.
+//! 2. On each host, a launcher starts its nodes, injects faults and sends churn. Each agent
+//!    generates its own packets, and records its events and counters.
+//! 3. The scorer reads the records, checks each promise and builds the report.
+
+mod availability;
+mod command;
+mod interval;
+mod launcher;
+mod record;
+mod report;
+mod run;
+mod scenario;
+mod score;
+mod topology;
+
+pub use command::TestbedCommand;

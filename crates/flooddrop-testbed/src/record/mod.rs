@@ -1,0 +1,212 @@
+//! What agents and launchers record during a run. The scorer reads nothing else.
+
+mod file;
+
+use std::hash::{Hash, Hasher};
+
+use flooddrop_core::{Action, Match, Origin, Revision, RuleId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+pub(crate) use self::file::{RecordWriter, read_records};
+
+/// The time between an agent's [`Counters`] records.
+pub(crate) const COUNTER_INTERVAL_S: f64 = 0.25;
+
+/// A record with its time: Unix seconds in a file, and seconds from time 0 once read.
+pub(crate) type Timed<T> = (f64, T);
+
+/// What a rule does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Definition {
+    pub(crate) action: Action,
+    pub(crate) matcher: Match,
+}
+
+impl Definition {
+    pub(crate) fn compute_digest(&self) -> u32 {
+        (compute_hash(self) >> 32) as u32
+    }
+}
+
+/// Hashes `value` identically in every process of one executable.
+pub(crate) fn compute_hash(value: &impl Hash) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// One version of a rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RuleRecord {
+    pub(crate) id: RuleId,
+    pub(crate) version: u32,
+    pub(crate) origin: Origin,
+    /// False while the server only observes the rule.
+    pub(crate) is_enforced: bool,
+    /// See [`Definition::compute_digest`].
+    pub(crate) digest: u32,
+    /// Omitted for churn rules, which match no flow and are nearly all of a large run's rules.
+    pub(crate) definition: Option<Box<Definition>>,
+}
+
+/// The size and an order-independent hash of a set of rule versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RuleSetDigest {
+    pub(crate) rule_count: u64,
+    hash_sum: u64,
+}
+
+impl RuleSetDigest {
+    pub(crate) fn add_rule(&mut self, rule: &RuleRecord) {
+        self.rule_count += 1;
+        self.hash_sum = self.hash_sum.wrapping_add(Self::hash_rule(rule));
+    }
+
+    pub(crate) fn remove_rule(&mut self, rule: &RuleRecord) {
+        self.rule_count -= 1;
+        self.hash_sum = self.hash_sum.wrapping_sub(Self::hash_rule(rule));
+    }
+
+    fn hash_rule(rule: &RuleRecord) -> u64 {
+        compute_hash(&(rule.id, rule.version, rule.digest))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EndReason {
+    Withdraw,
+    Expire,
+    Merge(RuleId),
+}
+
+/// A change to one server's filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// A rule was created or updated.
+    Upsert(RuleRecord),
+    End {
+        id: RuleId,
+        reason: EndReason,
+    },
+    /// A rule was refused at the rule limit.
+    Refuse(Origin),
+    /// All rules were replaced.
+    Snapshot {
+        /// The rules other than churn rules.
+        rules: Vec<RuleRecord>,
+        /// Covers all global rules.
+        digest: RuleSetDigest,
+    },
+    /// A revision that changes no rule, such as a new policy.
+    Other,
+}
+
+/// Generated packets of one flow. Thinned packets count once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FlowCounts {
+    pub(crate) classified: u64,
+    pub(crate) dropped: u64,
+}
+
+/// What one agent counted since its previous record of this type.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub(crate) duration_s: f64,
+    pub(crate) flows: Vec<FlowCounts>,
+    pub(crate) allowlisted_dropped_packets: u64,
+    /// Packets that were due while the packet thread was too far behind to generate them.
+    pub(crate) skipped_packets: u64,
+    pub(crate) site_datagrams: u64,
+    pub(crate) site_bytes: u64,
+    /// The CPU time of all threads other than the packet thread.
+    pub(crate) agent_cpu_s: f64,
+    /// The resident set, less the generator's tables.
+    pub(crate) agent_memory_bytes: u64,
+}
+
+impl Counters {
+    pub(crate) fn new(flow_count: usize) -> Self {
+        Self {
+            flows: vec![FlowCounts::default(); flow_count],
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum AgentRecord {
+    /// A process started, with an empty filter.
+    Start,
+    Event {
+        revision: Option<Revision>,
+        change: Change,
+    },
+    Counters(Box<Counters>),
+}
+
+/// A write request of the churn client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Create { digest: u32 },
+    Update { id: RuleId, digest: u32 },
+    Withdraw { id: RuleId },
+}
+
+/// The API's reply to a saved write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub(crate) id: RuleId,
+    pub(crate) version: u32,
+    pub(crate) revision: Revision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Saved(Receipt),
+    /// Status 404: the rule had ended.
+    NotFound,
+    /// Status 409: the rule limit.
+    Refused,
+    /// Status 503, or no reply: the write may have been saved.
+    Unavailable,
+    UnexpectedStatus(u16),
+}
+
+/// A request and its outcome. The record's time is that of the reply.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Operation {
+    pub(crate) latency_s: f64,
+    pub(crate) request: Request,
+    pub(crate) outcome: Outcome,
+}
+
+/// The resources of one node's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Resources {
+    pub(crate) resident_bytes: u64,
+    pub(crate) disk_bytes: u64,
+    pub(crate) file_descriptor_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum HostRecord {
+    FaultStart {
+        fault_index: usize,
+        nodes: Vec<usize>,
+    },
+    FaultEnd {
+        fault_index: usize,
+    },
+    /// A node exited without a fault.
+    NodeExit {
+        description: String,
+    },
+    Operation(Operation),
+    Resources {
+        node: usize,
+        resources: Resources,
+    },
+    /// The launcher is about to stop its nodes.
+    End,
+}

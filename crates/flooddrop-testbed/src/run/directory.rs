@@ -1,0 +1,210 @@
+//! The files of a run: its plan, the fleet's configuration, the start time and the records.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use flooddrop_config::{AgentSettings, read_json_file, write_file_atomically};
+use flooddrop_core::number::round_to_u64;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Placement, RunClock};
+use crate::launcher::{FleetManifest, FleetSpec};
+use crate::record::{HostRecord, Timed, read_records};
+use crate::report::Report;
+use crate::scenario::{Scenario, ScenarioSource};
+use crate::score::score_run;
+
+const PLAN_FILE: &str = "run.json";
+const START_FILE: &str = "records/start.json";
+const FORMAT_VERSION: u32 = 1;
+
+/// What every process of a run reads first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RunPlan {
+    format_version: u32,
+    pub(crate) source: ScenarioSource,
+    /// Whether agents also write their events as JSON, beside their record files.
+    pub(crate) exports_events: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct RunDirectory {
+    pub(crate) path: PathBuf,
+}
+
+impl RunDirectory {
+    pub(crate) fn new(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self {
+            path: std::path::absolute(path)?,
+        })
+    }
+
+    /// Writes the plan and every node's configuration. The directory must be empty or absent.
+    pub(crate) fn prepare_run(
+        &self,
+        source: ScenarioSource,
+        scenario: &Scenario,
+        placement: &Placement,
+        ports: &[u16],
+        exports_events: bool,
+    ) -> anyhow::Result<()> {
+        let is_used = fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            !is_used,
+            "{} is not empty; a run needs a new directory",
+            self.path.display()
+        );
+        self.write_json_file(
+            PLAN_FILE,
+            &RunPlan {
+                format_version: FORMAT_VERSION,
+                source,
+                exports_events,
+            },
+        )?;
+        let mut random = SmallRng::seed_from_u64(scenario.seed);
+        let skew_ms = i64::try_from(round_to_u64(scenario.clock_skew_ms))?;
+        let spec = FleetSpec {
+            topology: scenario.topology,
+            policy: scenario.policy.clone(),
+            allowlist: scenario.allowlist.clone(),
+            agent_settings: AgentSettings {
+                sample_rate: NonZeroU32::try_from(scenario.sample_rate)?,
+                ..scenario.agent_settings.clone()
+            },
+            conditions: scenario.build_conditions(),
+            clock_offsets_ms: scenario
+                .topology
+                .nodes()
+                .map(|_| random.random_range(-skew_ms..=skew_ms))
+                .collect(),
+            peer_ips: placement.list_peer_ips(scenario.topology),
+        };
+        spec.provision_fleet(&self.path, ports)?.save(&self.path)
+    }
+
+    pub(crate) fn load_plan(&self) -> anyhow::Result<RunPlan> {
+        let path = self.path.join(PLAN_FILE);
+        let plan: RunPlan = read_json_file(&path)?;
+        let version = plan.format_version;
+        ensure!(
+            version == FORMAT_VERSION,
+            "{}: format_version is {version}, but this release reads {FORMAT_VERSION}",
+            path.display()
+        );
+        Ok(plan)
+    }
+
+    pub(crate) fn load_scenario(&self) -> anyhow::Result<Scenario> {
+        Ok(Scenario::parse(&self.load_plan()?.source)?)
+    }
+
+    pub(crate) fn save_clock(&self, clock: RunClock) -> anyhow::Result<()> {
+        self.write_json_file(START_FILE, &clock)
+    }
+
+    /// Fails until a launcher has set the start time.
+    pub(crate) fn load_clock(&self) -> anyhow::Result<RunClock> {
+        Ok(read_json_file(&self.path.join(START_FILE))?)
+    }
+
+    fn write_json_file(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        Ok(write_file_atomically(
+            &self.path.join(name),
+            &serde_json::to_vec(value)?,
+            0o644,
+        )?)
+    }
+
+    fn get_record_file(&self, writer_name: &str, process_index: usize) -> PathBuf {
+        self.path
+            .join(format!("records/{writer_name}.{process_index}.records"))
+    }
+
+    /// Returns the file of each process that has run under `writer_name`, oldest first.
+    fn iter_record_files(&self, writer_name: &str) -> impl Iterator<Item = PathBuf> {
+        (0..usize::MAX)
+            .map(move |index| self.get_record_file(writer_name, index))
+            .take_while(|path| path.exists())
+    }
+
+    /// Returns the path for the records of a new process, whose parent directory exists.
+    pub(crate) fn allocate_record_file(&self, writer_name: &str) -> anyhow::Result<PathBuf> {
+        fs::create_dir_all(self.path.join("records"))?;
+        Ok(self.get_record_file(writer_name, self.iter_record_files(writer_name).count()))
+    }
+
+    fn read_all_records<T: DeserializeOwned>(
+        &self,
+        writer_name: &str,
+        clock: RunClock,
+    ) -> anyhow::Result<Vec<Timed<T>>> {
+        let mut records = read_records(
+            &self.get_record_file(writer_name, 0),
+            clock.get_start_unix_s(),
+        )?;
+        for path in self.iter_record_files(writer_name).skip(1) {
+            records.extend(read_records(&path, clock.get_start_unix_s())?);
+        }
+        Ok(records)
+    }
+
+    pub(crate) fn score_records(&self, scenario: &Scenario) -> anyhow::Result<Report> {
+        let clock = self.load_clock()?;
+        let nodes = FleetManifest::load(&self.path)?.nodes;
+        let host_ips: std::collections::BTreeSet<_> =
+            nodes.iter().map(|node| node.peer_address.ip()).collect();
+        let mut host_records = Vec::new();
+        for host_ip in host_ips {
+            let records = self.read_all_records(&host_ip.to_string(), clock)?;
+            let is_complete = records.iter().any(|(_, record)| *record == HostRecord::End);
+            ensure!(
+                is_complete,
+                "the records of host {host_ip} in {} stop before the end of the run",
+                self.path.display()
+            );
+            host_records.extend(records);
+        }
+        let read_agent_records =
+            |node| self.read_all_records(&scenario.topology.get_name(node), clock);
+        Ok(Report {
+            start_unix_ms: clock.start_unix_ms,
+            ..score_run(scenario, &host_records, &read_agent_records)?
+        })
+    }
+
+    /// Joins the JSON events of each agent's processes into `output_directory/NAME.jsonl`.
+    pub(crate) fn export_events(
+        &self,
+        scenario: &Scenario,
+        output_directory: &Path,
+    ) -> anyhow::Result<()> {
+        for name in scenario
+            .topology
+            .agents()
+            .map(|node| scenario.topology.get_name(node))
+        {
+            let output_path = output_directory.join(format!("{name}.jsonl"));
+            let join_files = || {
+                let mut output = File::create(&output_path)?;
+                self.iter_record_files(&name).try_for_each(|path| {
+                    let content = fs::read(path.with_extension("jsonl"))?;
+                    // A killed process can leave an incomplete last line.
+                    let length = content
+                        .iter()
+                        .rposition(|&byte| byte == b'\n')
+                        .map_or(0, |index| index + 1);
+                    output.write_all(&content[..length])
+                })
+            };
+            join_files().with_context(|| format!("cannot write {}", output_path.display()))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! Executes a scenario on real processes.
+
+mod churn;
+mod churn_rule;
+mod clock;
+mod directory;
+mod fault_injector;
+mod host;
+mod placement;
+mod progress;
+mod resources;
+
+pub(crate) use self::churn_rule::is_churn_rule;
+pub(crate) use self::clock::{RunClock, read_unix_s};
+pub(crate) use self::directory::RunDirectory;
+pub(crate) use self::host::HostRun;
+pub(crate) use self::placement::Placement;
+pub(crate) use self::progress::Progress;
+pub(crate) use self::resources::read_resident_bytes;

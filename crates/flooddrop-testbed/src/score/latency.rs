@@ -1,0 +1,43 @@
+//! Exact percentiles of latencies, at the resolution of event timestamps.
+
+use foldhash::HashMap;
+
+use super::convert_to_ms;
+use crate::report::Percentiles;
+
+/// The number of latencies of each whole number of milliseconds.
+#[derive(Debug, Default)]
+pub(super) struct LatencyHistogram(HashMap<u64, u64>);
+
+impl LatencyHistogram {
+    pub(super) fn add_latency(&mut self, latency_s: f64) {
+        *self.0.entry(convert_to_ms(latency_s)).or_default() += 1;
+    }
+
+    pub(super) fn add_histogram(&mut self, other: &Self) {
+        for (&latency_ms, count) in &other.0 {
+            *self.0.entry(latency_ms).or_default() += count;
+        }
+    }
+
+    pub(super) fn compute_percentiles(&self) -> Percentiles {
+        let mut cumulative: Vec<(u64, u64)> = self
+            .0
+            .iter()
+            .map(|(&latency_ms, &count)| (latency_ms, count))
+            .collect();
+        cumulative.sort_unstable();
+        let mut total_count = 0;
+        for (_, count) in &mut cumulative {
+            total_count += *count;
+            *count = total_count;
+        }
+        let [p50, p99, max] = [50, 99, 100].map(|percent| {
+            let entry = cumulative
+                .iter()
+                .find(|(_, count)| count * 100 >= total_count * percent);
+            entry.map_or(0, |&(latency_ms, _)| latency_ms)
+        });
+        Percentiles { p50, p99, max }
+    }
+}

@@ -1,0 +1,197 @@
+//! The rule log, reconstructed from the events of all servers.
+
+use flooddrop_core::{Action, Revision, RuleId};
+use foldhash::HashMap;
+
+use crate::record::{AgentRecord, Change, RuleRecord, RuleSetDigest, Timed};
+
+/// What is known about one revision.
+#[derive(Debug)]
+pub(super) struct LogEntry {
+    pub(super) revision: Revision,
+    /// The earliest time at which a server applied, or a client was told of, this or a later revision.
+    pub(super) commit_s: f64,
+    /// The change, with the first node that applied it. `None` if servers saw it only in snapshots.
+    pub(super) change: Option<(usize, Change)>,
+    /// The rules after this revision. `None` if an earlier change is unknown.
+    pub(super) state: Option<LogState>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LogState {
+    pub(super) digest: RuleSetDigest,
+    allow_rule_count: u64,
+}
+
+impl LogState {
+    /// Returns the number of rules that count toward the rule limit.
+    pub(super) fn count_limited_rules(self) -> u64 {
+        self.digest.rule_count - self.allow_rule_count
+    }
+}
+
+/// Collects revisions in any order.
+#[derive(Default)]
+pub(super) struct ReferenceLogBuilder {
+    entries: HashMap<Revision, LogEntry>,
+    /// The snapshots that list all their rules, from which the state can be followed.
+    complete_snapshots: HashMap<Revision, Vec<RuleRecord>>,
+}
+
+impl ReferenceLogBuilder {
+    pub(super) fn add_revision(
+        &mut self,
+        revision: Revision,
+        time_s: f64,
+        change: Option<(usize, &Change)>,
+    ) {
+        let new_entry = || LogEntry {
+            revision,
+            commit_s: time_s,
+            change: None,
+            state: None,
+        };
+        let entry = self.entries.entry(revision).or_insert_with(new_entry);
+        if let Some((node, change)) =
+            change.filter(|_| entry.change.is_none() || time_s < entry.commit_s)
+        {
+            entry.change = Some((node, change.clone()));
+        }
+        entry.commit_s = entry.commit_s.min(time_s);
+    }
+
+    pub(super) fn add_server(&mut self, node: usize, records: &[Timed<AgentRecord>]) {
+        for (time_s, record) in records {
+            let AgentRecord::Event {
+                revision: Some(revision),
+                change,
+            } = record
+            else {
+                continue;
+            };
+            let Change::Snapshot { rules, digest } = change else {
+                self.add_revision(*revision, *time_s, Some((node, change)));
+                continue;
+            };
+            self.add_revision(*revision, *time_s, None);
+            let global_rules = || rules.iter().filter(|rule| !rule.id.is_local());
+            if global_rules().count() as u64 == digest.rule_count {
+                self.complete_snapshots
+                    .entry(*revision)
+                    .or_insert_with(|| global_rules().cloned().collect());
+            }
+        }
+    }
+
+    pub(super) fn merge_builder(mut self, other: Self) -> Self {
+        for entry in other.entries.values() {
+            self.add_revision(
+                entry.revision,
+                entry.commit_s,
+                entry.change.as_ref().map(|(node, change)| (*node, change)),
+            );
+        }
+        for (revision, rules) in other.complete_snapshots {
+            self.complete_snapshots.entry(revision).or_insert(rules);
+        }
+        self
+    }
+
+    pub(super) fn build_log(self) -> ReferenceLog {
+        let mut entries: Vec<_> = self.entries.into_values().collect();
+        entries.sort_unstable_by_key(|entry| entry.revision);
+        let mut earliest_s = f64::INFINITY;
+        for entry in entries.iter_mut().rev() {
+            earliest_s = earliest_s.min(entry.commit_s);
+            entry.commit_s = earliest_s;
+        }
+        let mut live_rules = Some(LiveRules::default());
+        let mut previous_revision = Revision(0);
+        for entry in &mut entries {
+            match (&mut live_rules, &entry.change) {
+                (Some(rules), Some((_, change))) if entry.revision == previous_revision.next() => {
+                    rules.apply_change(change)
+                }
+                _ => {
+                    live_rules = self
+                        .complete_snapshots
+                        .get(&entry.revision)
+                        .map(|rules| LiveRules::new(rules))
+                }
+            }
+            entry.state = live_rules.as_ref().map(|rules| rules.state);
+            previous_revision = entry.revision;
+        }
+        ReferenceLog { entries }
+    }
+}
+
+#[derive(Default)]
+struct LiveRules {
+    rules: HashMap<RuleId, RuleRecord>,
+    state: LogState,
+}
+
+impl LiveRules {
+    fn new(rules: &[RuleRecord]) -> Self {
+        let mut live_rules = Self::default();
+        for rule in rules {
+            live_rules.apply_change(&Change::Upsert(rule.clone()));
+        }
+        live_rules
+    }
+
+    fn apply_change(&mut self, change: &Change) {
+        let count_allow_rule = |rule: &RuleRecord| {
+            u64::from(
+                rule.definition
+                    .as_ref()
+                    .is_some_and(|definition| definition.action == Action::Allow),
+            )
+        };
+        let previous = match change {
+            Change::Upsert(rule) => {
+                self.state.digest.add_rule(rule);
+                self.state.allow_rule_count += count_allow_rule(rule);
+                self.rules.insert(rule.id, rule.clone())
+            }
+            Change::End { id, .. } => self.rules.remove(id),
+            _ => None,
+        };
+        if let Some(previous) = previous {
+            self.state.digest.remove_rule(&previous);
+            self.state.allow_rule_count -= count_allow_rule(&previous);
+        }
+    }
+}
+
+/// The known revisions in ascending order.
+pub(super) struct ReferenceLog {
+    pub(super) entries: Vec<LogEntry>,
+}
+
+impl ReferenceLog {
+    pub(super) fn get_entry(&self, revision: Revision) -> Option<&LogEntry> {
+        // Gaps are normally only at the start, so the distance from the end gives the index.
+        let distance = self.entries.last()?.revision.0.checked_sub(revision.0)?;
+        let expected = self
+            .entries
+            .iter()
+            .nth_back(usize::try_from(distance).ok()?);
+        expected
+            .filter(|entry| entry.revision == revision)
+            .or_else(|| {
+                self.entries.get(
+                    self.entries
+                        .binary_search_by_key(&revision, |entry| entry.revision)
+                        .ok()?,
+                )
+            })
+    }
+
+    pub(super) fn iter_changes(&self) -> impl Iterator<Item = (&LogEntry, &Change)> {
+        self.entries
+            .iter()
+            .filter_map(|entry| Some((entry, &entry.change.as_ref()?.1)))
+    }
+}

@@ -1,0 +1,302 @@
+//! Combines the sites' scores into the report.
+
+use flooddrop_core::number::round_to_u64;
+use foldhash::HashSet;
+
+use super::collateral::CollateralKind;
+use super::cost::compute_cost;
+use super::latency::LatencyHistogram;
+use super::promise::{
+    check_durability, check_fleet_mitigation, check_log_version_order, check_node_exits,
+    check_rule_limit, check_site_mitigation,
+};
+use super::site::{ServerScore, SiteScore};
+use super::traffic::{BINS_PER_S, PacketTotals};
+use super::{Scorer, convert_to_ms};
+use crate::record::Outcome;
+use crate::report::{
+    AutomaticRuleReport, Collateral, FloodReport, Report, SiteReport, TrafficPoint, Violation,
+};
+
+/// One defect can break a promise on every server, so the report keeps this many per promise.
+const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
+const MAX_TRAFFIC_POINTS: usize = 1_000;
+
+fn iter_servers(sites: &[SiteScore]) -> impl Iterator<Item = &ServerScore> {
+    sites.iter().flat_map(|site| &site.servers)
+}
+
+impl Scorer<'_> {
+    pub(super) fn build_report(&self, sites: &[SiteScore]) -> Report {
+        let (facts, scenario) = (self.facts, self.facts.scenario);
+        let sum_servers =
+            |get_count: fn(&ServerScore) -> u64| iter_servers(sites).map(get_count).sum::<u64>();
+        let skipped_packets = sum_servers(|server| server.skipped_packets);
+        let due_packets = skipped_packets + sum_servers(|server| server.classified_packets);
+        let usage: Vec<_> = iter_servers(sites)
+            .map(|server| server.usage.as_slice())
+            .collect();
+        let rule_counts = self
+            .log
+            .entries
+            .iter()
+            .filter_map(|entry| Some(entry.state?.count_limited_rules()));
+        let mut report = Report {
+            name: scenario.name.clone(),
+            seed: scenario.seed,
+            thinning: scenario.thinning,
+            site_count: scenario.topology.site_count,
+            servers_per_site: scenario.topology.servers_per_site,
+            duration_s: scenario.duration_s,
+            allowlisted_dropped_packets: sum_servers(|server| server.allowlisted_dropped_packets)
+                * u64::from(scenario.thinning),
+            cost: compute_cost(scenario, &usage),
+            max_live_rule_count: rule_counts.max().unwrap_or(0),
+            churn: facts.summarize_churn(),
+            generated_fraction: 1.0 - skipped_packets as f64 / due_packets.max(1) as f64,
+            violations: check_node_exits(facts),
+            faults: facts.summarize_faults(),
+            traffic: summarize_traffic(sites),
+            resources: facts.summarize_resources(),
+            ..Report::default()
+        };
+        report.violations.extend(check_durability(facts, &self.log));
+        report.violations.extend(check_log_version_order(&self.log));
+        report.violations.extend(check_rule_limit(facts, &self.log));
+        for attack_index in 0..self.attacks.len() {
+            self.add_flood(&mut report, sites, attack_index);
+        }
+        report
+            .violations
+            .extend(iter_servers(sites).flat_map(|server| server.violations.clone()));
+        report.violations = limit_violations(report.violations);
+        add_collateral(&mut report, sites);
+        add_propagation(&mut report, sites);
+        add_automatic_rules(&mut report, sites);
+        if self.attacks.is_empty() && report.automatic_rule_count > 0 {
+            let finding = format!(
+                "{} automatic rules were created, but the scenario has no flood",
+                report.automatic_rule_count
+            );
+            report.exceeded_limits.push(finding);
+        }
+        self.add_warnings(&mut report);
+        report
+    }
+
+    fn add_flood(&self, report: &mut Report, sites: &[SiteScore], attack_index: usize) {
+        let attack = &self.attacks[attack_index];
+        let topology = self.facts.scenario.topology;
+        let mut site_reports = Vec::new();
+        let mut site_violations = Vec::new();
+        for (site, score) in sites.iter().enumerate() {
+            let timings = &score.timings[attack_index];
+            site_violations.extend(check_site_mitigation(topology, attack, timings));
+            let unhealthy_count = timings
+                .iter()
+                .map(|timing| timing.unhealthy_count)
+                .max()
+                .unwrap_or(0);
+            site_reports.extend(timings.iter().max_by_key(|timing| timing.time_to_drop).map(
+                |slowest| SiteReport {
+                    site,
+                    threshold_multiple: attack.threshold_multiples[site],
+                    time_to_drop_ms: slowest.time_to_drop,
+                    crashed_fraction: unhealthy_count as f64 / topology.servers_per_site as f64,
+                    slowest_server: topology.get_name(slowest.slowest_node),
+                    pulse_time_to_drop_ms:
+                        timings.iter().map(|timing| timing.time_to_drop).collect(),
+                },
+            ));
+        }
+
+        let dropping_times: Vec<_> = iter_servers(sites)
+            .map(|server| &server.dropping_times[attack_index])
+            .collect();
+        let fleet_timings = attack.measure_fleet(&dropping_times);
+        // A rule that no site derived cannot spread, which P4 has reported.
+        if let Some(violation) = check_fleet_mitigation(topology, attack, &fleet_timings)
+            .filter(|_| site_violations.is_empty())
+        {
+            let mut refusal_times = iter_servers(sites).flat_map(|server| &server.refusal_times);
+            if refusal_times.any(|&time_s| time_s >= attack.flow.schedule.start_s) {
+                report.warnings.push(format!(
+                    "the log refused automatic rules at its limit: {}",
+                    violation.evidence
+                ));
+            } else {
+                report.violations.push(violation);
+            }
+        }
+        report.violations.append(&mut site_violations);
+
+        let scored: PacketTotals = sites
+            .iter()
+            .map(|site| site.scored_totals[attack.flow_index])
+            .sum();
+        let whole_run: PacketTotals = sites
+            .iter()
+            .map(|site| site.run_totals[attack.flow_index])
+            .sum();
+        report.floods.push(FloodReport {
+            name: attack.flow.name.clone(),
+            sites: site_reports,
+            fleet_time_to_drop_ms: fleet_timings.iter().map(|timing| timing.time_to_drop).max(),
+            dropped_fraction: scored.get_dropped_fraction(),
+            leaked_packets: round_to_u64(whole_run.offered - whole_run.dropped),
+        });
+    }
+
+    fn add_warnings(&self, report: &mut Report) {
+        if report.generated_fraction < 0.99 {
+            report.warnings.push(format!(
+                "the packet threads were saturated and generated {:.1}% of the traffic; a larger thinning reduces their load",
+                report.generated_fraction * 100.0
+            ));
+        }
+        let preloaded_count = self.facts.scenario.count_preloaded_rules();
+        if preloaded_count < self.facts.scenario.churn.preloaded_rule_count {
+            report.warnings.push(format!("{preloaded_count} rules were preloaded, because 1% of rule_limit is kept for automatic rules"));
+        }
+        for (index, _) in self
+            .facts
+            .outages
+            .iter()
+            .enumerate()
+            .filter(|(_, outage)| outage.is_none())
+        {
+            report.warnings.push(format!(
+                "fault {index} was not applied, because no replica was the leader"
+            ));
+        }
+        report.warnings.extend(
+            self.facts
+                .iter_operations()
+                .find_map(|(time_s, operation)| match operation.outcome {
+                    Outcome::UnexpectedStatus(status) => Some(format!(
+                        "the API answered {:?} at {time_s:.3} s with status {status}",
+                        operation.request
+                    )),
+                    _ => None,
+                }),
+        );
+    }
+}
+
+fn add_collateral(report: &mut Report, sites: &[SiteScore]) {
+    let [all, victim, worst_flow] = [
+        CollateralKind::All,
+        CollateralKind::Victim,
+        CollateralKind::WorstFlow,
+    ]
+    .map(|kind| {
+        let peaks = sites
+            .iter()
+            .flat_map(|site| &site.collateral_peaks)
+            .filter(|peak| peak.kind == kind);
+        let Some(worst) = peaks.max_by(|left, right| left.fraction.total_cmp(&right.fraction))
+        else {
+            return 0.0;
+        };
+        if worst.fraction > kind.get_limit() {
+            let (percent, limit_percent) = (worst.fraction * 100.0, kind.get_limit() * 100.0);
+            report.exceeded_limits.push(format!(
+                "dropped {percent:.3}% of {}; the limit is {limit_percent}%",
+                worst.description
+            ));
+        }
+        worst.fraction
+    });
+    report.collateral = Collateral {
+        all,
+        victim,
+        worst_flow,
+    };
+}
+
+fn add_propagation(report: &mut Report, sites: &[SiteScore]) {
+    let mut latencies = LatencyHistogram::default();
+    for server in iter_servers(sites) {
+        latencies.add_histogram(&server.propagation.latencies);
+        report.max_catch_up_ms = report
+            .max_catch_up_ms
+            .max(convert_to_ms(server.propagation.max_catch_up_s));
+    }
+    report.rule_propagation_ms = latencies.compute_percentiles();
+    report.max_rule_propagation_ms = report.rule_propagation_ms.max;
+}
+
+fn add_automatic_rules(report: &mut Report, sites: &[SiteScore]) {
+    let mut rule_ids = HashSet::default();
+    let mut sightings = Vec::new();
+    for (site, score) in sites.iter().enumerate() {
+        for server in &score.servers {
+            rule_ids.extend(
+                server
+                    .automatic_rule_ids
+                    .iter()
+                    .map(|id| (id, id.is_local().then_some(site))),
+            );
+            sightings.extend(
+                server
+                    .automatic_definitions
+                    .iter()
+                    .map(|(definition, &time_s)| (time_s, site, definition)),
+            );
+        }
+    }
+    report.automatic_rule_count = rule_ids.len();
+    sightings.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mut definitions = HashSet::default();
+    for (time_s, site, definition) in sightings
+        .into_iter()
+        .filter(|sighting| definitions.insert(sighting.2))
+    {
+        let (action, matcher) = (definition.action.name(), definition.matcher.clone());
+        report.automatic_rules.push(AutomaticRuleReport {
+            time_s,
+            site,
+            action,
+            matcher,
+        });
+    }
+}
+
+fn summarize_traffic(sites: &[SiteScore]) -> Vec<TrafficPoint> {
+    let bins: Vec<usize> = (0..sites[0].bin_totals.len()).collect();
+    let summarize_bins = |bins: &[usize]| {
+        let [legitimate, flood]: [PacketTotals; 2] = [0, 1].map(|kind| {
+            sites
+                .iter()
+                .flat_map(|site| bins.iter().map(move |&bin| site.bin_totals[bin][kind]))
+                .sum()
+        });
+        let convert_to_pps =
+            |packets: f64| (packets * BINS_PER_S as f64 / bins.len() as f64).round();
+        TrafficPoint {
+            time_s: bins[0] as f64 / BINS_PER_S as f64,
+            legitimate_pps: convert_to_pps(legitimate.offered),
+            legitimate_dropped_pps: convert_to_pps(legitimate.dropped),
+            flood_pps: convert_to_pps(flood.offered),
+            flood_dropped_pps: convert_to_pps(flood.dropped),
+        }
+    };
+    bins.chunks(bins.len().div_ceil(MAX_TRAFFIC_POINTS))
+        .map(summarize_bins)
+        .collect()
+}
+
+fn limit_violations(mut violations: Vec<Violation>) -> Vec<Violation> {
+    violations.sort_by_key(|violation| violation.promise);
+    let mut kept = Vec::new();
+    for group in violations.chunk_by(|left, right| left.promise == right.promise) {
+        kept.extend(group.iter().take(MAX_VIOLATIONS_PER_PROMISE).cloned());
+        if group.len() > MAX_VIOLATIONS_PER_PROMISE {
+            kept.push(group[0].promise.report_violation(format!(
+                "and {} more",
+                group.len() - MAX_VIOLATIONS_PER_PROMISE
+            )));
+        }
+    }
+    kept
+}
