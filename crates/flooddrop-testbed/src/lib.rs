@@ -17,6 +17,7 @@ mod report;
 mod run;
 mod scenario;
 mod score;
+mod testbed_agent;
 mod topology;
 
 pub use command::TestbedCommand;

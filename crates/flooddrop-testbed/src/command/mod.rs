@@ -1,5 +1,6 @@
 //! The testbed's commands.
 
+mod demo;
 mod fleet_up;
 mod multi_host;
 mod output;
@@ -11,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::launcher::ExecArguments;
+use crate::testbed_agent::TestbedAgentArguments;
 
 /// The exit code after SIGINT or SIGTERM ended a run before its report.
 const INTERRUPTED_EXIT_CODE: u8 = 130;
@@ -18,12 +20,15 @@ const INTERRUPTED_EXIT_CODE: u8 = 130;
 /// The commands that run and score test fleets.
 #[derive(Debug, clap::Subcommand)]
 pub enum TestbedCommand {
+    /// Watch a small local fleet stop two floods while servers crash
+    #[command(after_help = "Example:\n  flooddrop demo --html report.html")]
+    Demo(demo::DemoArguments),
     /// Run a scenario file on a local fleet and score it
     ///
     /// Exits with 0 if every promise held, with 1 if one was broken or collateral is above its
     /// limits, and with 2 for bad input.
     #[command(
-        after_help = "Example:\n  flooddrop run scenarios/syn-flood.toml --report report.json --html report.html"
+        after_help = "Example:\n  flooddrop run scenarios/syn-flood-with-crashes.toml --html report.html"
     )]
     Run(run::RunArguments),
     /// Start a local fleet, or run one scenario on several hosts
@@ -32,6 +37,9 @@ pub enum TestbedCommand {
     /// Execute a node so that it ends with its launcher
     #[command(hide = true)]
     TestbedExec(ExecArguments),
+    /// Run one agent of a scenario, with its packet generator
+    #[command(hide = true)]
+    TestbedAgent(TestbedAgentArguments),
 }
 
 /// The subcommands of `fleet`.
@@ -63,11 +71,13 @@ impl TestbedCommand {
     /// Runs the command, which must be done on the main thread. An error means bad input.
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo(arguments) => arguments.execute(),
             Self::Run(arguments) => arguments.execute(),
             Self::Fleet(FleetCommand::Up(arguments)) => block_on(arguments.execute()),
             Self::Fleet(FleetCommand::Prepare(arguments)) => arguments.execute(),
             Self::Fleet(FleetCommand::Join(arguments)) => arguments.execute(),
             Self::Fleet(FleetCommand::Score(arguments)) => arguments.execute(),
+            Self::TestbedAgent(arguments) => arguments.execute(),
             Self::TestbedExec(arguments) => arguments.execute(),
         }
     }

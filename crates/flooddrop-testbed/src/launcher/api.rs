@@ -30,6 +30,8 @@ pub(crate) struct NodeStatus {
     pub(crate) log_connected: bool,
     pub(crate) is_leader: Option<bool>,
     pub(crate) is_voter: Option<bool>,
+    pub(crate) packets_passed: u64,
+    pub(crate) packets_dropped: u64,
     pub(crate) site_member_count: Option<usize>,
 }
 

@@ -39,8 +39,8 @@ impl RecordSender {
 }
 
 pub(crate) struct HostRun<'a> {
-    scenario: &'a Scenario,
-    progress: &'a Progress,
+    pub(crate) scenario: &'a Scenario,
+    pub(crate) progress: &'a Progress,
     pub(crate) fleet: Fleet,
     pub(crate) clock: RunClock,
     local_nodes: Vec<usize>,

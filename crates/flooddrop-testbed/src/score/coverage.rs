@@ -69,10 +69,10 @@ impl CoverageTimeline {
             .partition_point(|step| step.0 <= start_s)
             .saturating_sub(1);
         let steps = &self.0[first_index..];
-        let ends = steps[1..].iter().map(|step| step.0).chain([f64::INFINITY]);
+        let next_times = steps[1..].iter().map(|step| step.0).chain([f64::INFINITY]);
         steps
             .iter()
-            .zip(ends)
+            .zip(next_times)
             .take_while(move |(step, _)| step.0 < end_s)
             .map(move |(step, next_s)| (step.0.max(start_s), next_s.min(end_s), &step.1))
     }
