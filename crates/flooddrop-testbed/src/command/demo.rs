@@ -24,8 +24,13 @@ pub struct DemoArguments {
 
 impl DemoArguments {
     pub(super) fn execute(self) -> anyhow::Result<ExitCode> {
-        let source = ScenarioSource { path: "demo.toml".into(), text: SCENARIO_TEXT.to_owned(), overrides: self.options.overrides };
-        self.options.run_locally(source, |host| Monitor::new(host).watch_fleet())
+        let source = ScenarioSource {
+            path: "demo.toml".into(),
+            text: SCENARIO_TEXT.to_owned(),
+            overrides: self.options.overrides,
+        };
+        self.options
+            .run_locally(source, |host| Monitor::new(host).watch_fleet())
     }
 }
 
@@ -63,14 +68,24 @@ struct Monitor {
 impl Monitor {
     fn new(host: &HostRun) -> Self {
         let topology = host.scenario.topology;
-        let dashboard_url = host.fleet.manifest.format_dashboard_url(topology.servers_per_site - 1);
-        host.progress.print_line(&format!("Dashboard: {dashboard_url}\n"));
+        let dashboard_url = host
+            .fleet
+            .manifest
+            .format_dashboard_url(topology.servers_per_site - 1);
+        host.progress
+            .print_line(&format!("Dashboard: {dashboard_url}\n"));
         Self {
             scenario: host.scenario.clone(),
             progress: host.progress.clone(),
             clock: host.clock,
             client: host.fleet.client.clone(),
-            api_urls: host.fleet.manifest.nodes.iter().map(|node| node.api_url.clone()).collect(),
+            api_urls: host
+                .fleet
+                .manifest
+                .nodes
+                .iter()
+                .map(|node| node.api_url.clone())
+                .collect(),
         }
     }
 
@@ -84,14 +99,29 @@ impl Monitor {
 
     async fn announce_floods(&self) -> Infallible {
         let topology = self.scenario.topology;
-        let fleet = format!("{} sites of {} servers", topology.site_count, topology.servers_per_site);
-        self.progress.print_event(0.0, &format!("{fleet} learn their legitimate traffic"));
+        let fleet = format!(
+            "{} sites of {} servers",
+            topology.site_count, topology.servers_per_site
+        );
+        self.progress
+            .print_event(0.0, &format!("{fleet} learn their legitimate traffic"));
         for (_, flood) in self.scenario.iter_floods() {
             let schedule = &flood.schedule;
-            let sites = (0..topology.site_count).filter(|&site| schedule.get_minimum_site_rate(site) > 0.0);
-            let rates: Vec<_> = sites.map(|site| format!("{}pps at site {site}", format_count(schedule.get_minimum_site_rate(site)))).collect();
+            let sites =
+                (0..topology.site_count).filter(|&site| schedule.get_minimum_site_rate(site) > 0.0);
+            let rates: Vec<_> = sites
+                .map(|site| {
+                    format!(
+                        "{}pps at site {site}",
+                        format_count(schedule.get_minimum_site_rate(site))
+                    )
+                })
+                .collect();
             self.clock.sleep_until(schedule.start_s).await;
-            self.progress.print_event(schedule.start_s, &format!("{} starts: {}", flood.name, rates.join(", ")));
+            self.progress.print_event(
+                schedule.start_s,
+                &format!("{} starts: {}", flood.name, rates.join(", ")),
+            );
         }
         std::future::pending().await
     }
@@ -103,16 +133,33 @@ impl Monitor {
         loop {
             let mut lines = Vec::new();
             for (site, last_sequence) in last_sequences.iter_mut().enumerate() {
-                let url = format!("{}/v1/events?after={last_sequence}", self.api_urls[topology.get_site_agents(site).end - 1]);
-                let page: EventPage = self.client.fetch_json(Method::GET, &url, String::new()).await.unwrap_or_default();
-                *last_sequence = page.events.last().map_or(*last_sequence, |event| event.sequence);
-                lines.extend(page.events.iter().filter_map(|event| Some((event.time_unix_ms, describe_event(site, event)?))));
+                let url = format!(
+                    "{}/v1/events?after={last_sequence}",
+                    self.api_urls[topology.get_site_agents(site).end - 1]
+                );
+                let page: EventPage = self
+                    .client
+                    .fetch_json(Method::GET, &url, String::new())
+                    .await
+                    .unwrap_or_default();
+                *last_sequence = page
+                    .events
+                    .last()
+                    .map_or(*last_sequence, |event| event.sequence);
+                lines.extend(
+                    page.events.iter().filter_map(|event| {
+                        Some((event.time_unix_ms, describe_event(site, event)?))
+                    }),
+                );
             }
             lines.sort();
             for (unix_ms, line) in lines {
-                self.progress.print_event(unix_ms as f64 / 1e3 - self.clock.get_start_unix_s(), &line);
+                self.progress
+                    .print_event(unix_ms as f64 / 1e3 - self.clock.get_start_unix_s(), &line);
             }
-            self.clock.sleep_until(self.clock.read_time_s() + EVENT_POLL_INTERVAL_S).await;
+            self.clock
+                .sleep_until(self.clock.read_time_s() + EVENT_POLL_INTERVAL_S)
+                .await;
         }
     }
 
@@ -120,7 +167,9 @@ impl Monitor {
     async fn show_packet_rates(&self) -> Infallible {
         let mut totals = vec![(0, 0); self.scenario.topology.agents().len()];
         loop {
-            self.clock.sleep_until(self.clock.read_time_s().floor() + 1.0).await;
+            self.clock
+                .sleep_until(self.clock.read_time_s().floor() + 1.0)
+                .await;
             let (mut passed, mut dropped) = (0, 0);
             for (total, api_url) in totals.iter_mut().zip(&self.api_urls) {
                 let status = self.client.fetch_status(api_url).await;
@@ -128,13 +177,20 @@ impl Monitor {
                 dropped += status.packets_dropped.saturating_sub(total.1);
                 *total = (status.packets_passed, status.packets_dropped);
             }
-            self.progress.set_message(format!("passing {}pps, dropping {}pps", format_count(passed as f64), format_count(dropped as f64)));
+            self.progress.set_message(format!(
+                "passing {}pps, dropping {}pps",
+                format_count(passed as f64),
+                format_count(dropped as f64)
+            ));
         }
     }
 }
 
 fn describe_event(site: usize, event: &Event) -> Option<String> {
-    let rule = event.rule.as_ref().filter(|rule| event.kind == "create" && rule.origin == Origin::Automatic)?;
+    let rule = event
+        .rule
+        .as_ref()
+        .filter(|rule| event.kind == "create" && rule.origin == Origin::Automatic)?;
     Some(if rule.id.is_local() {
         format!("site {site} detects it and drops {}", rule.matcher)
     } else {

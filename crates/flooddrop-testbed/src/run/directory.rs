@@ -22,6 +22,8 @@ use crate::score::score_run;
 
 const PLAN_FILE: &str = "run.json";
 const START_FILE: &str = "records/start.json";
+/// A thousand agents share one disk.
+const HISTORY_LIMIT_MB: NonZeroU32 = NonZeroU32::new(4).unwrap();
 const FORMAT_VERSION: u32 = 1;
 
 /// What every process of a run reads first.
@@ -76,7 +78,9 @@ impl RunDirectory {
             allowlist: scenario.allowlist.clone(),
             agent_settings: AgentSettings {
                 sample_rate: NonZeroU32::try_from(scenario.sample_rate)?,
-                ..scenario.agent_settings.clone()
+                exchange: scenario.exchange,
+                history_limit_mb: HISTORY_LIMIT_MB,
+                ..AgentSettings::default()
             },
             conditions: scenario.build_conditions(),
             clock_offsets_ms: scenario

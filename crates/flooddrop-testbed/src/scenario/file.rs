@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use flooddrop_core::{Match, Policy};
+use flooddrop_site::ExchangeKind;
 use flooddrop_traffic::{FlowDefinition, ScenarioContext, resolve_flows};
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
@@ -29,8 +30,6 @@ struct ScenarioFile {
     thinning: Option<Number>,
     fleet: FleetTable,
     #[serde(default)]
-    agent: flooddrop_config::AgentSettings,
-    #[serde(default)]
     policy: BTreeMap<String, Spanned<Value>>,
     #[serde(default)]
     allow: Vec<Spanned<BTreeMap<String, Spanned<Value>>>>,
@@ -51,6 +50,8 @@ struct FleetTable {
     wan_rtt_ms: Option<Number>,
     control_loss: Option<Number>,
     clock_skew_ms: Option<Number>,
+    #[serde(default)]
+    exchange: ExchangeKind,
 }
 
 #[derive(Deserialize)]
@@ -144,7 +145,7 @@ impl ScenarioFile {
                 fleet.clock_skew_ms.as_ref(),
                 1e11,
             )?,
-            agent_settings: self.agent.clone(),
+            exchange: fleet.exchange,
             allowlist: self
                 .allow
                 .iter()

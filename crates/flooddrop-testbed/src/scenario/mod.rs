@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use flooddrop_core::{Match, PacketHeader, Policy};
 use flooddrop_net::Conditions;
+use flooddrop_site::ExchangeKind;
 use flooddrop_traffic::{Flow, FlowError, FlowKind};
 use serde::{Deserialize, Serialize};
 
@@ -97,7 +98,7 @@ pub(crate) struct Scenario {
     pub(crate) wan_rtt_ms: f64,
     pub(crate) control_loss: f64,
     pub(crate) clock_skew_ms: f64,
-    pub(crate) agent_settings: flooddrop_config::AgentSettings,
+    pub(crate) exchange: ExchangeKind,
     pub(crate) policy: Policy,
     pub(crate) allowlist: Vec<Match>,
     pub(crate) flows: Vec<Flow>,

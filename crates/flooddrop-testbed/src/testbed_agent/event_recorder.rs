@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use flooddrop_agent::{EnforcedRule, EventKind, EventSubscription, PolicyChange};
 
-use crate::record::{AgentRecord, Change, Definition, EndReason, RecordWriter, RuleRecord, RuleSetDigest};
+use crate::record::{
+    AgentRecord, Change, Definition, EndReason, RecordWriter, RuleRecord, RuleSetDigest,
+};
 use crate::run::is_churn_rule;
 
 pub(super) struct EventRecorder {
@@ -21,8 +23,12 @@ impl EventRecorder {
     pub(super) fn record_events(&mut self, timeout: Duration) -> anyhow::Result<()> {
         let events = self.subscription.receive(timeout)?;
         for event in &events {
-            let record = AgentRecord::Event { revision: event.revision, change: convert_event(&event.kind) };
-            self.writer.append_record(event.time_unix_ms as f64 / 1e3, &record)?;
+            let record = AgentRecord::Event {
+                revision: event.revision,
+                change: convert_event(&event.kind),
+            };
+            self.writer
+                .append_record(event.time_unix_ms as f64 / 1e3, &record)?;
         }
         if let Some(file) = &mut self.json_file {
             let mut lines = Vec::new();
@@ -39,7 +45,10 @@ impl EventRecorder {
 fn convert_rule(enforced: &EnforcedRule) -> RuleRecord {
     let rule = enforced.rule.decode();
     let is_churn = is_churn_rule(&rule);
-    let definition = Definition { action: rule.action, matcher: rule.matcher };
+    let definition = Definition {
+        action: rule.action,
+        matcher: rule.matcher,
+    };
     RuleRecord {
         id: rule.id,
         version: rule.version,
@@ -53,15 +62,27 @@ fn convert_rule(enforced: &EnforcedRule) -> RuleRecord {
 fn convert_event(kind: &EventKind) -> Change {
     match kind {
         EventKind::Create(rule) | EventKind::Update(rule) => Change::Upsert(convert_rule(rule)),
-        EventKind::Withdraw(rule) => Change::End { id: rule.decode_id(), reason: EndReason::Withdraw },
-        EventKind::Expire(rule) => Change::End { id: rule.decode_id(), reason: EndReason::Expire },
-        EventKind::Merge { rule, merged_into } => Change::End { id: rule.decode_id(), reason: EndReason::Merge(*merged_into) },
+        EventKind::Withdraw(rule) => Change::End {
+            id: rule.decode_id(),
+            reason: EndReason::Withdraw,
+        },
+        EventKind::Expire(rule) => Change::End {
+            id: rule.decode_id(),
+            reason: EndReason::Expire,
+        },
+        EventKind::Merge { rule, merged_into } => Change::End {
+            id: rule.decode_id(),
+            reason: EndReason::Merge(*merged_into),
+        },
         EventKind::Refuse { rule, .. } => Change::Refuse(rule.decode().origin),
         EventKind::Policy(change) => match &**change {
             PolicyChange::RuleMode(rule) => Change::Upsert(convert_rule(rule)),
             _ => Change::Other,
         },
-        EventKind::Snapshot { rules: enforced_rules, .. } => {
+        EventKind::Snapshot {
+            rules: enforced_rules,
+            ..
+        } => {
             let (mut rules, mut digest) = (Vec::new(), RuleSetDigest::default());
             for rule in enforced_rules.iter().map(convert_rule) {
                 if !rule.id.is_local() {

@@ -40,7 +40,9 @@ impl TestbedAgentArguments {
         let directory = RunDirectory::new(&self.directory)?;
         let record_file = directory.allocate_record_file(&config.node.name)?;
         let exports_events = directory.load_plan()?.exports_events;
-        let json_file = exports_events.then(|| File::create(record_file.with_extension("jsonl"))).transpose()?;
+        let json_file = exports_events
+            .then(|| File::create(record_file.with_extension("jsonl")))
+            .transpose()?;
         let mut writer = RecordWriter::create(record_file)?;
         writer.append_record(read_unix_s(), &AgentRecord::Start)?;
         writer.flush_records()?;
@@ -52,7 +54,11 @@ impl TestbedAgentArguments {
         let agent = Agent::start(config)?;
         let mut worker = agent.create_worker("generator");
         worker.set_packet_weight(scenario.thinning);
-        let mut recorder = EventRecorder { subscription: agent.subscribe_events(), writer, json_file };
+        let mut recorder = EventRecorder {
+            subscription: agent.subscribe_events(),
+            writer,
+            json_file,
+        };
         let clock = loop {
             ensure!(agent.is_running(), AgentError::Stopped);
             if let Ok(clock) = directory.load_clock() {
@@ -66,18 +72,26 @@ impl TestbedAgentArguments {
         loop {
             let mut counters = Counters::new(scenario.flows.len());
             // Intervals are aligned to time 0, so that each lies within one second of the run.
-            let end_s = ((clock.read_time_s() / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
+            let end_s =
+                ((clock.read_time_s() / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
             while let Some(time_s) = Some(clock.read_time_s()).filter(|&time_s| time_s < end_s) {
-                let is_behind = source.generate_packets(time_s, &mut counters, |headers, verdicts| worker.classify(headers, verdicts));
+                let is_behind =
+                    source.generate_packets(time_s, &mut counters, |headers, verdicts| {
+                        worker.classify(headers, verdicts)
+                    });
                 recorder.record_events(Duration::ZERO)?;
                 if !is_behind {
-                    std::thread::sleep(Duration::from_secs_f64((time_s + TICK_S - clock.read_time_s()).clamp(0.0, TICK_S)));
+                    std::thread::sleep(Duration::from_secs_f64(
+                        (time_s + TICK_S - clock.read_time_s()).clamp(0.0, TICK_S),
+                    ));
                 }
             }
             let current = Usage::read(&agent);
             current.store_difference(&previous, &mut counters);
             counters.agent_memory_bytes = read_own_resident_bytes().saturating_sub(generator_bytes);
-            recorder.writer.append_record(current.unix_s, &AgentRecord::Counters(counters.into()))?;
+            recorder
+                .writer
+                .append_record(current.unix_s, &AgentRecord::Counters(counters.into()))?;
             previous = current;
             ensure!(agent.is_running(), AgentError::Stopped);
         }
@@ -98,17 +112,23 @@ struct Usage {
 impl Usage {
     /// Leaves out the CPU time of the calling thread.
     fn read(agent: &AgentHandle) -> Self {
-        let [thread_s, process_s] = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(|clock_id| {
-            let time = clock_gettime(clock_id);
-            time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-        });
-        Self { unix_s: read_unix_s(), cpu_s: process_s - thread_s, counters: agent.get_counters() }
+        let [thread_s, process_s] =
+            [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(|clock_id| {
+                let time = clock_gettime(clock_id);
+                time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+            });
+        Self {
+            unix_s: read_unix_s(),
+            cpu_s: process_s - thread_s,
+            counters: agent.get_counters(),
+        }
     }
 
     fn store_difference(&self, previous: &Self, counters: &mut Counters) {
         counters.duration_s = self.unix_s - previous.unix_s;
         counters.agent_cpu_s = self.cpu_s - previous.cpu_s;
-        counters.site_datagrams = self.counters.site_datagrams_sent - previous.counters.site_datagrams_sent;
+        counters.site_datagrams =
+            self.counters.site_datagrams_sent - previous.counters.site_datagrams_sent;
         counters.site_bytes = self.counters.site_bytes_sent - previous.counters.site_bytes_sent;
     }
 }

@@ -37,8 +37,13 @@ impl<'a> PacketSource<'a> {
     /// `start_s` is the time of the first packet.
     pub(super) fn new(scenario: &'a Scenario, node: usize, start_s: f64) -> Self {
         let stream_seed = compute_hash(&(scenario.seed, node, start_s.to_bits()));
-        let intervals = scenario.flows.iter().flat_map(|flow| flow.schedule.list_active_intervals());
-        let mut flow_edges: Vec<_> = intervals.flat_map(|interval| [interval.start, interval.end]).collect();
+        let intervals = scenario
+            .flows
+            .iter()
+            .flat_map(|flow| flow.schedule.list_active_intervals());
+        let mut flow_edges: Vec<_> = intervals
+            .flat_map(|interval| [interval.start, interval.end])
+            .collect();
         flow_edges.sort_by(|left, right| right.total_cmp(left));
         Self {
             scenario,
@@ -54,16 +59,27 @@ impl<'a> PacketSource<'a> {
 
     /// Generates and classifies at most a few ticks of the packets that are due at `time_s`.
     /// Returns whether more are due.
-    pub(super) fn generate_packets(&mut self, time_s: f64, counters: &mut Counters, mut classify: impl FnMut(&[PacketHeader], &mut [Verdict])) -> bool {
+    pub(super) fn generate_packets(
+        &mut self,
+        time_s: f64,
+        counters: &mut Counters,
+        mut classify: impl FnMut(&[PacketHeader], &mut [Verdict]),
+    ) -> bool {
         while self.position_s < time_s - MAX_BACKLOG_S {
             counters.skipped_packets += self.advance_position(time_s - MAX_BACKLOG_S);
         }
-        let mut remaining_count = if self.position_s < time_s { self.advance_position(time_s) } else { 0 };
+        let mut remaining_count = if self.position_s < time_s {
+            self.advance_position(time_s)
+        } else {
+            0
+        };
         let mut headers = [PacketHeader::default(); BATCH_LENGTH];
         let mut flow_indexes = [0; BATCH_LENGTH];
         let mut verdicts = [Verdict::Pass; BATCH_LENGTH];
         while remaining_count > 0 {
-            let length = usize::try_from(remaining_count).unwrap_or(usize::MAX).min(BATCH_LENGTH);
+            let length = usize::try_from(remaining_count)
+                .unwrap_or(usize::MAX)
+                .min(BATCH_LENGTH);
             remaining_count -= length as u64;
             let (headers, verdicts) = (&mut headers[..length], &mut verdicts[..length]);
             self.generator.fill(headers, &mut flow_indexes);
@@ -79,33 +95,62 @@ impl<'a> PacketSource<'a> {
     }
 
     fn count_allowlisted_drops(&self, headers: &[PacketHeader], verdicts: &[Verdict]) -> u64 {
-        let Some(header_limit) = MAX_ALLOWLIST_COMPARISONS.checked_div(self.scenario.allowlist.len()) else {
+        let Some(header_limit) =
+            MAX_ALLOWLIST_COMPARISONS.checked_div(self.scenario.allowlist.len())
+        else {
             return 0;
         };
-        let dropped = headers.iter().zip(verdicts).filter(|(_, verdict)| **verdict == Verdict::Drop);
-        dropped.take(header_limit.max(1)).filter(|(header, _)| self.scenario.is_allowlisted(header)).count() as u64
+        let dropped = headers
+            .iter()
+            .zip(verdicts)
+            .filter(|(_, verdict)| **verdict == Verdict::Drop);
+        dropped
+            .take(header_limit.max(1))
+            .filter(|(header, _)| self.scenario.is_allowlisted(header))
+            .count() as u64
     }
 
     /// Moves toward `limit_s` by one interval of constant rates, and returns its packet count.
     /// Thinning a stream at random leaves a Poisson count, so the samples keep their variance.
     fn advance_position(&mut self, limit_s: f64) -> u64 {
         let start_s = self.position_s;
-        while self.flow_edges.pop_if(|edge_s| *edge_s <= start_s).is_some() {}
+        while self
+            .flow_edges
+            .pop_if(|edge_s| *edge_s <= start_s)
+            .is_some()
+        {}
         let phase = self.availability.get_phase(start_s);
         let next_edge_s = self.flow_edges.last().copied().unwrap_or(f64::INFINITY);
-        self.position_s = limit_s.min(start_s + 2.0 * TICK_S).min(next_edge_s).min(phase.interval.end);
+        self.position_s = limit_s
+            .min(start_s + 2.0 * TICK_S)
+            .min(next_edge_s)
+            .min(phase.interval.end);
 
         let site = self.scenario.topology.get_site(self.node);
         let site_agents = self.scenario.topology.get_site_agents(site);
-        let (server, middle_s) = (self.node - site_agents.start, start_s.midpoint(self.position_s));
+        let (server, middle_s) = (
+            self.node - site_agents.start,
+            start_s.midpoint(self.position_s),
+        );
         let is_receiving = &phase.is_receiving[site_agents];
-        let rates: Vec<_> = self.scenario.flows.iter().map(|flow| flow.schedule.get_server_rate(site, server, middle_s, is_receiving)).collect();
+        let rates: Vec<_> = self
+            .scenario
+            .flows
+            .iter()
+            .map(|flow| {
+                flow.schedule
+                    .get_server_rate(site, server, middle_s, is_receiving)
+            })
+            .collect();
         if rates != self.rates {
             self.generator.set_rates(&rates);
             self.rates = rates;
         }
-        let mean_count = self.rates.iter().sum::<f64>() * (self.position_s - start_s) / f64::from(self.scenario.thinning);
-        Poisson::new(mean_count).map_or(0, |distribution| round_to_u64(self.random.sample(distribution)))
+        let mean_count = self.rates.iter().sum::<f64>() * (self.position_s - start_s)
+            / f64::from(self.scenario.thinning);
+        Poisson::new(mean_count).map_or(0, |distribution| {
+            round_to_u64(self.random.sample(distribution))
+        })
     }
 }
 
@@ -126,7 +171,10 @@ mod tests {
         let scenario = Scenario::parse_text(SCENARIO).unwrap();
         let mut source = PacketSource::new(&scenario, node, 0.0);
         let mut counters = Counters::new(1);
-        for time_s in (0..).map(|index| f64::from(index) * step_s).take_while(|&time_s| time_s < 5.0) {
+        for time_s in (0..)
+            .map(|index| f64::from(index) * step_s)
+            .take_while(|&time_s| time_s < 5.0)
+        {
             while source.generate_packets(time_s, &mut counters, |_, _| {}) {}
         }
         [counters.flows[0].classified, counters.skipped_packets].map(|count| (count + 500) / 1000)

@@ -13,7 +13,9 @@ fn create_command() -> Command {
 /// Asserts the exit code, and returns standard error followed by standard output.
 #[track_caller]
 fn assert_exit_code(output: &Output, expected_code: i32) -> String {
-    let text = [&output.stderr, &output.stdout].map(|stream| String::from_utf8_lossy(stream)).concat();
+    let text = [&output.stderr, &output.stdout]
+        .map(|stream| String::from_utf8_lossy(stream))
+        .concat();
     assert_eq!(output.status.code(), Some(expected_code), "{text}");
     text
 }

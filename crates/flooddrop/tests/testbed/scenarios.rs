@@ -23,18 +23,37 @@ fields = { dst_addr = "198.18.0.1", protocol = "tcp", dst_port = 443, tcp_flags 
 /// Runs `text` in `directory`, with the events in `events/`, and returns the report.
 fn run_scenario(directory: &Path, text: &str, expected_exit_code: i32) -> Value {
     fs::write(directory.join("scenario.toml"), text).unwrap();
-    let arguments = ["run", "scenario.toml", "--report", "report.json", "--record", "events"];
-    assert_exit_code(&create_command().current_dir(directory).args(arguments).output().unwrap(), expected_exit_code);
+    let arguments = [
+        "run",
+        "scenario.toml",
+        "--report",
+        "report.json",
+        "--record",
+        "events",
+    ];
+    assert_exit_code(
+        &create_command()
+            .current_dir(directory)
+            .args(arguments)
+            .output()
+            .unwrap(),
+        expected_exit_code,
+    );
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
 fn read_events(directory: &Path, name: &str) -> Vec<Value> {
     let text = fs::read_to_string(directory.join(format!("events/{name}.jsonl"))).unwrap();
-    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    text.lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }
 
 fn format_fault(at_s: u32, action: &str, keys: &[&str]) -> String {
-    format!("[[fault]]\nat_s = {at_s}\naction = \"{action}\"\n{}\n", keys.join("\n"))
+    format!(
+        "[[fault]]\nat_s = {at_s}\naction = \"{action}\"\n{}\n",
+        keys.join("\n")
+    )
 }
 
 /// Runs `flows` with a third of the attacked site killed as the flood starts.
@@ -42,10 +61,22 @@ fn assert_flood_is_stopped(directory: &Path, flows: &str, minimum_dropped_fracti
     let crash = format_fault(12, "kill", &["site = 0", "servers = 0"]);
     let report = run_scenario(directory, &[BASE_SCENARIO, flows, &crash].concat(), 0);
     let flood = &report["floods"][0];
-    assert!(flood["sites"][0]["time_to_drop_ms"].as_u64().unwrap() <= 3000, "{flood}");
-    assert!(flood["sites"][0]["crashed_fraction"].as_f64().unwrap() > 0.33, "{flood}");
-    assert!((75..=5000).contains(&flood["fleet_time_to_drop_ms"].as_u64().unwrap()), "{flood}");
-    assert!(flood["dropped_fraction"].as_f64().unwrap() >= minimum_dropped_fraction, "{flood}");
+    assert!(
+        flood["sites"][0]["time_to_drop_ms"].as_u64().unwrap() <= 3000,
+        "{flood}"
+    );
+    assert!(
+        flood["sites"][0]["crashed_fraction"].as_f64().unwrap() > 0.33,
+        "{flood}"
+    );
+    assert!(
+        (75..=5000).contains(&flood["fleet_time_to_drop_ms"].as_u64().unwrap()),
+        "{flood}"
+    );
+    assert!(
+        flood["dropped_fraction"].as_f64().unwrap() >= minimum_dropped_fraction,
+        "{flood}"
+    );
     assert!(report["collateral"]["victim"].as_f64().unwrap() <= 0.01);
 }
 
@@ -53,9 +84,21 @@ fn assert_flood_is_stopped(directory: &Path, flows: &str, minimum_dropped_fracti
 fn a_syn_flood_is_dropped_everywhere_with_a_third_of_its_site_killed() {
     let directory = tempfile::tempdir().unwrap();
     assert_flood_is_stopped(directory.path(), SYN_FLOOD, 0.99);
-    let is_global_rule = |event: &Value| event["type"] == "create" && event["rule"]["origin"] == "automatic" && event["rule"]["scope"] == "global";
-    assert!(read_events(directory.path(), "site2-server1").iter().any(is_global_rule));
-    assert!(!read_events(directory.path(), "site0-server0").iter().any(is_global_rule));
+    let is_global_rule = |event: &Value| {
+        event["type"] == "create"
+            && event["rule"]["origin"] == "automatic"
+            && event["rule"]["scope"] == "global"
+    };
+    assert!(
+        read_events(directory.path(), "site2-server1")
+            .iter()
+            .any(is_global_rule)
+    );
+    assert!(
+        !read_events(directory.path(), "site0-server0")
+            .iter()
+            .any(is_global_rule)
+    );
 }
 
 #[test]
@@ -65,7 +108,10 @@ fn a_real_flood_is_dropped_at_an_address_that_receives_the_benign_captures() {
     let legitimate = "kind = \"legitimate\"\npps_per_server = 100_000";
     let mut flows = String::new();
     for (file, keys) in [
-        ("floods/pkt.TCP.synflood.spoofed.pcap", "kind = \"flood\"\npps = 10_000_000\nsites = [0]\nstart_s = 12"),
+        (
+            "floods/pkt.TCP.synflood.spoofed.pcap",
+            "kind = \"flood\"\npps = 10_000_000\nsites = [0]\nstart_s = 12",
+        ),
         ("benign/dns-server-nsd.pcapng", legitimate),
         ("benign/mixed-small-flows.pcap", legitimate),
         ("benign/quic-google.pcap", legitimate),
@@ -81,44 +127,92 @@ fn the_promises_hold_through_every_kind_of_fault_under_churn() {
     let churn = "[churn]\noperations_per_site_per_minute = 600\nttl_s = 4\npreloaded_rules = 500\n";
     let faults = [
         format_fault(2, "wipe_disk", &["replicas = \"leader\"", "duration_s = 1"]),
-        format_fault(3, "wipe_disk", &["site = 1", "servers = 0", "duration_s = 1"]),
-        format_fault(8, "restore_old_disk", &["site = 1", "servers = 1", "backup_at_s = 1", "duration_s = 1"]),
+        format_fault(
+            3,
+            "wipe_disk",
+            &["site = 1", "servers = 0", "duration_s = 1"],
+        ),
+        format_fault(
+            8,
+            "restore_old_disk",
+            &[
+                "site = 1",
+                "servers = 1",
+                "backup_at_s = 1",
+                "duration_s = 1",
+            ],
+        ),
         format_fault(9, "pause", &["site = 2", "servers = 2", "duration_s = 4"]),
         format_fault(10, "kill", &["site = 2", "servers = 2", "duration_s = 1"]),
         format_fault(11, "partition", &["site = 0", "duration_s = 4"]),
     ];
     let directory = tempfile::tempdir().unwrap();
-    let report = run_scenario(directory.path(), &[BASE_SCENARIO, SYN_FLOOD, churn, &faults.concat()].concat(), 0);
+    let report = run_scenario(
+        directory.path(),
+        &[BASE_SCENARIO, SYN_FLOOD, churn, &faults.concat()].concat(),
+        0,
+    );
     assert_eq!(report["faults"].as_array().unwrap().len(), faults.len());
-    assert!(report["churn"]["saved_count"].as_u64().unwrap() > 200, "{}", report["churn"]);
+    assert!(
+        report["churn"]["saved_count"].as_u64().unwrap() > 200,
+        "{}",
+        report["churn"]
+    );
     assert!(report["max_live_rule_count"].as_u64().unwrap() > 500);
     for name in ["site1-server0", "site1-server1", "site2-server2"] {
-        let process_count = read_events(directory.path(), name).iter().filter(|event| event["sequence"] == 1).count();
+        let process_count = read_events(directory.path(), name)
+            .iter()
+            .filter(|event| event["sequence"] == 1)
+            .count();
         assert_eq!(process_count, 2, "{name}");
     }
     // The partition keeps the flood's rule from the other sites until it heals.
     let events = read_events(directory.path(), "site1-server2");
-    let rule_event = events.iter().find(|event| event["rule"]["origin"] == "automatic").unwrap();
-    assert!(rule_event["time_unix_ms"].as_u64().unwrap() >= report["start_unix_ms"].as_u64().unwrap() + 15_000);
+    let rule_event = events
+        .iter()
+        .find(|event| event["rule"]["origin"] == "automatic")
+        .unwrap();
+    assert!(
+        rule_event["time_unix_ms"].as_u64().unwrap()
+            >= report["start_unix_ms"].as_u64().unwrap() + 15_000
+    );
 }
 
 #[test]
 fn a_flood_that_is_never_dropped_gives_exit_code_1() {
-    let flood = SYN_FLOOD.replace("198.18.0.1", "203.0.113.1").replace("start_s = 12", "start_s = 0");
+    let flood = SYN_FLOOD
+        .replace("198.18.0.1", "203.0.113.1")
+        .replace("start_s = 12", "start_s = 0");
     let text = BASE_SCENARIO.replace("duration_s = 18", "duration_s = 1") + &flood;
     let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
     let report = run_scenario(tempfile::tempdir().unwrap().path(), &windows_text, 1);
-    assert_eq!(report["floods"][0]["sites"][0].get("time_to_drop_ms"), Some(&Value::Null));
+    assert_eq!(
+        report["floods"][0]["sites"][0].get("time_to_drop_ms"),
+        Some(&Value::Null)
+    );
     assert_eq!(report["violations"][0]["promise"], "P4");
 }
 
 #[test]
 fn the_demo_passes_in_an_empty_directory() {
     let directory = tempfile::tempdir().unwrap();
-    let output = create_command().current_dir(&directory).args(["demo", "--html", "report.html"]).output().unwrap();
+    let output = create_command()
+        .current_dir(&directory)
+        .args(["demo", "--html", "report.html"])
+        .output()
+        .unwrap();
     let text = assert_exit_code(&output, 0);
-    for expected in ["Dashboard: http://127.0.0.1:", "site 0 detects it", "site 1 receives rule", "PASS"] {
+    for expected in [
+        "Dashboard: http://127.0.0.1:",
+        "site 0 detects it",
+        "site 1 receives rule",
+        "PASS",
+    ] {
         assert!(text.contains(expected), "{text}");
     }
-    assert!(fs::read_to_string(directory.path().join("report.html")).unwrap().contains("<svg"));
+    assert!(
+        fs::read_to_string(directory.path().join("report.html"))
+            .unwrap()
+            .contains("<svg")
+    );
 }
