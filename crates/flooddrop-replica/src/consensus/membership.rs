@@ -14,7 +14,6 @@ use crate::types::NodeId;
 const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Below the transport's timeout, so that a leader without a quorum refuses in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
-
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Member {

@@ -184,7 +184,7 @@ impl Member {
         let raft = &self.raft;
         Ok(match request {
             RaftRequest::Append(request) | RaftRequest::Heartbeat(request) => {
-                Response::Append(raft.append_entries(request).await?.map_err(Into::into))
+                Response::Append(raft.append_entries(request).await?.into())
             }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
             RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),

@@ -109,7 +109,7 @@ impl NetStreamAppend<TypeConfig> for Network {
             .map(|request| self.send_request((self.wrap_append)(request)))
             .buffered(MAX_REQUESTS_IN_FLIGHT)
             .map(|result| match result {
-                Ok(Response::Append(result)) => Ok(result.map_err(Into::into)),
+                Ok(Response::Append(result)) => Ok(result.into()),
                 other => Err(convert_failure(other).into()),
             });
         future::ok(results.boxed()).boxed()

@@ -20,6 +20,8 @@ use crate::types::{Entry, LogId, Snapshot, TypeConfig, Vote};
 
 /// An append request ends with the entry that takes its payloads past this size.
 const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 * 1024;
+/// A leader can commit without its own disk, so only this bounds the queue when that disk hangs.
+const MAX_QUEUED_WRITES: usize = 16_384;
 
 #[derive(Clone)]
 pub(crate) struct Store(Arc<Shared>);
@@ -36,8 +38,8 @@ struct Shared {
 struct State {
     image: LogImage,
     bytes_after_snapshot: usize,
-    /// `None` once the store is closed. Raft's limits on entries in flight bound the queue.
-    writer: Option<(mpsc::Sender<WriteRequest>, JoinHandle<()>)>,
+    /// `None` once the store is closed.
+    writer: Option<(mpsc::SyncSender<WriteRequest>, JoinHandle<()>)>,
 }
 
 /// The sizes of the two parts of the log file.
@@ -68,7 +70,12 @@ impl State {
     fn queue_request(&mut self, request: WriteRequest) -> io::Result<()> {
         self.bytes_after_snapshot += request.frames.len();
         let (requests, _) = self.writer.as_ref().ok_or_else(create_closed_error)?;
-        requests.send(request).map_err(|_| create_closed_error())
+        requests.try_send(request).map_err(|error| match error {
+            mpsc::TrySendError::Full(_) => io::Error::other(format!(
+                "the disk has stalled with {MAX_QUEUED_WRITES} writes queued"
+            )),
+            mpsc::TrySendError::Disconnected(_) => create_closed_error(),
+        })
     }
 }
 
@@ -98,7 +105,7 @@ impl Store {
             log_file,
         };
         writer.advance_mark()?;
-        let (sender, receiver) = mpsc::channel();
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_WRITES);
         let thread = thread::Builder::new()
             .name("log-writer".to_owned())
             .spawn(move || writer.serve_requests(&receiver))?;

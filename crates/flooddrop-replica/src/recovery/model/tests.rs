@@ -20,7 +20,6 @@ const REJOIN_MODEL: RejoinModel = RejoinModel {
 const RECOVERY_MODEL: RejoinModel = RejoinModel {
     max_reboots: 1,
     max_recoveries: 1,
-    max_log_length: 4,
     ..REJOIN_MODEL
 };
 
@@ -64,7 +63,7 @@ fn larger_models_are_safe() {
     check_model(
         RejoinModel {
             max_elections: 3,
-            max_log_length: 6,
+            max_log_length: 8,
             ..RECOVERY_MODEL
         },
         PROMOTION,
@@ -73,6 +72,7 @@ fn larger_models_are_safe() {
         RejoinModel {
             max_reboots: 2,
             max_recoveries: 2,
+            max_log_length: 5,
             ..RECOVERY_MODEL
         },
         RECOVERY,
