@@ -100,7 +100,7 @@ impl Default for FleetConfig {
             site_count: 3,
             servers_per_site: 6,
             wan_rtt: Duration::from_millis(200),
-            exchange: ExchangeKind::default(),
+            exchange: ExchangeKind::Combiner,
             policy: Policy {
                 protected_prefixes: traffic::list_protected_prefixes(),
                 threshold_pps: traffic::THRESHOLD_PPS,
