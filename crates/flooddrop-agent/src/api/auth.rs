@@ -14,7 +14,6 @@ use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
 use super::Api;
-use super::body::discard_body;
 use super::error::{ApiError, ApiResult, ErrorCode};
 use super::parameters::Parameters;
 
@@ -61,9 +60,8 @@ pub(super) async fn require_token(
     let is_protected = ["/v1", "/metrics"]
         .iter()
         .any(|prefix| request.uri().path().starts_with(prefix));
-    if is_protected && let Err(error) = check_token(&api, request.headers(), Access::ReadOnly) {
-        discard_body(request.into_body());
-        return Err(error);
+    if is_protected {
+        check_token(&api, request.headers(), Access::ReadOnly)?;
     }
     Ok(next.run(request).await)
 }

@@ -2,12 +2,16 @@
 
 use std::fmt;
 use std::marker::PhantomData;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, Request};
+use bytes::Bytes;
 use futures_util::StreamExt;
+use http_body::{Frame, SizeHint};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -24,7 +28,7 @@ const LARGE_BODY_BYTES: usize = 128 << 10;
 /// The number of large bodies that are read or parsed at a time.
 pub(super) const MAX_LARGE_BODIES: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_mins(1);
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A JSON object, whatever the `Content-Type`.
 pub(super) struct JsonBody<T>(pub(super) T);
@@ -46,7 +50,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Api>> for JsonBody<T>
                 "the request body did not arrive within {READ_TIMEOUT:?}"
             ))
         })?;
-        match result.inspect_err(|_| discard_body(Body::from_stream(chunks)))? {
+        match result? {
             (data, None) => parse_json(&data),
             (data, Some(_permit)) => run_blocking(move || parse_json(&data)).await,
         }
@@ -82,14 +86,46 @@ async fn read_body(
     }
 }
 
-/// Reads the rest of a refused request while its reply is sent. Most clients finish sending before
-/// they read, and would see a reset connection instead of the reply.
-pub(super) fn discard_body(body: Body) {
-    if !body.is_end_stream() {
-        let mut chunks = body.into_data_stream();
-        tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
-            while let Some(Ok(_)) = chunks.next().await {}
-        }));
+/// Middleware that reads the rest of a refused request while its reply is sent. Most clients finish
+/// sending before they read, and would otherwise see a reset connection instead of the reply.
+pub(super) async fn drain_unread_body(request: Request) -> Request {
+    request.map(|body| {
+        if body.is_end_stream() {
+            body
+        } else {
+            Body::new(DrainOnDrop(body))
+        }
+    })
+}
+
+struct DrainOnDrop(Body);
+
+impl HttpBody for DrainOnDrop {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.0).poll_frame(context)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
+
+impl Drop for DrainOnDrop {
+    fn drop(&mut self) {
+        if !self.0.is_end_stream()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let mut chunks = std::mem::take(&mut self.0).into_data_stream();
+            runtime.spawn(timeout(DRAIN_TIMEOUT, async move {
+                while let Some(Ok(_)) = chunks.next().await {}
+            }));
+        }
     }
 }
 

@@ -164,23 +164,22 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/healthz", get(status::check_health))
         .route("/readyz", get(status::check_readiness))
         .merge(assets::build_router())
-        .fallback(async |request| refuse_route(ErrorCode::NotFound, request))
+        .fallback(async |request| refuse_route(ErrorCode::NotFound, &request))
         .method_not_allowed_fallback(async |request| {
-            refuse_route(ErrorCode::MethodNotAllowed, request)
+            refuse_route(ErrorCode::MethodNotAllowed, &request)
         })
         .layer(middleware::from_fn_with_state(
             Arc::clone(&api),
             auth::require_token,
         ))
+        .layer(middleware::map_request(body::drain_unread_body))
         .with_state(api)
 }
 
-fn refuse_route(code: ErrorCode, request: Request) -> ApiError {
-    let error = code.with_message(format!(
+fn refuse_route(code: ErrorCode, request: &Request) -> ApiError {
+    code.with_message(format!(
         "there is no {} {}; /openapi.json lists the requests",
         request.method(),
         request.uri().path()
-    ));
-    body::discard_body(request.into_body());
-    error
+    ))
 }

@@ -1,0 +1,147 @@
+//! A fleet inside the test process.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use flooddrop_agent::{Agent, AgentHandle};
+use flooddrop_config::{
+    AgentConfig, AgentSettings, Emulation, FleetPlan, HostPlan, ProvisionedFleet, ReplicaConfig,
+    SitePlan, provision,
+};
+use flooddrop_core::Policy;
+use flooddrop_replica::Replica;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::client::{Client, wait_until};
+
+pub(crate) struct TestFleet {
+    pub(crate) agents: Vec<Option<AgentHandle>>,
+    pub(crate) configs: Vec<AgentConfig>,
+    pub(crate) provisioned: ProvisionedFleet,
+    replica: Option<Replica>,
+    runtime: Runtime,
+    pub(crate) directory: TempDir,
+}
+
+/// Each host has its own random loopback address, so its ports stay free while it is stopped.
+fn plan_host(directory: &Path, name: String, is_agent: bool) -> HostPlan {
+    let address = Ipv4Addr::new(
+        127,
+        rand::random_range(1..255),
+        rand::random(),
+        rand::random_range(1..255),
+    );
+    let first_port = rand::random_range(2000..10_000);
+    let [peer_address, api_address, sflow_address] =
+        [0, 1, 2].map(|offset| SocketAddr::from((address, first_port + offset)));
+    HostPlan {
+        agent: is_agent.then(|| AgentSettings {
+            sflow_address,
+            ..AgentSettings::default()
+        }),
+        peer_address,
+        api_address,
+        data_directory: directory.join("data").join(&name),
+        runtime_directory: directory.join("run").join(&name),
+        emulation: Emulation::default(),
+        name,
+    }
+}
+
+impl TestFleet {
+    /// Provisions sites with `server_counts` agents, and one replica at a site of its own.
+    pub(crate) fn provision_sites(server_counts: &[usize]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let plan_site = |(site, server_count): (usize, &usize)| SitePlan {
+            name: format!("site{site}"),
+            hosts: (0..*server_count)
+                .map(|server| {
+                    plan_host(directory.path(), format!("site{site}-server{server}"), true)
+                })
+                .collect(),
+        };
+        let mut sites: Vec<_> = server_counts.iter().enumerate().map(plan_site).collect();
+        sites.push(SitePlan {
+            name: "core".to_owned(),
+            hosts: vec![plan_host(directory.path(), "replica0".to_owned(), false)],
+        });
+        let policy = Policy {
+            protected_prefixes: vec!["198.18.0.0/15".parse().unwrap()],
+            ..Policy::default()
+        };
+        let provisioned = provision(
+            &FleetPlan {
+                policy,
+                sites,
+                is_local: true,
+                ..FleetPlan::default()
+            },
+            directory.path(),
+        )
+        .unwrap();
+        let agent_hosts = provisioned.hosts.split_last().unwrap().1;
+        Self {
+            agents: agent_hosts.iter().map(|_| None).collect(),
+            configs: agent_hosts
+                .iter()
+                .map(|host| AgentConfig::load(&host.config_file).unwrap())
+                .collect(),
+            provisioned,
+            replica: None,
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(2)
+                .enable_all()
+                .build()
+                .unwrap(),
+            directory,
+        }
+    }
+
+    pub(crate) fn start_sites(server_counts: &[usize]) -> Self {
+        Self::provision_sites(server_counts).start_nodes()
+    }
+
+    pub(crate) fn start_nodes(mut self) -> Self {
+        self.start_replica();
+        (0..self.agents.len()).for_each(|index| self.restart_agent(index));
+        for agent in self.agents.iter().flatten() {
+            wait_until("the agent is ready and knows its site", || {
+                let status = agent.get_status().unwrap();
+                let server_count = self
+                    .configs
+                    .iter()
+                    .filter(|config| config.site_name == status.site_name)
+                    .count();
+                status.ready && status.site_status.totals.log_connected_count == server_count as u64
+            });
+        }
+        self
+    }
+
+    pub(crate) fn start_replica(&mut self) {
+        let config =
+            ReplicaConfig::load(&self.provisioned.hosts.last().unwrap().config_file).unwrap();
+        self.replica = Some(self.runtime.block_on(Replica::start(config)).unwrap());
+    }
+
+    pub(crate) fn stop_replica(&mut self) {
+        self.runtime
+            .block_on(self.replica.take().unwrap().shut_down())
+            .unwrap();
+    }
+
+    pub(crate) fn stop_agent(&mut self, index: usize) {
+        self.agents[index] = None;
+    }
+
+    pub(crate) fn restart_agent(&mut self, index: usize) {
+        self.stop_agent(index);
+        self.agents[index] = Some(Agent::start(self.configs[index].clone()).unwrap());
+    }
+
+    /// Returns a client of agent `index`, with the operator's token.
+    pub(crate) fn create_client(&self, index: usize) -> Client {
+        Client::new(self.configs[index].node.get_api_url()).with_token(&self.provisioned.token)
+    }
+}

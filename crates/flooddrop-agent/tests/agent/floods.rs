@@ -1,0 +1,183 @@
+//! From samples to a rule, an attack report and a webhook, and back through a withdrawal.
+
+use std::net::{Ipv4Addr, UdpSocket};
+use std::sync::mpsc;
+
+use flooddrop_config::WebhookUrl;
+use flooddrop_core::{PacketHeader, Verdict};
+use flooddrop_traffic::capture::read_capture;
+use flooddrop_traffic::sflow::{FlowSample, encode_datagram};
+use serde_json::{Value, json};
+
+use crate::client::{build_drop_rule, collect_values, wait_until};
+use crate::fleet::TestFleet;
+
+/// Returns a packet of an NTP reflection flood, which needs no baseline.
+fn build_flood_header(index: u32) -> PacketHeader {
+    let scrambled = index.wrapping_mul(0x9e37_79b9);
+    let fields = json!({
+        "dst_addr": "198.18.0.1", "src_addr": Ipv4Addr::from_bits(scrambled), "protocol": "udp",
+        "src_port": 123, "dst_port": 1024 + scrambled % 60_000, "length": 468, "ttl": 50,
+    });
+    serde_json::from_value(fields).unwrap()
+}
+
+fn start_webhook_receiver(
+    runtime: &tokio::runtime::Runtime,
+) -> (WebhookUrl, mpsc::Receiver<Value>) {
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let url = format!("http://{}/hook", listener.local_addr().unwrap());
+    let (sender, notifications) = mpsc::channel();
+    let router =
+        axum::Router::new().fallback(async move |axum::Json(body)| sender.send(body).unwrap());
+    runtime.spawn(axum::serve(listener, router).into_future());
+    (url.try_into().unwrap(), notifications)
+}
+
+#[test]
+fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap();
+    let (webhook_url, notifications) = start_webhook_receiver(&runtime);
+    let mut fleet = TestFleet::provision_sites(&[3, 1]);
+    for config in &mut fleet.configs {
+        config.agent.webhook_url = Some(webhook_url.clone());
+    }
+    let mut fleet = fleet.start_nodes();
+    let (local, remote) = (fleet.create_client(0), fleet.create_client(3));
+    assert!(local.has_alert("no_data_plane"));
+    let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");
+    worker.set_packet_weight(1000);
+    let mut headers = (0..).map(build_flood_header);
+    wait_until("the flood is dropped and known at the other site", || {
+        let mut verdicts = [Verdict::Pass; 400];
+        worker.classify(
+            &headers.by_ref().take(verdicts.len()).collect::<Vec<_>>(),
+            &mut verdicts,
+        );
+        verdicts[0] == Verdict::Drop
+            && remote.get_json("/v1/attacks")["attacks"][0]["status"] == "mitigated"
+    });
+    assert_eq!(
+        local.get_json("/v1/status")["data_planes"],
+        json!(["queue 0"])
+    );
+    assert!(local.read_metric("flooddrop_packets_total{verdict=\"drop\"}") > 0);
+    drop(worker);
+    assert!(local.has_alert("no_data_plane"));
+
+    let mut received = Vec::new();
+    wait_until("the end of the attack is announced", || {
+        received.extend(notifications.try_iter());
+        received.len() >= 2 && local.get_json("/v1/status")["attack_count"] == 0
+    });
+    let attack_path = format!(
+        "/v1/attacks/{}",
+        received[0]["attack"]["id"].as_str().unwrap()
+    );
+    let capture_path = fleet.directory.path().join("evidence.pcap");
+    std::fs::write(
+        &capture_path,
+        remote
+            .send_request("GET", &format!("{attack_path}/pcap"), "")
+            .body,
+    )
+    .unwrap();
+    assert_eq!(
+        read_capture(&capture_path).unwrap().packets[0]
+            .header
+            .src_port,
+        123
+    );
+
+    fleet.restart_agent(0);
+    let local = fleet.create_client(0);
+    wait_until("the attack is listed after the restart", || {
+        local.get_json("/v1/attacks?site=0&active=false")["attacks"][0]["victim"] == "198.18.0.1"
+    });
+    received.extend(notifications.try_iter());
+    assert_eq!(
+        collect_values(&received.into(), "type"),
+        ["attack_started", "attack_ended"]
+    );
+}
+
+#[test]
+fn sflow_flood_gets_a_rule_whose_withdrawal_is_a_suppression() {
+    let mut fleet = TestFleet::provision_sites(&[1]);
+    fleet.configs[0].agent.sflow_exporters = vec!["127.0.0.2".parse().unwrap()];
+    let fleet = fleet.start_nodes();
+    let (client, sflow_address) = (fleet.create_client(0), fleet.configs[0].agent.sflow_address);
+    let [exporter, other_sender] =
+        ["127.0.0.2:0", "127.0.0.3:0"].map(|address| UdpSocket::bind(address).unwrap());
+    let mut samples = (0..).map(|index| FlowSample {
+        header: build_flood_header(index),
+        sampling_rate: 2000,
+    });
+    let mut send_samples = |socket: &UdpSocket| {
+        let datagram = encode_datagram(
+            [127, 0, 0, 2].into(),
+            0,
+            &samples.by_ref().take(200).collect::<Vec<_>>(),
+        );
+        socket.send_to(&datagram, sflow_address).unwrap();
+    };
+    send_samples(&other_sender);
+    exporter.send_to(b"not sFlow", sflow_address).unwrap();
+    wait_until("the malformed datagram is counted", || {
+        client.read_metric("flooddrop_sflow_malformed_datagrams_total") == 1
+    });
+    assert_eq!(
+        client.read_metric("flooddrop_sflow_refused_datagrams_total"),
+        1
+    );
+    assert_eq!(client.read_metric("flooddrop_samples_received_total"), 0);
+
+    let packet = json!(build_flood_header(1));
+    wait_until("the flood is dropped", || {
+        send_samples(&exporter);
+        client.explain_packet(&packet)["verdict"] == "drop"
+    });
+    assert_eq!(
+        collect_values(&client.get_json("/v1/status")["sample_sources"], "name"),
+        ["127.0.0.2"]
+    );
+    let estimate = client
+        .send_request(
+            "POST",
+            "/v1/rules/dry-run",
+            &build_drop_rule("198.18.0.0/24"),
+        )
+        .expect_status(200);
+    assert!(estimate["matched_pps"].as_u64().unwrap() > 0);
+    let rule = &client.get_json("/v1/rules?scope=local")["rules"][0];
+    assert_eq!(
+        [&rule["origin"], &rule["evidence"]["victim"]],
+        ["automatic", "198.18.0.1"]
+    );
+
+    let id = rule["id"].as_str().unwrap();
+    assert_eq!(
+        client
+            .send_request("DELETE", &format!("/v1/rules/{id}"), "")
+            .expect_status(200)["id"],
+        id
+    );
+    assert_eq!(client.explain_packet(&packet)["reason"], "no_rule");
+    assert_eq!(
+        collect_values(&client.get_json("/v1/suppressions")["suppressions"], "id"),
+        [id]
+    );
+    client
+        .send_request("DELETE", &format!("/v1/suppressions/{id}"), "")
+        .expect_status(200);
+    assert_eq!(
+        client.get_json("/v1/suppressions")["suppressions"],
+        json!([])
+    );
+}

@@ -1,0 +1,10 @@
+//! Agents and a replica on real sockets and disks, driven through the HTTP API.
+
+mod client;
+mod controls;
+mod fleet;
+mod floods;
+mod requests;
+mod rules;
+mod status;
+mod storage;

@@ -1,0 +1,64 @@
+//! The fleet as one server reports it.
+
+use flooddrop_agent::Agent;
+use serde_json::json;
+
+use crate::client::{collect_values, wait_until};
+use crate::fleet::TestFleet;
+
+#[test]
+fn fleet_status_names_missing_servers_and_unreachable_sites() {
+    let mut fleet = TestFleet::start_sites(&[1, 3, 1]);
+    let client = fleet.create_client(0);
+    wait_until("all servers are current", || {
+        client.get_json("/v1/fleet")["current_count"] == 5
+    });
+    let summary = client.get_json("/v1/fleet");
+    assert_eq!(
+        collect_values(&summary["sites"], "name"),
+        ["site0", "site1", "site2"]
+    );
+    assert_eq!(collect_values(&summary["replicas"], "name"), ["replica0"]);
+    wait_until("the replica leads", || {
+        client.get_json("/v1/fleet")["replicas"][0]["is_leader"] == true
+    });
+
+    for index in [1, 2, 4] {
+        fleet.stop_agent(index);
+    }
+    wait_until("the failures are reported", || {
+        let sites = &client.get_json("/v1/fleet")["sites"];
+        sites[1]["missing_servers"] == json!(["site1-server0", "site1-server1"])
+            && sites[2]["reachable"] == false
+    });
+    assert_eq!(
+        client.get_json("/v1/attacks")["unreachable_sites"],
+        json!(["site2"])
+    );
+    assert_eq!(
+        collect_values(
+            &client.get_json("/v1/fleet/sites/SITE1")["servers"],
+            "reachable"
+        ),
+        [false, false, true]
+    );
+
+    fleet.restart_agent(4);
+    wait_until("the site is reachable again", || {
+        client.get_json("/v1/fleet")["unreachable_site_count"] == 0
+    });
+}
+
+#[test]
+fn second_agent_with_the_same_configuration_does_not_start() {
+    let mut fleet = TestFleet::provision_sites(&[1]);
+    fleet.restart_agent(0);
+    let error = Agent::start(fleet.configs[0].clone()).err().unwrap();
+    assert_eq!(
+        error.to_string(),
+        format!(
+            "cannot bind node.api_address = \"{}\": address in use",
+            fleet.configs[0].node.api_address
+        )
+    );
+}
