@@ -5,12 +5,14 @@ mod fastnetmon;
 mod fleet;
 mod process;
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use clap::builder::RangedU64ValueParser;
 use flooddrop_core::PacketHeader;
+use flooddrop_traffic::sflow::{FlowSample, decode_datagram, encode_datagram};
 use flooddrop_traffic::{Flow, FlowGenerator, ScenarioContext, parse_flows};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -176,8 +178,24 @@ fn create_source(flow: &Flow, sampling_rate: u32) -> Source {
     )
 }
 
+/// Returns fresh headers as a frame carries them: a packet too short for a payload has none.
 fn draw_checked_headers(flow: &Flow) -> impl Iterator<Item = PacketHeader> {
-    FlowGenerator::new(flow, CHECKED_STREAM).take(CHECKED_HEADER_COUNT)
+    FlowGenerator::new(flow, CHECKED_STREAM)
+        .take(CHECKED_HEADER_COUNT)
+        .map(|header| {
+            let datagram = encode_datagram(
+                Ipv4Addr::LOCALHOST.into(),
+                0,
+                &[FlowSample {
+                    header,
+                    sampling_rate: 1,
+                }],
+            );
+            decode_datagram(&datagram)
+                .expect("an encoded datagram decodes")
+                .samples[0]
+                .header
+        })
 }
 
 fn report_case(threshold_multiple: f64, times_ms: &[[Option<f64>; 2]]) -> Value {
