@@ -8,17 +8,21 @@ use serde::{Deserialize, Serialize};
 /// A secret that the servers of a site share.
 pub type SiteKey = [u8; 32];
 
-/// How summaries travel. `journal/site-exchange.md` compares the alternatives.
+/// How summaries travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExchangeKind {
-    /// Every server sends its summary to every other server.
-    #[default]
-    Mesh,
     /// One rotating combiner merges each round; the next in rank takes over if it is silent.
+    #[default]
     Combiner,
-    /// Two rotating combiners merge each round.
+    /// Two rotating combiners merge each round, so a round seldom waits for a takeover. Not the
+    /// default because twice the datagrams halve the rate of rounds, which costs more time than it
+    /// saves. Use it where servers often stall. See `journal/site-exchange.md`.
     DualCombiner,
+    /// Every server sends its summary to every other every 100 ms: one hop, and no takeover. Not the
+    /// default because its chatter is quadratic. Use it as the reference in measurements. See
+    /// `journal/site-exchange.md`.
+    Mesh,
 }
 
 /// The parameters of one server's [`Site`](crate::Site).
