@@ -19,9 +19,9 @@ const RELAY_AND_STANDBY_COUNT: usize = 4;
 const MAX_CANDIDATE_PEERS: usize = 8;
 /// How long the site is isolated before [`MAX_CANDIDATE_PEERS`] servers try the replicas.
 const FIRST_ESCALATION_DELAY: Duration = Duration::from_millis(200);
-/// How long before the remaining servers start to, one rank after another.
+/// How long before each remaining server probes one replica at a time.
 const LAST_ESCALATION_DELAY: Duration = Duration::from_millis(1500);
-const ESCALATION_DELAY_PER_RANK: Duration = Duration::from_millis(10);
+const PROBE_DURATION_MS: u128 = 2500;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Topology {
@@ -81,20 +81,23 @@ impl Topology {
         has_relay: bool,
         isolation: Duration,
     ) -> impl Iterator<Item = &Endpoint> {
-        let own_delay = ESCALATION_DELAY_PER_RANK.mul_f64(self.own_rank as f64);
-        let (peer_count, direct_count) = if isolation >= LAST_ESCALATION_DELAY + own_delay {
-            (MAX_CANDIDATE_PEERS, usize::MAX)
-        } else if isolation >= FIRST_ESCALATION_DELAY {
+        let (peer_count, direct_count) = if isolation >= FIRST_ESCALATION_DELAY {
             (MAX_CANDIDATE_PEERS, MAX_CANDIDATE_PEERS)
         } else if has_relay {
             (RELAY_COUNT, RELAY_AND_STANDBY_COUNT)
         } else {
             (RELAY_AND_STANDBY_COUNT, RELAY_AND_STANDBY_COUNT)
         };
-        let replicas = self
-            .replicas
-            .iter()
-            .filter(move |_| self.own_rank < direct_count);
+        let probed_index = isolation
+            .checked_sub(LAST_ESCALATION_DELAY)
+            .and_then(|elapsed| {
+                (elapsed.as_millis() / PROBE_DURATION_MS + self.own_rank as u128)
+                    .checked_rem(self.replicas.len() as u128)
+            });
+        let replicas = (0..)
+            .zip(&self.replicas)
+            .filter(move |(index, _)| self.own_rank < direct_count || probed_index == Some(*index))
+            .map(|(_, replica)| replica);
         self.candidates
             .iter()
             .take(peer_count)

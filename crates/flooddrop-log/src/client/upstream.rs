@@ -37,10 +37,9 @@ pub(super) struct Upstream {
     pub(super) is_subscribed: bool,
     /// When the client's topology last included this upstream.
     pub(super) last_required_at: MonotonicTime,
-
     last_progress_at: MonotonicTime,
-    /// The duration of the handshake, which bounds the round trip.
-    handshake_duration: Duration,
+    /// The duration of the handshake, once complete. It bounds the round trip.
+    pub(super) handshake_duration: Option<Duration>,
     last_heard_at: MonotonicTime,
     subscribed_at: MonotonicTime,
     next_keepalive_at: MonotonicTime,
@@ -59,9 +58,8 @@ impl Upstream {
             diverged_from: None,
             is_subscribed: false,
             last_required_at: now,
-
             last_progress_at: now,
-            handshake_duration: Duration::ZERO,
+            handshake_duration: None,
             last_heard_at: now,
             subscribed_at: now,
             next_keepalive_at: now + KEEPALIVE_INTERVAL,
@@ -86,7 +84,7 @@ impl Upstream {
     }
 
     pub(super) fn handle_connected(&mut self, now: MonotonicTime) {
-        self.handshake_duration = now - self.last_heard_at;
+        self.handshake_duration = Some(now - self.last_heard_at);
         self.last_heard_at = now;
     }
 
@@ -129,7 +127,8 @@ impl Upstream {
         if self.is_silent {
             MonotonicTime::MAX
         } else if self.is_subscribed {
-            let response_deadline = self.subscribed_at + self.handshake_duration + RESPONSE_TIMEOUT;
+            let response_deadline =
+                self.subscribed_at + self.handshake_duration.unwrap_or_default() + RESPONSE_TIMEOUT;
             if self.last_heard_at <= self.subscribed_at {
                 response_deadline.min(standby_deadline)
             } else {

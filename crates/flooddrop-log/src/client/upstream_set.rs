@@ -15,6 +15,10 @@ use crate::message::{Access, RequestMessage, SubscriberMessage};
 /// Lets a starting server reach its relay before it asks another peer for the same snapshot.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(150);
 
+/// A server that has just started does not count as isolated for this long.
+const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// A connection that leads to the leader, and its route generation.
 pub(super) type Route = (ConnectionId, u64);
 
@@ -261,7 +265,6 @@ impl UpstreamSet {
 
     /// Opens the connections that the topology requires, and closes those that it no longer does.
     pub(super) fn update_connections(&mut self, now: MonotonicTime, state: &LogState) {
-        const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
         let mut peers = self
             .upstreams
             .iter()
@@ -277,7 +280,12 @@ impl UpstreamSet {
             });
         let is_isolated =
             direct_access == Access::None && peers.all(|peer| peer.get_access() == Access::None);
-        self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
+        let isolation_start = if self.opened_connection_count == 0 {
+            now + FIRST_CONNECTION_TIMEOUT
+        } else {
+            now
+        };
+        self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(isolation_start));
         let isolation = now - self.isolated_since.unwrap_or(now);
         // A server that streams from one replica needs the others at a change of leader.
         let is_direct = self.get_selected().is_some_and(Upstream::is_replica);
@@ -308,7 +316,10 @@ impl UpstreamSet {
             }
         }
         self.close_connections(now, |upstream| {
-            !upstream.is_subscribed && now - upstream.last_required_at >= UNUSED_CONNECTION_TIMEOUT
+            let timeout = upstream
+                .handshake_duration
+                .map_or(Duration::ZERO, |_| UNUSED_CONNECTION_TIMEOUT);
+            !upstream.is_subscribed && now - upstream.last_required_at > timeout
         });
     }
 }
