@@ -41,7 +41,11 @@ impl TlsConfigs {
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds in seconds"
         )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(rustls::crypto::CryptoProvider {
+            // The default prefers P-384, which costs milliseconds; see journal/fan-out.md.
+            kx_groups: vec![rustls::crypto::ring::kx_group::X25519],
+            ..rustls::crypto::ring::default_provider()
+        });
         let versions = [&rustls::version::TLS13];
 
         let server_builder = ServerConfig::builder_with_provider(provider.clone())
