@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use flooddrop_core::{Role, ServerId, SiteId};
+use flooddrop_core::{RequestKey, Role, ServerId, SiteId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -45,6 +45,11 @@ pub(crate) struct KeyGeneration {
     certificates: BTreeMap<String, HostCertificate>,
 }
 
+/// P-256, because `ring` verifies rcgen's default, P-384, over ten times more slowly.
+fn generate_key_pair() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn build_authority_params(number: u32) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -57,7 +62,7 @@ fn build_authority_params(number: u32) -> CertificateParams {
 
 impl KeyGeneration {
     fn generate(number: u32) -> Result<Self, rcgen::Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key_pair()?;
         Ok(Self {
             number,
             authority_pem: build_authority_params(number).self_signed(&key)?.pem(),
@@ -84,7 +89,7 @@ impl KeyGeneration {
         if existing.is_none_or(|certificate| certificate.names != names) {
             let key = match existing {
                 Some(certificate) => KeyPair::from_pem(&certificate.private_key_pem)?,
-                None => KeyPair::generate()?,
+                None => generate_key_pair()?,
             };
             let issuer = Issuer::new(
                 build_authority_params(self.number),
@@ -214,6 +219,10 @@ impl Authority {
                     derive_keys(&|keys| Key(blake3::keyed_hash(&keys.site_secret.0, &site).into()))
                 }
                 Role::Replica => Vec::new(),
+            },
+            request_keys: match node.identity.role {
+                Role::Agent => Vec::new(),
+                Role::Replica => derive_keys(&|keys| Key(RequestKey::from_token(&keys.token).0)),
             },
             token_hashes: TokenHashes {
                 operator: derive_keys(&|keys| TokenHashes::hash_token(&keys.token)),

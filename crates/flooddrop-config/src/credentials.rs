@@ -72,6 +72,8 @@ pub struct Credentials {
     pub private_key_pem: String,
     /// The keys of site datagrams. The first signs, and all verify. A replica has none.
     pub site_keys: Vec<Key>,
+    /// The [`flooddrop_core::RequestKey`] of each operator token. An agent has none.
+    pub request_keys: Vec<Key>,
     /// The valid API tokens.
     pub token_hashes: TokenHashes,
 }

@@ -36,5 +36,5 @@ pub use machine::{
 };
 pub use request::{Effect, Operation, Outcome, Proposal, Refusal, RefusalKind, Reply, RuleSpec};
 pub use rule_table::RuleTable;
-pub use server::{LogServer, ServerConfig, ServerStatistics, TokenVerifier};
+pub use server::{LogServer, ServerConfig, ServerStatistics};
 pub use state::{AppliedRecord, LogState, RecordError};

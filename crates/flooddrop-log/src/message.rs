@@ -1,7 +1,5 @@
 //! The frames of the Log service. Replicas and relays speak the same protocol to their subscribers.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +47,8 @@ pub(crate) enum SubscriberMessage {
 pub(crate) struct RequestMessage {
     /// A relay's inbound connection. The reply echoes it, so the relay keeps no state per request.
     pub(crate) relay_connection: Option<u64>,
-    pub(crate) token: Option<Arc<str>>,
+    /// Authenticates the encoded `submission` under the operator's [`flooddrop_core::RequestKey`].
+    pub(crate) authentication_code: Option<[u8; 32]>,
     pub(crate) submission: Submission,
 }
 

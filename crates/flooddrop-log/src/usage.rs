@@ -1,5 +1,6 @@
 //! The bound on a class of unanswered requests.
 
+use crate::request::Priority;
 use crate::{Refusal, RefusalKind};
 
 const MAX_PENDING_BYTES: usize = 32 << 20;
@@ -16,8 +17,13 @@ impl Usage {
         &mut self,
         location: &str,
         byte_count: usize,
-        max_request_count: usize,
+        priority: Priority,
     ) -> Result<(), Refusal> {
+        let max_request_count = match priority {
+            Priority::Urgent => 131_072,
+            Priority::Automatic => 8192,
+            Priority::Routine => 24_576,
+        };
         if self.request_count >= max_request_count
             || self.byte_count + byte_count > MAX_PENDING_BYTES
         {

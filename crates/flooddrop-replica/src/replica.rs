@@ -28,6 +28,7 @@ const MAX_WORKER_THREADS: usize = 8;
 pub(crate) struct ReplicaContext {
     pub(crate) config: ReplicaConfig,
     pub(crate) token_hashes: TokenHashes,
+    pub(crate) request_keys: Vec<flooddrop_config::Key>,
     pub(crate) network: Network,
     pub(crate) peers: Peers,
     pub(crate) disk: Arc<dyn Disk>,
@@ -104,6 +105,7 @@ impl Replica {
         let context = Arc::new(ReplicaContext {
             config,
             token_hashes: credentials.token_hashes,
+            request_keys: credentials.request_keys,
             network,
             peers: peers.clone(),
             disk,

@@ -5,8 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use flooddrop_config::Access;
-use flooddrop_core::{Action, MonotonicTime};
+use flooddrop_core::{Action, MonotonicTime, RequestKey};
 use flooddrop_log::{Genesis, LogServer, RuleSpec, ServerConfig, StateMachine};
 use flooddrop_net::{Connection, LinkDriver, Service};
 use futures_util::StreamExt;
@@ -75,7 +74,6 @@ fn build_server_config(context: &ReplicaContext) -> ServerConfig {
         confirm_broad: true,
         ..RuleSpec::new(Action::Allow, matcher.clone())
     });
-    let token_hashes = context.token_hashes.clone();
     ServerConfig {
         genesis: Genesis {
             log_id: rand::random(),
@@ -83,9 +81,11 @@ fn build_server_config(context: &ReplicaContext) -> ServerConfig {
             rules: rules.collect(),
         },
         start_unix_ms: config.node.emulation.read_unix_ms(),
-        verify_token: Arc::new(move |token| {
-            token_hashes.get_access(token) == Some(Access::Operator)
-        }),
+        request_keys: context
+            .request_keys
+            .iter()
+            .map(|key| RequestKey(key.0))
+            .collect(),
         history_bytes: ServerConfig::DEFAULT_HISTORY_BYTES,
     }
 }

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Author, MonotonicTime, PeerIdentity, Revision};
+use flooddrop_core::{Author, MonotonicTime, PeerIdentity, RequestKey, Revision};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::upstream_set::{Route, UpstreamSet};
+use crate::format::encode;
 use crate::message::{ReplyMessage, RequestMessage};
 use crate::request::Priority;
 use crate::usage::Usage;
@@ -17,14 +18,13 @@ use crate::{Cursor, LogState, Operation, Outcome, Refusal, RefusalKind, Reply, S
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
 /// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
 pub const MAX_OPERATION_BYTES: usize = 24 << 20;
-const MAX_PENDING_REQUESTS_PER_PRIORITY: usize = 32_768;
 
 /// An operation, and what the API client sent with it.
 #[derive(Clone)]
 pub struct Request {
     /// What to do.
     pub operation: Operation,
-    /// The bearer token, which the leader checks.
+    /// The bearer token. It stays on this server, and the leader checks a code derived from it.
     pub token: Option<Arc<str>>,
     /// Makes a repetition through any agent return the first outcome.
     pub idempotency_key: Option<String>,
@@ -61,7 +61,8 @@ impl std::fmt::Debug for Request {
 pub struct RequestId(pub u64);
 
 struct PendingRequest {
-    message: RequestMessage,
+    submission: Submission,
+    key: Option<RequestKey>,
     priority: Priority,
     deadline: MonotonicTime,
     /// An operator's request takes the position seen at its first transmission, because the log
@@ -145,23 +146,19 @@ impl PendingRequests {
             )));
         }
         let priority = operation.get_priority();
-        self.usage.entry(priority).or_default().add_request(
-            "this agent",
-            byte_count,
-            MAX_PENDING_REQUESTS_PER_PRIORITY,
-        )?;
+        self.usage
+            .entry(priority)
+            .or_default()
+            .add_request("this agent", byte_count, priority)?;
         let needs_current_position =
             operation.needs_operator_token() && !matches!(operation, Operation::AdoptLog { .. });
         self.unsent.insert((needs_current_position, id));
-        let message = RequestMessage {
-            relay_connection: None,
-            token,
-            submission,
-        };
+        let key = token.map(|token| RequestKey::from_token(&token));
         self.requests.insert(
             id,
             PendingRequest {
-                message,
+                submission,
+                key,
                 priority,
                 deadline: now + REQUEST_TIMEOUT,
                 needs_current_position,
@@ -196,12 +193,19 @@ impl PendingRequests {
         {
             self.unsent.pop_first();
             if let Some(state) = current_state.filter(|_| needs_current_position) {
-                let submission = &mut request.message.submission;
+                let submission = &mut request.submission;
                 (submission.seen_cursor, submission.seen_time_ms) =
                     (state.cursor(), state.time_ms());
                 request.needs_current_position = false;
             }
-            upstreams.send_request(route.0, request.message.clone());
+            let message = RequestMessage {
+                relay_connection: None,
+                authentication_code: request
+                    .key
+                    .map(|key| key.compute_code(&encode(&request.submission))),
+                submission: request.submission.clone(),
+            };
+            upstreams.send_request(route.0, message);
         }
     }
 
@@ -262,7 +266,7 @@ impl PendingRequests {
         self.unsent.remove(&(request.needs_current_position, id));
         self.usage
             .get_mut(&request.priority)?
-            .remove_request(request.message.submission.estimate_encoded_bytes());
+            .remove_request(request.submission.estimate_encoded_bytes());
         self.saved.remove(&(request.outcome?.revision, id));
         request.outcome
     }

@@ -67,16 +67,12 @@ impl Admission {
             original.addresses.truncate(MAX_REPLY_ADDRESSES);
             return Ok(());
         }
-        let (site, max_request_count) = match priority {
-            Priority::Urgent => (None, 131_072),
-            Priority::Automatic => (Some(submission.author.site), 4096),
-            Priority::Routine => (None, 24_576),
-        };
+        let site = (priority == Priority::Automatic).then_some(submission.author.site);
         let (usage_key, byte_count) = ((priority, site), submission.operation.len());
         self.usage.entry(usage_key).or_default().add_request(
             "the rule log's leader",
             byte_count,
-            max_request_count,
+            priority,
         )?;
         self.pending.insert(
             submission.request_id,

@@ -4,17 +4,16 @@ mod admission;
 mod pacer;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{LinkCommand, LinkEvent, MonotonicTime, PeerIdentity};
+use flooddrop_core::{LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey};
 use serde::Serialize;
 
 use self::admission::{Admission, ReplyAddress};
 use self::pacer::{Pacer, TICK_INTERVAL};
 use crate::feed::Feed;
-use crate::format::decode;
+use crate::format::{decode, encode};
 use crate::message::{Access, Advertisement, ReplyMessage, RequestMessage};
 use crate::{
     Command, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation, Refusal,
@@ -29,9 +28,6 @@ const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest operation that is decoded without the operator's token.
 const MAX_PROPOSAL_BYTES: usize = 16 << 10;
 
-/// Returns whether a bearer token is the operator's, with write access.
-pub type TokenVerifier = Arc<dyn Fn(&str) -> bool + Send + Sync>;
-
 /// The settings of a [`LogServer`].
 #[derive(Clone)]
 pub struct ServerConfig {
@@ -39,8 +35,8 @@ pub struct ServerConfig {
     pub genesis: Genesis,
     /// The wall-clock time at the server's creation. Only an empty log uses it.
     pub start_unix_ms: u64,
-    /// Checks the token of each operator's request.
-    pub verify_token: TokenVerifier,
+    /// The keys of the valid operator tokens.
+    pub request_keys: Vec<RequestKey>,
     /// The memory for recent batches; normally [`Self::DEFAULT_HISTORY_BYTES`].
     pub history_bytes: usize,
 }
@@ -172,7 +168,7 @@ impl LogServer {
         request: RequestMessage,
     ) -> Result<(), Refusal> {
         let RequestMessage {
-            token,
+            authentication_code,
             mut submission,
             ..
         } = request;
@@ -183,7 +179,13 @@ impl LogServer {
             submission.author.server = peer.server;
         }
         self.machine.check_author(&submission.author)?;
-        let is_operator = token.is_some_and(|token| (self.config.verify_token)(&token));
+        let is_operator = authentication_code.is_some_and(|code| {
+            let message = encode(&submission);
+            self.config
+                .request_keys
+                .iter()
+                .any(|key| key.verify_code(&message, &code))
+        });
         let operation = (is_operator || submission.operation.len() <= MAX_PROPOSAL_BYTES)
             .then(|| decode::<Operation>(&submission.operation))
             .transpose()?

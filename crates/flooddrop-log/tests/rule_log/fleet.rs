@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    Endpoint, MonotonicTime, PeerIdentity, Role, RuleId, ServerId, SiteId, rank_servers,
+    Endpoint, MonotonicTime, PeerIdentity, RequestKey, Role, RuleId, ServerId, SiteId, rank_servers,
 };
 use flooddrop_log::{
     Change, ClientConfig, ClientEvent, Cursor, Genesis, LogClient, LogServer, LogState, Operation,
@@ -160,7 +159,7 @@ impl Fleet {
         let config = ServerConfig {
             genesis: genesis.clone(),
             start_unix_ms: START_UNIX_MS,
-            verify_token: Arc::new(|token| token == OPERATOR_TOKEN),
+            request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
             history_bytes: self.history_bytes,
         };
         self.replicas.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flooddrop_log::{Operation, RefusalKind, Request};
 
 use crate::fixture::*;
-use crate::fleet::{Fleet, build_replica_endpoint, get_agent_id};
+use crate::fleet::{Fleet, OPERATOR_TOKEN, build_replica_endpoint, get_agent_id};
 
 #[test]
 fn an_agent_without_the_token_can_only_propose() {
@@ -148,4 +148,34 @@ fn overload_is_refused_and_delays_no_withdrawal_or_proposal() {
                 .all(|refusal| refusal.kind == RefusalKind::Overloaded)
     );
     assert_eq!(fleet.leader_state().rules().len(), 70_001 - refusals.len());
+}
+
+#[test]
+fn a_relay_sees_no_token_and_cannot_alter_a_request() {
+    let mut fleet = Fleet::start(1, 6);
+    fleet.network.corrupt_frame = Some(Box::new(|frame| {
+        let find_text = |text: &str| {
+            frame
+                .windows(text.len())
+                .position(|window| window == text.as_bytes())
+        };
+        assert_eq!(find_text(OPERATOR_TOKEN), None);
+        let mut altered = frame.to_vec();
+        if let Some(index) = find_text("original reason") {
+            altered[index] = b'O';
+        }
+        altered.into()
+    }));
+    let index = fleet.rank_agents(0)[5];
+    let request = Request {
+        token: Some(OPERATOR_TOKEN.into()),
+        reason: Some("original reason".into()),
+        ..build_create(1).into()
+    };
+    let id = fleet.agents[index].client.submit(fleet.now, request);
+    assert_eq!(
+        get_refusal_kind(fleet.wait_for_reply(index, id)),
+        RefusalKind::Unauthorized
+    );
+    fleet.execute_operation(index, build_create(1)).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Action, MonotonicTime};
+use flooddrop_core::{Action, MonotonicTime, RequestKey};
 use flooddrop_log::{
     AppliedChange, AppliedRecord, Command, Genesis, LogServer, LogState, RuleSpec, ServerConfig,
     StateMachine,
@@ -27,7 +27,7 @@ impl Simulation {
                     .into(),
             },
             start_unix_ms: self.get_host(host).read_wall_clock_ms(self.now()),
-            verify_token: Arc::new(|token| token == OPERATOR_TOKEN),
+            request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
             // A short history makes lagging subscribers take snapshots.
             history_bytes: if self.scheduler.rng.random() {
                 1 << 10
