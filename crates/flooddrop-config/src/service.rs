@@ -7,6 +7,8 @@ use crate::{ConfigError, HostPlan, write_file_atomically};
 /// Writes the unit and the install script of `host` beside its `config_file`.
 pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result<(), ConfigError> {
     let role = host.get_role().name();
+    // The script puts it between single quotes.
+    let quoted_data_directory = host.data_directory.to_string_lossy().replace('\'', r"'\''");
     let writable_paths = [&host.data_directory, &host.runtime_directory]
         .map(|path| quote_unit_path(path))
         .join(" ");
@@ -20,6 +22,7 @@ pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result
     ] {
         let content = template
             .replace("@ROLE@", role)
+            .replace("@DATA_DIRECTORY@", &quoted_data_directory)
             .replace("@WRITABLE_PATHS@", &writable_paths);
         write_file_atomically(&config_file.with_file_name(name), content.as_bytes(), mode)?;
     }
