@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 
 use crate::{Connection, Network};
 
@@ -37,6 +37,7 @@ pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
 pub struct Listener {
     connections: mpsc::Receiver<Connection>,
     local_address: SocketAddr,
+    accepting_task: JoinHandle<()>,
 }
 
 impl Listener {
@@ -44,7 +45,7 @@ impl Listener {
         let listener = bind_tcp(address)?;
         let local_address = listener.local_addr()?;
         let (sender, connections) = mpsc::channel(64);
-        tokio::spawn(async move {
+        let accepting_task = tokio::spawn(async move {
             tokio::select! {
                 () = accept_connections(&network, &listener, &sender) => {}
                 () = sender.closed() => {}
@@ -53,12 +54,20 @@ impl Listener {
         Ok(Self {
             connections,
             local_address,
+            accepting_task,
         })
     }
 
     /// Returns the bound address.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Closes the port, and returns once it can be bound again.
+    pub async fn close(self) {
+        drop(self.connections);
+        // A task that panicked or was cancelled has released the port too.
+        drop(self.accepting_task.await);
     }
 
     /// Returns the next authenticated connection. Cancel-safe.

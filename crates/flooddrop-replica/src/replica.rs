@@ -92,7 +92,7 @@ impl Replica {
         let is_coordinator = peers
             .iter()
             .all(|peer| peer.server() >= node.identity.server);
-        let (listener, api_listener) = (
+        let (mut listener, api_listener) = (
             network.listen(node.peer_address)?,
             bind_tcp(node.api_address)?,
         );
@@ -116,13 +116,16 @@ impl Replica {
         });
         let (supervisor, lifecycle) = Supervisor::start(Arc::clone(&context)).await?;
         let (shutdown_guard, shutdown) = oneshot::channel();
-        let supervisor = tokio::spawn(supervisor.run_until(shutdown));
+        let (peer_context, peer_lifecycle) = (Arc::clone(&context), lifecycle.clone());
+        let supervisor = tokio::spawn(async move {
+            tokio::select! {
+                () = supervisor.run_until(shutdown) => {}
+                () = accept_connections(&mut listener, peer_context, peer_lifecycle) => {}
+            }
+            listener.close().await;
+        });
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept_connections(
-            listener,
-            Arc::clone(&context),
-            lifecycle.clone(),
-        ));
+
         tasks.spawn(serve_api(api_listener, context, lifecycle.clone()));
         tasks.spawn(monitor_admission(lifecycle.clone(), peers.clone()));
         if is_coordinator {
@@ -158,7 +161,7 @@ impl Replica {
 }
 
 async fn accept_connections(
-    mut listener: Listener,
+    listener: &mut Listener,
     context: Arc<ReplicaContext>,
     lifecycle: Lifecycle,
 ) {

@@ -185,3 +185,58 @@ impl NetTransferLeader<TypeConfig> for Network {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_config::ReplicaConfig;
+    use flooddrop_net::Conditions;
+    use futures_util::stream;
+
+    use super::*;
+    use crate::tests::support::Fleet;
+
+    #[tokio::test]
+    async fn closed_connection_yields_an_error_for_each_pipelined_append() {
+        let fleet = Fleet::new(1, &Conditions::default());
+        let node = ReplicaConfig::load(&fleet.get_config_file(0)).unwrap().node;
+        let links = flooddrop_net::Network::new(&node, &node.load_credentials().unwrap()).unwrap();
+        let mut listener = links.listen(node.peer_address).unwrap();
+        let node_id = NodeId::generate(node.identity.server);
+        let mut network = Network {
+            peers: Peers::new(&links, &node),
+            target: Identity {
+                fleet_id: node.fleet_id,
+                epoch: 1,
+                node_id,
+            },
+            wrap_append: RaftRequest::Append,
+        };
+        let request = AppendEntriesRequest {
+            vote: Vote::new(1, node_id),
+            prev_log_id: None,
+            entries: Vec::new(),
+            leader_commit: None,
+        };
+        let collect_results = async {
+            let option = RPCOption::new(std::time::Duration::from_secs(1));
+            let results = network
+                .stream_append(stream::iter(vec![request; 3]), option)
+                .await;
+            results.unwrap().collect::<Vec<_>>().await
+        };
+        // All three requests arrive although none is answered.
+        let close_without_response = async {
+            let mut connection = listener.accept().await;
+            for _ in 0..3 {
+                connection.receiver.receive().await.unwrap();
+            }
+        };
+        let (results, ()) = tokio::join!(collect_results, close_without_response);
+        assert_eq!(results.len(), 3);
+        assert!(
+            results
+                .iter()
+                .all(|result| matches!(result, Err(RPCError::Unreachable(_))))
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! What a replica answers, and refuses, over HTTP and its peer port.
 
-use flooddrop_config::AgentConfig;
+use flooddrop_config::{AgentConfig, NodeConfig};
 use flooddrop_log::Operation;
 use flooddrop_net::{Network, Service};
 use openraft::raft::VoteRequest;
@@ -12,6 +12,15 @@ use super::support::wait_until;
 use crate::storage::Identity;
 use crate::transport::{Peers, RaftRequest, Request};
 use crate::types::{NodeId, Vote, encode_value};
+
+async fn query_status(agent: &NodeConfig) -> anyhow::Result<serde_json::Value> {
+    let network = Network::new(agent, &agent.load_credentials()?)?;
+    let mut connection = network.connect(agent.replicas[0], Service::Query).await?;
+    connection.sender.send(b"").await?;
+    Ok(serde_json::from_slice(
+        &connection.receiver.receive().await?,
+    )?)
+}
 
 fn fetch_path(cluster: &Cluster, path: &str, token: &str) -> (u16, String) {
     let request = ureq::get(cluster.load_config(0).node.get_api_url() + path)
@@ -123,6 +132,10 @@ async fn revoked_agent_and_unlisted_replica_are_refused() {
     let mut cluster = Cluster::start(1).await;
     let agent_config =
         AgentConfig::load(&cluster.fleet.write_files().hosts[0].config_file).unwrap();
+    assert_eq!(
+        query_status(&agent_config.node).await.unwrap()["is_leader"],
+        true
+    );
     let revocation = Operation::SetRevoked(agent_config.node.identity.server, true);
     let (agent, revision) = (cluster.agent.clone(), cluster.get_status(0).await.revision);
     // The agent revokes itself, so it may get no reply.
@@ -130,6 +143,7 @@ async fn revoked_agent_and_unlisted_replica_are_refused() {
     let is_saved =
         async || Some(cluster.get_status(0).await).filter(|status| status.revision > revision);
     wait_until("the revocation is saved", is_saved).await;
+    query_status(&agent_config.node).await.unwrap_err();
     cluster.agent = cluster.fleet.start_agent();
     wait_until("the agent has been refused repeatedly", async || {
         (cluster

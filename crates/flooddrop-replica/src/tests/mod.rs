@@ -6,4 +6,4 @@ mod disk_faults;
 mod interfaces;
 mod operator;
 #[path = "../../tests/support/mod.rs"]
-mod support;
+pub(crate) mod support;
