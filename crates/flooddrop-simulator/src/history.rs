@@ -65,6 +65,8 @@ pub struct Tick {
     pub time: MonotonicTime,
     /// The highest revision that any replica has applied.
     pub committed_revision: Revision,
+    /// Whether a leader reaches a majority.
+    pub has_leader: bool,
     /// The floods that are running.
     pub active_mask: u64,
     /// Each agent.

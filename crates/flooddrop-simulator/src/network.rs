@@ -13,6 +13,8 @@ use crate::{FleetConfig, HostIndex, HostSet};
 
 /// TCP's first retransmission timeout. It doubles while the path is cut.
 const INITIAL_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A one-way cut stops the other direction too, after this many segments without acknowledgement.
+const CONGESTION_WINDOW_SEGMENTS: u8 = 10;
 const INITIATOR: usize = 0;
 const ACCEPTOR: usize = 1;
 
@@ -84,6 +86,8 @@ struct End {
     is_open: bool,
     incoming: VecDeque<(MonotonicTime, Segment)>,
     retransmission_timeout: Duration,
+    /// The segments delivered since an acknowledgement last reached their sender.
+    unacknowledged_count: u8,
 }
 
 struct Connection {
@@ -199,6 +203,7 @@ impl Network {
                 is_open: false,
                 incoming: VecDeque::new(),
                 retransmission_timeout: INITIAL_RETRANSMISSION_TIMEOUT,
+                unacknowledged_count: 0,
             });
         self.connections.push(Connection {
             ends,
@@ -210,11 +215,12 @@ impl Network {
 
     fn set_open(&mut self, connection: usize, end: usize, is_open: bool) {
         let state = &mut self.connections[connection].ends[end];
-        state.is_open = is_open;
+        let was_open = std::mem::replace(&mut state.is_open, is_open);
         if is_open {
             self.open_ends
                 .insert((state.host, state.id), (connection, end));
-        } else {
+        } else if was_open {
+            // Once this end has closed, a later process may have reused its ID.
             self.open_ends.remove(&(state.host, state.id));
         }
     }
@@ -280,15 +286,19 @@ impl Network {
             is_open: is_peer_open,
             ..
         } = self.connections[connection].ends[1 - end];
-        let is_blocked = self.is_blocked(peer, host);
+        let (is_blocked, is_return_blocked) =
+            (self.is_blocked(peer, host), self.is_blocked(host, peer));
         let state = &mut self.connections[connection].ends[end];
         let task = Task::Transmit { connection, end };
-        if is_blocked {
+        if is_blocked
+            || is_return_blocked && state.unacknowledged_count == CONGESTION_WINDOW_SEGMENTS
+        {
             scheduler.schedule_task(state.retransmission_timeout, task);
             state.retransmission_timeout *= 2;
             return None;
         }
         state.retransmission_timeout = INITIAL_RETRANSMISSION_TIMEOUT;
+        state.unacknowledged_count = (state.unacknowledged_count + 1) * u8::from(is_return_blocked);
         let (_, segment) = state.incoming.pop_front()?;
         if let Some((arrival_time, _)) = state.incoming.front() {
             scheduler.schedule_task(*arrival_time - scheduler.now, task);

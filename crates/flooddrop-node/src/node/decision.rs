@@ -37,8 +37,7 @@ impl Node {
                     is_webhook_sender: self.control.notifier.1.server == self.identity.server,
                 })));
         }
-        // The next round's digests tell the servers that missed this one about its rules.
-        if decision.start_next_round || self.local_rules.changed_round() == round {
+        if decision.start_next_round {
             self.site.request_round(self.now);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::Revision;
+use flooddrop_core::{MonotonicTime, Revision};
 use flooddrop_node::EventKind;
 
 use super::{CheckResult, FinalLog, RuleSet, describe_moment, iter_sustained_ticks};
@@ -66,7 +66,7 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
             .partition_point(|earlier| earlier.time + DEADLINE <= tick.time);
         let expected = history.ticks[earlier_tick_count - 1].committed_revision;
         let actual = tick.agents[host].enforced_revision.unwrap_or_default();
-        if actual < expected {
+        if actual < expected && count_disruptions(history, host, tick.time) < 2 {
             return Err(format!(
                 "{} enforced revision {actual}, but was connected since revision {expected} was saved 5 s earlier",
                 describe_moment(host, tick.time)
@@ -74,4 +74,20 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
         }
     }
     Ok(())
+}
+
+/// Counts the leader failures, and the reconnections of `host`, in the 5 s up to `time`. The
+/// deadline allows for one: two elections alone can take over 5 s.
+fn count_disruptions(history: &History, host: usize, time: MonotonicTime) -> usize {
+    let ticks = history
+        .ticks
+        .array_windows()
+        .filter(|[_, tick]| tick.time <= time && tick.time + DEADLINE >= time);
+    ticks
+        .enumerate()
+        .filter(|(index, [previous, tick])| {
+            let has_lost_leader = !tick.has_leader && (previous.has_leader || *index == 0);
+            has_lost_leader || !previous.agents[host].is_connected
+        })
+        .count()
 }

@@ -7,7 +7,8 @@ use flooddrop_log::{
     Effect, EncodedRule, Operation, Outcome, RefusalKind, Reply, Request, RequestId,
 };
 use flooddrop_node::{
-    Event, EventKind, Node, NodeConfig, NodeStatus, Output, PolicyChange, StorageCommand,
+    EnforcementLevel, Event, EventKind, Node, NodeConfig, NodeStatus, Output, PolicyChange,
+    StorageCommand,
 };
 use flooddrop_site::SiteConfig;
 use rand::RngExt;
@@ -53,6 +54,7 @@ impl Simulation {
         Agent {
             node: node.expect("there is a site key"),
             filter: ReferenceFilter::default(),
+            level: EnforcementLevel::None,
             dropped_mask: 0,
             pending_operations: BTreeMap::new(),
         }
@@ -201,6 +203,15 @@ impl Simulation {
         for change in events.iter().flat_map(Event::iter_filter_changes) {
             agent.filter.apply_change(change);
         }
+        if let Some(snapshot) = events
+            .iter()
+            .rfind(|event| matches!(event.kind, EventKind::Snapshot { .. }))
+        {
+            agent.level = snapshot
+                .revision
+                .map_or(EnforcementLevel::Local, |_| EnforcementLevel::Full);
+        }
+        let level = agent.level;
         for event in events.iter().filter(|_| self.config.is_traced) {
             self.write_trace(format_args!(
                 "host {host}: {:?} at revision {}: {}",
@@ -225,7 +236,7 @@ impl Simulation {
             start_count: state.start_count,
             reboot_count: state.reboot_count,
             disk_fault_count: state.disk_fault_count,
-            level: status.enforcement,
+            level,
             revision: status.revision,
             events,
         };

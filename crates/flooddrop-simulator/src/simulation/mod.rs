@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 use flooddrop_log::RequestId;
-use flooddrop_node::{Node, StoredState};
+use flooddrop_node::{EnforcementLevel, Node, StoredState};
 
 pub use self::fault::{DiskFault, Fault};
 use crate::consensus::{Replica, ReplicaDisk};
@@ -29,6 +29,8 @@ const TIMER_LATENCY: Duration = Duration::from_micros(20);
 struct Agent {
     node: Node,
     filter: ReferenceFilter,
+    /// What the filter holds. The node may be ahead, with outputs that are still queued.
+    level: EnforcementLevel,
     dropped_mask: u64,
     /// The index in the history of each unanswered request.
     pending_operations: BTreeMap<RequestId, usize>,
