@@ -17,7 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A name, the fault, and the ranks in the relays' order of the servers that get it.
 type Case = (&'static str, fn(HostIndex) -> Fault, fn(usize) -> bool);
 
-const CASES: [Case; 6] = [
+const CASES: [Case; 7] = [
     ("no fault", Fault::Kill, |_| false),
     ("10% of datagrams lost", lose_datagrams, |rank| rank == 0),
     (
@@ -34,6 +34,11 @@ const CASES: [Case; 6] = [
         "both relays without WAN",
         |host| Fault::Partition(Cut::between([host], 120..125)),
         |rank| rank < 2,
+    ),
+    (
+        "the first 4 in the relays' order killed",
+        Fault::Kill,
+        |rank| rank < 4,
     ),
     (
         "the first 20 in the relays' order killed",
@@ -59,7 +64,7 @@ fn measure_flood(seed: u64, (_, build_fault, is_target): Case) -> [Duration; 3] 
     };
     config.policy.threshold_pps = 5 * THRESHOLD_PPS;
     let mut fleet = Simulation::new(config.clone());
-    fleet.run_for(Duration::from_millis(3000 + seed * 37 % 100));
+    fleet.run_for(Duration::from_millis(15_000 + seed * 37 % 100));
     let [attacked, others] = [0, 1].map(|site| config.get_site_agents(site));
     let ranked = rank_servers(
         RELAY_DUTY,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{Action, Author, Match, Origin, Rule, RuleId};
-use flooddrop_detect::{Attack, Decision, Hold, NewRule};
+use flooddrop_detect::{Attack, AttackEventKind, Decision, Hold, NewRule};
 use flooddrop_log::{EncodedRule, RefusalKind};
 
 use super::Node;
@@ -30,10 +30,17 @@ impl Node {
             self.renew_rule(round, id);
         }
         for event in decision.attack_events {
+            let report = self.build_attack_report(event.attack);
+            if event.kind == AttackEventKind::Ended {
+                self.attack_start_times.remove(&report.attack.id);
+            } else {
+                self.attack_start_times
+                    .insert(report.attack.id, report.started_at_unix_ms);
+            }
             self.outputs
                 .push_back(Output::Attack(Box::new(AttackNotification {
                     kind: event.kind,
-                    report: self.build_attack_report(event.attack),
+                    report,
                     is_webhook_sender: self.control.notifier.1.server == self.identity.server,
                 })));
         }
@@ -65,8 +72,13 @@ impl Node {
 
     pub(super) fn build_attack_report(&self, attack: Attack) -> AttackReport {
         let started_at_unix_ms = self
-            .convert_to_unix_ms(self.now)
-            .saturating_sub(attack.duration_ms);
+            .attack_start_times
+            .get(&attack.id)
+            .copied()
+            .unwrap_or_else(|| {
+                self.convert_to_unix_ms(self.now)
+                    .saturating_sub(attack.duration_ms)
+            });
         AttackReport {
             site: self.identity.site,
             started_at_unix_ms,

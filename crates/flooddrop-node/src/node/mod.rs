@@ -90,6 +90,9 @@ pub struct Node {
     /// The local rule that each pending suppression withdraws.
     local_withdrawals: BTreeMap<RequestId, RuleId>,
 
+    /// The wall-clock start of each ongoing attack, by its ID.
+    attack_start_times: BTreeMap<u64, u64>,
+
     record_file: RecordFile,
     is_local_state_dirty: bool,
     next_baseline_write: MonotonicTime,
@@ -165,6 +168,7 @@ impl Node {
             publisher: Publisher::default(),
             proposals_in_flight: BTreeMap::new(),
             local_withdrawals: BTreeMap::new(),
+            attack_start_times: BTreeMap::new(),
             record_file: RecordFile::default(),
             is_local_state_dirty: false,
             next_baseline_write: now + round::BASELINE_WRITE_INTERVAL,

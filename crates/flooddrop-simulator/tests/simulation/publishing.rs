@@ -141,3 +141,27 @@ fn full_log_refuses_visibly_and_takes_the_rule_once_there_is_room() {
     fleet.wait_until_dropped(0..18, flood, 3 * SECOND);
     fleet.assert_promises();
 }
+
+#[test]
+fn site_whose_own_traffic_matches_a_foreign_rule_holds_it_in_observe_mode() {
+    let mut fleet = start_fleet();
+    let pps_per_site = fleet.config().policy.threshold_pps / 5;
+    let service = fleet.start_flood(Flood {
+        pps_per_site,
+        ..Flood::new(0, Vector::Ntp, [1])
+    });
+    fleet.run_for(35 * SECOND);
+    let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
+    assert_eq!(
+        fleet.run_until(4 * SECOND, |fleet| (6..12)
+            .any(|host| fleet.drops_flood(host, service))),
+        None
+    );
+    assert!(
+        (0..6)
+            .chain(12..18)
+            .all(|host| fleet.drops_flood(host, flood))
+    );
+    assert!((6..12).all(|host| !fleet.get_status(host).held_rules.is_empty()));
+    fleet.assert_promises();
+}
