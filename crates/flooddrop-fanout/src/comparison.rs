@@ -1,7 +1,7 @@
 //! The cases of `benchmarks/run fanout`.
 
 use anyhow::{Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::report::Report;
 use crate::trial::{TrialOptions, run_trial};
@@ -38,32 +38,50 @@ fn measure_medians(options: &TrialOptions, get_figure: fn(&Report) -> f64) -> Re
     }))
 }
 
-pub(crate) fn run_comparison(options: &TrialOptions) -> Result<()> {
-    let format_case = |kind: &str, options: &TrialOptions| {
-        format!(
-            "{kind}_{}_watchers_{}_per_s",
-            options.count_subscribers(),
-            options.operations_per_s
-        )
-    };
-    let [throughput, peer_throughput] =
+fn format_case(kind: &str, options: &TrialOptions) -> String {
+    format!(
+        "{kind}_{}_watchers_{}_per_s",
+        options.count_subscribers(),
+        options.operations_per_s
+    )
+}
+
+fn compare_throughput(options: &TrialOptions) -> Result<Value> {
+    let [value, peer_value] =
         measure_medians(options, |report| report.deliveries_per_server_core_s)?;
-    let latency_options = TrialOptions {
-        operations_per_s: LATENCY_OPERATIONS_PER_S,
-        ..options.clone()
-    };
-    let [latency, peer_latency] = measure_medians(&latency_options, |report| {
+    Ok(json!({
+        "case": format_case("throughput", options), "unit": "deliveries per server core-second",
+        "value": value, "peer_value": peer_value, "advantage": value / peer_value,
+    }))
+}
+
+fn compare_latency(options: &TrialOptions) -> Result<Value> {
+    let [value, peer_value] = measure_medians(options, |report| {
         report
             .write_to_slowest_ms
             .as_ref()
             .map_or(f64::INFINITY, |latency| latency.p99)
     })?;
-    let results = json!([
-        {"case": format_case("throughput", options), "unit": "deliveries per server core-second",
-         "value": throughput, "peer_value": peer_throughput, "advantage": throughput / peer_throughput},
-        {"case": format_case("latency_p99", &latency_options), "unit": "ms",
-         "value": latency, "peer_value": peer_latency, "advantage": peer_latency / latency},
-    ]);
+    Ok(json!({
+        "case": format_case("latency_p99", options), "unit": "ms",
+        "value": value, "peer_value": peer_value, "advantage": peer_value / value,
+    }))
+}
+
+pub(crate) fn run_comparison(options: &TrialOptions) -> Result<()> {
+    let results = [
+        compare_throughput(options)?,
+        // etcd needs several times the load's duration to deliver this one.
+        compare_throughput(&TrialOptions {
+            sites: options.sites * 10,
+            duration_s: options.duration_s.div_ceil(2),
+            ..options.clone()
+        })?,
+        compare_latency(&TrialOptions {
+            operations_per_s: LATENCY_OPERATIONS_PER_S,
+            ..options.clone()
+        })?,
+    ];
     println!("{}", json!({ "results": results }));
     Ok(())
 }

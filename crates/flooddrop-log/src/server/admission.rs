@@ -11,7 +11,7 @@ use crate::{Refusal, Submission};
 
 /// With the longest batch interval this admits 41,000 routine operations a second, which bounds
 /// what every agent must apply ahead of a withdrawal.
-const MAX_ROUTINE_OPERATIONS_PER_COMMAND: usize = 1024;
+const MAX_ROUTINE_OPERATIONS_PER_COMMAND: usize = 2048;
 /// A command takes no further operation once it has this size.
 const COMMAND_BYTES_THRESHOLD: usize = 1 << 20;
 /// A request that consensus has not committed by then was lost, and its sender has given up.

@@ -195,14 +195,12 @@ impl LogServer {
             })?;
         self.admission
             .admit_request(now, address, operation.get_priority(), submission)?;
-        if let Operation::Propose(proposal) = &operation {
-            self.pacer.is_expedited |= self
-                .machine
-                .state()
-                .rules()
-                .find_covering(&proposal.matcher)
-                .is_none();
-        }
+        let rules = self.state().rules();
+        let is_new_flood = match &operation {
+            Operation::Propose(proposal) => rules.find_covering(&proposal.matcher).is_none(),
+            _ => false,
+        };
+        self.pacer.record_arrival(now, is_new_flood);
         Ok(())
     }
 

@@ -7,42 +7,57 @@ use flooddrop_core::MonotonicTime;
 
 /// The longest time between commands. It is the resolution of expiry.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest that a new flood's rule waits for the next command.
 const EXPEDITED_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The operation rate at which the interval reaches its maximum.
 const FULL_BATCHING_RATE_PER_S: f64 = 3000.0;
 const RATE_TIME_CONSTANT_S: f64 = 0.25;
+/// A pause in arrivals ends a batch early: the writers may all be waiting for their replies.
+const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
 /// Batching may always add this fraction of the commit latency.
-const COMMIT_LATENCY_DIVISOR: u32 = 8;
+const COMMIT_LATENCY_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Pacer {
     last_command_at: Option<MonotonicTime>,
+    /// The last command that had operations. A tick does not delay the next.
+    last_batch_at: MonotonicTime,
+    /// The last arrival since the last command.
+    last_arrival_at: Option<MonotonicTime>,
     operation_rate_per_s: f64,
     pub(super) commit_latency: Duration,
     /// Set while a proposal for a new rule is queued.
-    pub(super) is_expedited: bool,
+    is_expedited: bool,
 }
 
 impl Pacer {
     pub(super) fn get_next_command_time(&self, has_queued_requests: bool) -> MonotonicTime {
-        let interval = if has_queued_requests {
-            let load = (self.operation_rate_per_s / FULL_BATCHING_RATE_PER_S).min(1.0);
-            let limit = if self.is_expedited {
-                EXPEDITED_BATCH_INTERVAL
-            } else {
-                MAX_BATCH_INTERVAL
-            };
-            MAX_BATCH_INTERVAL
-                .mul_f64(load * load)
-                .max(self.commit_latency / COMMIT_LATENCY_DIVISOR)
-                .min(limit)
-        } else {
-            TICK_INTERVAL
+        let Some(last_command_at) = self.last_command_at else {
+            return MonotonicTime::ZERO;
         };
-        self.last_command_at
-            .map_or(MonotonicTime::ZERO, |last| last + interval)
+        if !has_queued_requests {
+            return last_command_at + TICK_INTERVAL;
+        }
+        let load = (self.operation_rate_per_s / FULL_BATCHING_RATE_PER_S).min(1.0);
+        let until_pause = self.last_arrival_at.map_or(Duration::MAX, |time| {
+            time + ARRIVAL_PAUSE - self.last_batch_at
+        });
+        let limit = if self.is_expedited {
+            EXPEDITED_BATCH_INTERVAL
+        } else {
+            MAX_BATCH_INTERVAL
+        };
+        let interval = MAX_BATCH_INTERVAL
+            .mul_f64(load * load)
+            .min(until_pause)
+            .max(self.commit_latency / COMMIT_LATENCY_DIVISOR);
+        self.last_batch_at + interval.min(limit)
+    }
+
+    pub(super) const fn record_arrival(&mut self, now: MonotonicTime, is_new_flood: bool) {
+        self.last_arrival_at = Some(now);
+        self.is_expedited |= is_new_flood;
     }
 
     pub(super) fn record_command(&mut self, now: MonotonicTime, operation_count: usize) {
@@ -50,7 +65,13 @@ impl Pacer {
         self.operation_rate_per_s = (self.operation_rate_per_s * RATE_TIME_CONSTANT_S
             + operation_count as f64)
             / (RATE_TIME_CONSTANT_S + elapsed_s);
-        self.last_command_at = Some(now);
-        self.is_expedited = false;
+        (
+            self.last_command_at,
+            self.last_arrival_at,
+            self.is_expedited,
+        ) = (Some(now), None, false);
+        if operation_count > 0 {
+            self.last_batch_at = now;
+        }
     }
 }

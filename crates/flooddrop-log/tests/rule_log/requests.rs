@@ -179,3 +179,21 @@ fn a_relay_sees_no_token_and_cannot_alter_a_request() {
     );
     fleet.execute_operation(index, build_create(1)).unwrap();
 }
+
+#[test]
+fn full_churn_is_batched_but_a_new_flood_is_not() {
+    let mut fleet = Fleet::start(1, 3);
+    let mut revisions = std::collections::BTreeSet::new();
+    let mut proposal_id = None;
+    for step in 0..1000 {
+        (0..6).for_each(|index| _ = fleet.submit_operation(1, build_create(index)));
+        match step {
+            505 => proposal_id = Some(fleet.submit_operation(0, build_proposal(NARROW_MATCH))),
+            712 => assert!(fleet.agents[0].replies[&proposal_id.unwrap()].is_ok()),
+            _ => {}
+        }
+        fleet.run_for(Duration::from_millis(2));
+        revisions.insert(fleet.leader_state().revision());
+    }
+    assert!(revisions.len() < 80, "{} batches in 2 s", revisions.len());
+}
