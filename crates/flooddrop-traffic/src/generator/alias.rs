@@ -7,16 +7,12 @@ use std::hint::select_unpredictable;
 
 use super::random::{Block, Random};
 
-#[derive(Clone, Copy, Debug)]
-struct Slot {
-    threshold: u32,
-    alias: u32,
-}
-
 /// Draws an index with a probability that is proportional to its weight.
 #[derive(Clone, Debug)]
 pub(super) struct AliasTable {
-    slots: Box<[Slot]>,
+    /// A power of two of slots. The low bits of a random word select one. A slot holds its alias in
+    /// those bits, and its threshold in the others, so a draw is one load.
+    slots: Box<[u32]>,
 }
 
 #[expect(
@@ -28,21 +24,18 @@ impl AliasTable {
     /// Builds the table. `weights` must be finite and non-negative, with a positive sum.
     /// An index of weight zero is never drawn.
     pub(super) fn new(weights: &[f64]) -> Self {
-        let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+        let slot_count = weights.len().next_power_of_two();
+        let (mean, mask) = (
+            weights.iter().sum::<f64>() / slot_count as f64,
+            slot_count as u32 - 1,
+        );
         let mut loads: Vec<f64> = weights.iter().map(|weight| weight / mean).collect();
-        let mut slots: Box<[Slot]> = (0..weights.len() as u32)
-            .map(|alias| Slot {
-                threshold: 0,
-                alias,
-            })
-            .collect();
+        loads.resize(slot_count, 0.0);
+        let mut slots: Box<[u32]> = (0..=mask).collect();
         let (mut underfull, mut overfull): (Vec<usize>, Vec<usize>) =
-            (0..weights.len()).partition(|&index| loads[index] < 1.0);
+            (0..slot_count).partition(|&index| loads[index] < 1.0);
         while let (Some(index), Some(&alias)) = (underfull.pop(), overfull.last()) {
-            slots[index] = Slot {
-                threshold: (loads[index] * 2_f64.powi(32)) as u32,
-                alias: alias as u32,
-            };
+            slots[index] = (loads[index] * 2_f64.powi(32)) as u32 & !mask | alias as u32;
             loads[alias] -= 1.0 - loads[index];
             if loads[alias] < 1.0 {
                 underfull.extend(overfull.pop());
@@ -63,10 +56,14 @@ impl AliasTable {
     /// Maps uniformly distributed `random_bits` to an index.
     #[inline]
     pub(super) fn draw_index(&self, random_bits: u32) -> u32 {
-        let product = u64::from(random_bits) * self.slots.len() as u64;
-        let index = (product >> 32) as u32;
-        let slot = self.slots[index as usize];
-        select_unpredictable((product as u32) < slot.threshold, index, slot.alias)
+        let mask = self.slots.len().saturating_sub(1);
+        let index = random_bits as usize & mask;
+        let slot = self.slots[index];
+        select_unpredictable(
+            random_bits | (mask as u32) < slot,
+            index as u32,
+            slot & mask as u32,
+        )
     }
 }
 
@@ -80,7 +77,7 @@ mod tests {
         let table = AliasTable::new(&weights);
         let mut counts = [0_u32; 8];
         for step in 0..1_u32 << 20 {
-            counts[table.draw_index(step << 12) as usize] += 1;
+            counts[table.draw_index(step << 12 | step & 7) as usize] += 1;
         }
         for (count, weight) in counts.into_iter().zip(weights) {
             assert_eq!(count == 0, weight == 0.0);
