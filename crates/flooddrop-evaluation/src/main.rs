@@ -1,5 +1,6 @@
 //! The command line of the evaluation.
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -77,7 +78,11 @@ fn main() -> ExitCode {
 fn run_cases(arguments: &Arguments) -> Result<ExitCode> {
     let first_seed = u64::from(arguments.seed);
     if arguments.print {
-        print!("{}", build_case(&arguments.mode, first_seed)?.text);
+        write!(
+            stdout(),
+            "{}",
+            build_case(&arguments.mode, first_seed)?.text
+        )?;
         return Ok(ExitCode::SUCCESS);
     }
     let case_count = match &arguments.mode {
@@ -104,10 +109,11 @@ fn run_cases(arguments: &Arguments) -> Result<ExitCode> {
         .map(|(_, score)| score.site_seconds)
         .sum::<f64>()
         / 3600.0;
-    println!("{}", format_table(&scores));
-    println!(
+    writeln!(stdout(), "{}", format_table(&scores))?;
+    writeln!(
+        stdout(),
         "{passed_count} of {case_count} cases met every target: {flood_count} floods, {site_hours:.2} simulated site-hours"
-    );
+    )?;
     Ok(ExitCode::from(u8::from(passed_count < scores.len())))
 }
 
@@ -115,16 +121,20 @@ fn run_case(arguments: &Arguments, seed: u64, progress: &ProgressBar) -> Result<
     let case = build_case(&arguments.mode, seed)?;
     let score = evaluate_scenario(&case.parse_scenario()?, &mut |line| {
         if arguments.trace {
-            progress.suspend(|| println!("{line}"));
+            // A closed pipe is reported by the next line that is not a trace.
+            progress.suspend(|| writeln!(stdout(), "{line}").ok());
         }
     })?;
     for miss in &score.misses {
         progress.suspend(|| {
-            println!(
+            writeln!(
+                stdout(),
                 "seed {seed} {}: {:?}: {}",
-                case.family, miss.target, miss.description
-            );
-        });
+                case.family,
+                miss.target,
+                miss.description
+            )
+        })?;
     }
     progress.inc(1);
     Ok((case.family, score))

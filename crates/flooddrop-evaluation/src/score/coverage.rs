@@ -2,8 +2,10 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 
+use fixedbitset::FixedBitSet;
 use flooddrop_core::{Match, PacketHeader};
 use flooddrop_traffic::{FlowGenerator, FlowKind};
 
@@ -22,47 +24,60 @@ pub(super) struct Coverage {
     limited: f64,
 }
 
-/// Headers sorted by destination, so that a rule is tested only on those that it can match.
-struct HeaderSet(Vec<PacketHeader>);
+struct HeaderSet {
+    /// Sorted by destination, so that a rule is tested only on those that it can match.
+    headers: Vec<PacketHeader>,
+    /// The indexes that each match selects. Consecutive rule sets share most of their matches.
+    matched_indexes: RefCell<HashMap<Match, FixedBitSet>>,
+}
 
 impl HeaderSet {
     fn new(mut headers: Vec<PacketHeader>) -> Self {
         headers.sort_unstable_by_key(|header| header.dst_addr);
-        Self(headers)
+        Self {
+            headers,
+            matched_indexes: RefCell::default(),
+        }
     }
 
     fn measure_coverage(&self, rules: &RuleSet, scenario: &Scenario) -> Coverage {
-        let mut is_matched = vec![false; self.0.len()];
-        let mut count_new_matches = |matcher: &Match| {
-            let (first, last) = matcher.dst_addr.map_or((0, u128::MAX), |prefix| {
-                (prefix.bits(), prefix.bits() | !prefix.mask())
-            });
-            let start = self.0.partition_point(|header| header.dst_addr < first);
-            let end = self.0.partition_point(|header| header.dst_addr <= last);
-            let mut count = 0_usize;
-            for (header, is_matched) in self.0[start..end].iter().zip(&mut is_matched[start..end]) {
-                if !*is_matched && matcher.matches(header) && !scenario.is_allowlisted(header) {
-                    *is_matched = true;
-                    count += 1;
+        let (mut cache, mut union) = (self.matched_indexes.borrow_mut(), FixedBitSet::new());
+        let mut add_matches = |matchers: &mut dyn Iterator<Item = &Match>| {
+            for matcher in matchers {
+                let candidates = self.find_candidates(matcher);
+                if !candidates.is_empty() {
+                    let is_matched =
+                        |header| matcher.matches(header) && !scenario.is_allowlisted(header);
+                    let indexes = candidates.filter(|&index| is_matched(&self.headers[index]));
+                    union.union_with(
+                        cache
+                            .entry(matcher.clone())
+                            .or_insert_with(|| indexes.collect()),
+                    );
                 }
             }
-            count
+            union.count_ones(..) as f64 / self.headers.len().max(1) as f64
         };
-        let total = self.0.len().max(1) as f64;
+        let dropped = add_matches(&mut rules.drops.iter());
+        let matched = add_matches(&mut rules.rate_limits.iter().map(|(matcher, _)| matcher));
         Coverage {
-            dropped: rules
-                .drops
-                .iter()
-                .map(&mut count_new_matches)
-                .sum::<usize>() as f64
-                / total,
-            limited: rules
-                .rate_limits
-                .iter()
-                .map(|(matcher, _)| count_new_matches(matcher))
-                .sum::<usize>() as f64
-                / total,
+            dropped,
+            limited: matched - dropped,
         }
+    }
+
+    /// Returns the indexes of the headers whose destination `matcher` covers.
+    fn find_candidates(&self, matcher: &Match) -> Range<usize> {
+        let (first, last) = matcher.dst_addr.map_or((0, u128::MAX), |prefix| {
+            (prefix.bits(), prefix.bits() | !prefix.mask())
+        });
+        let start = self
+            .headers
+            .partition_point(|header| header.dst_addr < first);
+        start
+            ..self
+                .headers
+                .partition_point(|header| header.dst_addr <= last)
     }
 }
 
