@@ -152,6 +152,10 @@ impl AttackTracker {
                     is_active: kind != AttackEventKind::Ended,
                 };
                 log_attack(kind, &record);
+                self.context
+                    .counters
+                    .attack_starts
+                    .add_count((kind == AttackEventKind::Started).into());
                 if let Some(webhook) = webhook
                     .as_ref()
                     .filter(|_| is_webhook_sender && kind != AttackEventKind::Updated)

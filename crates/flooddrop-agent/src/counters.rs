@@ -56,6 +56,7 @@ define_counters! {
     sflow_refused_datagrams: "Datagrams from an address outside the configured sFlow exporters",
     sflow_malformed_datagrams: "Datagrams from an exporter that were not valid sFlow version 5",
     sflow_skipped_samples: "Flow samples that were malformed, not IP, or had a sampling rate of 0",
+    attack_starts: "Attacks that started at this site",
     storage_errors: "Failed writes to the data or runtime directory",
     storage_timeouts: "Writes to the data directory that enforcement stopped waiting for",
     control_stalls: "Inputs that occupied the control thread for over 50 ms",

@@ -3,7 +3,14 @@
 /** @import { Attack, Evidence, Site } from "./types.js" */
 import { describeError, fetchJson, sendRequest } from "./api.js";
 import { openDetails } from "./details.js";
-import { createBadge, createButton, createElement, createMatch, createTable, createTile } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createMatch,
+  createTable,
+  createTile,
+} from "./dom.js";
 import { formatDateTime, formatDuration, formatInteger, formatQuantity } from "./format.js";
 import { loadHistoryTable } from "./history.js";
 import { loadRuleTable } from "./rules.js";
@@ -20,9 +27,15 @@ function createStatusBadge({ active, status }) {
 
 /** @param {Attack} attack */
 function createSignature({ matches }) {
-  if (matches.length === 0) return createElement("span", "muted", "no match separates it from legitimate traffic");
+  if (matches.length === 0)
+    return createElement("span", "muted", "no match separates it from legitimate traffic");
   const omittedCount = matches.length - MAX_LISTED_MATCHES;
-  return createElement("div", "", ...matches.slice(0, MAX_LISTED_MATCHES).map(createMatch), omittedCount > 0 ? `and ${omittedCount} more` : "");
+  return createElement(
+    "div",
+    "",
+    ...matches.slice(0, MAX_LISTED_MATCHES).map(createMatch),
+    omittedCount > 0 ? `and ${omittedCount} more` : "",
+  );
 }
 
 /**
@@ -31,18 +44,38 @@ function createSignature({ matches }) {
  */
 export function createAttackTable(attacks, sites) {
   const siteNames = new Map(sites.map((site) => [site.site, site.name]));
-  const getSiteName = (/** @type {Attack} */ attack) => siteNames.get(attack.site) ?? `site ${attack.site}`;
-  const showAttack = (/** @type {Attack} */ attack) => openDetails(`Attack on ${attack.victim} at ${getSiteName(attack)}`, () => loadAttack(attack.id));
-  return createTable(attacks, [
-    { title: "Status", render: createStatusBadge },
-    { title: "Victim", render: (attack) => attack.victim },
-    { title: "Site", render: getSiteName },
-    { title: "Peak", className: "number", render: (attack) => formatQuantity(attack.peak_pps, "pps") },
-    { title: "Start (UTC)", render: (attack) => formatDateTime(attack.started_at_unix_ms) },
-    { title: "Duration", className: "number", render: (attack) => formatDuration(attack.duration_ms) },
-    { title: "Signature", className: "text", render: createSignature },
-    { title: "", className: "number", render: (attack) => createButton("", () => showAttack(attack), "Evidence") },
-  ], "No recent attack.");
+  const getSiteName = (/** @type {Attack} */ attack) =>
+    siteNames.get(attack.site) ?? `site ${attack.site}`;
+  const showAttack = (/** @type {Attack} */ attack) =>
+    openDetails(`Attack on ${attack.victim} at ${getSiteName(attack)}`, () =>
+      loadAttack(attack.id),
+    );
+  return createTable(
+    attacks,
+    [
+      { title: "Status", render: createStatusBadge },
+      { title: "Victim", render: (attack) => attack.victim },
+      { title: "Site", render: getSiteName },
+      {
+        title: "Peak",
+        className: "number",
+        render: (attack) => formatQuantity(attack.peak_pps, "pps"),
+      },
+      { title: "Start (UTC)", render: (attack) => formatDateTime(attack.started_at_unix_ms) },
+      {
+        title: "Duration",
+        className: "number",
+        render: (attack) => formatDuration(attack.duration_ms),
+      },
+      { title: "Signature", className: "text", render: createSignature },
+      {
+        title: "",
+        className: "number",
+        render: (attack) => createButton("", () => showAttack(attack), "Evidence"),
+      },
+    ],
+    "No recent attack.",
+  );
 }
 
 /** @param {string} id */
@@ -62,15 +95,27 @@ async function downloadEvidence(id) {
  * @param {number} sampleCount
  */
 function createShareTile(title, matchedCount, sampleCount) {
-  const share = sampleCount > 0 ? `${Number(((100 * matchedCount) / sampleCount).toPrecision(3))}%` : "unknown";
-  return createTile(title, share, `${formatInteger(matchedCount)} of ${formatInteger(sampleCount)} samples`);
+  const share =
+    sampleCount > 0 ? `${Number(((100 * matchedCount) / sampleCount).toPrecision(3))}%` : "unknown";
+  return createTile(
+    title,
+    share,
+    `${formatInteger(matchedCount)} of ${formatInteger(sampleCount)} samples`,
+  );
 }
 
 /** @param {Evidence} evidence */
 function createHeaderTable(evidence) {
   const headers = evidence.example_headers.slice(0, MAX_LISTED_HEADERS);
   const fields = [...new Set(headers.flatMap(Object.keys))];
-  return createTable(headers, fields.map((field) => ({ title: field, render: (header) => createElement("code", "", String(header[field] ?? "")) })), "No header was kept.");
+  return createTable(
+    headers,
+    fields.map((field) => ({
+      title: field,
+      render: (header) => createElement("code", "", String(header[field] ?? "")),
+    })),
+    "No header was kept.",
+  );
 }
 
 /** @param {string} id */
@@ -78,21 +123,49 @@ async function loadAttack(id) {
   /** @type {Attack} */
   const attack = await fetchJson(`v1/attacks/${id}`);
   const { evidence } = attack;
-  const [rules, timeline] = await Promise.all([loadRuleTable({ address: attack.victim, origin: "automatic", limit: "20" }), loadHistoryTable({ attack: id, category: "attack" })]);
+  const [rules, timeline] = await Promise.all([
+    loadRuleTable({ address: attack.victim, origin: "automatic", limit: "20" }),
+    loadHistoryTable({ attack: id, category: "attack" }),
+  ]);
   const tiles = [
-    createTile("Peak above normal", formatQuantity(attack.peak_pps, "pps"), formatQuantity(attack.peak_bps, "bit/s")),
-    createTile("Normal rate", formatQuantity(evidence.baseline_pps, "pps"), `threshold ${formatQuantity(evidence.threshold_pps, "pps")} above it`),
-    createShareTile("Matched during the attack", evidence.matched_sample_count, evidence.sample_count),
-    createShareTile("Matched before the attack", evidence.matched_baseline_sample_count, evidence.baseline_sample_count),
+    createTile(
+      "Peak above normal",
+      formatQuantity(attack.peak_pps, "pps"),
+      formatQuantity(attack.peak_bps, "bit/s"),
+    ),
+    createTile(
+      "Normal rate",
+      formatQuantity(evidence.baseline_pps, "pps"),
+      `threshold ${formatQuantity(evidence.threshold_pps, "pps")} above it`,
+    ),
+    createShareTile(
+      "Matched during the attack",
+      evidence.matched_sample_count,
+      evidence.sample_count,
+    ),
+    createShareTile(
+      "Matched before the attack",
+      evidence.matched_baseline_sample_count,
+      evidence.baseline_sample_count,
+    ),
   ];
   return [
-    createElement("p", "", createStatusBadge(attack), ` Started ${formatDateTime(attack.started_at_unix_ms)} UTC, duration ${formatDuration(attack.duration_ms)}`),
+    createElement(
+      "p",
+      "",
+      createStatusBadge(attack),
+      ` Started ${formatDateTime(attack.started_at_unix_ms)} UTC, duration ${formatDuration(attack.duration_ms)}`,
+    ),
     createElement("dl", "tiles", ...tiles),
     createElement("h3", "", "Automatic rules in force for this victim"),
     rules.table,
     createElement("h3", "", "Sampled packets"),
     createHeaderTable(evidence),
-    createElement("p", "", createButton("", () => downloadEvidence(id), "Download pcap")),
+    createElement(
+      "p",
+      "",
+      createButton("", () => downloadEvidence(id), "Download pcap"),
+    ),
     createElement("h3", "", "Timeline"),
     timeline.table,
   ];

@@ -23,6 +23,8 @@ export function openDetails(title, loadContent) {
 export async function refreshDetails() {
   const loadContent = currentLoader;
   if (!dialog.open || !loadContent) return;
-  const content = await loadContent().catch((error) => [createElement("p", "error", describeError(error))]);
+  const content = await loadContent().catch((error) => [
+    createElement("p", "error", describeError(error)),
+  ]);
   if (loadContent === currentLoader) updateChildren(getElement("details-body"), ...content);
 }

@@ -38,7 +38,10 @@ export function createElement(tag, className, ...children) {
  * @param {Content[]} children
  */
 export function createButton(className, handleClick, ...children) {
-  return Object.assign(createElement("button", className, ...children), { type: "button", onclick: handleClick });
+  return Object.assign(createElement("button", className, ...children), {
+    type: "button",
+    onclick: handleClick,
+  });
 }
 
 /**
@@ -50,7 +53,10 @@ export function createButton(className, handleClick, ...children) {
 export function updateChildren(parent, ...children) {
   const oldNodes = [...parent.childNodes];
   children.forEach((child, index) => {
-    const [oldNode, newNode] = [oldNodes[index], typeof child === "string" ? new Text(child) : child];
+    const [oldNode, newNode] = [
+      oldNodes[index],
+      typeof child === "string" ? new Text(child) : child,
+    ];
     if (!oldNode) {
       parent.append(newNode);
     } else if (!oldNode.cloneNode().isEqualNode(newNode.cloneNode())) {
@@ -77,9 +83,19 @@ export function updateChildren(parent, ...children) {
 export function createTable(rows, columns, emptyText) {
   if (rows.length === 0) return createElement("p", "empty", emptyText);
   const headers = columns.map(({ title, className = "" }) => createElement("th", className, title));
-  const bodyRows = rows.map((row) => createElement("tr", "", ...columns.map(({ render, className = "" }) => createElement("td", className, render(row)))));
+  const bodyRows = rows.map((row) =>
+    createElement(
+      "tr",
+      "",
+      ...columns.map(({ render, className = "" }) => createElement("td", className, render(row))),
+    ),
+  );
   const head = createElement("thead", "", createElement("tr", "", ...headers));
-  return createElement("div", "table", createElement("table", "", head, createElement("tbody", "", ...bodyRows)));
+  return createElement(
+    "div",
+    "table",
+    createElement("table", "", head, createElement("tbody", "", ...bodyRows)),
+  );
 }
 
 /**
@@ -97,12 +113,20 @@ export function createBadge(tone, text) {
  * @param {Tone | ""} tone
  */
 export function createTile(title, value, detail, tone = "") {
-  return createElement("div", "", createElement("dt", "", title), createElement("dd", `value ${tone}`, value), createElement("dd", "muted", detail));
+  return createElement(
+    "div",
+    "",
+    createElement("dt", "", title),
+    createElement("dd", `value ${tone}`, value),
+    createElement("dd", "muted", detail),
+  );
 }
 
 /** @param {Match} match */
 export function createMatch(match) {
-  const terms = Object.entries(match).map(([field, value]) => createElement("code", "", createElement("span", "muted", `${field}=`), `${value} `));
+  const terms = Object.entries(match).map(([field, value]) =>
+    createElement("code", "", createElement("span", "muted", `${field}=`), `${value} `),
+  );
   return createElement("div", "match", ...(terms.length > 0 ? terms : ["every packet"]));
 }
 

@@ -9,7 +9,10 @@ const UNIT_PREFIXES = ["", "k", "M", "G", "T", "P"];
  */
 export function formatQuantity(value, unit) {
   const rounded = Number(value.toPrecision(3));
-  const exponent = Math.min(Math.floor(Math.log10(Math.max(rounded, 1)) / 3), UNIT_PREFIXES.length - 1);
+  const exponent = Math.min(
+    Math.floor(Math.log10(Math.max(rounded, 1)) / 3),
+    UNIT_PREFIXES.length - 1,
+  );
   return `${rounded / 1000 ** exponent} ${UNIT_PREFIXES[exponent]}${unit}`.trim();
 }
 
@@ -31,7 +34,9 @@ export function formatDuration(durationMs) {
   const seconds = Math.max(0, Math.round(durationMs / 1000));
   if (seconds < 120) return `${seconds} s`;
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
-  return seconds < 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
+  return seconds < 172_800
+    ? `${Math.round(seconds / 3600)} h`
+    : `${Math.round(seconds / 86_400)} days`;
 }
 
 /** @param {number} unixMs */

@@ -3,17 +3,32 @@
 /** @import { Column } from "./dom.js" */
 /** @import { HistoryEntry, HistoryPage, Tone } from "./types.js" */
 import { fetchJson } from "./api.js";
-import { createBadge, createElement, createMatch, createTable, getElement, getTypedElement, readField } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createMatch,
+  createTable,
+  getElement,
+  getTypedElement,
+  readField,
+} from "./dom.js";
 import { formatDateTime, formatQuantity } from "./format.js";
 import { Pager } from "./pager.js";
 import { createActionBadge, describeAuthor, describeCause } from "./rules.js";
 
 /** @type {Record<string, Tone>} */
-const TONES = { attack_started: "critical", attack_ended: "good", refuse: "critical", withdraw: "warning", override: "warning" };
+const TONES = {
+  attack_started: "critical",
+  attack_ended: "good",
+  refuse: "critical",
+  withdraw: "warning",
+  override: "warning",
+};
 
 /** @param {HistoryEntry} entry */
 function describeSubject({ rule, attack, message }) {
-  if (attack) return `${attack.victim}: ${attack.status.replace("_", " ")}, peak ${formatQuantity(attack.peak_pps, "pps")}`;
+  if (attack)
+    return `${attack.victim}: ${attack.status.replace("_", " ")}, peak ${formatQuantity(attack.peak_pps, "pps")}`;
   if (!rule) return message ?? "the policy was replaced";
   const subject = createMatch(rule.match);
   subject.prepend(createElement("code", "", rule.id), createActionBadge(rule));
@@ -38,7 +53,10 @@ const COLUMNS = [
 export async function loadHistoryTable(parameters) {
   /** @type {HistoryPage} */
   const page = await fetchJson("v1/history", parameters);
-  return { table: createTable(page.entries, COLUMNS, "No matching entry."), nextCursor: page.next_cursor };
+  return {
+    table: createTable(page.entries, COLUMNS, "No matching entry."),
+    nextCursor: page.next_cursor,
+  };
 }
 
 const form = getTypedElement("history-search", HTMLFormElement);
@@ -50,5 +68,11 @@ function readUnixMs(name) {
 }
 
 export const historyPager = new Pager(form, getElement("history-list"), (page) =>
-  loadHistoryTable({ ...page, address: readField(form, "address"), category: readField(form, "category"), since_unix_ms: readUnixMs("since"), until_unix_ms: readUnixMs("until") }),
+  loadHistoryTable({
+    ...page,
+    address: readField(form, "address"),
+    category: readField(form, "category"),
+    since_unix_ms: readUnixMs("since"),
+    until_unix_ms: readUnixMs("until"),
+  }),
 );

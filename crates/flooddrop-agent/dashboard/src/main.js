@@ -45,7 +45,9 @@ async function refreshView() {
       await changeToken("");
       showError("The agent did not accept this token.");
     } else {
-      showError(`This page is out of date, because the agent did not answer: ${describeError(error)}. Any other agent serves the same page.`);
+      showError(
+        `This page is out of date, because the agent did not answer: ${describeError(error)}. Any other agent serves the same page.`,
+      );
     }
   }
 }
@@ -60,8 +62,10 @@ function showView() {
   const isSignedIn = getToken() !== "";
   getElement("sign-in").hidden = isSignedIn;
   getElement("sign-out").hidden = !isSignedIn;
-  for (const name of VIEWS.keys()) getElement(`${name}-view`).hidden = !isSignedIn || name !== getViewName();
-  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.getAttribute("href") === `#${getViewName()}` ? "page" : null;
+  for (const name of VIEWS.keys())
+    getElement(`${name}-view`).hidden = !isSignedIn || name !== getViewName();
+  for (const link of document.querySelectorAll("nav a"))
+    link.ariaCurrent = link.getAttribute("href") === `#${getViewName()}` ? "page" : null;
   return refreshView();
 }
 

@@ -4,7 +4,15 @@
 /** @import { AttackList, Fleet, Replica, Site, Status, Tone, Traffic } from "./types.js" */
 import { fetchJson } from "./api.js";
 import { createAttackTable } from "./attacks.js";
-import { createBadge, createElement, createTable, createTile, getElement, getTypedElement, updateChildren } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createTable,
+  createTile,
+  getElement,
+  getTypedElement,
+  updateChildren,
+} from "./dom.js";
 import { formatCount, formatInteger, formatQuantity } from "./format.js";
 import { TrafficPlot } from "./plot.js";
 import { createSiteTiles } from "./sites.js";
@@ -21,15 +29,26 @@ const siteSearch = getTypedElement("site-search", HTMLInputElement);
  */
 function assessFleet(fleet, attackList) {
   const staleCount = fleet.server_count - fleet.current_count;
-  const currency = staleCount > 0 ? `${formatCount(staleCount, "server")} not confirmed current.` : "Every server is current.";
+  const currency =
+    staleCount > 0
+      ? `${formatCount(staleCount, "server")} not confirmed current.`
+      : "Every server is current.";
   if (fleet.attack_count === 0) {
-    const scope = fleet.unreachable_site_count > 0 ? ` at the reachable sites; ${formatCount(fleet.unreachable_site_count, "site")} unreachable` : "";
+    const scope =
+      fleet.unreachable_site_count > 0
+        ? ` at the reachable sites; ${formatCount(fleet.unreachable_site_count, "site")} unreachable`
+        : "";
     return { tone: staleCount > 0 ? "warning" : "good", text: `No attack${scope}. ${currency}` };
   }
   const siteCount = fleet.sites.filter((site) => site.reachable && site.attack_count > 0).length;
-  const unmitigatedCount = attackList.attacks.filter((attack) => attack.active && attack.status === "unmitigated").length;
+  const unmitigatedCount = attackList.attacks.filter(
+    (attack) => attack.active && attack.status === "unmitigated",
+  ).length;
   const attacks = `${formatCount(fleet.attack_count, "attack")} at ${formatCount(siteCount, "site")}${unmitigatedCount > 0 ? `, ${unmitigatedCount} unmitigated` : ""}`;
-  return { tone: "critical", text: `${attacks}. Dropping ${formatQuantity(fleet.traffic.dropped_pps, "pps")}. ${currency}` };
+  return {
+    tone: "critical",
+    text: `${attacks}. Dropping ${formatQuantity(fleet.traffic.dropped_pps, "pps")}. ${currency}`,
+  };
 }
 
 /**
@@ -39,12 +58,33 @@ function assessFleet(fleet, attackList) {
 function createTotals(fleet, status) {
   const { traffic } = fleet;
   return [
-    createTile("Dropped", formatQuantity(traffic.dropped_pps, "pps"), formatQuantity(traffic.dropped_bps, "bit/s"), traffic.dropped_pps > 0 ? "critical" : ""),
-    createTile("Passed", formatQuantity(traffic.passed_pps, "pps"), formatQuantity(traffic.passed_bps, "bit/s")),
-    createTile("Current servers", `${formatInteger(fleet.current_count)} of ${formatInteger(fleet.server_count)}`,
-      `${formatCount(fleet.sites.length, "site")}, ${formatCount(fleet.missing_server_count, "server")} missing`, fleet.current_count < fleet.server_count ? "warning" : ""),
-    createTile("Replication lag", formatCount(fleet.max_lag_revisions, "revision"), "at the slowest server"),
-    createTile("Rules", formatInteger(status.rule_count), `${formatInteger(status.local_rule_count)} local to this site`),
+    createTile(
+      "Dropped",
+      formatQuantity(traffic.dropped_pps, "pps"),
+      formatQuantity(traffic.dropped_bps, "bit/s"),
+      traffic.dropped_pps > 0 ? "critical" : "",
+    ),
+    createTile(
+      "Passed",
+      formatQuantity(traffic.passed_pps, "pps"),
+      formatQuantity(traffic.passed_bps, "bit/s"),
+    ),
+    createTile(
+      "Current servers",
+      `${formatInteger(fleet.current_count)} of ${formatInteger(fleet.server_count)}`,
+      `${formatCount(fleet.sites.length, "site")}, ${formatCount(fleet.missing_server_count, "server")} missing`,
+      fleet.current_count < fleet.server_count ? "warning" : "",
+    ),
+    createTile(
+      "Replication lag",
+      formatCount(fleet.max_lag_revisions, "revision"),
+      "at the slowest server",
+    ),
+    createTile(
+      "Rules",
+      formatInteger(status.rule_count),
+      `${formatInteger(status.local_rule_count)} local to this site`,
+    ),
   ];
 }
 
@@ -65,23 +105,44 @@ const REPLICA_COLUMNS = [
 /** @param {Site[]} sites */
 function renderSites(sites) {
   const name = siteSearch.value.trim().toLowerCase();
-  updateChildren(getElement("sites"), ...createSiteTiles(sites.filter((site) => site.name.toLowerCase().includes(name))));
+  updateChildren(
+    getElement("sites"),
+    ...createSiteTiles(sites.filter((site) => site.name.toLowerCase().includes(name))),
+  );
   siteSearch.oninput = () => renderSites(sites);
 }
 
 /** @param {Status} status */
 export async function refreshOverview(status) {
   /** @type {[Fleet, AttackList, Traffic]} */
-  const [fleet, attackList, traffic] = await Promise.all([fetchJson("v1/fleet"), fetchJson("v1/attacks", { limit: String(MAX_LISTED_ATTACKS) }), fetchJson("v1/traffic")]);
+  const [fleet, attackList, traffic] = await Promise.all([
+    fetchJson("v1/fleet"),
+    fetchJson("v1/attacks", { limit: String(MAX_LISTED_ATTACKS) }),
+    fetchJson("v1/traffic"),
+  ]);
   const { tone, text } = assessFleet(fleet, attackList);
   getElement("headline").className = `banner ${tone}`;
   updateChildren(getElement("headline"), text);
-  updateChildren(getElement("alerts"), ...status.alerts.map((alert) => createElement("li", "warning", `${status.name}: ${alert.message}`)));
+  updateChildren(
+    getElement("alerts"),
+    ...status.alerts.map((alert) =>
+      createElement("li", "warning", `${status.name}: ${alert.message}`),
+    ),
+  );
   updateChildren(getElement("totals"), ...createTotals(fleet, status));
   updateChildren(getElement("log-revision"), `revision ${formatInteger(fleet.revision)}`);
-  updateChildren(getElement("replicas"), createTable(fleet.replicas, REPLICA_COLUMNS, "The directory lists no replica."));
-  const listedText = attackList.active_count > attackList.attacks.length ? `, the first ${attackList.attacks.length} listed` : "";
-  updateChildren(getElement("attack-count"), `${formatInteger(attackList.active_count)} ongoing${listedText}`);
+  updateChildren(
+    getElement("replicas"),
+    createTable(fleet.replicas, REPLICA_COLUMNS, "The directory lists no replica."),
+  );
+  const listedText =
+    attackList.active_count > attackList.attacks.length
+      ? `, the first ${attackList.attacks.length} listed`
+      : "";
+  updateChildren(
+    getElement("attack-count"),
+    `${formatInteger(attackList.active_count)} ongoing${listedText}`,
+  );
   updateChildren(getElement("attacks"), createAttackTable(attackList.attacks, fleet.sites));
   renderSites(fleet.sites);
   plot.drawTraffic(traffic);

@@ -44,7 +44,8 @@ export class Pager {
   async refreshPage() {
     const requestNumber = ++this.#requestCount;
     const content = await this.#loadContent(this.#cursors).catch((error) => {
-      if (error instanceof ApiError && error.status === 400) return [createElement("p", "error", error.message)];
+      if (error instanceof ApiError && error.status === 400)
+        return [createElement("p", "error", error.message)];
       throw error;
     });
     if (requestNumber === this.#requestCount) updateChildren(this.#container, ...content);
@@ -52,10 +53,26 @@ export class Pager {
 
   /** @param {string[]} cursors */
   async #loadContent(cursors) {
-    const { table, nextCursor } = await this.#loadPage({ limit: String(PAGE_LENGTH), cursor: cursors.at(-1) ?? "" });
+    const { table, nextCursor } = await this.#loadPage({
+      limit: String(PAGE_LENGTH),
+      cursor: cursors.at(-1) ?? "",
+    });
     const previous = createButton("", () => this.#showPage(cursors.slice(0, -1)), "Previous");
-    const next = createButton("", () => nextCursor && this.#showPage([...cursors, nextCursor]), "Next");
+    const next = createButton(
+      "",
+      () => nextCursor && this.#showPage([...cursors, nextCursor]),
+      "Next",
+    );
     [previous.disabled, next.disabled] = [cursors.length === 0, nextCursor === null];
-    return [table, createElement("div", "toolbar end", createElement("span", "muted", `Page ${cursors.length + 1}`), previous, next)];
+    return [
+      table,
+      createElement(
+        "div",
+        "toolbar end",
+        createElement("span", "muted", `Page ${cursors.length + 1}`),
+        previous,
+        next,
+      ),
+    ];
   }
 }

@@ -47,7 +47,10 @@ export class TrafficPlot {
     this.#container = container;
     this.#legend = legend;
     container.onpointermove = container.onpointerleave = (event) => {
-      this.#pointerX = event.type === "pointermove" ? event.clientX - container.getBoundingClientRect().left : null;
+      this.#pointerX =
+        event.type === "pointermove"
+          ? event.clientX - container.getBoundingClientRect().left
+          : null;
       this.drawTraffic();
     };
     new ResizeObserver(() => this.drawTraffic()).observe(container);
@@ -55,35 +58,69 @@ export class TrafficPlot {
 
   drawTraffic(traffic = this.#traffic) {
     this.#traffic = traffic;
-    const [right, bottom] = [this.#container.clientWidth - MARGIN.right, this.#container.clientHeight - MARGIN.bottom];
+    const [right, bottom] = [
+      this.#container.clientWidth - MARGIN.right,
+      this.#container.clientHeight - MARGIN.bottom,
+    ];
     if (right <= MARGIN.left) return;
     const series = Object.entries({ passed: traffic.passed_pps, dropped: traffic.dropped_pps });
     const lastIndex = traffic.passed_pps.length - 1;
     const pointWidth = (right - MARGIN.left) / Math.max(lastIndex, MIN_POINT_COUNT);
     const ticks = listRateTicks(Math.max(1000, ...traffic.passed_pps, ...traffic.dropped_pps));
     const getX = (/** @type {number} */ index) => right - (lastIndex - index) * pointWidth;
-    const getY = (/** @type {number} */ rate) => bottom - (rate / Math.max(...ticks)) * (bottom - MARGIN.top);
+    const getY = (/** @type {number} */ rate) =>
+      bottom - (rate / Math.max(...ticks)) * (bottom - MARGIN.top);
 
     const shapes = ticks.flatMap((rate) => [
       createShape("line", { x1: MARGIN.left, x2: right, y1: getY(rate), y2: getY(rate) }),
-      createShape("text", { x: MARGIN.left - 8, y: getY(rate) + 4, "text-anchor": "end" }, formatQuantity(rate, "pps")),
+      createShape(
+        "text",
+        { x: MARGIN.left - 8, y: getY(rate) + 4, "text-anchor": "end" },
+        formatQuantity(rate, "pps"),
+      ),
     ]);
     shapes.push(...this.#createTimeLabels(right, bottom, pointWidth / traffic.interval_ms));
     for (const [name, rates] of series) {
       const points = rates.map((rate, index) => `${getX(index)},${getY(rate)}`).join(" ");
-      shapes.push(createShape("polygon", { class: name, points: `${getX(0)},${bottom} ${points} ${right},${bottom}` }));
+      shapes.push(
+        createShape("polygon", {
+          class: name,
+          points: `${getX(0)},${bottom} ${points} ${right},${bottom}`,
+        }),
+      );
       shapes.push(createShape("polyline", { class: name, points }));
     }
-    const age = Math.max(0, Math.min(lastIndex, Math.round((right - (this.#pointerX ?? right)) / pointWidth)));
+    const age = Math.max(
+      0,
+      Math.min(lastIndex, Math.round((right - (this.#pointerX ?? right)) / pointWidth)),
+    );
     if (this.#pointerX !== null) {
       const x = getX(lastIndex - age);
-      shapes.push(createShape("line", { class: "cursor", x1: x, x2: x, y1: MARGIN.top, y2: bottom }));
+      shapes.push(
+        createShape("line", { class: "cursor", x1: x, x2: x, y1: MARGIN.top, y2: bottom }),
+      );
     }
-    this.#container.replaceChildren(createShape("svg", { role: "img", "aria-label": "Passed and dropped packets per second" }, ...shapes));
+    this.#container.replaceChildren(
+      createShape(
+        "svg",
+        { role: "img", "aria-label": "Passed and dropped packets per second" },
+        ...shapes,
+      ),
+    );
     updateChildren(
       this.#legend,
-      ...series.map(([name, rates]) => createElement("span", `series ${name}`, `${formatQuantity(rates[lastIndex - age] ?? 0, "pps")} ${name}`)),
-      createElement("span", "muted", `${formatTime(traffic.end_unix_ms - age * traffic.interval_ms)} UTC`),
+      ...series.map(([name, rates]) =>
+        createElement(
+          "span",
+          `series ${name}`,
+          `${formatQuantity(rates[lastIndex - age] ?? 0, "pps")} ${name}`,
+        ),
+      ),
+      createElement(
+        "span",
+        "muted",
+        `${formatTime(traffic.end_unix_ms - age * traffic.interval_ms)} UTC`,
+      ),
     );
   }
 
@@ -94,11 +131,16 @@ export class TrafficPlot {
    */
   *#createTimeLabels(right, bottom, pixelsPerMs) {
     const endMs = this.#traffic.end_unix_ms;
-    const stepMs = TIME_STEPS_MS.find((step) => step * pixelsPerMs >= MIN_TIME_LABEL_WIDTH) ?? 300_000;
+    const stepMs =
+      TIME_STEPS_MS.find((step) => step * pixelsPerMs >= MIN_TIME_LABEL_WIDTH) ?? 300_000;
     for (let ageMs = endMs % stepMs; right - ageMs * pixelsPerMs >= MARGIN.left; ageMs += stepMs) {
       const x = right - ageMs * pixelsPerMs;
       if (x < right - MIN_TIME_LABEL_WIDTH / 3) {
-        yield createShape("text", { x, y: bottom + 16, "text-anchor": "middle" }, formatTime(endMs - ageMs));
+        yield createShape(
+          "text",
+          { x, y: bottom + 16, "text-anchor": "middle" },
+          formatTime(endMs - ageMs),
+        );
       }
     }
   }

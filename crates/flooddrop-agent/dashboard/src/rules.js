@@ -3,7 +3,16 @@
 /** @import { Column } from "./dom.js" */
 /** @import { Author, Rule, RulePage } from "./types.js" */
 import { ApiError, fetchJson } from "./api.js";
-import { createBadge, createButton, createElement, createMatch, createTable, getElement, getTypedElement, readField } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createMatch,
+  createTable,
+  getElement,
+  getTypedElement,
+  readField,
+} from "./dom.js";
 import { formatDuration, formatQuantity } from "./format.js";
 import { Pager } from "./pager.js";
 import { confirmWithdrawal } from "./withdrawal.js";
@@ -33,23 +42,45 @@ const COLUMNS = [
   { title: "Match", className: "text", render: (rule) => createMatch(rule.match) },
   { title: "Who and why", className: "text", render: describeCause },
   { title: "Scope", render: (rule) => rule.scope },
-  { title: "Packets here", className: "number", render: (rule) => formatQuantity(rule.counters.packets, "") },
-  { title: "Expires in", className: "number", render: (rule) => (rule.expires_at_unix_ms === null ? "never" : formatDuration(rule.expires_at_unix_ms - Date.now())) },
-  { title: "", className: "number", render: (rule) => createButton("", () => confirmWithdrawal(rule), "Withdraw") },
+  {
+    title: "Packets here",
+    className: "number",
+    render: (rule) => formatQuantity(rule.counters.packets, ""),
+  },
+  {
+    title: "Expires in",
+    className: "number",
+    render: (rule) =>
+      rule.expires_at_unix_ms === null
+        ? "never"
+        : formatDuration(rule.expires_at_unix_ms - Date.now()),
+  },
+  {
+    title: "",
+    className: "number",
+    render: (rule) => createButton("", () => confirmWithdrawal(rule), "Withdraw"),
+  },
 ];
 
 /** @param {Record<string, string>} parameters */
 export async function loadRuleTable(parameters) {
   /** @type {RulePage} */
   const page = await fetchJson("v1/rules", parameters);
-  return { table: createTable(page.rules, COLUMNS, "No matching rule."), nextCursor: page.next_cursor };
+  return {
+    table: createTable(page.rules, COLUMNS, "No matching rule."),
+    nextCursor: page.next_cursor,
+  };
 }
 
 const form = getTypedElement("rule-search", HTMLFormElement);
 
 export const rulePager = new Pager(form, getElement("rule-list"), async (page) => {
   const terms = readField(form, "terms");
-  const parameters = { ...page, action: readField(form, "action"), origin: readField(form, "origin") };
+  const parameters = {
+    ...page,
+    action: readField(form, "action"),
+    origin: readField(form, "origin"),
+  };
   if (/^(\d+(\.\d+){3}|[\da-f]*:[\da-f:.]+)(\/\d+)?$/i.test(terms)) {
     try {
       return await loadRuleTable({ ...parameters, address: terms });

@@ -17,11 +17,19 @@ const NAME_ORDER = new Intl.Collator("en", { numeric: true });
  */
 function assessSite(site) {
   if (!site.reachable) return { tone: "critical", state: "unreachable" };
-  if (site.attack_count > 0) return { tone: "critical", state: formatCount(site.attack_count, "attack") };
-  if (site.missing_servers.length > 0) return { tone: "warning", state: `${formatCount(site.missing_servers.length, "server")} missing` };
-  if (site.current_count < site.server_count && site.lag_revisions > 0) return { tone: "warning", state: `${formatCount(site.lag_revisions, "revision")} behind` };
+  if (site.attack_count > 0)
+    return { tone: "critical", state: formatCount(site.attack_count, "attack") };
+  if (site.missing_servers.length > 0)
+    return {
+      tone: "warning",
+      state: `${formatCount(site.missing_servers.length, "server")} missing`,
+    };
+  if (site.current_count < site.server_count && site.lag_revisions > 0)
+    return { tone: "warning", state: `${formatCount(site.lag_revisions, "revision")} behind` };
   const [alert] = site.alerts;
-  return alert ? { tone: "warning", state: alert.code.replaceAll("_", " ") } : { tone: "good", state: "normal" };
+  return alert
+    ? { tone: "warning", state: alert.code.replaceAll("_", " ") }
+    : { tone: "good", state: "normal" };
 }
 
 /**
@@ -30,7 +38,11 @@ function assessSite(site) {
  */
 export function createSiteTiles(sites) {
   const assessed = sites.map((site) => ({ site, ...assessSite(site) }));
-  assessed.sort((left, right) => TONE_ORDER.indexOf(left.tone) - TONE_ORDER.indexOf(right.tone) || NAME_ORDER.compare(left.site.name, right.site.name));
+  assessed.sort(
+    (left, right) =>
+      TONE_ORDER.indexOf(left.tone) - TONE_ORDER.indexOf(right.tone) ||
+      NAME_ORDER.compare(left.site.name, right.site.name),
+  );
   return assessed.map(({ site, tone, state }) =>
     createButton(
       `site ${tone}`,
@@ -47,7 +59,9 @@ function describeSite(site) {
   if (!site.reachable) return [site.error, formatCount(site.server_count, "server")];
   const { passed_pps: passedPps, dropped_pps: droppedPps } = site.traffic;
   return [
-    site.attack_count > 0 ? `${formatQuantity(droppedPps, "pps")} dropped` : `${formatQuantity(passedPps, "pps")} passed`,
+    site.attack_count > 0
+      ? `${formatQuantity(droppedPps, "pps")} dropped`
+      : `${formatQuantity(passedPps, "pps")} passed`,
     `${site.current_count} of ${site.server_count} current`,
   ];
 }
@@ -56,19 +70,34 @@ function describeSite(site) {
 function createServerBadge(server) {
   if (!server.reachable) return createBadge("critical", "unreachable");
   if (!server.ready) return createBadge("critical", "not ready");
-  return server.log_connected ? createBadge("good", "current") : createBadge("warning", "disconnected");
+  return server.log_connected
+    ? createBadge("good", "current")
+    : createBadge("warning", "disconnected");
 }
 
 /** @param {Site} site */
 async function loadServers(site) {
   /** @type {{servers: Server[]}} */
   const { servers } = await fetchJson(`v1/fleet/sites/${encodeURIComponent(site.name)}`);
-  const table = createTable(servers, [
-    { title: "Server", render: (server) => server.name },
-    { title: "State", render: createServerBadge },
-    { title: "Revision", className: "number", render: (server) => formatInteger(server.revision) },
-    { title: "Release", render: (server) => server.version ?? "" },
-    { title: "Alerts", className: "text", render: (server) => server.error ?? (server.alerts ?? []).map((alert) => alert.message).join(". ") },
-  ], "The site has no server.");
+  const table = createTable(
+    servers,
+    [
+      { title: "Server", render: (server) => server.name },
+      { title: "State", render: createServerBadge },
+      {
+        title: "Revision",
+        className: "number",
+        render: (server) => formatInteger(server.revision),
+      },
+      { title: "Release", render: (server) => server.version ?? "" },
+      {
+        title: "Alerts",
+        className: "text",
+        render: (server) =>
+          server.error ?? (server.alerts ?? []).map((alert) => alert.message).join(". "),
+      },
+    ],
+    "The site has no server.",
+  );
   return [table];
 }

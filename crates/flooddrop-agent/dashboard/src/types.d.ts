@@ -3,57 +3,155 @@
 export type Tone = "good" | "warning" | "critical" | "neutral";
 export type Match = Record<string, string | number>;
 
-export interface Alert { code: string; message: string }
+export interface Alert {
+  code: string;
+  message: string;
+}
 
-export interface Author { site: number; server: number; user: string | null; reason: string | null }
+export interface Author {
+  site: number;
+  server: number;
+  user: string | null;
+  reason: string | null;
+}
 
-export interface Rates { passed_pps: number; dropped_pps: number; passed_bps: number; dropped_bps: number }
+export interface Rates {
+  passed_pps: number;
+  dropped_pps: number;
+  passed_bps: number;
+  dropped_bps: number;
+}
 
 export interface Evidence {
-  victim: string | null; rate_pps: number; baseline_pps: number; threshold_pps: number; sample_count: number; matched_sample_count: number;
-  baseline_sample_count: number; matched_baseline_sample_count: number; example_headers: Match[];
+  victim: string | null;
+  rate_pps: number;
+  baseline_pps: number;
+  threshold_pps: number;
+  sample_count: number;
+  matched_sample_count: number;
+  baseline_sample_count: number;
+  matched_baseline_sample_count: number;
+  example_headers: Match[];
 }
 
 export interface Rule {
-  id: string; scope: string; origin: string; action: "allow" | "drop" | "rate_limit"; pps?: number; match: Match; mode: string;
-  expires_at_unix_ms: number | null; counters: { packets: number }; author: Author; evidence: Evidence | null;
+  id: string;
+  scope: string;
+  origin: string;
+  action: "allow" | "drop" | "rate_limit";
+  pps?: number;
+  match: Match;
+  mode: string;
+  expires_at_unix_ms: number | null;
+  counters: { packets: number };
+  author: Author;
+  evidence: Evidence | null;
 }
 
 export interface Attack {
-  id: string; site: number; victim: string; active: boolean; status: string; started_at_unix_ms: number; duration_ms: number;
-  peak_pps: number; peak_bps: number; matches: Match[]; evidence: Evidence;
+  id: string;
+  site: number;
+  victim: string;
+  active: boolean;
+  status: string;
+  started_at_unix_ms: number;
+  duration_ms: number;
+  peak_pps: number;
+  peak_bps: number;
+  matches: Match[];
+  evidence: Evidence;
 }
 
-export interface AttackList { attacks: Attack[]; active_count: number }
+export interface AttackList {
+  attacks: Attack[];
+  active_count: number;
+}
 
-export interface HistoryEntry { time_unix_ms: number; type: string; rule?: Rule; attack?: Attack; message?: string; author?: Author | null }
+export interface HistoryEntry {
+  time_unix_ms: number;
+  type: string;
+  rule?: Rule;
+  attack?: Attack;
+  message?: string;
+  author?: Author | null;
+}
 
-export interface Status { name: string; version: string; rule_count: number; local_rule_count: number; alerts: Alert[] }
+export interface Status {
+  name: string;
+  version: string;
+  rule_count: number;
+  local_rule_count: number;
+  alerts: Alert[];
+}
 
-interface SiteIdentity { site: number; name: string; server_count: number }
+interface SiteIdentity {
+  site: number;
+  name: string;
+  server_count: number;
+}
 
-export interface UnreachableSite extends SiteIdentity { reachable: false; error: string }
+export interface UnreachableSite extends SiteIdentity {
+  reachable: false;
+  error: string;
+}
 
 export interface ReachableSite extends SiteIdentity {
-  reachable: true; current_count: number; missing_servers: string[]; lag_revisions: number; attack_count: number; traffic: Rates; alerts: Alert[];
+  reachable: true;
+  current_count: number;
+  missing_servers: string[];
+  lag_revisions: number;
+  attack_count: number;
+  traffic: Rates;
+  alerts: Alert[];
 }
 export type Site = ReachableSite | UnreachableSite;
 
-export interface Host { name: string; reachable: boolean; error: string | null; ready?: boolean; revision?: number }
-
-export interface Replica extends Host { is_leader?: boolean }
-
-export interface Server extends Host { log_connected?: boolean; version?: string; alerts?: Alert[] }
-
-export interface Fleet {
-  revision: number; server_count: number; current_count: number; missing_server_count: number; unreachable_site_count: number;
-  max_lag_revisions: number; attack_count: number; traffic: Rates; sites: Site[]; replicas: Replica[];
+export interface Host {
+  name: string;
+  reachable: boolean;
+  error: string | null;
+  ready?: boolean;
+  revision?: number;
 }
 
-export interface Traffic { end_unix_ms: number; interval_ms: number; passed_pps: number[]; dropped_pps: number[] }
+export interface Replica extends Host {
+  is_leader?: boolean;
+}
 
-export interface Page { next_cursor: string | null }
+export interface Server extends Host {
+  log_connected?: boolean;
+  version?: string;
+  alerts?: Alert[];
+}
 
-export interface RulePage extends Page { rules: Rule[] }
+export interface Fleet {
+  revision: number;
+  server_count: number;
+  current_count: number;
+  missing_server_count: number;
+  unreachable_site_count: number;
+  max_lag_revisions: number;
+  attack_count: number;
+  traffic: Rates;
+  sites: Site[];
+  replicas: Replica[];
+}
 
-export interface HistoryPage extends Page { entries: HistoryEntry[] }
+export interface Traffic {
+  end_unix_ms: number;
+  interval_ms: number;
+  passed_pps: number[];
+  dropped_pps: number[];
+}
+
+export interface Page {
+  next_cursor: string | null;
+}
+
+export interface RulePage extends Page {
+  rules: Rule[];
+}
+
+export interface HistoryPage extends Page {
+  entries: HistoryEntry[];
+}

@@ -12,8 +12,11 @@ getElement("withdrawal-cancel").onclick = () => dialog.close();
 
 /** @param {Rule} rule */
 function describeEffect(rule) {
-  if (rule.origin === "automatic") return "Matching packets will pass, and detection will ignore them until the suppression ends.";
-  return rule.action === "allow" ? "Other rules will be able to drop matching packets." : "Matching packets will pass, unless another rule drops them.";
+  if (rule.origin === "automatic")
+    return "Matching packets will pass, and detection will ignore them until the suppression ends.";
+  return rule.action === "allow"
+    ? "Other rules will be able to drop matching packets."
+    : "Matching packets will pass, unless another rule drops them.";
 }
 
 /** @param {Rule} rule */
@@ -26,7 +29,11 @@ export function confirmWithdrawal(rule) {
     event.preventDefault();
     submitButton.disabled = true;
     try {
-      await sendRequest(`v1/rules/${rule.id}`, { user: readField(form, "user"), reason: readField(form, "reason") }, "DELETE");
+      await sendRequest(
+        `v1/rules/${rule.id}`,
+        { user: readField(form, "user"), reason: readField(form, "reason") },
+        "DELETE",
+      );
       dialog.close();
     } catch (error) {
       errorText.textContent = describeError(error);

@@ -71,7 +71,7 @@ impl Subject {
             EventKind::Policy(change) => Some(Self::from_policy_change(change)),
             EventKind::Snapshot { rules, .. } => {
                 let message = format!(
-                    "loaded {} rules at once; this server has no record of the changes that it missed",
+                    "loaded all rules ({}) at once; changes that this server missed are not recorded",
                     rules.len()
                 );
                 Some(Self::Note(Box::new(Note::new("snapshot", message))))

@@ -62,3 +62,27 @@ fn second_agent_with_the_same_configuration_does_not_start() {
         )
     );
 }
+
+#[test]
+fn alert_rules_use_only_metrics_that_exist() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let metrics = String::from_utf8(
+        fleet
+            .create_client(0)
+            .send_request("GET", "/metrics", "")
+            .body,
+    )
+    .unwrap();
+    let words = include_str!("../../../../deploy/alerts.yml")
+        .split(|character: char| !character.is_alphanumeric() && character != '_');
+    let names: Vec<_> = words
+        .filter(|word| word.starts_with("flooddrop_") && !word.starts_with("flooddrop_replica_"))
+        .collect();
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(
+            metrics.contains(&format!("# TYPE {name} ")),
+            "{name} is not a metric"
+        );
+    }
+}

@@ -1,0 +1,83 @@
+// A real local fleet for the browser tests, and synthetic sFlow to its loopback ports.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const MAX_FLOOD_DATAGRAMS = 6000;
+
+/** @param {string} executable */
+export async function startFleet(executable) {
+  const directory = mkdtempSync(join(tmpdir(), "flooddrop-dashboard-"));
+  const options = [
+    "--directory",
+    directory,
+    "--sites",
+    "2",
+    "--servers-per-site",
+    "2",
+    "--log-replicas",
+    "1",
+  ];
+  const launcher = spawn(executable, ["fleet", "up", ...options], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  const exit = once(launcher, "exit");
+  const manifestPath = join(directory, "fleet.json");
+  while (!existsSync(manifestPath)) {
+    assert.equal(launcher.exitCode, null, "fleet up exited before the fleet was ready");
+    await sleep(50);
+  }
+  /** @type {{token: string, read_token: string, nodes: {role: string, site: number, api_url: string, sflow_address: string}[]}} */
+  const manifest = JSON.parse(readFileSync(manifestPath, "utf8"));
+  const [localAgent, remoteAgent] = [0, 1].map((site) =>
+    manifest.nodes.find((node) => node.role === "agent" && node.site === site),
+  );
+  assert(localAgent && remoteAgent);
+  const stopFleet = async () => {
+    launcher.kill();
+    await exit;
+    rmSync(directory, { recursive: true });
+  };
+  return {
+    token: manifest.token,
+    readToken: manifest.read_token,
+    apiUrl: localAgent.api_url,
+    remoteSflowAddress: remoteAgent.sflow_address,
+    stopFleet,
+  };
+}
+
+/** Returns the XDR words of one flow sample: an NTP reply to 198.18.0.1, sampled at 1 in 5,000. */
+function buildFlowSample() {
+  const ipHeader = [0x450001d4, 0, 0x32110000, randomInt(2 ** 32), 0xc6120001];
+  const packet = [...ipHeader, (123 << 16) | randomInt(1024, 65_536), 448 << 16, 0x9700032a];
+  const rawHeaderRecord = [11, 468, 0, 4 * packet.length, ...packet];
+  const sample = [0, 0, 5000, 0, 0, 0, 0, 1, 1, 4 * rawHeaderRecord.length, ...rawHeaderRecord];
+  return [1, 4 * sample.length, ...sample];
+}
+
+/**
+ * Reports a flood of about 10 Mpps until `signal` aborts, for a minute at most.
+ * @param {string} sflowAddress
+ * @param {AbortSignal} signal
+ */
+export async function reportFlood(sflowAddress, signal) {
+  const { hostname, port } = new URL(`udp://${sflowAddress}`);
+  const socket = createSocket("udp4");
+  for (let sequence = 0; sequence < MAX_FLOOD_DATAGRAMS && !signal.aborted; sequence++) {
+    const samples = Array.from({ length: 20 }, buildFlowSample);
+    const words = [5, 1, 0x7f000001, 0, sequence, 0, samples.length, ...samples.flat()];
+    const datagram = Buffer.alloc(4 * words.length);
+    words.forEach((word, index) => datagram.writeUInt32BE(word, 4 * index));
+    socket.send(datagram, Number(port), hostname);
+    await sleep(10);
+  }
+  socket.close();
+}
