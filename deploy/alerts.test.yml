@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: an attack between two scrapes raises one alert for its site
+    interval: 1m
     input_series:
       - { series: 'flooddrop_attack_starts_total{site="ams", instance="ams-1"}', values: 0 0 1 1 1 1 }
       - { series: 'flooddrop_attack_starts_total{site="ams", instance="ams-2"}', values: 0 0 1 1 1 1 }
@@ -14,6 +15,7 @@ tests:
       - { alertname: FlooddropAttack, eval_time: 5m, exp_alerts: [] }
 
   - name: the log has no leader when no replica answers
+    interval: 1m
     input_series:
       - { series: 'flooddrop_replica_is_leader{instance="replica-1"}', values: 1 1 stale }
     alert_rule_test:
