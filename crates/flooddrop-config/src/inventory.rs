@@ -11,7 +11,7 @@ use crate::control_allowlist::build_control_allowlist;
 use crate::service::write_service_files;
 use crate::{
     AgentSettings, ConfigError, Emulation, FleetPlan, HostPlan, ProvisionedFleet, SitePlan,
-    provision, read_toml_file,
+    provision, read_toml_file, write_file_atomically,
 };
 
 /// The default API port of an agent.
@@ -84,6 +84,12 @@ pub fn provision_inventory(
     {
         write_service_files(host, &provisioned.config_file)?;
     }
+    // A running log does not read the configuration, so an operator imports this for new sites.
+    let lines = build_control_allowlist(&plan.sites)
+        .into_iter()
+        .map(|entry| entry.to_string() + "\n");
+    let allowlist_file = output_directory.join("control-allowlist.txt");
+    write_file_atomically(&allowlist_file, lines.collect::<String>().as_bytes(), 0o644)?;
     Ok(fleet)
 }
 

@@ -1,61 +1,58 @@
 //! The `flooddrop` command.
 
-use std::path::PathBuf;
+mod analyze;
+mod command_line;
+mod init;
+
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use clap::Parser;
-use flooddrop_config::{AgentConfig, ReplicaConfig};
-use flooddrop_testbed::TestbedCommand;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-const BAD_INPUT_EXIT_CODE: u8 = 2;
+use command_line::CommandLine;
 
-#[derive(Debug, Parser)]
-#[command(version, about)]
-enum Command {
-    /// Run the agent of one edge server
-    Agent {
-        /// The agent's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
-    /// Run one replica of the rule log
-    Replica {
-        /// The replica's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
-    #[command(flatten)]
-    Testbed(TestbedCommand),
-}
-
-fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {
-        Command::Agent { config } => flooddrop_agent::run_agent(AgentConfig::load(&config)?)?,
-        Command::Replica { config } => {
-            flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?
-        }
-        Command::Testbed(command) => return command.execute(),
-    }
-    Ok(ExitCode::SUCCESS)
-}
+const LOG_FILTER_VARIABLE: &str = "RUST_LOG";
 
 fn main() -> ExitCode {
-    // openraft warns on every retry to a dead peer.
-    let levels = Targets::new()
-        .with_default(Level::INFO)
-        .with_target("openraft", Level::ERROR);
-    let output = tracing_subscriber::fmt::layer()
-        .json()
-        .with_writer(std::io::stderr);
+    let command_line = CommandLine::parse_arguments();
+    let failure_code = command_line.get_failure_code();
+    start_logging()
+        .and_then(|()| command_line.execute())
+        .unwrap_or_else(|error| {
+            // The reader of standard output, such as `head`, has all that it needs.
+            if error
+                .downcast_ref::<io::Error>()
+                .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+            {
+                return ExitCode::SUCCESS;
+            }
+            eprintln!("error: {error:#}");
+            failure_code
+        })
+}
+
+/// Logs to standard error: as text on a terminal, and otherwise as one JSON object per line.
+fn start_logging() -> anyhow::Result<()> {
+    let targets = match std::env::var(LOG_FILTER_VARIABLE) {
+        Ok(text) => text
+            .parse()
+            .map_err(|error| anyhow::anyhow!("{LOG_FILTER_VARIABLE}={text}: {error}"))?,
+        // openraft warns on every retry to a dead peer.
+        Err(_) => Targets::new()
+            .with_default(Level::INFO)
+            .with_target("openraft", Level::ERROR),
+    };
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    let layer = if io::stderr().is_terminal() {
+        layer.boxed()
+    } else {
+        layer.json().boxed()
+    };
     tracing_subscriber::registry()
-        .with(levels)
-        .with(output)
+        .with(targets)
+        .with(layer)
         .init();
-    execute_command(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(BAD_INPUT_EXIT_CODE)
-    })
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! `rule import`, `allow import` and `rule export`.
 
+use std::collections::HashSet;
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
@@ -14,9 +15,9 @@ use super::rule::{ActionOptions, RuleOptions};
 use super::rule_list::RuleFilter;
 use crate::address_list::{AddressField, format_list_entry, parse_address_list};
 use crate::arguments::WriteOptions;
-use crate::client::Write;
+use crate::client::{Query, Write};
 use crate::format::get_items;
-use crate::rule_file::{format_rule_file, parse_rule_file};
+use crate::rule_file::{build_specification, format_rule_file, parse_rule_file};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ImportCommand {
@@ -25,6 +26,9 @@ pub(super) struct ImportCommand {
     /// The field that the list's addresses match
     #[arg(long, value_enum, default_value_t)]
     field: AddressField,
+    /// Leave out the entries that already exist with no expiry
+    #[arg(long)]
+    skip_existing: bool,
     #[command(flatten)]
     options: RuleOptions,
     #[command(flatten)]
@@ -39,12 +43,23 @@ impl ImportCommand {
             read_text_file(&self.file)?
         };
         let context = || format!("cannot import {}", self.file.display());
-        let specifications = self
+        let mut specifications = self
             .parse_specifications(&text, action)
             .with_context(context)?;
+        if self.skip_existing {
+            let page =
+                session
+                    .client
+                    .get_pages("/v1/rules", &Query::default(), "rules", usize::MAX)?;
+            let permanent = get_items(&page["rules"])
+                .iter()
+                .filter(|rule| rule["expires_at_unix_ms"].is_null());
+            let existing: HashSet<_> = permanent.map(build_specification).collect::<Result<_>>()?;
+            specifications.retain(|specification| !existing.contains(specification));
+        }
         if specifications.is_empty() {
             return session.output.print_result(&json!({"rule_count": 0}), |_| {
-                "The file has no entries.".to_owned()
+                "No entries to import.".to_owned()
             });
         }
         let confirmation = format!(

@@ -1,0 +1,105 @@
+//! `analyze`: derives rules from a capture.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use flooddrop_client::{Output, format_table, run_with_spinner};
+use flooddrop_core::{Match, PacketHeader};
+use flooddrop_detect::Analysis;
+use flooddrop_traffic::capture::read_capture;
+use serde::Serialize;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct AnalyzeCommand {
+    /// A pcap or pcapng file of packets, or of sFlow datagrams
+    capture: PathBuf,
+    /// A capture of normal traffic. Without one, a rule needs protocol evidence of a flood
+    #[arg(long, value_name = "CAPTURE")]
+    baseline: Option<PathBuf>,
+}
+
+/// `coverage` is the matched fraction of the capture, and `collateral` that of the baseline.
+#[derive(Serialize)]
+struct Report {
+    packet_count: usize,
+    baseline_packet_count: usize,
+    coverage: Option<f64>,
+    collateral: Option<f64>,
+    rules: Vec<RuleReport>,
+}
+
+#[derive(Serialize)]
+struct RuleReport {
+    #[serde(rename = "match")]
+    matcher: Match,
+    coverage: Option<f64>,
+    collateral: Option<f64>,
+}
+
+impl AnalyzeCommand {
+    pub(crate) fn execute(self, output: Output) -> Result<()> {
+        let analysis = run_with_spinner("Analyzing", || {
+            let headers = read_headers(&self.capture)?;
+            let baseline = self.baseline.as_deref().map(read_headers).transpose()?;
+            Ok(flooddrop_detect::analyze(&headers, baseline.as_deref()))
+        })?;
+        output.print_result(&build_report(&analysis), format_report)
+    }
+}
+
+fn read_headers(path: &Path) -> Result<Vec<PacketHeader>> {
+    Ok(read_capture(path)?
+        .packets
+        .into_iter()
+        .map(|packet| packet.header)
+        .collect())
+}
+
+fn build_report(analysis: &Analysis) -> Report {
+    let get_fraction =
+        |count: usize, total: usize| (total > 0).then(|| count as f64 / total as f64);
+    let rules = analysis.rules.iter().map(|rule| RuleReport {
+        matcher: rule.matcher.clone(),
+        coverage: get_fraction(rule.matched_count, analysis.header_count),
+        collateral: get_fraction(rule.baseline_matched_count, analysis.baseline_count),
+    });
+    Report {
+        packet_count: analysis.header_count,
+        baseline_packet_count: analysis.baseline_count,
+        coverage: get_fraction(analysis.matched_count, analysis.header_count),
+        collateral: get_fraction(analysis.baseline_matched_count, analysis.baseline_count),
+        rules: rules.collect(),
+    }
+}
+
+fn format_report(report: &Report) -> String {
+    let baseline = match report.baseline_packet_count {
+        0 => "no baseline, so a rule needs protocol evidence of a flood".to_owned(),
+        count => format!("{count} in the baseline"),
+    };
+    let summary = format!("{} IP packets; {baseline}.", report.packet_count);
+    if report.rules.is_empty() {
+        return format!("{summary}\nNo rules: nothing in the capture stands out as a flood.");
+    }
+    let format_percent = |fraction: Option<f64>| {
+        fraction.map_or("unknown".to_owned(), |fraction| {
+            format!("{:.2}%", 100.0 * fraction)
+        })
+    };
+    let rows = report
+        .rules
+        .iter()
+        .map(|rule| (rule.coverage, rule.collateral, rule.matcher.to_string()));
+    let rows = rows.chain([(report.coverage, report.collateral, "(all rules)".to_owned())]);
+    let rows = rows.map(|(coverage, collateral, matcher)| {
+        [
+            format_percent(coverage),
+            format_percent(collateral),
+            matcher,
+        ]
+    });
+    format!(
+        "{summary}\n\n{}",
+        format_table(["COVERAGE", "COLLATERAL", "DROP RULE"], rows)
+    )
+}

@@ -1,0 +1,138 @@
+//! The top-level commands and options.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Subcommand};
+use flooddrop_client::{ClientCommand, ConnectionOptions, Output};
+use flooddrop_config::{AgentConfig, ReplicaConfig};
+use flooddrop_replica::LogCommand;
+use flooddrop_testbed::TestbedCommand;
+
+use crate::analyze::AnalyzeCommand;
+use crate::init::InitCommand;
+
+const BAD_INPUT_EXIT_CODE: u8 = 2;
+
+const EXAMPLES: &str = "Examples:
+  flooddrop demo
+  flooddrop fleet up --directory /tmp/fleet --sites 3 --servers-per-site 4
+  flooddrop status --fleet /tmp/fleet";
+
+#[derive(Debug, clap::Parser)]
+#[command(name = "flooddrop", version, about, long_about = None, after_help = EXAMPLES)]
+pub(crate) struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Print the rules that the detector derives from a capture
+    #[command(after_help = "Example:\n  flooddrop analyze flood.pcap --baseline normal.pcap")]
+    Analyze(AnalyzeCommand),
+    /// Write each host's configuration, keys and systemd unit
+    ///
+    /// Run it again after editing the inventory: it adds new hosts and keeps existing keys.
+    #[command(
+        after_help = "Example:\n  flooddrop init inventory.toml --output fleet --mode observe"
+    )]
+    Init(InitCommand),
+    /// Run the agent of one edge server
+    #[command(after_help = "Example:\n  flooddrop agent --config /etc/flooddrop/agent/agent.toml")]
+    Agent {
+        /// The agent's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run one replica of the rule log
+    #[command(
+        after_help = "Example:\n  flooddrop replica --config /etc/flooddrop/replica/replica.toml"
+    )]
+    Replica {
+        /// The replica's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Start, back up and restore the rule log, on a replica's host
+    #[command(subcommand, after_help = "Example:\n  flooddrop log status")]
+    Log(LogCommand),
+    #[command(flatten)]
+    Testbed(TestbedCommand),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(flooddrop completions bash)")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+impl CommandLine {
+    /// Parses the process's arguments, or exits with a usage error.
+    pub(crate) fn parse_arguments() -> Self {
+        Self::from_arg_matches(&build_parser().get_matches()).unwrap_or_else(|error| error.exit())
+    }
+
+    /// Returns the exit code for an error: 1 for a failed request, and otherwise 2 for bad input.
+    pub(crate) fn get_failure_code(&self) -> ExitCode {
+        match self.command {
+            Command::Client(_) | Command::Log(_) => ExitCode::FAILURE,
+            _ => BAD_INPUT_EXIT_CODE.into(),
+        }
+    }
+
+    pub(crate) fn execute(self) -> Result<ExitCode> {
+        match self.command {
+            Command::Client(command) => command.execute(&self.connection, self.output)?,
+            Command::Analyze(command) => command.execute(self.output)?,
+            Command::Init(command) => command.execute(self.output)?,
+            Command::Agent { config } => flooddrop_agent::run_agent(AgentConfig::load(&config)?)?,
+            Command::Replica { config } => {
+                flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?
+            }
+            Command::Log(command) => return command.execute(),
+            Command::Testbed(command) => return command.execute(),
+            Command::Completions { shell } => {
+                // The generator panics on a write error, so it does not get standard output.
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut build_parser(), "flooddrop", &mut script);
+                std::io::stdout().write_all(&script)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The API clients' options are global, so that they may precede the command. This leaves them out
+/// of the other commands' help.
+fn build_parser() -> clap::Command {
+    let parser = CommandLine::command();
+    let hidden_options: Vec<_> = parser
+        .get_arguments()
+        .map(|option| option.clone().hide(true))
+        .collect();
+    parser.mut_subcommands(|command| {
+        let name = command.get_name().to_owned();
+        let is_used = |option: &clap::Arg| {
+            ClientCommand::has_subcommand(&name)
+                || (option.get_id() == "json" && ["analyze", "init"].contains(&&*name))
+        };
+        command.args(hidden_options.iter().filter(|option| !is_used(option)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_parser_is_consistent() {
+        super::build_parser().debug_assert();
+    }
+}

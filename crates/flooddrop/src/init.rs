@@ -1,0 +1,75 @@
+//! `init`: provisions real hosts from an inventory.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use flooddrop_client::{Output, run_with_spinner};
+use flooddrop_config::{InitOptions, ProvisionedFleet, RotationStage, provision_inventory};
+use flooddrop_core::Role;
+use serde_json::json;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct InitCommand {
+    /// The TOML file that lists the sites and hosts
+    inventory: PathBuf,
+    /// Where to write. It holds the fleet's secret keys: keep it private, and back it up
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// The mode in which a new fleet starts [default: that of the inventory's policy]
+    #[arg(long, value_parser = ["enforce", "observe"])]
+    mode: Option<String>,
+    /// Take the next of three steps that replace all keys and tokens. Deploy to every host after each
+    #[arg(long)]
+    rotate_keys: bool,
+}
+
+impl InitCommand {
+    pub(crate) fn execute(self, output: Output) -> Result<()> {
+        let options = InitOptions {
+            mode: serde_json::from_value(json!(self.mode))?,
+            advance_rotation: self.rotate_keys,
+        };
+        let fleet = run_with_spinner("Writing keys and configuration", || {
+            Ok(provision_inventory(&self.inventory, &self.output, options)?)
+        })?;
+        let hosts: Vec<_> = fleet
+            .hosts
+            .iter()
+            .map(|host| json!({"name": host.name, "role": host.endpoint.identity.role, "address": host.endpoint.address.ip(), "config_file": host.config_file}))
+            .collect();
+        output.print_result(&json!({"hosts": hosts}), |_| {
+            self.format_instructions(&fleet)
+        })
+    }
+
+    fn format_instructions(&self, fleet: &ProvisionedFleet) -> String {
+        let directory = self.output.display();
+        let agent_count = fleet
+            .hosts
+            .iter()
+            .filter(|host| host.endpoint.identity.role == Role::Agent)
+            .count();
+        let next_step = match fleet.rotation_stage {
+            RotationStage::Introduced => {
+                "Key rotation, step 1 of 3: hosts accept the new keys.\nOnce every host runs this, repeat with --rotate-keys."
+            }
+            RotationStage::Activated => {
+                "Key rotation, step 2 of 3: hosts use the new keys.\nOnce every host runs this and API clients have the new tokens and ca.pem, repeat with --rotate-keys."
+            }
+            RotationStage::Complete if self.rotate_keys => {
+                "Key rotation, step 3 of 3: hosts refuse the old keys and tokens."
+            }
+            RotationStage::Complete if fleet.is_new => {
+                "On the replicas, this first time only, run `install --bootstrap`."
+            }
+            RotationStage::Complete => {
+                "Existing keys were kept. A running log keeps its policy and allowlist, whatever the inventory says.\nChange them with `flooddrop policy set`, and for new sites `flooddrop allow import --skip-existing control-allowlist.txt`."
+            }
+        };
+        format!(
+            "Wrote {agent_count} agents and {} replicas to {directory}/hosts, and the API tokens to {directory}/token and read-token.\n\
+             Copy hosts/NAME to each host, and run its `install` there as root.\n{next_step}",
+            fleet.hosts.len() - agent_count
+        )
+    }
+}

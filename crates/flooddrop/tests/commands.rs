@@ -1,0 +1,199 @@
+//! The operator's commands against a running local fleet, and `analyze`.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flooddrop"));
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+#[track_caller]
+fn expect_success(output: Output) -> String {
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
+
+struct Fleet {
+    launcher: Child,
+    directory: TempDir,
+}
+
+impl Fleet {
+    fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let arguments = "fleet up --directory . --sites 2 --servers-per-site 1 --log-replicas 1";
+        let launcher = build_command(directory.path(), arguments)
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap();
+        let (fleet, start) = (
+            Self {
+                launcher,
+                directory,
+            },
+            Instant::now(),
+        );
+        while !fleet.run_command("policy show").status.success() {
+            assert!(
+                start.elapsed() < Duration::from_mins(1),
+                "the fleet did not start"
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        fleet
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        build_command(self.directory.path(), arguments)
+            .args(["--fleet", "."])
+            .output()
+            .unwrap()
+    }
+
+    #[track_caller]
+    fn get_text(&self, arguments: &str) -> String {
+        expect_success(self.run_command(arguments))
+    }
+
+    #[track_caller]
+    fn get_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.get_text(&format!("--json {arguments}"))).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_error(&self, arguments: &str, expected: &str) {
+        let output = self.run_command(arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected),
+            "{message}"
+        );
+    }
+
+    fn write_file(&self, name: &str, content: &str) {
+        fs::write(self.directory.path().join(name), content).unwrap();
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        let _ = self.launcher.kill().and_then(|()| self.launcher.wait());
+    }
+}
+
+#[test]
+fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
+    let fleet = Fleet::start();
+    let get_reason =
+        || fleet.get_json("explain 192.0.2.7 dst_addr=198.18.0.1 protocol=udp")["reason"].take();
+    let add = "rule add dst_addr=198.18.0.1 protocol=UDP --ttl 10m --reason ticket --idempotency-key once";
+    let saved = fleet.get_json(add);
+    assert_eq!(fleet.get_json(add), saved);
+    let id = saved["id"].as_str().unwrap();
+    assert_eq!(get_reason(), "drop_rule");
+    assert!(
+        fleet
+            .get_text(&format!("rule show {id}"))
+            .contains("ticket")
+    );
+
+    for (arguments, expected) in [
+        (&*format!("override set {id}"), "observed"),
+        (&format!("override clear {id}"), "drop_rule"),
+        ("allow add 192.0.2.0/24", "allowlisted"),
+        ("allow remove 192.0.2.0/24", "drop_rule"),
+        ("policy set mode=observe --prefix 198.18.0.0/24", "observed"),
+        ("policy set mode= --prefix 198.18.0.0/24", "drop_rule"),
+        (&format!("rule update {id} --pps 2k"), "rate_limited"),
+    ] {
+        fleet.get_text(arguments);
+        assert_eq!(get_reason(), expected, "{arguments}");
+    }
+    let updated = fleet.get_json(&format!("rule show {id}"));
+    assert!(
+        updated["pps"] == 2000 && updated["expires_at_unix_ms"].is_u64(),
+        "{updated}"
+    );
+
+    fleet.assert_error(&format!("allow remove {id}"), "not an allowlist entry");
+    fleet.assert_error(&format!("rule withdraw g999 {id}"), "cannot withdraw g999");
+    assert_eq!(get_reason(), "no_rule");
+    assert_eq!(fleet.get_json("status")["fleet"]["server_count"], 2);
+}
+
+#[test]
+fn an_import_is_all_or_nothing_and_an_export_reads_back() {
+    let fleet = Fleet::start();
+    fleet.write_file("bad.txt", "192.0.2.1\n192.0.2.300\n");
+    fleet.assert_error("rule import bad.txt", "bad.txt: line 2");
+    assert_eq!(fleet.get_json("rule list")["rules"], json!([]));
+
+    fleet.write_file(
+        "list.txt",
+        "\u{feff}192.0.2.1 # scanner\r\n\r\n2001:DB8::/48\r\n",
+    );
+    assert_eq!(fleet.get_json("rule import list.txt")["rule_count"], 2);
+    assert_eq!(
+        fleet.get_text("rule export --format list"),
+        "192.0.2.1\n2001:db8::/48\n"
+    );
+    fleet.get_text("rule export rules.json");
+    fleet.assert_error(
+        "allow import rules.json",
+        "rules[0] has the action \"drop\"",
+    );
+    assert_eq!(
+        fleet.get_json("rule import rules.json --skip-existing")["rule_count"],
+        0
+    );
+    assert_eq!(fleet.get_json("rule import rules.json")["rule_count"], 2);
+
+    fleet.get_text("policy set rule_limit=5 threshold_pps=2.5M suppress_s=1h");
+    let policy = fleet.get_json("policy show");
+    assert!(
+        policy["threshold_pps"] == 2_500_000 && policy["suppress_s"] == 3600,
+        "{policy}"
+    );
+    assert_ne!(policy["protected_prefixes"], json!([]));
+    fleet.assert_error("rule import list.txt", "rule_limit");
+    assert_eq!(fleet.get_text("rule list").lines().count(), 1 + 4);
+}
+
+#[test]
+#[ignore = "needs FLOODDROP_CAPTURES"]
+fn analyze_reads_all_captures_and_covers_each_flood() {
+    let directory = std::env::var("FLOODDROP_CAPTURES").unwrap();
+    let directory = Path::new(&directory);
+    for kind in ["floods", "benign", "formats"] {
+        for entry in fs::read_dir(directory.join(kind)).unwrap() {
+            let path = entry.unwrap().path();
+            let mut command = build_command(
+                directory,
+                "analyze --json --baseline benign/mixed-small-flows.pcap",
+            );
+            let report: Value =
+                serde_json::from_str(&expect_success(command.arg(&path).output().unwrap()))
+                    .unwrap();
+            if kind == "floods" {
+                let [coverage, collateral] =
+                    ["coverage", "collateral"].map(|key| report[key].as_f64().unwrap());
+                assert!(
+                    coverage >= 0.95 && collateral <= 0.01,
+                    "{}: {report}",
+                    path.display()
+                );
+            }
+        }
+    }
+}
