@@ -10,14 +10,14 @@ use prometheus_client::registry::Registry;
 use super::Status;
 use crate::replica::ReplicaContext;
 
-pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub(super) fn encode_metrics(status: &Status, context: &ReplicaContext) -> String {
     let mut registry = Registry::with_prefix("flooddrop_replica");
     register_gauges(&mut registry, status);
     register_counters(&mut registry, status, context);
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
+    prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
         .expect("a String accepts every write");
     text
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flooddrop_log::Operation;
-use flooddrop_net::{Conditions, Direction};
+use flooddrop_net::{Conditions, Cut, Direction, Selector};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
@@ -38,11 +38,35 @@ async fn leader_that_can_only_send_does_not_block_an_election() {
     let cluster = Cluster::start(3).await;
     let [leader] = cluster.list_from_leader().await;
     cluster.cut_links(leader, Direction::Inbound);
+    check_failover(&cluster, leader).await;
+}
+
+/// Checks that rules are saved again while `leader` is partitioned, then heals the partition.
+async fn check_failover(cluster: &Cluster, leader: usize) {
     let has_lost_lease = async || (!cluster.get_status(leader).await.is_leader).then_some(());
     wait_until("the leader's lease ends", has_lost_lease).await;
     cluster.save_rules(10).await;
     cluster.fleet.set_conditions(&Conditions::default());
     cluster.check_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_that_reaches_one_follower_does_not_block_an_election() {
+    let mut cluster = Cluster::start(5).await;
+    let [leader, _reachable, killed, unreachable @ ..] = cluster.list_from_leader::<5>().await;
+    cluster.kill_replicas([killed]).await;
+    // A new leader needs the reachable follower's vote, which it refuses while it gets heartbeats.
+    let select_replica = |index| Selector::Server(cluster.load_config(index).node.identity.server);
+    let cuts = vec![Cut {
+        inside: vec![select_replica(leader)],
+        outside: Some(unreachable.map(select_replica).into()),
+        direction: Direction::Both,
+    }];
+    cluster.fleet.set_conditions(&Conditions {
+        cuts,
+        ..Conditions::default()
+    });
+    check_failover(&cluster, leader).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
