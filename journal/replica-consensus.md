@@ -1,0 +1,56 @@
+# Running openraft over a 200 ms WAN
+
+## Problem
+
+A site's rule must be on every server 500 ms after the decision. The floor is 400 ms: half a round trip to the leader, one to
+a majority, and half of one back out. Across a leader failure the limit is 5 s. openraft's defaults suit a LAN.
+
+Figures are from `cargo run --release -p flooddrop-replica --example replica_benchmark` on a 32-core AMD EPYC VM: five
+processes, 200 ms emulated between all nodes, 100,000 preloaded rules, three runs. The variants ran side by side.
+
+## What each change gains by itself
+
+| change | without | with |
+| --- | --- | --- |
+| Pipelined appends: a proposal's p50 / p99 at 3,000 operations/s | 496-501 / 596-603 ms | 405-406 / 410-413 ms |
+| The same, in a 10 s burst of 30,000/s | 1,466-1,589 / 1,600-1,729 ms; a third of the churn refused | 409-411 / 416-422 ms; none refused |
+| Conflict hints: a wiped replica votes again after | 5.0-5.1 s in four of six faults, else 2.6 s | 2.2-2.6 s |
+| Handover on SIGTERM: the slowest proposal | 3.2-3.4 s (SIGKILL) | 1.3 s |
+
+We added the hints for replicas that restart with an intact disk. That guess was wrong: those took 2.1 to 3.4 s either way.
+
+Not measured alone: connections outlive terms, so an election needs no TLS handshake; votes and heartbeats have their own
+connection, so they never queue behind a snapshot; and the state machine has its own thread, so an import delays no heartbeat.
+
+## Timeouts
+
+The election timeout is 600 to 1,000 ms, and the lease 1,000 ms. Computed, a failover is the lease, the shortest of four
+election timeouts, and four round trips (pre-vote, vote, the first acknowledgement that starts the new lease, the agents'
+retry), then the commit and its delivery: about 2.9 s. We measured 3.1 to 3.4 s. An earlier trial with 450 to 750 ms
+failed over sooner, but that lease is under two round trips on a 400 ms path, and 5 s leaves room.
+
+openraft also uses `heartbeat_interval` as the timeout of a heartbeat's response. From its source: at 100 ms, every response
+over this WAN would count as failed, and a leader whose lease had lapsed could not renew it by heartbeats. So that setting is
+599 ms, and the replica triggers a heartbeat every 100 ms itself.
+
+## Settings and their tests
+
+Each test was run with its setting removed, and failed.
+
+| setting | test |
+| --- | --- |
+| Pre-vote | `isolated_follower_does_not_raise_the_term` |
+| No campaign by a restarted leader | `restarted_leader_does_not_raise_the_term` |
+| A leader without a quorum falls silent | `leader_that_reaches_one_follower_does_not_block_an_election` |
+| Handover | `leader_hands_over_before_it_shuts_down` |
+
+The first test for the third row used a leader that can send but not receive. It passed without the setting too, presumably
+because the transport stops sending when nothing is answered. The setting matters when the leader still exchanges messages
+with one follower whose vote the others need.
+
+## Memory
+
+Over 12 minutes at 3,000 operations/s on a shared 8-core VM, the largest replica's resident memory was 129 MB after two
+minutes and 140 MB at the end, while the rules grew by 1.3%. With `MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=131072` it went
+from 74 MB at minute 2 to 77 MB at minute 7, and stayed there to minute 10. So over 40% of it is freed memory that glibc
+keeps, and the drift is probably fragmentation. The default run is too short to show that it stops.
