@@ -41,6 +41,7 @@ pub(crate) enum Write<'a> {
     Post(&'a Value),
     Put(&'a Value),
     PutIfMatch(&'a Value, &'a str),
+    PostEmpty,
     PutEmpty,
     Delete,
 }
@@ -164,6 +165,7 @@ impl Client {
             Write::PutIfMatch(body, tag) => {
                 (self.agent.put(url).header("If-Match", tag), Some(body))
             }
+            Write::PostEmpty => (self.agent.post(url), None),
             Write::PutEmpty => (self.agent.put(url), None),
             Write::Delete => (self.agent.delete(url).force_send_body(), None),
         };
@@ -221,11 +223,13 @@ impl Client {
         } else {
             ""
         };
-        bail!(
-            "{} ({}){hint}",
-            format_text(&error["message"]),
-            format_text(&error["error"])
-        )
+        // The user wrote options, not the JSON body that the message locates the error in.
+        let message = format_text(&error["message"]).replace("confirm_broad", "--confirm-broad");
+        let message = message
+            .split(" at line 1 column ")
+            .next()
+            .unwrap_or_default();
+        bail!("{message} ({}){hint}", format_text(&error["error"]))
     }
 }
 

@@ -155,7 +155,7 @@ pub fn provision(
                 node,
                 agent,
             };
-            write_toml_file(&config_file, &config, 0o644)?;
+            write_toml_file(&config_file, &config, 0o600)?;
         } else {
             write_toml_file(
                 &config_file,

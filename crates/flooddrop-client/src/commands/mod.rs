@@ -82,6 +82,9 @@ pub enum ClientCommand {
     /// Print each change as this server's filter applies it
     #[command(after_help = "Example:\n  flooddrop watch --json | jq .rule.match")]
     Watch,
+    /// After a restore, make agents that are ahead of the log discard their newer rules
+    #[command(after_help = "Example:\n  flooddrop adopt-log --reason 'restored from backup'")]
+    AdoptLog(WriteOptions),
 }
 
 impl ClientCommand {
@@ -103,6 +106,7 @@ impl ClientCommand {
             Self::Host(command) => command.execute(session),
             Self::History(command) => command.execute(session),
             Self::Watch => watch::watch_events(session),
+            Self::AdoptLog(options) => session.save_change("/v1/log/adopt", Write::PostEmpty, &options, "Adopted the log"),
         }
     }
 }
