@@ -16,7 +16,7 @@ use crate::api::ApiServer;
 use crate::context::{AgentContext, read_system_unix_ms};
 use crate::control::{ControlClient, ControlLoop, ControlOutputs, TrafficSeries};
 use crate::counters::AtomicCounters;
-use crate::enforcer::{Enforcer, EnforcerMessage};
+use crate::enforcer::Enforcer;
 use crate::history::History;
 use crate::sources::SourceRegistry;
 use crate::storage::{WriteQueue, run_storage_writer};
@@ -25,8 +25,6 @@ use crate::{AgentWorker, Counters, EventSubscription, Status};
 
 const ATTACK_QUEUE_LENGTH: usize = 4096;
 const QUERY_QUEUE_LENGTH: usize = 256;
-/// When this queue is full the control thread blocks, so it stops reading the log.
-const ENFORCER_QUEUE_LENGTH: usize = 2048;
 /// Blocking threads start on demand, and exit after 10 s without work.
 const MAX_BLOCKING_THREADS: usize = 32;
 
@@ -78,6 +76,7 @@ impl Agent {
         let (control, jobs) = ControlClient::create_channel();
         let context = Arc::new(AgentContext {
             network: Network::new(&config.node, &credentials)?,
+            enforcer: Enforcer::new(&config.node.runtime_directory),
             config,
             started_at_unix_ms: read_system_unix_ms(),
             filter: Filter::new(),
@@ -89,7 +88,6 @@ impl Agent {
             traffic: TrafficSeries::default(),
             counters: AtomicCounters::default(),
         });
-        let (enforcer, enforcer_messages) = std::sync::mpsc::sync_channel(ENFORCER_QUEUE_LENGTH);
         let (attacks, attack_receiver) = mpsc::channel(ATTACK_QUEUE_LENGTH);
         let (queries, query_receiver) = mpsc::channel(QUERY_QUEUE_LENGTH);
         let (control_runtime, api_runtime) = (build_runtime()?, build_runtime()?);
@@ -104,11 +102,7 @@ impl Agent {
         };
         let control_loop = {
             let _guard = control_runtime.enter();
-            let outputs = ControlOutputs {
-                enforcer: enforcer.clone(),
-                attacks,
-                queries,
-            };
+            let outputs = ControlOutputs { attacks, queries };
             ControlLoop::bind(Arc::clone(&context), &credentials, jobs, outputs)?
         };
 
@@ -118,17 +112,13 @@ impl Agent {
             is_stopped: watch::Sender::new(false),
             threads: Vec::new(),
         };
-        handle.spawn_thread("enforcer", move |context| {
-            Enforcer::new(context).run_loop(&enforcer_messages);
-        })?;
+        handle.spawn_thread("enforcer", |context| context.enforcer.run_loop(context))?;
         handle.spawn_thread("storage", move |context| {
             run_storage_writer(
                 &context.writes,
                 &context.config.node.data_directory,
                 &context.counters,
-                |ticket| {
-                    drop(enforcer.send(EnforcerMessage::Written(ticket)));
-                },
+                |ticket| context.enforcer.acknowledge_writes(context, ticket),
             );
         })?;
         handle.spawn_runtime("control", control_runtime, control_loop.run_loop())?;
@@ -254,6 +244,7 @@ impl AgentHandle {
 impl Drop for AgentHandle {
     fn drop(&mut self) {
         self.is_stopped.send_replace(true);
+        self.context.enforcer.close_queue();
         // In reverse order of their start, so that each queue's producers end before its consumer.
         while let Some(thread) = self.threads.pop() {
             if thread.thread().name() == Some("storage") {

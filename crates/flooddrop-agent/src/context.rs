@@ -8,6 +8,7 @@ use flooddrop_net::Network;
 
 use crate::control::{ControlClient, TrafficSeries};
 use crate::counters::AtomicCounters;
+use crate::enforcer::Enforcer;
 use crate::events::EventBuffer;
 use crate::sources::SourceRegistry;
 use crate::storage::WriteQueue;
@@ -22,6 +23,7 @@ pub(crate) struct AgentContext {
     pub(crate) samples: SampleQueue,
     pub(crate) sources: SourceRegistry,
     pub(crate) writes: WriteQueue,
+    pub(crate) enforcer: Enforcer,
     pub(crate) events: Arc<EventBuffer>,
     pub(crate) traffic: TrafficSeries,
     pub(crate) counters: AtomicCounters,

@@ -5,16 +5,19 @@
 //! ends it at once. `journal/agent-threads.md` has the reasoning and the measurements.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flooddrop_node::{Event, EventKind};
+use parking_lot::{Condvar, Mutex};
 
 use crate::context::{AgentContext, read_system_unix_ms};
 use crate::storage::{MarkFile, WriteTicket};
 
-/// The longest that a slow disk delays a change from the log.
+/// Past this the control thread blocks, so it stops reading the log.
+const MAX_QUEUED_STEPS: usize = 16_384;
+/// A slow disk delays a change from the log until the control thread's first input after this.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(crate) enum Step {
@@ -34,99 +37,129 @@ impl Step {
     }
 }
 
-pub(crate) enum EnforcerMessage {
-    Steps(Vec<Step>),
-    /// Every write up to this one has been attempted.
-    Written(WriteTicket),
-}
-
 /// Decides when each step may run. It has no I/O.
 #[derive(Default)]
 struct StepQueue {
     /// Each step, with the time at which it stops waiting for the disk.
     steps: VecDeque<(Instant, Step)>,
     written: WriteTicket,
+    is_closed: bool,
 }
 
 impl StepQueue {
-    fn handle_message(&mut self, now: Instant, message: EnforcerMessage) {
-        match message {
-            EnforcerMessage::Written(ticket) => self.written = ticket,
-            EnforcerMessage::Steps(steps) => {
-                let is_urgent = steps.iter().any(Step::creates_local_rule);
-                self.steps
-                    .extend(steps.into_iter().map(|step| (now + WRITE_TIMEOUT, step)));
-                if is_urgent {
-                    self.steps
-                        .iter_mut()
-                        .for_each(|(deadline, _)| *deadline = now);
-                }
-            }
+    fn push_steps(&mut self, now: Instant, steps: Vec<Step>) {
+        let is_urgent = steps.iter().any(Step::creates_local_rule);
+        self.steps
+            .extend(steps.into_iter().map(|step| (now + WRITE_TIMEOUT, step)));
+        if is_urgent {
+            self.steps
+                .iter_mut()
+                .for_each(|(deadline, _)| *deadline = now);
         }
+    }
+
+    fn has_runnable_step(&self, now: Instant) -> bool {
+        self.steps
+            .front()
+            .is_some_and(|(deadline, step)| match step {
+                Step::AwaitWrite(ticket) => *ticket <= self.written || *deadline <= now,
+                _ => true,
+            })
     }
 
     fn poll_step(&mut self, now: Instant) -> Option<Step> {
-        let is_runnable = |(deadline, step): &mut (Instant, Step)| match step {
-            Step::AwaitWrite(ticket) => *ticket <= self.written || *deadline <= now,
-            _ => true,
-        };
-        self.steps.pop_front_if(is_runnable).map(|(_, step)| step)
-    }
-
-    fn poll_timeout(&self, now: Instant) -> Duration {
-        self.steps.front().map_or(Duration::MAX, |(deadline, _)| {
-            deadline.saturating_duration_since(now)
-        })
+        let is_runnable = self.has_runnable_step(now);
+        self.steps
+            .pop_front_if(|_| is_runnable)
+            .map(|(_, step)| step)
     }
 }
 
-pub(crate) struct Enforcer<'a> {
-    context: &'a AgentContext,
-    mark_file: MarkFile,
-    queue: StepQueue,
+/// The storage thread runs the steps that its write has released, which saves two thread wake-ups
+/// per batch. The enforcer thread runs the others, and takes over when the disk is slow.
+pub(crate) struct Enforcer {
+    queue: Mutex<StepQueue>,
+    runnable: Condvar,
+    shortened: Condvar,
+    /// Locked while steps run, which keeps them in order.
+    mark_file: Mutex<MarkFile>,
 }
 
-impl<'a> Enforcer<'a> {
-    pub(crate) fn new(context: &'a AgentContext) -> Self {
+impl Enforcer {
+    pub(crate) fn new(runtime_directory: &Path) -> Self {
         Self {
-            context,
-            mark_file: MarkFile::new(&context.config.node.runtime_directory),
-            queue: StepQueue::default(),
+            queue: Mutex::default(),
+            runnable: Condvar::new(),
+            shortened: Condvar::new(),
+            mark_file: Mutex::new(MarkFile::new(runtime_directory)),
         }
     }
 
-    /// Runs until every sender of `messages` has been dropped.
-    pub(crate) fn run_loop(mut self, messages: &Receiver<EnforcerMessage>) {
+    /// Queues `steps`. Call it after every input, even with no steps: it also notices an overdue write.
+    pub(crate) fn submit_steps(&self, steps: Vec<Step>) {
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        queue.push_steps(now, steps);
+        while queue.has_runnable_step(now) && !queue.is_closed {
+            self.runnable.notify_one();
+            if queue.steps.len() <= MAX_QUEUED_STEPS {
+                break;
+            }
+            self.shortened.wait(&mut queue);
+        }
+    }
+
+    /// Reports that every write up to `ticket` has been attempted, and runs the released steps.
+    pub(crate) fn acknowledge_writes(&self, context: &AgentContext, ticket: WriteTicket) {
+        let mut mark_file = self.mark_file.lock();
+        self.queue.lock().written = ticket;
+        self.run_steps(context, &mut mark_file);
+    }
+
+    /// The enforcer thread. It returns after [`Self::close_queue`].
+    pub(crate) fn run_loop(&self, context: &AgentContext) {
         loop {
-            match messages.recv_timeout(self.queue.poll_timeout(Instant::now())) {
-                Ok(message) => self.queue.handle_message(Instant::now(), message),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
+            let mut queue = self.queue.lock();
+            self.runnable.wait_while(&mut queue, |queue| {
+                !queue.is_closed && !queue.has_runnable_step(Instant::now())
+            });
+            if queue.is_closed {
+                return;
             }
-            let now = Instant::now();
-            while let Some(step) = self.queue.poll_step(now) {
-                self.run_step(step);
-            }
+            drop(queue);
+            self.run_steps(context, &mut self.mark_file.lock());
         }
     }
 
-    fn run_step(&mut self, step: Step) {
-        let counters = &self.context.counters;
-        match step {
-            Step::AwaitWrite(ticket) => counters
-                .storage_timeouts
-                .add_count((ticket > self.queue.written).into()),
-            Step::WriteMark(mark) => counters
-                .storage_errors
-                .add_count(self.mark_file.write_mark(&mark).is_err().into()),
-            Step::Apply(events) => {
-                let changes: Vec<_> = events.iter().flat_map(Event::iter_filter_changes).collect();
-                self.context.filter.apply(&changes);
-                self.context
-                    .events
-                    .append_events(read_system_unix_ms(), events);
+    pub(crate) fn close_queue(&self) {
+        self.queue.lock().is_closed = true;
+        self.runnable.notify_one();
+        self.shortened.notify_one();
+    }
+
+    fn take_step(&self) -> Option<Step> {
+        let step = self.queue.lock().poll_step(Instant::now());
+        self.shortened.notify_one();
+        step
+    }
+
+    fn run_steps(&self, context: &AgentContext, mark_file: &mut MarkFile) {
+        let counters = &context.counters;
+        while let Some(step) = self.take_step() {
+            match step {
+                Step::AwaitWrite(ticket) => counters
+                    .storage_timeouts
+                    .add_count((ticket > self.queue.lock().written).into()),
+                Step::WriteMark(mark) => counters
+                    .storage_errors
+                    .add_count(mark_file.write_mark(&mark).is_err().into()),
+                Step::Apply(events) => {
+                    let changes: Vec<_> =
+                        events.iter().flat_map(Event::iter_filter_changes).collect();
+                    context.filter.apply(&changes);
+                    context.events.append_events(read_system_unix_ms(), events);
+                }
+                Step::Reply(send_reply) => send_reply(),
             }
-            Step::Reply(send_reply) => send_reply(),
         }
     }
 }
@@ -161,7 +194,7 @@ mod tests {
             Step::WriteMark(Bytes::new()),
             build_creation(RuleId::Global(1)),
         ];
-        queue.handle_message(now, EnforcerMessage::Steps(steps));
+        queue.push_steps(now, steps);
         assert_eq!(count_runnable_steps(&mut queue, now), 0);
         queue
     }
@@ -170,7 +203,7 @@ mod tests {
     fn global_rule_waits_for_its_write() {
         let now = Instant::now();
         let mut queue = build_blocked_queue(now);
-        queue.handle_message(now, EnforcerMessage::Written(WriteTicket(1)));
+        queue.written = WriteTicket(1);
         assert_eq!(count_runnable_steps(&mut queue, now), 3);
     }
 
@@ -178,7 +211,7 @@ mod tests {
     fn stalled_disk_delays_a_global_rule_only_until_the_timeout() {
         let now = Instant::now();
         let mut queue = build_blocked_queue(now);
-        assert_eq!(queue.poll_timeout(now), WRITE_TIMEOUT);
+        assert_eq!(count_runnable_steps(&mut queue, now + WRITE_TIMEOUT / 2), 0);
         assert_eq!(count_runnable_steps(&mut queue, now + WRITE_TIMEOUT), 3);
     }
 
@@ -186,12 +219,12 @@ mod tests {
     fn stalled_disk_does_not_delay_a_local_rule() {
         let now = Instant::now();
         let mut queue = build_blocked_queue(now);
-        queue.handle_message(
+        queue.push_steps(
             now,
-            EnforcerMessage::Steps(vec![
+            vec![
                 Step::AwaitWrite(WriteTicket(2)),
                 build_creation(RuleId::Local(1)),
-            ]),
+            ],
         );
         assert_eq!(count_runnable_steps(&mut queue, now), 5);
     }

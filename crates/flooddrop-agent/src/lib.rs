@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `control` | the node, site datagrams, log connections, samples | nothing |
 //! | `enforcer` | the high-water mark, filter changes, events | the disk, for a bounded time |
-//! | `storage` | writes to the data directory | the disk |
+//! | `storage` | writes to the data directory, then the enforcer's steps that waited for them | the disk |
 //! | `api` | HTTP, fleet queries, history, webhook | its pool of blocking threads |
 //!
 //! A packet processor embeds the agent and classifies through one worker per packet thread:

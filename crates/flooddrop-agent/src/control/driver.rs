@@ -16,12 +16,11 @@ use tokio::sync::{mpsc, oneshot};
 use super::client::Job;
 use super::traffic::{RateMeter, TRAFFIC_INTERVAL};
 use crate::context::AgentContext;
-use crate::enforcer::{EnforcerMessage, Step};
+use crate::enforcer::Step;
 use crate::storage::load_stored_state;
 
-/// The queues from the control thread to the other threads.
+/// The queues from the control thread to the API thread.
 pub(crate) struct ControlOutputs {
-    pub(crate) enforcer: std::sync::mpsc::SyncSender<EnforcerMessage>,
     pub(crate) attacks: mpsc::Sender<Box<AttackNotification>>,
     pub(crate) queries: mpsc::Sender<Connection>,
 }
@@ -187,14 +186,10 @@ impl NodeDriver {
     /// Starts everything that the node has asked for.
     pub(super) fn flush_outputs(&mut self) {
         self.route_outputs();
-        if !self.steps.is_empty() {
-            // This fails only after a panic of the enforcer, which stops the agent.
-            drop(
-                self.outputs
-                    .enforcer
-                    .send(EnforcerMessage::Steps(std::mem::take(&mut self.steps))),
-            );
-        }
+        self.context
+            .enforcer
+            .submit_steps(std::mem::take(&mut self.steps));
+        self.context.writes.wake_writer();
     }
 
     fn route_outputs(&mut self) {

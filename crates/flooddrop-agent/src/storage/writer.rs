@@ -69,8 +69,15 @@ impl WriteQueue {
         let mut state = self.state.lock();
         add_write(&mut state.pending);
         state.last_ticket.0 += 1;
-        self.changed.notify_one();
         state.last_ticket
+    }
+
+    /// Starts the queued writes, if there are any.
+    pub(crate) fn wake_writer(&self) {
+        let pending = &self.state.lock().pending;
+        if !pending.replacements.is_empty() || !pending.appended_records.is_empty() {
+            self.changed.notify_one();
+        }
     }
 
     /// Returns whether a write to the rules file has failed since the last call.
