@@ -137,6 +137,8 @@ pub(super) async fn list_rules(
         if after.is_none() || rules.len() > page_length {
             break revision;
         }
+        // The next scan may be ready at once, and other requests must not wait for all of them.
+        tokio::task::yield_now().await;
     };
     let next_cursor = (rules.len() > page_length).then(|| rules[page_length - 1].rule.decode_id());
     let rules: Vec<_> = rules

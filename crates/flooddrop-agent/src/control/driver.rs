@@ -14,6 +14,8 @@ use flooddrop_site::{SiteConfig, Transmit};
 use tokio::sync::{mpsc, oneshot};
 
 use super::client::Job;
+use super::sflow;
+use super::socket::DatagramSocket;
 use super::traffic::{RateMeter, TRAFFIC_INTERVAL};
 use crate::context::AgentContext;
 use crate::enforcer::Step;
@@ -106,21 +108,25 @@ impl NodeDriver {
         self.links.next_event().await
     }
 
-    pub(super) fn collect_worker_samples(&mut self) {
-        let mut samples = std::mem::take(&mut self.sample_buffer);
-        self.context.samples.take_samples(&mut samples);
-        self.add_samples(&samples);
-        self.sample_buffer = samples;
-    }
-
-    pub(super) fn add_samples(&mut self, samples: &[Sample]) {
-        if !samples.is_empty() {
+    /// Gives the node every sample that waits in the workers' queue or in `sflow_socket`.
+    pub(super) fn collect_samples(&mut self, sflow_socket: &mut DatagramSocket) {
+        let now = self.read_clock();
+        let mut add_samples = |samples: &[Sample]| {
             self.context
                 .counters
                 .samples_received
                 .add_count(samples.len());
-            self.node.add_samples(self.read_clock(), samples);
-        }
+            self.node.add_samples(now, samples);
+        };
+        self.context.samples.take_samples(&mut self.sample_buffer);
+        add_samples(&self.sample_buffer);
+        sflow_socket.read_datagrams(|payload, source| {
+            add_samples(&sflow::convert_datagram(
+                &self.context,
+                payload,
+                source.ip(),
+            ));
+        });
     }
 
     pub(super) fn handle_datagram(&mut self, datagram: &[u8]) {

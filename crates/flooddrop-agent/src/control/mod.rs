@@ -29,7 +29,6 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(50);
 
 enum Input {
     SiteReadable,
-    SflowReadable,
     Timeout,
     SampleBacklog,
     Link(LinkEvent),
@@ -64,7 +63,7 @@ impl ControlLoop {
             sflow_socket: bind_address(
                 "agent.sflow_address",
                 context.config.agent.sflow_address,
-                DatagramSocket::bind,
+                DatagramSocket::bind_for_polling,
             )?,
             driver: NodeDriver::new(
                 Arc::clone(&context),
@@ -88,7 +87,7 @@ impl ControlLoop {
             }
             let input = tokio::select! {
                 () = self.site_socket.wait_until_readable() => Input::SiteReadable,
-                () = self.sflow_socket.wait_until_readable() => Input::SflowReadable,
+                () = self.sflow_socket.wait_until_readable() => Input::SampleBacklog,
                 () = &mut timer => Input::Timeout,
                 // The timer rounds up to the next millisecond.
                 () = tokio::task::yield_now(), if deadline <= Instant::now() => Input::Timeout,
@@ -107,16 +106,9 @@ impl ControlLoop {
 
     fn handle_input(&mut self, input: Input) {
         // Any input can start a round, whose summary must include every sample taken so far.
-        self.driver.collect_worker_samples();
+        self.driver.collect_samples(&mut self.sflow_socket);
         match input {
             Input::SiteReadable => self.read_site_socket(),
-            Input::SflowReadable => self.sflow_socket.read_datagrams(|payload, source| {
-                self.driver.add_samples(&sflow::convert_datagram(
-                    &self.context,
-                    payload,
-                    source.ip(),
-                ));
-            }),
             Input::Timeout => {
                 self.read_site_socket();
                 self.driver.handle_timeout();

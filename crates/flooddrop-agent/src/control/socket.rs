@@ -9,14 +9,14 @@ use tokio::io::Interest;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const MAX_DATAGRAM_BYTES: usize = 65_536;
 /// A busy socket must leave time for the timers and the other sockets.
-const MAX_DATAGRAMS_PER_READ: usize = 256;
+const MAX_DATAGRAMS_PER_READ: usize = 1024;
 
 /// Tokio's own socket trusts its cached readiness, so after a stall it would let a timer run before
 /// the datagrams that arrived in time.
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
-    /// The same socket, used only to wait.
-    registration: tokio::net::UdpSocket,
+    /// The same socket, used only to wait. `None` if a datagram must not wake the thread.
+    registration: Option<tokio::net::UdpSocket>,
     buffer: Box<[u8]>,
     has_backlog: bool,
 }
@@ -28,23 +28,37 @@ impl DatagramSocket {
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         Ok(Self {
-            registration: tokio::net::UdpSocket::from_std(socket.try_clone()?)?,
+            registration: Some(tokio::net::UdpSocket::from_std(socket.try_clone()?)?),
             socket,
             buffer: vec![0; MAX_DATAGRAM_BYTES].into(),
             has_backlog: false,
         })
     }
 
+    /// Binds a socket that the caller reads at least once per round. Its datagrams cause no wake-up,
+    /// unless the kernel granted too small a buffer to hold those of a round.
+    pub(super) fn bind_for_polling(address: SocketAddr) -> io::Result<Self> {
+        let mut socket = Self::bind(address)?;
+        if rustix::net::sockopt::socket_recv_buffer_size(&socket.socket)? >= SOCKET_BUFFER_BYTES {
+            socket.registration = None;
+        }
+        Ok(socket)
+    }
+
     /// Waits for a datagram. The caller must then call [`Self::read_datagrams`]. Cancel-safe.
     pub(super) async fn wait_until_readable(&self) {
         if self.has_backlog {
             tokio::task::yield_now().await;
-        } else if self.registration.readable().await.is_ok() {
+        } else if let Some(registration) = &self.registration
+            && registration.readable().await.is_ok()
+        {
             // This clears the readiness, which the next datagram sets again.
             drop(
-                self.registration
+                registration
                     .try_io::<()>(Interest::READABLE, || Err(io::ErrorKind::WouldBlock.into())),
             );
+        } else {
+            std::future::pending::<()>().await;
         }
     }
 

@@ -6,7 +6,7 @@ mod store;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -15,8 +15,9 @@ use self::store::HistoryStore;
 use crate::EventSubscription;
 use crate::context::{AgentContext, read_system_unix_ms, run_blocking};
 
-/// A lone change is written at once. Under churn, the changes of this interval share a write.
-const WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// A lone change is written at once. While changes keep arriving, the interval doubles.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Recorder {
     store: HistoryStore,
@@ -39,12 +40,18 @@ impl History {
 
     /// Writes each new event. Never returns.
     pub(crate) async fn record_events(self: &Arc<Self>) {
-        let mut last_sequence = 0;
+        let (mut last_sequence, mut interval) = (0, MIN_WRITE_INTERVAL);
         loop {
+            let idle_since = Instant::now();
             self.context.events.wait_for_event(last_sequence).await;
+            interval = if idle_since.elapsed() > MAX_WRITE_INTERVAL / 4 {
+                MIN_WRITE_INTERVAL
+            } else {
+                MAX_WRITE_INTERVAL.min(2 * interval)
+            };
             let history = Arc::clone(self);
             last_sequence = run_blocking(move || history.write_new_events()).await;
-            tokio::time::sleep(WRITE_INTERVAL).await;
+            tokio::time::sleep(interval).await;
         }
     }
 
