@@ -1,5 +1,5 @@
 //! Compares the exchanges in virtual time: chatter by site size, and the time for three rounds
-//! under faults. Prints Markdown tables.
+//! under faults. Prints Markdown tables. The mesh takes ten minutes, so it needs `--mesh`.
 
 #[expect(dead_code, reason = "the tests use the rest of the simulation")]
 #[path = "../tests/site/simulation.rs"]
@@ -58,14 +58,18 @@ fn print_latency(exchange: ExchangeKind) {
 }
 
 fn main() {
+    let has_mesh = std::env::args().any(|argument| argument == "--mesh");
+    let exchanges = EXCHANGES
+        .into_iter()
+        .filter(|&exchange| has_mesh || exchange != ExchangeKind::Mesh);
     println!("Three rounds at the slowest of 60 servers, ms, median / worst of {TRIAL_COUNT}\n");
     println!("| exchange | no fault | 20 killed | 10% loss | both | descheduling |");
     println!("| --- | --- | --- | --- | --- | --- |");
-    EXCHANGES.into_iter().for_each(print_latency);
+    exchanges.clone().for_each(print_latency);
     println!("\nDatagrams/s per site\n");
     println!("| exchange | servers | idle | attack | with 10% loss | with descheduling |");
     println!("| --- | --- | --- | --- | --- | --- |");
-    for exchange in EXCHANGES {
+    for exchange in exchanges {
         for server_count in [15, 30, 60, 120, 240] {
             print_chatter(exchange, server_count);
         }

@@ -95,6 +95,10 @@ impl Membership {
         self.member_count
     }
 
+    pub(crate) fn is_majority(&self, server_count: usize) -> bool {
+        2 * server_count > self.member_count
+    }
+
     pub(crate) fn is_member(&self, server: ServerId) -> bool {
         server == self.local.identity.server
             || self.peers.get(&server).is_some_and(|peer| peer.is_member)

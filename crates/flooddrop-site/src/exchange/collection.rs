@@ -10,7 +10,13 @@ pub(super) const COLLECTION_TIMEOUT_RETRIES: u32 = 5;
 /// With 10% loss, three solicitations leave 0.07% of the contributions missing.
 const MAX_SOLICIT_COUNT: u32 = 3;
 
+/// Only one round in this many waits for a member that missed the last two rounds. It has probably
+/// crashed, but if it is merely the slowest, it must get a chance to return.
+const ABSENT_MEMBER_WAIT_PERIOD: u64 = 4;
+
 pub(super) struct Collection {
+    /// The contributors to either of the last two results, in ascending order.
+    recent_contributors: Vec<ServerId>,
     check_time: MonotonicTime,
     end_time: MonotonicTime,
     solicit_count: u32,
@@ -18,9 +24,13 @@ pub(super) struct Collection {
 }
 
 impl Collection {
-    pub(super) fn new<S: MergeableSummary>(context: &Context<S>) -> Self {
+    pub(super) fn new<S: MergeableSummary>(
+        context: &Context<S>,
+        recent_contributors: &[ServerId],
+    ) -> Self {
         let retry_interval = context.clock.retry_interval();
         Self {
+            recent_contributors: recent_contributors.to_vec(),
             check_time: context.now + retry_interval,
             end_time: context.now + retry_interval * COLLECTION_TIMEOUT_RETRIES,
             solicit_count: 0,
@@ -28,12 +38,28 @@ impl Collection {
         }
     }
 
+    fn lacks_recent_contributor<S: MergeableSummary>(&self, context: &Context<S>) -> bool {
+        context
+            .list_missing_members()
+            .any(|member| self.recent_contributors.binary_search(&member).is_ok())
+    }
+
+    fn is_complete<S: MergeableSummary>(&self, context: &Context<S>) -> bool {
+        let round = context.clock.round();
+        context.has_all_contributions()
+            || (!round.is_multiple_of(ABSENT_MEMBER_WAIT_PERIOD)
+                && context
+                    .membership
+                    .is_majority(context.inbox.count_senders(round))
+                && !self.lacks_recent_contributor(context))
+    }
+
     /// Restarts the timer after a new fragment.
     ///
     /// A complete collection also ends from the timer and not here. A combiner that was descheduled
     /// then reads its successor's result from the socket first, and does not send a second one.
     pub(super) fn record_progress<S: MergeableSummary>(&mut self, context: &Context<S>) {
-        self.check_time = if self.is_solicit_due || context.has_all_contributions() {
+        self.check_time = if self.is_solicit_due || self.is_complete(context) {
             context.now
         } else {
             (context.now + context.clock.retry_interval()).min(self.end_time.max(context.now))
@@ -50,26 +76,17 @@ impl Collection {
     }
 
     /// Solicits the missing contributions if it is time to. Returns true if the collection has ended.
-    ///
-    /// A member that is not among the sorted `previous_contributors` has probably crashed, and is
-    /// solicited only once.
-    pub(super) fn handle_timeout<S: MergeableSummary>(
-        &mut self,
-        context: &mut Context<S>,
-        previous_contributors: &[ServerId],
-    ) -> bool {
+    pub(super) fn handle_timeout<S: MergeableSummary>(&mut self, context: &mut Context<S>) -> bool {
         if context.now < self.check_time {
             return false;
         }
-        let is_reply_likely = context
-            .list_missing_members()
-            .any(|member| previous_contributors.binary_search(&member).is_ok());
-        let solicit_limit = if is_reply_likely && context.now < self.end_time {
+        let solicit_limit = if self.lacks_recent_contributor(context) && context.now < self.end_time
+        {
             MAX_SOLICIT_COUNT
         } else {
             1
         };
-        if context.has_all_contributions() || self.solicit_count >= solicit_limit {
+        if self.is_complete(context) || self.solicit_count >= solicit_limit {
             return true;
         }
         self.solicit_missing(context);

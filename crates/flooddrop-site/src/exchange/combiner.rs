@@ -33,6 +33,8 @@ pub(super) struct CombinerExchange {
     combiner_count: usize,
     /// The contributors to `latest_result`, in ascending order.
     previous_contributors: Vec<ServerId>,
+    /// The same, with the contributors to the result before it.
+    recent_contributors: Vec<ServerId>,
     latest_result: Option<RoundResult>,
     downloads: Downloads,
     open: Option<OpenRound>,
@@ -95,6 +97,7 @@ impl CombinerExchange {
         Self {
             combiner_count,
             previous_contributors: Vec::new(),
+            recent_contributors: Vec::new(),
             latest_result: None,
             downloads: Downloads::default(),
             open: None,
@@ -278,6 +281,9 @@ impl CombinerExchange {
         let was_open = round == context.clock.round();
         context.deliver_merge(round, start_time, &merge);
         self.downloads.discard_through(round);
+        self.recent_contributors = [&self.previous_contributors[..], &merge.contributors].concat();
+        self.recent_contributors.sort();
+        self.recent_contributors.dedup();
         self.previous_contributors = merge.contributors;
         self.latest_result = Some(result);
         for sender in misdirected_senders {
@@ -304,7 +310,7 @@ impl CombinerExchange {
         };
         let result = RoundResult::new(header, &merge);
         // A server that can send but not receive must not displace the result of the majority.
-        let recipients = if 2 * merge.contributors.len() > context.membership.member_count() {
+        let recipients = if context.membership.is_majority(merge.contributors.len()) {
             context.membership.remote_members().collect()
         } else {
             merge.contributors.clone()
@@ -340,7 +346,8 @@ impl<S: MergeableSummary> Exchange<S> for CombinerExchange {
                 .take(self.combiner_count)
                 .map(|&server| (server, None))
                 .collect(),
-            collection: (local_rank < self.combiner_count).then(|| Collection::new(context)),
+            collection: (local_rank < self.combiner_count)
+                .then(|| Collection::new(context, &self.recent_contributors)),
             fetch_source: ranking[0],
             fetch_count: 0,
             fetch_time: context.now,
@@ -434,7 +441,7 @@ impl<S: MergeableSummary> Exchange<S> for CombinerExchange {
         }
         let Some(open) = &mut self.open else { return };
         if let Some(collection) = &mut open.collection {
-            if collection.handle_timeout(context, &self.previous_contributors) {
+            if collection.handle_timeout(context) {
                 self.publish_result(context);
             }
         } else if open.fetch_time <= now.min(open.takeover_time) {
@@ -444,7 +451,7 @@ impl<S: MergeableSummary> Exchange<S> for CombinerExchange {
         } else if open.takeover_time <= now {
             context.transport.counters.takeovers += 1;
             open.collection
-                .insert(Collection::new(context))
+                .insert(Collection::new(context, &self.recent_contributors))
                 .solicit_missing(context);
         }
     }
