@@ -96,6 +96,7 @@ impl Case {
         };
         let period_s = self.compute_flood_duration_s() + RECOVERY_S;
         let mut tables = format_legitimate_flows(1_000_000.0);
+        let mut flood_starts_s = Vec::new();
         let mut start_s = first_start_s;
         for flood_index in flood_indexes {
             let site = flood_index % SITE_COUNT;
@@ -105,7 +106,10 @@ impl Case {
                 start_s = first_start_s + turn * period_s + random.random_range(0.0..0.2);
                 tables += &self.format_fault(site, servers_per_site, start_s, &mut random);
             }
-            tables += &self.format_floods(flood_index, site, start_s);
+            for flood in self.format_floods(flood_index, site, start_s) {
+                tables += &flood;
+                flood_starts_s.push(start_s);
+            }
         }
         Scenario {
             name: format!("{}-{first_index}", self.name),
@@ -118,6 +122,7 @@ impl Case {
                 0.0
             },
             tables,
+            flood_starts_s,
         }
     }
 
@@ -130,7 +135,7 @@ impl Case {
         below_threshold_s + (self.fleet_target_ms / 1000.0).max(2.0)
     }
 
-    fn format_floods(&self, flood_index: usize, site: usize, start_s: f64) -> String {
+    fn format_floods(&self, flood_index: usize, site: usize, start_s: f64) -> Vec<String> {
         let duration_s = self.compute_flood_duration_s();
         let ramp_s = if self.condition == Condition::Ramp {
             duration_s

@@ -45,6 +45,7 @@ impl ChatterArguments {
             servers_per_site: server_count,
             control_loss: 0.0,
             tables,
+            flood_starts_s: Vec::new(),
         };
         let cost = self.runner.run_scenario(&scenario)?.cost;
         let format_cell = |ByPeriod { normal, attack }, divisor: usize, precision| {

@@ -3,6 +3,7 @@
 mod cases;
 mod chatter;
 mod runner;
+mod stages;
 mod time_to_drop;
 
 pub(crate) use chatter::ChatterArguments;

@@ -8,6 +8,8 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::stages::{LOG_FILTER, Stages, measure_stages};
+
 #[derive(clap::Args)]
 pub(super) struct Runner {
     /// The flooddrop binary
@@ -35,15 +37,20 @@ pub(super) struct Scenario {
     pub(super) control_loss: f64,
     /// Flows, faults and churn.
     pub(super) tables: String,
+    /// The start of each flood whose stages are measured, in the order of `tables`.
+    pub(super) flood_starts_s: Vec<f64>,
 }
 
 #[derive(Deserialize)]
 pub(super) struct Report {
+    pub(super) start_unix_ms: f64,
     pub(super) floods: Vec<FloodReport>,
     pub(super) collateral: Collateral,
     pub(super) violations: Vec<serde_json::Value>,
     #[serde(flatten)]
     pub(super) cost: Cost,
+    #[serde(skip)]
+    pub(super) stages: Vec<Stages>,
 }
 
 #[derive(Deserialize)]
@@ -54,6 +61,7 @@ pub(super) struct FloodReport {
 
 #[derive(Deserialize)]
 pub(super) struct SiteReport {
+    pub(super) slowest_server: String,
     pub(super) time_to_drop_ms: Option<f64>,
 }
 
@@ -97,11 +105,16 @@ impl Runner {
             .join(format!("{}.toml", scenario.name));
         let report_path = scenario_path.with_extension("json");
         fs::write(&scenario_path, self.format_scenario(scenario))?;
+        let temporary_directory = tempfile::tempdir()?;
+        let run_directory = temporary_directory.path().join("run");
         let output = Command::new(&self.executable)
             .arg("run")
             .arg(&scenario_path)
             .arg("--report")
             .arg(&report_path)
+            .arg("--directory")
+            .arg(&run_directory)
+            .env("RUST_LOG", LOG_FILTER)
             .stdout(Stdio::null())
             .output()
             .with_context(|| format!("cannot execute {}", self.executable.display()))?;
@@ -113,8 +126,10 @@ impl Runner {
             output.status,
             String::from_utf8_lossy(&output.stderr)
         );
-        serde_json::from_slice(&fs::read(&report_path)?)
-            .with_context(|| format!("cannot parse {}", report_path.display()))
+        let mut report: Report = serde_json::from_slice(&fs::read(&report_path)?)
+            .with_context(|| format!("cannot parse {}", report_path.display()))?;
+        report.stages = measure_stages(&report, &scenario.flood_starts_s, &run_directory)?;
+        Ok(report)
     }
 
     fn format_scenario(&self, scenario: &Scenario) -> String {
@@ -125,6 +140,7 @@ impl Runner {
             servers_per_site,
             control_loss,
             tables,
+            ..
         } = scenario;
         let seed = self.seed;
         let exchange = self

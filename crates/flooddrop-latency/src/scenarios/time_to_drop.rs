@@ -30,9 +30,9 @@ impl TimeToDropArguments {
             self.cases.is_empty() || self.cases.iter().any(|name| name == case.name)
         });
         println!(
-            "| case | site, ms: median (range) | over target | fleet, ms | over target | victim collateral | violations |"
+            "| case | site, ms: median (range) | over target | fleet, ms | over target | victim collateral | violations | mean ms: round wait + exchange + mining and counting + filter update |"
         );
-        println!("| --- | --- | --- | --- | --- | --- | --- |");
+        println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
         self.runner
             .measure_cases(&cases, |case| Ok(report_case(case, &self.run_case(case)?)))
     }
@@ -53,6 +53,25 @@ impl TimeToDropArguments {
             .map(run_fleet)
             .collect()
     }
+}
+
+fn format_stages(reports: &[Report]) -> String {
+    let floods = reports.iter().flat_map(|report| &report.stages);
+    let rows: Vec<_> = floods
+        .map(|stages| {
+            [
+                stages.round_wait,
+                stages.exchange,
+                stages.mining_and_counting,
+                stages.filter_update,
+            ]
+        })
+        .collect();
+    let compute_mean =
+        |column: usize| rows.iter().map(|row| row[column]).sum::<f64>() / rows.len() as f64;
+    [0, 1, 2, 3]
+        .map(|column| format!("{:.1}", compute_mean(column)))
+        .join(" + ")
 }
 
 /// Prints the table row of `case` and returns its result.
@@ -84,9 +103,10 @@ fn report_case(case: &Case, reports: &[Report]) -> Value {
         .fold(0.0, f64::max);
     let violation_count: usize = reports.iter().map(|report| report.violations.len()).sum();
     println!(
-        "| {} | {site} | {site_miss_count}/{flood_count} | {fleet} | {fleet_miss_count}/{flood_count} | {:.2}% | {violation_count} |",
+        "| {} | {site} | {site_miss_count}/{flood_count} | {fleet} | {fleet_miss_count}/{flood_count} | {:.2}% | {violation_count} | {} |",
         case.name,
-        100.0 * collateral
+        100.0 * collateral,
+        format_stages(reports)
     );
     json!({
         "case": case.name,
