@@ -66,7 +66,7 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
             .partition_point(|earlier| earlier.time + DEADLINE <= tick.time);
         let expected = history.ticks[earlier_tick_count - 1].committed_revision;
         let actual = tick.agents[host].enforced_revision.unwrap_or_default();
-        if actual < expected && count_disruptions(history, host, tick.time) < 2 {
+        if actual < expected && !was_recovery_interrupted(history, host, tick.time) {
             return Err(format!(
                 "{} enforced revision {actual}, but was connected since revision {expected} was saved 5 s earlier",
                 describe_moment(host, tick.time)
@@ -76,18 +76,26 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
     Ok(())
 }
 
-/// Counts the leader failures, and the reconnections of `host`, in the 5 s up to `time`. The
-/// deadline allows for one: two elections alone can take over 5 s.
-fn count_disruptions(history: &History, host: usize, time: MonotonicTime) -> usize {
-    let ticks = history
-        .ticks
+/// Returns whether, in the 5 s up to `time`, the leader failed while `host` was still catching up
+/// after an earlier leader failure or its own reconnection. That restarts the deadline, because two
+/// elections alone can exceed it.
+fn was_recovery_interrupted(history: &History, host: usize, time: MonotonicTime) -> bool {
+    let get_window = |end_time| {
+        let start = history
+            .ticks
+            .partition_point(|tick| tick.time + DEADLINE < end_time);
+        &history.ticks[start..history.ticks.partition_point(|tick| tick.time <= end_time)]
+    };
+    let mut leader_failures = get_window(time)
         .array_windows()
-        .filter(|[_, tick]| tick.time <= time && tick.time + DEADLINE >= time);
-    ticks
-        .enumerate()
-        .filter(|(index, [previous, tick])| {
-            let has_lost_leader = !tick.has_leader && (previous.has_leader || *index == 0);
-            has_lost_leader || !previous.agents[host].is_connected
+        .filter(|[before, after]| before.has_leader && !after.has_leader);
+    leader_failures.any(|[before, _]| {
+        let mut earlier_ticks = get_window(before.time).iter();
+        let disruption = earlier_ticks.rfind(|tick| {
+            !tick.has_leader || !tick.agents[host].is_connected || tick.time == MonotonicTime::ZERO
+        });
+        disruption.is_some_and(|tick| {
+            before.agents[host].enforced_revision <= Some(tick.committed_revision)
         })
-        .count()
+    })
 }

@@ -170,10 +170,13 @@ impl Simulation {
 
     fn write_storage(&mut self, host: HostIndex, command: StorageCommand) {
         let now = self.get_host(host).read_monotonic_clock(self.now());
+        let revision = self.find_node(host).map(|node| node.log_state().revision());
         let state = self.get_host_mut(host);
         let disk = &mut state.agent_disk;
         match command {
-            StorageCommand::WriteMark(mark) => disk.mark = Some(mark),
+            StorageCommand::WriteMark(mark) => {
+                (disk.mark, state.mark_revision) = (Some(mark), revision.unwrap_or_default())
+            }
             StorageCommand::AppendRecord(_) | StorageCommand::ReplaceRecords(_)
                 if state.is_disk_full =>
             {

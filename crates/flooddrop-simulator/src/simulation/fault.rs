@@ -125,9 +125,13 @@ impl Simulation {
         if let Some(timer) = state.timer.take() {
             self.scheduler.cancel_task(timer);
         }
-        // The host is unhealthy now, even if it restarts before the next tick.
-        if let Some(observation) = self.find_last_observation(host) {
-            (observation.is_connected, observation.attacked_mask) = (false, 0);
+        // The failure counts even if the host restarts before the next tick.
+        for agent in self.config.agents() {
+            let is_connected = self.is_connected(agent);
+            if let Some(observation) = self.find_last_observation(agent) {
+                observation.is_connected &= is_connected;
+                observation.attacked_mask *= u64::from(agent != host);
+            }
         }
     }
 
@@ -135,7 +139,7 @@ impl Simulation {
         self.stop_process(host, is_power_loss);
         let state = self.get_host_mut(host);
         state.reboot_count += 1;
-        state.agent_disk.mark = None;
+        (state.agent_disk.mark, state.mark_revision) = Default::default();
         if is_power_loss {
             state.replica_disk.discard_unsynced_entries();
             self.truncate_records(host);

@@ -8,7 +8,7 @@ mod replica;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::MonotonicTime;
+use flooddrop_core::{MonotonicTime, Revision};
 use flooddrop_log::RequestId;
 use flooddrop_node::{EnforcementLevel, Node, StoredState};
 
@@ -58,6 +58,8 @@ struct Host {
     disk_fault_count: u32,
     agent_disk: StoredState,
     agent_backup: StoredState,
+    /// The revision in the high-water mark.
+    mark_revision: Revision,
     is_disk_full: bool,
     /// The writes after which the agent is killed.
     remaining_write_count: Option<u8>,

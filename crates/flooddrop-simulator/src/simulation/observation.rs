@@ -195,12 +195,10 @@ impl Simulation {
     ) -> Option<Observation> {
         let agent = self.find_agent(host).filter(|_| self.is_running(host))?;
         let status = statuses[usize::from(host)].as_ref()?;
-        let voters = self.iter_reachable_voters(host);
-        let is_connected = voters.clone().count() >= MAJORITY && self.is_clique(&voters);
         // Listing costs as much as the rest of a tick, so each agent is compared once a second.
         let is_listing_due = (self.history.ticks.len() + usize::from(host)).is_multiple_of(10);
         Some(Observation {
-            is_connected,
+            is_connected: self.is_connected(host),
             enforced_revision: (status.enforcement == EnforcementLevel::Full)
                 .then_some(status.revision),
             has_listing_mismatch: is_listing_due && !self.lists_enforced_rules(host, agent),
@@ -208,6 +206,11 @@ impl Simulation {
             attacked_mask: self.compute_attacked_mask(host, statuses),
             dropped_mask: agent.dropped_mask,
         })
+    }
+
+    pub(super) fn is_connected(&self, host: HostIndex) -> bool {
+        let voters = self.iter_reachable_voters(host);
+        voters.clone().count() >= MAJORITY && self.is_clique(&voters)
     }
 
     fn has_local_disagreement(&self, host: HostIndex, statuses: &[Option<NodeStatus>]) -> bool {
@@ -266,6 +269,20 @@ impl Simulation {
                 .as_ref()
                 .is_some_and(|status| status.enforcement > EnforcementLevel::None)
         };
+        // A server drops nothing under an allowlist older than one that it has enforced.
+        let has_current_allowlist = |peer: HostIndex| {
+            self.find_node(peer).is_some_and(|node| {
+                node.log_state().revision() >= self.get_host(host).mark_revision
+            })
+        };
+        if !is_enforcing(&host)
+            && !peers
+                .clone()
+                .filter(is_enforcing)
+                .any(has_current_allowlist)
+        {
+            return 0;
+        }
         let is_attacked = |(index, flood): &(usize, &Flood)| {
             let visible_pps = flood.pps_per_site
                 * peers.clone().filter(is_enforcing).count() as u64
