@@ -1,0 +1,42 @@
+# The simulator and its counterexamples
+
+## Design
+
+Rare interleavings need about 100,000 runs, so a seed must cost about 0.1 core-seconds. It costs 0.099: 100,000 seeds
+took 309 s on a 32-core VM. The savings are small fleets, generating only sampled headers, and a model of Raft in which
+replication and fsync use messages but an election is one atomic step. openraft under a simulated runtime was not tried;
+the replica has its own fault tests and a model check.
+
+The planted bugs are in the consensus model and in the simulated I/O shell, so the product has no switch for them.
+The simulator was first debugged against a ten-line detector, which separated protocol faults from detection faults.
+
+## Counterexamples in the product
+
+Seeds change meaning with the code, so they are not listed.
+
+| promise | what happened | fix |
+| --- | --- | --- |
+| P4 | A site relied on a global rule. A leader failure delayed its renewal, it expired, and the flood passed for a round | An attacked site always holds a local copy (`local-rules.md`) |
+| P3 | A request's old copy, delayed by TCP's backoff, reached the leader after the copy on the live route and replaced its reply address. A start-up barrier took 9.4 s, and a saved write would have got 503 | The leader answers on every route that a request came by |
+| P4 | A rebooted server in a cut-off site had no way to get an allowlist, so it dropped nothing | The log client catches up from a peer that the summary names |
+| P4 | A burst of about 1 s, in the first 2 s of uptime, got no rule and entered the baseline. The same flood later got no rule, or the collateral guard held the global rule at an attacked site. 19 of 100,000 seeds | Open, in the detector |
+| P4 | After a withdrawal's suppression ended, the flood got no rule in 3 s, in one case with 101 narrow rules. 7 of 100,000 | Open, in the detector |
+| none | During a flood, dozens of rules were made from legitimate traffic to neighboring addresses. The check for stale publications caught it by accident. 7 of 100,000 | Open, in the detector |
+
+## Counterexamples that changed a promise's conditions
+
+| promise | what happened | condition |
+| --- | --- | --- |
+| P3 | Two leader failures in a row, or one just after a reconnection, at a 300 ms round trip: 5.05 to 7 s. Two elections of up to 2 s and the handshakes cannot fit | A leader failure restarts the 5 s for a server that was still catching up. One failure must still fit |
+| P4 | A server lost its disk, and its only enforcing peers were behind its high-water mark. Their allowlist could lack an entry that it had already honored | P5 wins: it drops nothing until a peer or the log reaches the mark |
+| P4 | With `suppress_s = 0`, a withdrawal let the flood pass until the next round | A withdrawal restarts the 3 s |
+
+## Faults in the simulator
+
+These produced most of the P3 failures in the first 40,000 seeds, and looked like faults of the log client: a leader
+that advertised itself and received no request. Printing each replica's queue showed that the requests were never sent.
+
+- A late close of an old connection removed the connection of a restarted process that had reused its ID.
+- A one-way cut left the other direction of a TCP connection flowing forever. It now stalls after 10 unacknowledged
+  segments. Both changes were made together, so their shares are not known.
+- Two filter changes from one input were both labeled with the later enforcement level, which looked like a resurrected rule.
