@@ -175,7 +175,7 @@ impl Simulation {
         let disk = &mut state.agent_disk;
         match command {
             StorageCommand::WriteMark(mark) => {
-                (disk.mark, state.mark_revision) = (Some(mark), revision.unwrap_or_default())
+                (disk.mark, state.mark_revision) = (Some(mark), revision.unwrap_or_default());
             }
             StorageCommand::AppendRecord(_) | StorageCommand::ReplaceRecords(_)
                 if state.is_disk_full =>
