@@ -96,7 +96,7 @@ impl CommandLine {
             Command::Init(command) => command.execute(self.output)?,
             Command::Agent { config } => flooddrop_agent::run_agent(AgentConfig::load(&config)?)?,
             Command::Replica { config } => {
-                flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?
+                flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?;
             }
             Command::Log(command) => return command.execute(),
             Command::Testbed(command) => return command.execute(),

@@ -106,7 +106,12 @@ impl ClientCommand {
             Self::Host(command) => command.execute(session),
             Self::History(command) => command.execute(session),
             Self::Watch => watch::watch_events(session),
-            Self::AdoptLog(options) => session.save_change("/v1/log/adopt", Write::PostEmpty, &options, "Adopted the log"),
+            Self::AdoptLog(options) => session.save_change(
+                "/v1/log/adopt",
+                Write::PostEmpty,
+                &options,
+                "Adopted the log",
+            ),
         }
     }
 }
