@@ -65,6 +65,8 @@ pub(crate) struct LogService {
     clock_origin: Instant,
     /// The term in which the server has been told that it leads.
     leader_term: Option<u64>,
+    /// When Raft last refused a command.
+    last_refusal_time: Option<openraft::TokioInstant>,
     is_serving: bool,
 }
 
@@ -110,6 +112,7 @@ impl LogService {
             connections,
             clock_origin: Instant::now(),
             leader_term: None,
+            last_refusal_time: None,
             is_serving: false,
         };
         (
@@ -159,6 +162,7 @@ impl LogService {
                 // Raft refused a command, so its senders must be told to repeat their requests.
                 Some(result) = write_results.next() => if result?.is_err() {
                     write_results.clear();
+                    self.last_refusal_time = Some(openraft::Instant::now());
                     self.set_leader_term(None);
                 },
                 result = metrics.changed() => {
@@ -175,7 +179,12 @@ impl LogService {
 
     fn handle_metrics(&mut self, metrics: &RaftMetrics) -> anyhow::Result<()> {
         metrics.running_state.clone()?;
-        let is_leader = metrics.state.is_leader() && has_live_leader(metrics);
+        // During a handover Raft refuses commands although its lease looks valid, so only an
+        // acknowledgement after the refusal counts.
+        let is_refusing = metrics
+            .last_quorum_acked
+            .is_some_and(|time| Some(*time) <= self.last_refusal_time);
+        let is_leader = metrics.state.is_leader() && has_live_leader(metrics) && !is_refusing;
         if !self.is_serving && (is_leader || has_caught_up(metrics)) {
             self.is_serving = true;
             self.server.set_serving(self.read_clock(), true);

@@ -56,6 +56,12 @@ async fn http_endpoints_report_the_state_and_need_a_token() {
         );
     }
     assert_eq!(fetch_path(&cluster, "/v1/rules", &token).0, 404);
+    let expected_line = "# HELP flooddrop_replica_saved_requests_total ";
+    assert!(
+        fetch_path(&cluster, "/metrics", &token)
+            .1
+            .contains(expected_line)
+    );
     assert!(
         fetch_path(&cluster, "/v1/status", &token)
             .1
