@@ -29,6 +29,14 @@ impl Match {
         }
     }
 
+    /// Creates the stand-in for a match that this release cannot read. It matches nothing.
+    pub fn unknown() -> Self {
+        Self {
+            has_unknown_field: true,
+            ..Self::default()
+        }
+    }
+
     /// Creates the match that fixes every field of `header`.
     pub fn from_header(header: &PacketHeader) -> Self {
         let mut exact = Self::from_destination(header.destination().into());
