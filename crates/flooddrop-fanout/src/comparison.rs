@@ -8,8 +8,6 @@ use crate::trial::{TrialOptions, run_trial};
 use crate::{etcd, rule_log};
 
 const ROUND_COUNT: usize = 3;
-/// A rate that etcd sustains to 120 watchers on three cores.
-const LATENCY_OPERATIONS_PER_S: u32 = 300;
 
 /// Runs the systems alternately, and returns the median of `get_figure` for the rule log and for etcd.
 fn measure_medians(options: &TrialOptions, get_figure: fn(&Report) -> f64) -> Result<[f64; 2]> {
@@ -78,7 +76,12 @@ pub(crate) fn run_comparison(options: &TrialOptions) -> Result<()> {
             ..options.clone()
         })?,
         compare_latency(&TrialOptions {
-            operations_per_s: LATENCY_OPERATIONS_PER_S,
+            operations_per_s: options.operations_per_s.div_ceil(10),
+            ..options.clone()
+        })?,
+        compare_latency(&TrialOptions {
+            sites: options.sites * 10,
+            operations_per_s: options.operations_per_s.div_ceil(30),
             ..options.clone()
         })?,
     ];

@@ -52,7 +52,7 @@ pub(crate) struct Report {
     withdrawal_to_slowest_ms: Option<Percentiles>,
     /// The same from the commit, which is taken as the reply's time less the one-way delay.
     commit_to_slowest_ms: Option<Percentiles>,
-    /// From the end of a partition until all have every write saved by then.
+    /// From the end of a partition or pause until all have every write saved by then.
     catch_up_ms: Option<f64>,
     wan_snapshot_count: usize,
     /// From the start of the empty subscribers until all have the preloaded rules.

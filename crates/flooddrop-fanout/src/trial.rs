@@ -56,6 +56,9 @@ pub(crate) struct TrialOptions {
     /// How long a pause or a partition lasts.
     #[arg(long, default_value_t = 10)]
     pub(crate) fault_duration_s: u64,
+    /// Subscribers that cannot become relays verify the stream but store no rules.
+    #[arg(long)]
+    pub(crate) omit_rule_tables: bool,
     /// Prints the replicas' logs.
     #[arg(long)]
     pub(crate) verbose: bool,
@@ -210,8 +213,12 @@ pub(crate) fn run_trial(
 
     let (mut connected_receipts, mut cut_off_receipts) = (Vec::new(), Vec::new());
     for (worker, receipts) in system.workers.iter().zip(all_receipts) {
-        let was_cut_off = options.fault == Some(Fault::CutFleet)
-            || options.fault == Some(Fault::CutSite) && worker.is_fault_target;
+        let was_cut_off = match options.fault {
+            Some(Fault::CutFleet) => true,
+            Some(Fault::CutSite) => worker.is_fault_target,
+            Some(Fault::PauseRelays) => worker.is_fault_target && worker.is_server,
+            _ => false,
+        };
         if was_cut_off {
             &mut cut_off_receipts
         } else {

@@ -69,9 +69,21 @@ pub struct LogState {
     suppressions: BTreeMap<RuleId, Suppression>,
     revoked_servers: BTreeSet<ServerId>,
     rules: RuleTable,
+    #[serde(skip)]
+    omits_rules: bool,
 }
 
 impl LogState {
+    /// Creates an empty state that decodes and verifies every record, but stores no rule. It saves
+    /// most of a subscriber's CPU time and memory, and is useless to a filter or a relay: use it
+    /// only in a load test with more subscribers than tables fit. See `journal/fan-out.md`.
+    pub fn without_rule_table() -> Self {
+        Self {
+            omits_rules: true,
+            ..Self::default()
+        }
+    }
+
     /// Returns the position in the log.
     pub const fn cursor(&self) -> Cursor {
         self.cursor
@@ -131,6 +143,9 @@ impl LogState {
         match decode::<Record<Box<Self>>>(record)? {
             Record::Batch(batch) if batch.previous == state => self.apply_batch(&batch),
             Record::Snapshot(mut other) if other.can_replace(&state, self.adopted_at_unix_ms()) => {
+                if self.omits_rules {
+                    (other.rules, other.omits_rules) = (RuleTable::default(), true);
+                }
                 std::mem::swap(self, &mut other);
                 Ok(AppliedRecord::Snapshot(other))
             }
@@ -165,6 +180,8 @@ impl LogState {
         let revision = self.revision().next();
         let mut previous = None;
         match &change {
+            Change::Create(_) | Change::Update(_) if self.omits_rules => {}
+
             Change::Create(rule) | Change::Update(rule) => {
                 previous = self.rules.insert(rule.clone());
             }

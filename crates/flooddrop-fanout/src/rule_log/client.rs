@@ -22,6 +22,9 @@ pub(crate) struct SubscriberSettings {
     /// Fixed, so failover gets no help from the membership protocol.
     pub(super) members: Vec<Endpoint>,
     pub(super) history_bytes: usize,
+    pub(super) has_rule_table: bool,
+    /// False for a server that only talks inside its site, which spares it reading the conditions.
+    pub(super) needs_emulation: bool,
 }
 
 struct ConnectedClient {
@@ -34,7 +37,10 @@ struct ConnectedClient {
 
 impl ConnectedClient {
     fn start(settings: SubscriberSettings) -> Result<Self> {
-        let node = AgentConfig::load(&settings.config_file)?.node;
+        let mut node = AgentConfig::load(&settings.config_file)?.node;
+        node.emulation
+            .conditions_file
+            .take_if(|_| !settings.needs_emulation);
         let network = Network::new(&node, &node.load_credentials()?)?;
         let config = ClientConfig {
             identity: node.identity,
@@ -42,7 +48,12 @@ impl ConnectedClient {
             seed: rand::random(),
             history_bytes: settings.history_bytes,
         };
-        let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
+        let state = if settings.has_rule_table {
+            LogState::default()
+        } else {
+            LogState::without_rule_table()
+        };
+        let mut client = LogClient::new(config, state, MonotonicTime::ZERO);
         client.set_members(MonotonicTime::ZERO, settings.members);
         let origin = Instant::now();
         Ok(Self {
@@ -94,6 +105,8 @@ pub(crate) async fn run_subscriber(settings: SubscriberSettings, recorder: Recor
             ),
             ClientEvent::Reply { .. } | ClientEvent::BarrierReached => {}
         }
+        // A backlog must not stall the other subscribers of this thread, as it would not on real hosts.
+        tokio::task::yield_now().await;
     }
 }
 

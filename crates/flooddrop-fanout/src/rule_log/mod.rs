@@ -29,7 +29,7 @@ use crate::trial::{Fault, FaultInjector, System, TrialOptions};
 pub(crate) const REPLICA_COUNT: u16 = 5;
 const CONDITIONS_FILE: &str = "conditions.json";
 /// Servers of later ranks never relay, and keep no history here, so that 18,000 fit in memory.
-const SERVERS_WITH_HISTORY: usize = 8;
+const POSSIBLE_RELAY_COUNT: usize = 8;
 
 /// Plans the subscribers' sites, then the replicas, then the writer. Each node has its own loopback
 /// address and the same two ports.
@@ -80,7 +80,9 @@ fn plan_fleet(
 }
 
 /// Starts relays and other subscribers in separate processes, and site 0 apart from the rest.
-fn spawn_workers(subscribers: &[ProvisionedHost], servers_per_site: usize) -> Result<Vec<Worker>> {
+fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Result<Vec<Worker>> {
+    let servers_per_site = options.servers_per_site.into();
+    let has_partition = matches!(options.fault, Some(Fault::CutSite | Fault::CutFleet));
     let core_count = std::thread::available_parallelism()?.get();
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (site, hosts) in subscribers.chunks(servers_per_site).enumerate() {
@@ -94,10 +96,7 @@ fn spawn_workers(subscribers: &[ProvisionedHost], servers_per_site: usize) -> Re
             let process_index = match (is_relay, is_fault_target) {
                 (true, _) => (site * RELAY_COUNT + rank) % core_count,
                 (false, true) => rank % core_count.div_ceil(4),
-                (false, false) => {
-                    (site * servers_per_site + rank)
-                        % core_count.min(subscribers.len().div_ceil(16))
-                }
+                (false, false) => (site + rank) % core_count.min(subscribers.len().div_ceil(16)),
             };
             groups
                 .entry((is_relay, is_fault_target, process_index))
@@ -105,7 +104,9 @@ fn spawn_workers(subscribers: &[ProvisionedHost], servers_per_site: usize) -> Re
                 .push(SubscriberSettings {
                     config_file: subscribers[server.0 as usize].config_file.clone(),
                     members: members.clone(),
-                    history_bytes: if rank < SERVERS_WITH_HISTORY {
+                    has_rule_table: rank < POSSIBLE_RELAY_COUNT || !options.omit_rule_tables,
+                    needs_emulation: has_partition || rank < POSSIBLE_RELAY_COUNT,
+                    history_bytes: if rank < POSSIBLE_RELAY_COUNT {
                         ClientConfig::DEFAULT_HISTORY_BYTES
                     } else {
                         0
@@ -210,6 +211,8 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
     let settings = SubscriberSettings {
         config_file: writer_host.config_file.clone(),
         members: Vec::new(),
+        has_rule_table: true,
+        needs_emulation: true,
         history_bytes: 0,
     };
     let token = fleet.token.into();
@@ -217,7 +220,7 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
         client::serve_writes(settings, token, &leader_server, queue).await
     })?;
     writer.preload_rules(options.live_rules)?;
-    let workers = spawn_workers(subscribers, options.servers_per_site.into())?;
+    let workers = spawn_workers(subscribers, options)?;
     Ok((
         System {
             workers,

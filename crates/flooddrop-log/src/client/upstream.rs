@@ -21,8 +21,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The same for a relay that says that it is still catching up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Long enough to try the other relay and both standbys before a stale upstream is tried again.
-const STALE_AVOIDANCE: Duration = Duration::from_secs(10);
+/// Long enough to try the other relay and a standby before a stale upstream is tried again.
+const STALE_AVOIDANCE: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// An upstream answers a subscription at once. This is allowed on top of the round trip.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
