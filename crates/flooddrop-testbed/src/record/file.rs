@@ -13,11 +13,13 @@ use super::Timed;
 
 /// The last digit is the format version.
 const HEADER: &[u8] = b"flooddrop records 1\n";
+const MAX_VARINT_BYTES: usize = 10;
 
 /// Writes a new record file.
 pub(crate) struct RecordWriter<T> {
     path: PathBuf,
     file: BufWriter<File>,
+    payload: Vec<u8>,
     record_type: PhantomData<fn(T)>,
 }
 
@@ -29,18 +31,21 @@ impl<T: Serialize> RecordWriter<T> {
         Ok(Self {
             path,
             file: BufWriter::new(file),
+            payload: Vec::new(),
             record_type: PhantomData,
         })
     }
 
     /// Buffers a record. Its length comes first, so that a reader detects a truncated one.
     pub(crate) fn append_record(&mut self, unix_s: f64, record: &T) -> anyhow::Result<()> {
-        let payload = postcard::to_vec(&(unix_s, record))?;
-        let length = postcard::to_vec(&payload.len())?;
+        self.payload.clear();
+        postcard::to_extend(&(unix_s, record), &mut self.payload)?;
+        let mut length_buffer = [0; MAX_VARINT_BYTES];
+        let length = postcard::to_slice(&self.payload.len(), &mut length_buffer)?;
         let result = self
             .file
-            .write_all(&length)
-            .and_then(|()| self.file.write_all(&payload));
+            .write_all(length)
+            .and_then(|()| self.file.write_all(&self.payload));
         self.add_error_context(result)
     }
 

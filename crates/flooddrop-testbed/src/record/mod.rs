@@ -2,16 +2,16 @@
 
 mod file;
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash};
 
 use flooddrop_core::{Action, Match, Origin, Revision, RuleId};
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::file::{RecordWriter, read_records};
 
 /// The time between an agent's [`Counters`] records.
-pub(crate) const COUNTER_INTERVAL_S: f64 = 0.25;
+pub(crate) const COUNTER_INTERVAL_S: f64 = 0.5;
 
 /// A record with its time: Unix seconds in a file, and seconds from time 0 once read.
 pub(crate) type Timed<T> = (f64, T);
@@ -31,9 +31,7 @@ impl Definition {
 
 /// Hashes `value` identically in every process of one executable.
 pub(crate) fn compute_hash(value: &impl Hash) -> u64 {
-    let mut hasher = Xxh3Default::new();
-    value.hash(&mut hasher);
-    hasher.finish()
+    FixedState::default().hash_one(value)
 }
 
 /// One version of a rule.

@@ -174,6 +174,7 @@ pub(crate) struct Report {
     pub(crate) name: String,
     pub(crate) seed: u64,
     pub(crate) thinning: u32,
+    pub(crate) packet_interval_ms: u16,
     pub(crate) site_count: usize,
     pub(crate) servers_per_site: usize,
     pub(crate) duration_s: f64,

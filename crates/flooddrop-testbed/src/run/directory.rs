@@ -33,6 +33,8 @@ pub(crate) struct RunPlan {
     pub(crate) source: ScenarioSource,
     /// Whether agents also write their events as JSON, beside their record files.
     pub(crate) exports_events: bool,
+    /// A packet reaches the filter up to this long after it is due, and never before.
+    pub(crate) packet_interval_ms: u16,
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +70,7 @@ impl RunDirectory {
                 format_version: FORMAT_VERSION,
                 source,
                 exports_events,
+                packet_interval_ms: placement.choose_packet_interval_ms(scenario.topology),
             },
         )?;
         let mut random = SmallRng::seed_from_u64(scenario.seed);
@@ -179,6 +182,7 @@ impl RunDirectory {
             |node| self.read_all_records(&scenario.topology.get_name(node), clock);
         Ok(Report {
             start_unix_ms: clock.start_unix_ms,
+            packet_interval_ms: self.load_plan()?.packet_interval_ms,
             ..score_run(scenario, &host_records, &read_agent_records)?
         })
     }

@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 use crate::score::PROPAGATION_DEADLINE_S;
 
 /// The time that agents get to notice the start time.
-const START_DELAY_S: f64 = 0.2;
+const START_DELAY_S: f64 = 0.3;
 const SUPERVISION_INTERVAL_S: f64 = 0.1;
 const MAX_RESOURCE_SAMPLES: f64 = 360.0;
 
@@ -117,7 +117,7 @@ impl<'a> HostRun<'a> {
         self.wait_for_convergence().await?;
         self.sender.send_record(HostRecord::End);
         // Agents write their last events and counters meanwhile.
-        self.supervise_until(self.clock.read_time_s() + 2.0 * COUNTER_INTERVAL_S)
+        self.supervise_until(self.clock.read_time_s() + COUNTER_INTERVAL_S + SUPERVISION_INTERVAL_S)
             .await
     }
 

@@ -12,7 +12,7 @@ mod resources;
 
 pub(crate) use self::churn_rule::is_churn_rule;
 pub(crate) use self::clock::{RunClock, read_unix_s};
-pub(crate) use self::directory::RunDirectory;
+pub(crate) use self::directory::{RunDirectory, RunPlan};
 pub(crate) use self::host::HostRun;
 pub(crate) use self::placement::Placement;
 pub(crate) use self::progress::Progress;

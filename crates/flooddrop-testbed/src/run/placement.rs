@@ -4,6 +4,9 @@ use std::net::IpAddr;
 
 use crate::topology::Topology;
 
+const MIN_PACKET_INTERVAL_MS: u16 = 5;
+const MAX_PACKET_INTERVAL_MS: u16 = 25;
+
 /// The hosts of a run. Without any, every node is on loopback.
 #[derive(Debug, Default, clap::Args)]
 pub(crate) struct Placement {
@@ -16,6 +19,17 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
+    /// Returns how often each packet thread wakes. With many agents per core the caches are cold and
+    /// a wake-up costs 60 us, so the interval grows to keep each core near 1,250 wake-ups a second.
+    pub(crate) fn choose_packet_interval_ms(&self, topology: Topology) -> u16 {
+        let cores_per_host = std::thread::available_parallelism().map_or(1, usize::from);
+        let agents_per_core =
+            topology.agents().len() / (cores_per_host * self.agent_hosts.len().max(1));
+        u16::try_from(agents_per_core * 4 / 5)
+            .unwrap_or(u16::MAX)
+            .clamp(MIN_PACKET_INTERVAL_MS, MAX_PACKET_INTERVAL_MS)
+    }
+
     /// Assigns the nodes to the hosts round-robin, and returns each node's address.
     pub(crate) fn list_peer_ips(&self, topology: Topology) -> Vec<IpAddr> {
         let replica_hosts = if self.replica_hosts.is_empty() {

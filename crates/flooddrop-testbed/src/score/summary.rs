@@ -20,6 +20,7 @@ use crate::report::{
 
 /// One defect can break a promise on every server, so the report keeps this many per promise.
 const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
+const MAX_LISTED_RULES: usize = 1_000;
 const MAX_TRAFFIC_POINTS: usize = 1_000;
 
 fn iter_servers(sites: &[SiteScore]) -> impl Iterator<Item = &ServerScore> {
@@ -251,6 +252,7 @@ fn add_automatic_rules(report: &mut Report, sites: &[SiteScore]) {
     for (time_s, site, definition) in sightings
         .into_iter()
         .filter(|sighting| definitions.insert(sighting.2))
+        .take(MAX_LISTED_RULES)
     {
         let (action, matcher) = (definition.action.name(), definition.matcher.clone());
         report.automatic_rules.push(AutomaticRuleReport {

@@ -17,11 +17,11 @@ use flooddrop_config::AgentConfig;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::event_recorder::EventRecorder;
-use self::packet_source::{PacketSource, TICK_S};
+use self::packet_source::PacketSource;
 use crate::record::{AgentRecord, COUNTER_INTERVAL_S, Counters, RecordWriter};
-use crate::run::{RunDirectory, read_resident_bytes, read_unix_s};
+use crate::run::{RunDirectory, RunPlan, read_resident_bytes, read_unix_s};
 
-const START_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct TestbedAgentArguments {
@@ -39,7 +39,11 @@ impl TestbedAgentArguments {
         let config = AgentConfig::load(&self.config)?;
         let directory = RunDirectory::new(&self.directory)?;
         let record_file = directory.allocate_record_file(&config.node.name)?;
-        let exports_events = directory.load_plan()?.exports_events;
+        let RunPlan {
+            exports_events,
+            packet_interval_ms,
+            ..
+        } = directory.load_plan()?;
         let json_file = exports_events
             .then(|| File::create(record_file.with_extension("jsonl")))
             .transpose()?;
@@ -68,32 +72,33 @@ impl TestbedAgentArguments {
         };
 
         let mut source = PacketSource::new(&scenario, self.node, clock.read_time_s().max(0.0));
+        let mut counters = Counters::new(scenario.flows.len());
         let mut previous = Usage::read(&agent);
+        let mut next_record_s = 0.0;
         loop {
-            let mut counters = Counters::new(scenario.flows.len());
-            // Intervals are aligned to time 0, so that each lies within one second of the run.
-            let end_s =
-                ((clock.read_time_s() / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
-            while let Some(time_s) = Some(clock.read_time_s()).filter(|&time_s| time_s < end_s) {
-                let is_behind =
-                    source.generate_packets(time_s, &mut counters, |headers, verdicts| {
-                        worker.classify(headers, verdicts)
-                    });
-                recorder.record_events(Duration::ZERO)?;
-                if !is_behind {
-                    std::thread::sleep(Duration::from_secs_f64(
-                        (time_s + TICK_S - clock.read_time_s()).clamp(0.0, TICK_S),
-                    ));
-                }
+            let time_s = clock.read_time_s();
+            if time_s >= next_record_s {
+                ensure!(agent.is_running(), AgentError::Stopped);
+                let current = Usage::read(&agent);
+                current.store_difference(&previous, &mut counters);
+                counters.agent_memory_bytes =
+                    read_own_resident_bytes().saturating_sub(generator_bytes);
+                recorder
+                    .writer
+                    .append_record(current.unix_s, &AgentRecord::Counters(counters.into()))?;
+                (counters, previous) = (Counters::new(scenario.flows.len()), current);
+                next_record_s = ((time_s / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
             }
-            let current = Usage::read(&agent);
-            current.store_difference(&previous, &mut counters);
-            counters.agent_memory_bytes = read_own_resident_bytes().saturating_sub(generator_bytes);
-            recorder
-                .writer
-                .append_record(current.unix_s, &AgentRecord::Counters(counters.into()))?;
-            previous = current;
-            ensure!(agent.is_running(), AgentError::Stopped);
+            let is_behind = source.generate_packets(time_s, &mut counters, |headers, verdicts| {
+                worker.classify(headers, verdicts)
+            });
+            recorder.record_events(Duration::ZERO)?;
+            if !is_behind {
+                let interval_s = f64::from(packet_interval_ms) / 1e3;
+                let remaining_s =
+                    (time_s + interval_s - clock.read_time_s()).clamp(0.0, interval_s);
+                std::thread::sleep(Duration::from_secs_f64(remaining_s));
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ use crate::availability::Availability;
 use crate::record::{Counters, compute_hash};
 use crate::scenario::Scenario;
 
-/// A packet reaches the filter up to this long after it is due, and never before.
-pub(super) const TICK_S: f64 = 0.005;
+/// The longest interval that is generated at one rate, which bounds the steps of a ramp.
+const MAX_STEP_S: f64 = 0.05;
 /// Like a full receive queue, a source that is further behind than this discards packets.
 const MAX_BACKLOG_S: f64 = 0.25;
 const BATCH_LENGTH: usize = 256;
@@ -27,8 +27,10 @@ pub(super) struct PacketSource<'a> {
     random: SmallRng,
     /// The times at which a flow starts or stops, in descending order.
     flow_edges: Vec<f64>,
-    /// The rate of each flow, as last set in `generator`.
-    rates: Vec<f64>,
+    /// The sum of the rates in `generator`, after thinning.
+    generated_pps: f64,
+    rates_expiry_s: f64,
+    headers: [PacketHeader; BATCH_LENGTH],
     /// All packets before this time have been generated.
     position_s: f64,
 }
@@ -52,12 +54,14 @@ impl<'a> PacketSource<'a> {
             generator: MixGenerator::new(&scenario.flows, stream_seed),
             random: SmallRng::seed_from_u64(stream_seed),
             flow_edges,
-            rates: Vec::new(),
+            generated_pps: 0.0,
+            rates_expiry_s: start_s,
+            headers: [PacketHeader::default(); BATCH_LENGTH],
             position_s: start_s,
         }
     }
 
-    /// Generates and classifies at most a few ticks of the packets that are due at `time_s`.
+    /// Generates and classifies at most [`MAX_STEP_S`] of the packets that are due at `time_s`.
     /// Returns whether more are due.
     pub(super) fn generate_packets(
         &mut self,
@@ -73,7 +77,6 @@ impl<'a> PacketSource<'a> {
         } else {
             0
         };
-        let mut headers = [PacketHeader::default(); BATCH_LENGTH];
         let mut flow_indexes = [0; BATCH_LENGTH];
         let mut verdicts = [Verdict::Pass; BATCH_LENGTH];
         while remaining_count > 0 {
@@ -81,7 +84,7 @@ impl<'a> PacketSource<'a> {
                 .unwrap_or(usize::MAX)
                 .min(BATCH_LENGTH);
             remaining_count -= length as u64;
-            let (headers, verdicts) = (&mut headers[..length], &mut verdicts[..length]);
+            let (headers, verdicts) = (&mut self.headers[..length], &mut verdicts[..length]);
             self.generator.fill(headers, &mut flow_indexes);
             classify(headers, verdicts);
             for (&flow_index, &verdict) in flow_indexes.iter().zip(&*verdicts) {
@@ -89,18 +92,19 @@ impl<'a> PacketSource<'a> {
                 counts.classified += 1;
                 counts.dropped += u64::from(verdict == Verdict::Drop);
             }
-            counters.allowlisted_dropped_packets += self.count_allowlisted_drops(headers, verdicts);
+            counters.allowlisted_dropped_packets += self.count_allowlisted_drops(verdicts);
         }
         self.position_s < time_s
     }
 
-    fn count_allowlisted_drops(&self, headers: &[PacketHeader], verdicts: &[Verdict]) -> u64 {
+    fn count_allowlisted_drops(&self, verdicts: &[Verdict]) -> u64 {
         let Some(header_limit) =
             MAX_ALLOWLIST_COMPARISONS.checked_div(self.scenario.allowlist.len())
         else {
             return 0;
         };
-        let dropped = headers
+        let dropped = self
+            .headers
             .iter()
             .zip(verdicts)
             .filter(|(_, verdict)| **verdict == Verdict::Drop);
@@ -114,43 +118,58 @@ impl<'a> PacketSource<'a> {
     /// Thinning a stream at random leaves a Poisson count, so the samples keep their variance.
     fn advance_position(&mut self, limit_s: f64) -> u64 {
         let start_s = self.position_s;
+        let limit_s = limit_s.min(start_s + MAX_STEP_S);
+        if start_s >= self.rates_expiry_s {
+            self.update_rates(start_s, limit_s);
+        }
+        self.position_s = limit_s.min(self.rates_expiry_s);
+        Poisson::new(self.generated_pps * (self.position_s - start_s)).map_or(0, |distribution| {
+            round_to_u64(self.random.sample(distribution))
+        })
+    }
+
+    /// Sets the rates from `start_s` on. They hold until a flow, a fault or the jitter changes; on a
+    /// ramp, only until `step_end_s`.
+    fn update_rates(&mut self, start_s: f64, step_end_s: f64) {
+        let Scenario {
+            flows,
+            topology,
+            thinning,
+            ..
+        } = self.scenario;
         while self
             .flow_edges
             .pop_if(|edge_s| *edge_s <= start_s)
             .is_some()
         {}
-        let phase = self.availability.get_phase(start_s);
         let next_edge_s = self.flow_edges.last().copied().unwrap_or(f64::INFINITY);
-        self.position_s = limit_s
-            .min(start_s + 2.0 * TICK_S)
-            .min(next_edge_s)
-            .min(phase.interval.end);
+        let phase = self.availability.get_phase(start_s);
+        self.rates_expiry_s = next_edge_s
+            .min(phase.interval.end)
+            .min(start_s.floor() + 1.0);
+        if flows
+            .iter()
+            .any(|flow| (0.0..flow.schedule.ramp_s).contains(&(start_s - flow.schedule.start_s)))
+        {
+            self.rates_expiry_s = self.rates_expiry_s.min(step_end_s);
+        }
 
-        let site = self.scenario.topology.get_site(self.node);
-        let site_agents = self.scenario.topology.get_site_agents(site);
+        let site = topology.get_site(self.node);
+        let site_agents = topology.get_site_agents(site);
         let (server, middle_s) = (
             self.node - site_agents.start,
-            start_s.midpoint(self.position_s),
+            start_s.midpoint(self.rates_expiry_s),
         );
         let is_receiving = &phase.is_receiving[site_agents];
-        let rates: Vec<_> = self
-            .scenario
-            .flows
+        let rates: Vec<_> = flows
             .iter()
             .map(|flow| {
                 flow.schedule
                     .get_server_rate(site, server, middle_s, is_receiving)
             })
             .collect();
-        if rates != self.rates {
-            self.generator.set_rates(&rates);
-            self.rates = rates;
-        }
-        let mean_count = self.rates.iter().sum::<f64>() * (self.position_s - start_s)
-            / f64::from(self.scenario.thinning);
-        Poisson::new(mean_count).map_or(0, |distribution| {
-            round_to_u64(self.random.sample(distribution))
-        })
+        self.generator.set_rates(&rates);
+        self.generated_pps = rates.iter().sum::<f64>() / f64::from(*thinning);
     }
 }
 
@@ -182,8 +201,8 @@ mod tests {
 
     #[test]
     fn a_paused_servers_traffic_moves_to_its_peer() {
-        assert_eq!(count_thousands(0, TICK_S), [60, 0]);
-        assert_eq!(count_thousands(1, TICK_S), [20, 0]);
+        assert_eq!(count_thousands(0, 0.005), [60, 0]);
+        assert_eq!(count_thousands(1, 0.005), [20, 0]);
     }
 
     #[test]

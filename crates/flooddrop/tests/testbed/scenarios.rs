@@ -3,6 +3,8 @@
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
+use std::process::{Child, Stdio};
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 
@@ -39,6 +41,10 @@ fn run_scenario(directory: &Path, text: &str, expected_exit_code: i32) -> Value 
             .unwrap(),
         expected_exit_code,
     );
+    read_report(directory)
+}
+
+fn read_report(directory: &Path) -> Value {
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
@@ -191,6 +197,56 @@ fn a_flood_that_is_never_dropped_gives_exit_code_1() {
         Some(&Value::Null)
     );
     assert_eq!(report["violations"][0]["promise"], "P4");
+}
+
+#[test]
+fn two_launchers_run_one_scenario_from_a_common_start_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let churn = "[churn]\noperations_per_site_per_minute = 1200\n";
+    fs::write(
+        directory.path().join("scenario.toml"),
+        BASE_SCENARIO.replace("duration_s = 18", "duration_s = 2") + churn,
+    )
+    .unwrap();
+    let spawn = |command_line: String| {
+        let mut command = create_command();
+        command
+            .current_dir(&directory)
+            .args(command_line.split(' '));
+        command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    let assert_success = |child: Child| assert_exit_code(&child.wait_with_output().unwrap(), 0);
+    // Neither launchers nor outgoing connections take ports below 10,240.
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..10_000));
+    let first_port = candidates
+        .find(|&first| (first..first + 24).all(is_free))
+        .unwrap();
+    assert_success(spawn(format!(
+        "fleet prepare scenario.toml --directory run --host 127.0.0.2 --host 127.0.0.3 --first-port {first_port}"
+    )));
+    let start_time = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(12));
+    let launchers = [2, 3].map(|host| {
+        spawn(format!(
+            "fleet join --directory run --host 127.0.0.{host} --start-at {start_time}"
+        ))
+    });
+    for launcher in launchers {
+        assert_success(launcher);
+    }
+    assert_success(spawn(
+        "fleet score --directory run --report report.json".to_owned(),
+    ));
+    assert!(
+        read_report(directory.path())["churn"]["saved_count"]
+            .as_u64()
+            .unwrap()
+            > 60
+    );
 }
 
 #[test]
