@@ -146,7 +146,7 @@ impl<'a> FaultInjector<'a> {
         self.active_faults.insert(fault_index, nodes.to_vec());
         match self.scenario.faults[fault_index].action {
             FaultAction::Kill | FaultAction::WipeDisk | FaultAction::RestoreOldDisk => {
-                fleet.kill_nodes(nodes)
+                fleet.kill_nodes(nodes);
             }
             FaultAction::Pause => fleet.signal_nodes(nodes, Signal::STOP),
             FaultAction::Partition => self.save_conditions(fleet)?,

@@ -110,13 +110,13 @@ impl ReferenceLogBuilder {
         for entry in &mut entries {
             match (&mut live_rules, &entry.change) {
                 (Some(rules), Some((_, change))) if entry.revision == previous_revision.next() => {
-                    rules.apply_change(change)
+                    rules.apply_change(change);
                 }
                 _ => {
                     live_rules = self
                         .complete_snapshots
                         .get(&entry.revision)
-                        .map(|rules| LiveRules::new(rules))
+                        .map(|rules| LiveRules::new(rules));
                 }
             }
             entry.state = live_rules.as_ref().map(|rules| rules.state);

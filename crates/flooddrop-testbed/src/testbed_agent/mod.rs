@@ -90,7 +90,7 @@ impl TestbedAgentArguments {
                 next_record_s = ((time_s / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
             }
             let is_behind = source.generate_packets(time_s, &mut counters, |headers, verdicts| {
-                worker.classify(headers, verdicts)
+                worker.classify(headers, verdicts);
             });
             recorder.record_events(Duration::ZERO)?;
             if !is_behind {

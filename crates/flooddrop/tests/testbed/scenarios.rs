@@ -3,8 +3,7 @@
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Stdio};
-use std::time::{Duration, SystemTime};
+use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 
@@ -229,7 +228,11 @@ fn two_launchers_run_one_scenario_from_a_common_start_time() {
     assert_success(spawn(format!(
         "fleet prepare scenario.toml --directory run --host 127.0.0.2 --host 127.0.0.3 --first-port {first_port}"
     )));
-    let start_time = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(12));
+    let date = Command::new("date")
+        .args(["-u", "-d", "12 seconds", "+%FT%TZ"])
+        .output()
+        .unwrap();
+    let start_time = assert_exit_code(&date, 0).trim().to_owned();
     let launchers = [2, 3].map(|host| {
         spawn(format!(
             "fleet join --directory run --host 127.0.0.{host} --start-at {start_time}"
