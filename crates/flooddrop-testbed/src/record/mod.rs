@@ -205,6 +205,10 @@ pub(crate) enum HostRecord {
         node: usize,
         resources: Resources,
     },
+    /// The load of all the host's cores since the previous record of this type.
+    CpuLoad {
+        busy_percent: f64,
+    },
     /// The launcher is about to stop its nodes.
     End,
 }

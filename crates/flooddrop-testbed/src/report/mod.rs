@@ -144,10 +144,11 @@ pub(crate) struct TrafficPoint {
     pub(crate) flood_dropped_pps: f64,
 }
 
-/// The largest use of each resource by any agent and by any replica.
+/// The largest use of each resource by any host, agent and replica.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(crate) struct ResourcePoint {
     pub(crate) time_s: f64,
+    pub(crate) host_cpu_percent: f64,
     pub(crate) agent: Resources,
     pub(crate) replica: Resources,
 }

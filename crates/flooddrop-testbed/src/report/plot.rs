@@ -45,6 +45,11 @@ impl Report {
             series,
             fault_times: self.faults.iter().map(|fault| fault.start_s).collect(),
         };
+        let host_load = self
+            .resources
+            .iter()
+            .skip(1)
+            .map(|point| (point.time_s, point.host_cpu_percent));
         let mut plots = vec![
             build_timeline(
                 "traffic",
@@ -53,6 +58,12 @@ impl Report {
                 self.list_traffic_series(),
             ),
             self.build_time_to_drop_plot(),
+            build_timeline(
+                "host-cpu",
+                "Load of all cores",
+                "percent",
+                vec![("busiest host".to_owned(), host_load.collect())],
+            ),
             build_timeline(
                 "memory",
                 "Resident memory (agents include their generator)",

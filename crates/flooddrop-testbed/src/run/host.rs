@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::churn::{ChurnContext, SiteChurn, preload_rules};
 use super::churn_rule::ChurnRuleGenerator;
 use super::fault_injector::FaultInjector;
-use super::resources::read_resources;
+use super::resources::{CpuLoadMeter, read_resources};
 use super::{Progress, RunClock, RunDirectory, read_unix_s};
 use crate::launcher::{Fleet, FleetManifest};
 use crate::record::{COUNTER_INTERVAL_S, HostRecord, RecordWriter, Timed};
@@ -49,6 +49,7 @@ pub(crate) struct HostRun<'a> {
     sender: RecordSender,
     receiver: mpsc::Receiver<Timed<HostRecord>>,
     next_resource_sample_s: f64,
+    cpu_load_meter: CpuLoadMeter,
 }
 
 impl<'a> HostRun<'a> {
@@ -107,6 +108,7 @@ impl<'a> HostRun<'a> {
             sender: RecordSender(sender),
             receiver,
             next_resource_sample_s: 0.0,
+            cpu_load_meter: CpuLoadMeter::default(),
         })
     }
 
@@ -241,6 +243,10 @@ impl<'a> HostRun<'a> {
         }
         let interval_s = (self.scenario.duration_s / MAX_RESOURCE_SAMPLES).ceil();
         self.next_resource_sample_s = ((time_s / interval_s).floor() + 1.0) * interval_s;
+        if let Some(busy_percent) = self.cpu_load_meter.read_busy_percent() {
+            self.sender
+                .send_record(HostRecord::CpuLoad { busy_percent });
+        }
         let processes = self.fleet.list_processes().into_iter();
         let processes: Vec<_> = processes
             .map(|(node, pid)| {

@@ -112,11 +112,19 @@ impl<'a> RunFacts<'a> {
     }
 
     pub(super) fn summarize_resources(&self) -> Vec<ResourcePoint> {
-        let mut points: BTreeMap<u64, ResourcePoint> = BTreeMap::new();
+        fn get_point(points: &mut BTreeMap<u64, ResourcePoint>, time_s: f64) -> &mut ResourcePoint {
+            points.entry(round_to_u64(time_s)).or_insert(ResourcePoint {
+                time_s: time_s.round(),
+                ..ResourcePoint::default()
+            })
+        }
+        let mut points = BTreeMap::new();
         for (time_s, record) in self.host_records {
-            if let HostRecord::Resources { node, resources } = record {
-                let point = points.entry(round_to_u64(*time_s)).or_default();
-                point.time_s = time_s.round();
+            if let HostRecord::CpuLoad { busy_percent } = record {
+                let point = get_point(&mut points, *time_s);
+                point.host_cpu_percent = point.host_cpu_percent.max(*busy_percent);
+            } else if let HostRecord::Resources { node, resources } = record {
+                let point = get_point(&mut points, *time_s);
                 let is_agent = self.scenario.topology.agents().contains(node);
                 let largest = if is_agent {
                     &mut point.agent

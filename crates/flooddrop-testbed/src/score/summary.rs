@@ -21,6 +21,7 @@ use crate::report::{
 /// One defect can break a promise on every server, so the report keeps this many per promise.
 const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
 const MAX_LISTED_RULES: usize = 1_000;
+const SATURATED_CPU_PERCENT: f64 = 95.0;
 const MAX_TRAFFIC_POINTS: usize = 1_000;
 
 fn iter_servers(sites: &[SiteScore]) -> impl Iterator<Item = &ServerScore> {
@@ -154,6 +155,14 @@ impl Scorer<'_> {
                 "the packet threads were saturated and generated {:.1}% of the traffic; a larger thinning reduces their load",
                 report.generated_fraction * 100.0
             ));
+        }
+        let saturated_points = report
+            .resources
+            .iter()
+            .filter(|point| point.host_cpu_percent >= SATURATED_CPU_PERCENT);
+        let saturated_percent = 100 * saturated_points.count() / report.resources.len().max(1);
+        if saturated_percent >= 10 {
+            report.warnings.push(format!("all cores of a host were busy for {saturated_percent}% of the run, so the times include waiting for a core"));
         }
         let preloaded_count = self.facts.scenario.count_preloaded_rules();
         if preloaded_count < self.facts.scenario.churn.preloaded_rule_count {

@@ -121,7 +121,7 @@ impl<'a> Attack<'a> {
             phase.is_running[node]
         });
         self.measure_pulses(
-            self.attacked_times[site].iter(),
+            &self.attacked_times[site],
             nodes.start,
             &servers,
             MITIGATION_DEADLINE_S,
@@ -145,12 +145,8 @@ impl<'a> Attack<'a> {
             );
         }
         let publishing = IntervalSet::from_iter(publishing);
-        let pulses = self.flow.schedule.list_active_intervals().into_iter();
-        let pulses = pulses.filter_map(|pulse| {
-            Some(publishing.iter_within(pulse.clone()).next()?.start..pulse.end)
-        });
         let servers = self.build_server_times(topology.agents(), dropping, Phase::is_connected);
-        self.measure_pulses(pulses, 0, &servers, PROPAGATION_DEADLINE_S)
+        self.measure_pulses(&publishing, 0, &servers, PROPAGATION_DEADLINE_S)
     }
 
     fn build_server_times<'b>(
@@ -184,24 +180,30 @@ impl<'a> Attack<'a> {
                     .get_site_agents(site)
                     .any(|peer| phase.can_reach(node, peer))
             };
-            intervals.extend(
-                attacked
-                    .intersect(&self.facts.availability.select_times(can_reach))
-                    .iter(),
-            );
+            // The rule of a site that was cut off may have expired in the log meanwhile.
+            let reachable = self
+                .facts
+                .availability
+                .select_times(can_reach)
+                .delay_starts(PROPAGATION_DEADLINE_S);
+            intervals.extend(attacked.intersect(&reachable).iter());
         }
         IntervalSet::from_iter(intervals)
     }
 
+    /// Times each pulse of the flow from its first moment in `eligible_times`.
     fn measure_pulses(
         &self,
-        pulses: impl Iterator<Item = Range<f64>>,
+        eligible_times: &IntervalSet,
         first_node: usize,
         servers: &[ServerTimes],
         deadline_s: f64,
     ) -> Vec<PulseTiming> {
         let mut timings = Vec::new();
-        for pulse in pulses {
+        let pulses = self.flow.schedule.list_active_intervals().into_iter();
+        for pulse in pulses.filter_map(|pulse| {
+            Some(eligible_times.iter_within(pulse.clone()).next()?.start..pulse.end)
+        }) {
             let measure_server = |(times, node): (&ServerTimes, usize)| {
                 Some((times.measure_pulse(&pulse, deadline_s)?, node))
             };

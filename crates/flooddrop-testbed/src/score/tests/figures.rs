@@ -157,6 +157,25 @@ fn the_fleet_figure_starts_when_an_attacked_site_is_connected() {
 }
 
 #[test]
+fn a_rule_that_expired_during_a_partition_has_five_seconds_to_return() {
+    let measure_fleet = |return_s| {
+        let fault = "[[fault]]\nat_s = 12\naction = \"partition\"\nsite = 0\nservers = \"0-1\"\nduration_s = 8";
+        let mut records = Records::with_mitigation(fault, EXACT_MATCH);
+        records.add_event(&[2, 3], 15.0, Some(3), &build_expiry(RuleId::Global(2)));
+        records.add_event(&[0, 1], 20.1, Some(3), &build_expiry(RuleId::Global(2)));
+        records.add_event(
+            &ALL_NODES,
+            return_s,
+            Some(4),
+            &build_upsert(RuleId::Global(4), 1, EXACT_MATCH),
+        );
+        records.score_records().floods[0].fleet_time_to_drop_ms
+    };
+    assert_eq!(measure_fleet(24.9), Some(Milliseconds(500)));
+    assert_eq!(measure_fleet(25.1), Some(Milliseconds(15_100)));
+}
+
+#[test]
 fn each_pulse_is_timed() {
     let mut records = Records::new("pulse = { on_s = 4, off_s = 6 }");
     records.add_event(
