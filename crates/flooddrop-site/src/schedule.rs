@@ -15,8 +15,13 @@ const MAX_INTERVAL_MS: u16 = 200;
 /// While this bucket has tokens, periodic rounds run faster than nominal: 50 datagrams/s.
 const IDLE_BUCKET: TokenBucket = TokenBucket {
     refill_ms: 20,
-    capacity: 30,
+    capacity: 40,
 };
+/// An overdraft of the idle bucket is repaid over this many rounds. Repaying it at once would delay
+/// the round after the first large summary, which is when a flood has just begun.
+const IDLE_REPAYMENT_ROUNDS: u16 = 8;
+/// Periodic rounds can overdraw a bucket. The limit keeps that from outlasting an attack.
+const MAX_OVERDRAFT_MS: u16 = IDLE_REPAYMENT_ROUNDS * (NOMINAL_INTERVAL_MS - MIN_INTERVAL_MS);
 /// Bounds all rounds: 111 datagrams/s and a burst of 280, or 1,391 in any 10 s.
 const ATTACK_BUCKET: TokenBucket = TokenBucket {
     refill_ms: 9,
@@ -33,8 +38,7 @@ struct TokenBucket {
 
 impl TokenBucket {
     fn compute_debt_ms(&self, debt_ms: u16, elapsed_ms: u16, datagram_count: u16) -> u16 {
-        // Periodic rounds can overdraw the bucket. The limit keeps that from outlasting an attack.
-        let limit_ms = self.refill_ms * self.capacity + MAX_INTERVAL_MS;
+        let limit_ms = self.refill_ms * self.capacity + MAX_OVERDRAFT_MS;
         let cost_ms = self.refill_ms.saturating_mul(datagram_count);
         debt_ms
             .saturating_sub(elapsed_ms)
@@ -86,12 +90,12 @@ impl Schedule {
 
     /// Returns the time from the start of this round to the start of the next periodic one.
     pub(crate) fn compute_interval_ms(self) -> u16 {
-        IDLE_BUCKET
-            .compute_wait_ms(self.idle_debt_ms)
+        let repayment_ms = IDLE_BUCKET.compute_wait_ms(self.idle_debt_ms) / IDLE_REPAYMENT_ROUNDS;
+        (MIN_INTERVAL_MS + repayment_ms)
             .min(NOMINAL_INTERVAL_MS)
             .max(ATTACK_BUCKET.compute_wait_ms(self.attack_debt_ms))
             .max(PERIODIC_MS_PER_DATAGRAM.saturating_mul(self.fragment_count))
-            .clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
+            .min(MAX_INTERVAL_MS)
     }
 
     pub(crate) fn allows_extra_round(self) -> bool {
