@@ -24,6 +24,8 @@ pub(super) enum Condition {
     NoBaseline,
     AllVectors,
     LeaderKilled,
+    /// Operators create, update and withdraw rules. The report has their latency.
+    Churn,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +37,7 @@ pub(super) struct Case {
     pub(super) fleet_target_ms: f64,
 }
 
-pub(super) const CASES: [Case; 11] = [
+pub(super) const CASES: [Case; 12] = [
     Case::new("5x", 5.0, Condition::Healthy, 250.0, 750.0),
     Case::new("50x", 50.0, Condition::Healthy, 250.0, 750.0),
     Case::new(
@@ -59,6 +61,7 @@ pub(super) const CASES: [Case; 11] = [
     Case::new("no_baseline", 5.0, Condition::NoBaseline, 3000.0, 3500.0),
     Case::new("ten_vectors", 2.0, Condition::AllVectors, 3000.0, 3500.0),
     Case::new("leader_killed", 5.0, Condition::LeaderKilled, 250.0, 5000.0),
+    Case::new("churn", 5.0, Condition::Churn, 250.0, 750.0),
 ];
 
 impl Case {
@@ -96,6 +99,9 @@ impl Case {
         };
         let period_s = self.compute_flood_duration_s() + RECOVERY_S;
         let mut tables = format_legitimate_flows(1_000_000.0);
+        if self.condition == Condition::Churn {
+            tables += "\n[churn]\noperations_per_site_per_minute = 600\nttl_s = 20\n";
+        }
         let mut flood_starts_s = Vec::new();
         let mut start_s = first_start_s;
         for flood_index in flood_indexes {
