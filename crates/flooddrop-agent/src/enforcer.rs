@@ -153,9 +153,9 @@ impl Enforcer {
                     .storage_errors
                     .add_count(mark_file.write_mark(&mark).is_err().into()),
                 Step::Apply(events) => {
-                    let changes: Vec<_> =
-                        events.iter().flat_map(Event::iter_filter_changes).collect();
-                    context.filter.apply(&changes);
+                    context
+                        .filter
+                        .apply(events.iter().flat_map(Event::iter_filter_changes));
                     context.events.append_events(read_system_unix_ms(), events);
                 }
                 Step::Reply(send_reply) => send_reply(),

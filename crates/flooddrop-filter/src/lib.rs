@@ -1,38 +1,42 @@
 //! The packet filter: allowlist first, then drop and rate-limit rules.
 //!
 //! A [`Filter`] holds the rules. Each packet thread classifies through its own [`Worker`].
+//! docs/filter.md describes the semantics and the data structures.
 
-mod table;
+#![expect(
+    clippy::inline_always,
+    reason = "only inlined code is compiled for the instruction set selected at run time"
+)]
+
+mod classifier;
+mod counters;
+mod modes;
+mod pattern;
+mod rate_limit;
+mod sampler;
+mod search;
+mod simd;
+mod slot_array;
+mod snapshot;
+mod store;
+mod tree;
 mod worker;
+mod writer;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::borrow::Borrow;
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use flooddrop_core::{Action, FilterChange, PacketHeader, RuleId, Sample, Verdict};
+use parking_lot::Mutex;
 
-use table::Table;
+pub use counters::{Counter, Totals};
+use counters::{Counters, ShardWriter};
+use rate_limit::RateLimiters;
+pub use simd::InstructionSet;
+use snapshot::Snapshot;
 pub use worker::{Worker, WorkerConfig};
-
-/// A number of packets, and the sum of their IP lengths.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counter {
-    /// The number of packets.
-    pub packets: u64,
-    /// The number of bytes.
-    pub bytes: u64,
-}
-
-/// All counted traffic since the filter was created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
-    /// Every packet that passed, `allowed` and `observed` included.
-    pub passed: Counter,
-    /// Every packet that was dropped.
-    pub dropped: Counter,
-    /// Packets that matched the allowlist.
-    pub allowed: Counter,
-    /// Packets that passed because their rule or destination is in observe mode.
-    pub observed: Counter,
-}
+use writer::Writer;
 
 /// The rule that decides a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,9 +60,20 @@ impl RuleMatch {
     }
 }
 
-/// A shared handle to a rule set and its counters.
+#[derive(Default)]
+struct SharedState {
+    published: ArcSwap<Snapshot>,
+    writer: Mutex<Writer>,
+    rate_limiters: RateLimiters,
+    counters: Counters,
+    /// The shard of [`Filter::classify_sample`], created by its first call.
+    sample_counters: Mutex<Option<ShardWriter>>,
+}
+
+/// A shared handle to a rule set and its counters. Only [`Filter::get_rule_counter`] waits for a
+/// concurrent [`Filter::apply`].
 #[derive(Clone, Default)]
-pub struct Filter(Arc<Mutex<Table>>);
+pub struct Filter(Arc<SharedState>);
 
 impl Filter {
     /// Creates a filter with no rules, in enforce mode.
@@ -66,58 +81,82 @@ impl Filter {
         Self::default()
     }
 
-    /// Applies `changes` atomically. Every batch that a worker starts afterwards sees them.
-    pub fn apply(&self, changes: &[FilterChange]) {
-        let mut table = self.lock_table();
-        for change in changes {
-            table.apply(change);
-        }
+    /// Applies `changes` atomically. Every batch that a worker starts afterwards sees them. Each
+    /// rule is compiled as it is read, and no reference to it is kept.
+    pub fn apply(&self, changes: impl IntoIterator<Item = impl Borrow<FilterChange>>) {
+        let shared = &*self.0;
+        shared.writer.lock().apply_changes(
+            changes.into_iter(),
+            &shared.published,
+            &shared.rate_limiters,
+        );
     }
 
     /// Returns the rule that decides `header`, without sampling or counting.
     pub fn find_rule(&self, header: &PacketHeader) -> Option<RuleMatch> {
-        self.lock_table().find_rule(header)
+        let snapshot = self.0.published.load();
+        Some(snapshot.describe_match(snapshot.find_slot(header)?, header))
     }
 
     /// Classifies `headers` against one state of the rules, without sampling or counting.
     pub fn classify(&self, headers: &[PacketHeader]) -> Vec<Verdict> {
-        let table = self.lock_table();
-        headers
-            .iter()
-            .map(|header| {
-                table
-                    .find_rule(header)
-                    .map_or(Verdict::Pass, RuleMatch::get_verdict)
-            })
-            .collect()
+        let snapshot = self.0.published.load();
+        let mut verdicts = Vec::with_capacity(headers.len());
+        snapshot.find_slots(headers, |header, slot| {
+            let rule = slot.map(|slot| snapshot.describe_match(slot, header));
+            verdicts.push(rule.map_or(Verdict::Pass, RuleMatch::get_verdict));
+        });
+        verdicts
     }
 
     /// Classifies a header that an exporter sampled, and counts it as `weight` packets. Returns
     /// `None` for an allowlisted header.
     pub fn classify_sample(&self, header: &PacketHeader, weight: u32) -> Option<Sample> {
-        let mut table = self.lock_table();
-        let rule = table.find_rule(header);
+        // Locked first, so that the shard never sees an older snapshot after a newer one.
+        let mut counters = self.0.sample_counters.lock();
+        let counters = counters.get_or_insert_with(|| self.0.counters.create_writer());
+        let snapshot = self.0.published.load();
+        let increment = Counter::from_packets(weight, header.length);
+        let rule = snapshot.find_slot(header).map(|slot| {
+            counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
+            snapshot.describe_match(slot, header)
+        });
         let verdict = rule.map_or(Verdict::Pass, RuleMatch::get_verdict);
-        table.count_packet(header, weight, rule, verdict);
+        let count_if = |condition: bool| {
+            if condition {
+                increment
+            } else {
+                Counter::default()
+            }
+        };
+        counters.add_totals(&Totals {
+            passed: count_if(verdict == Verdict::Pass),
+            dropped: count_if(verdict == Verdict::Drop),
+            allowed: count_if(rule.is_some_and(|rule| rule.action == Action::Allow)),
+            observed: count_if(rule.is_some_and(|rule| rule.is_observed)),
+        });
         worker::build_sample(header, weight, rule, verdict)
     }
 
     /// Returns the traffic that the live rule `id` has decided, over all its versions.
     pub fn get_rule_counter(&self, id: RuleId) -> Option<Counter> {
-        self.lock_table().get_rule_counter(id)
+        let writer = self.0.writer.lock();
+        let snapshot = self.0.published.load();
+        let slot = writer.find_slot(id, &snapshot)?;
+        Some(
+            self.0
+                .counters
+                .sum_rule_counter(slot, snapshot.rules.get_rule(slot).generation),
+        )
     }
 
     /// Returns the totals over all workers.
     pub fn get_totals(&self) -> Totals {
-        self.lock_table().totals
+        self.0.counters.sum_totals()
     }
 
     /// Creates the classifier and sampler for one packet thread.
     pub fn create_worker(&self, config: WorkerConfig) -> Worker {
         Worker::new(self.clone(), config)
-    }
-
-    fn lock_table(&self) -> MutexGuard<'_, Table> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,12 +1,15 @@
-//! The classifier and sampler of one packet thread.
-
-use std::time::Instant;
+//! The classifier, counters and sampler of one packet thread.
 
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
-use rand::RngExt;
-use rand::rngs::SmallRng;
 
-use crate::{Filter, RuleMatch};
+use crate::classifier::{Classifier, PacketSet};
+use crate::counters::ShardWriter;
+use crate::rate_limit::RateLimiters;
+use crate::sampler::Sampler;
+use crate::search::{BestMatch, CHUNK_LENGTH};
+use crate::snapshot::Snapshot;
+use crate::store::DROP_RANK;
+use crate::{Counter, Filter, InstructionSet, RuleMatch, Totals};
 
 /// How a worker samples and counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,23 +30,41 @@ impl Default for WorkerConfig {
     }
 }
 
-/// Classifies, counts and samples batches of packets on one thread.
+/// Classifies, counts and samples batches of packets on one thread. It takes no lock, and holds no
+/// rules between batches.
 pub struct Worker {
     filter: Filter,
-    config: WorkerConfig,
-    rng: SmallRng,
+    sample_rate: u32,
+    classifier: Classifier,
+    enforcer: Enforcer,
+    sampler: Sampler,
 }
 
 impl Worker {
     pub(crate) fn new(filter: Filter, config: WorkerConfig) -> Self {
+        let WorkerConfig {
+            sample_rate,
+            packet_weight,
+        } = config;
         Self {
+            sample_rate,
+            classifier: Classifier::default(),
+            enforcer: Enforcer {
+                counters: filter.0.counters.create_writer(),
+                packet_weight,
+            },
+            sampler: Sampler::new(f64::from(packet_weight) / f64::from(sample_rate.max(1))),
             filter,
-            config,
-            rng: rand::make_rng(),
         }
     }
 
-    /// Writes the verdict of each header, and appends a random selection of them to `samples`.
+    /// Replaces the default instruction set, which is the fastest, for tests and benchmarks.
+    pub fn set_instruction_set(&mut self, instruction_set: InstructionSet) {
+        self.classifier.instruction_set = instruction_set;
+    }
+
+    /// Writes the verdict of each header, and appends a random selection of them to `samples`. The
+    /// whole batch sees one state of the rules. Batches of 256 or more are the fastest.
     ///
     /// # Panics
     ///
@@ -59,27 +80,88 @@ impl Worker {
             verdicts.len(),
             "headers and verdicts differ in length"
         );
-        let WorkerConfig {
-            sample_rate,
-            packet_weight,
-        } = self.config;
-        let now = Instant::now();
-        let mut table = self.filter.lock_table();
-        for (header, verdict) in headers.iter().zip(verdicts) {
-            let rule = table.find_rule(header);
-            *verdict = match rule {
-                Some(RuleMatch {
-                    id,
-                    action: Action::RateLimit { pps },
-                    is_observed: false,
-                }) if !table.admit_packets(id, pps, packet_weight, now) => Verdict::Drop,
-                _ => rule.map_or(Verdict::Pass, RuleMatch::get_verdict),
-            };
-            table.count_packet(header, packet_weight, rule, *verdict);
-            if self.rng.random_range(0..sample_rate.max(1)) < packet_weight {
-                samples.extend(build_sample(header, sample_rate, rule, *verdict));
-            }
+        let shared = &*self.filter.0;
+        let snapshot = shared.published.load();
+        for (headers, verdicts) in headers
+            .chunks(CHUNK_LENGTH)
+            .zip(verdicts.chunks_mut(CHUNK_LENGTH))
+        {
+            let matches = self.classifier.find_matches(&snapshot, headers);
+            self.enforcer.enforce_matches(
+                &snapshot,
+                &shared.rate_limiters,
+                headers,
+                matches,
+                verdicts,
+            );
+            self.sampler.select_samples(headers.len(), |index| {
+                let (header, best) = (&headers[index], matches[index]);
+                let rule = (best != BestMatch::NONE)
+                    .then(|| snapshot.describe_match(best.get_slot(), header));
+                samples.extend(build_sample(
+                    header,
+                    self.sample_rate,
+                    rule,
+                    verdicts[index],
+                ));
+            });
         }
+    }
+}
+
+/// Turns matches into verdicts, and counts them.
+struct Enforcer {
+    counters: ShardWriter,
+    packet_weight: u32,
+}
+
+impl Enforcer {
+    fn enforce_matches(
+        &mut self,
+        snapshot: &Snapshot,
+        rate_limiters: &RateLimiters,
+        headers: &[PacketHeader],
+        matches: &[BestMatch],
+        verdicts: &mut [Verdict],
+    ) {
+        let weight = self.packet_weight;
+        let mut cached_ticks = None;
+        let mut totals = Totals::default();
+        let mut decided = PacketSet::new(matches.len());
+        decided.retain(|index| matches[index] != BestMatch::NONE);
+        verdicts.fill(Verdict::Pass);
+        for index in decided
+            .get_indices()
+            .iter()
+            .map(|&index| usize::from(index))
+        {
+            let (header, slot) = (&headers[index], matches[index].get_slot());
+            let rule = snapshot.rules.get_rule(slot);
+            let increment = Counter::from_packets(weight, header.length);
+            self.counters.add_to_rule(slot, rule.generation, increment);
+            if snapshot.is_observed(rule, header) {
+                totals.observed += increment;
+                continue;
+            }
+            // The rank is on a cache line that the search has read; the action may not be.
+            if rule.rank != DROP_RANK {
+                let Action::RateLimit { pps } = rule.action else {
+                    totals.allowed += increment;
+                    continue;
+                };
+                if rate_limiters.admit_packets(slot, pps, weight, &mut cached_ticks) {
+                    continue;
+                }
+            }
+            totals.dropped += increment;
+            verdicts[index] = Verdict::Drop;
+        }
+        let byte_count: u64 = headers.iter().map(|header| u64::from(header.length)).sum();
+        totals.passed = Counter {
+            packets: headers.len() as u64 * u64::from(weight) - totals.dropped.packets,
+            bytes: byte_count * u64::from(weight) - totals.dropped.bytes,
+        };
+        self.counters.add_totals(&totals);
     }
 }
 

@@ -1,0 +1,93 @@
+//! Compiled rules, in copy-on-write chunks that snapshots share.
+
+use std::sync::Arc;
+
+use flooddrop_core::{Action, Rule, RuleId};
+
+use crate::pattern::Pattern;
+
+/// A change copies one chunk: 1.8 kB.
+const CHUNK_LENGTH: usize = 16;
+
+/// The index of a rule in the store. It is the same for all versions of the rule.
+pub(crate) type Slot = u32;
+
+/// The precedence of a rule: of the rules that match, one with the lowest rank decides.
+pub(crate) type Rank = u32;
+
+pub(crate) const ALLOW_RANK: Rank = 0;
+pub(crate) const DROP_RANK: Rank = 1;
+/// The rank of an observed drop rule. Enforced rate limits rank below it, by rate.
+pub(crate) const OBSERVED_RANK: Rank = Rank::MAX - 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C)]
+pub(crate) struct CompiledRule {
+    pub(crate) pattern: Pattern,
+    pub(crate) rank: Rank,
+    /// Distinguishes the rules that have occupied one slot, for the counters.
+    pub(crate) generation: u32,
+    pub(crate) id: RuleId,
+    pub(crate) action: Action,
+}
+
+impl CompiledRule {
+    pub(crate) fn new(rule: &Rule, observe: bool, generation: u32) -> Self {
+        let rank = match (rule.action, observe) {
+            (Action::Allow, _) => ALLOW_RANK,
+            (Action::Drop, false) => DROP_RANK,
+            (Action::RateLimit { pps }, false) => Rank::try_from(pps)
+                .unwrap_or(Rank::MAX)
+                .saturating_add(DROP_RANK + 1)
+                .min(OBSERVED_RANK - 1),
+            (Action::Drop, true) => OBSERVED_RANK,
+            (Action::RateLimit { .. }, true) => OBSERVED_RANK + 1,
+        };
+        Self {
+            pattern: Pattern::compile(&rule.matcher),
+            rank,
+            generation,
+            id: rule.id,
+            action: rule.action,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct RuleStore {
+    chunks: Vec<Arc<[CompiledRule; CHUNK_LENGTH]>>,
+    dirty_chunk_indices: Vec<usize>,
+}
+
+impl RuleStore {
+    #[inline]
+    pub(crate) fn get_rule(&self, slot: Slot) -> &CompiledRule {
+        &self.chunks[slot as usize / CHUNK_LENGTH][slot as usize % CHUNK_LENGTH]
+    }
+
+    /// Writes `rule` to `slot`, which is at most one above the highest slot written so far.
+    pub(crate) fn set_rule(&mut self, slot: Slot, rule: &CompiledRule) {
+        let chunk_index = slot as usize / CHUNK_LENGTH;
+        if chunk_index == self.chunks.len() {
+            self.chunks.push(Arc::new([*rule; CHUNK_LENGTH]));
+        }
+        Arc::make_mut(&mut self.chunks[chunk_index])[slot as usize % CHUNK_LENGTH] = *rule;
+        if self.dirty_chunk_indices.last() != Some(&chunk_index) {
+            self.dirty_chunk_indices.push(chunk_index);
+        }
+    }
+
+    pub(crate) fn mark_clean(&mut self) {
+        self.dirty_chunk_indices = Vec::new();
+    }
+
+    /// Makes `self` equal to `newer`, which it equalled when `newer` was last marked clean.
+    pub(crate) fn copy_changes(&mut self, newer: &Self) {
+        self.chunks.truncate(newer.chunks.len());
+        self.chunks
+            .extend_from_slice(&newer.chunks[self.chunks.len()..]);
+        for &index in &newer.dirty_chunk_indices {
+            self.chunks[index] = Arc::clone(&newer.chunks[index]);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Compares every instruction set with a linear scan by `Match::matches`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flooddrop_core::{
+    Action, Family, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Verdict,
+};
+use flooddrop_filter::{Filter, InstructionSet, RuleMatch, Worker, WorkerConfig};
+use rand::RngExt;
+
+use crate::build_upsert;
+use crate::generator::Generator;
+
+#[derive(Default)]
+pub(crate) struct ReferenceFilter {
+    rules: BTreeMap<RuleId, (Arc<Rule>, bool)>,
+    default_mode: Mode,
+    prefix_modes: Vec<(Prefix, Mode)>,
+}
+
+impl ReferenceFilter {
+    pub(crate) fn apply_changes(&mut self, changes: &[FilterChange]) {
+        for change in changes.iter().cloned() {
+            match change {
+                FilterChange::Upsert { rule, observe } => {
+                    self.rules.insert(rule.id, (rule, observe));
+                }
+                FilterChange::Remove(id) => drop(self.rules.remove(&id)),
+                FilterChange::Clear => self.rules.clear(),
+                FilterChange::SetModes { default, prefixes } => {
+                    (self.default_mode, self.prefix_modes) = (default, prefixes);
+                }
+            }
+        }
+    }
+
+    /// Returns the matching rules of the highest precedence. Observed rules are all equal.
+    fn find_deciding_rules(&self, header: &PacketHeader) -> Vec<RuleMatch> {
+        let mode = self
+            .prefix_modes
+            .iter()
+            .filter(|(prefix, _)| prefix.contains(header.family(), header.dst_addr))
+            .max_by_key(|(prefix, _)| prefix.length())
+            .map_or(self.default_mode, |(_, mode)| *mode);
+        let mut found: Vec<_> = self
+            .rules
+            .values()
+            .filter(|(rule, _)| rule.matcher.matches(header))
+            .map(|(rule, observe)| RuleMatch {
+                id: rule.id,
+                action: rule.action,
+                is_observed: rule.action != Action::Allow && (*observe || mode == Mode::Observe),
+            })
+            .collect();
+        let get_precedence =
+            |rule: &RuleMatch| (rule.is_observed, (!rule.is_observed).then_some(rule.action));
+        let best = found.iter().map(get_precedence).min();
+        found.retain(|rule| Some(get_precedence(rule)) == best);
+        found
+    }
+
+    pub(crate) fn get_verdict(&self, header: &PacketHeader) -> Verdict {
+        get_verdict(&self.find_deciding_rules(header))
+    }
+
+    /// Returns `count` headers around at most `rule_count` of the rules.
+    pub(crate) fn generate_headers(
+        &self,
+        generator: &mut Generator,
+        rule_count: usize,
+        count: usize,
+    ) -> Vec<PacketHeader> {
+        let absent = generator.generate_match();
+        let live = self.rules.values().map(|(rule, _)| &rule.matcher);
+        let matchers: Vec<_> = live.take(rule_count).chain([&absent]).collect();
+        (0..count)
+            .map(|_| {
+                let matcher = generator.select_value(&matchers);
+                generator.generate_header(matcher)
+            })
+            .collect()
+    }
+}
+
+fn get_verdict(deciding_rules: &[RuleMatch]) -> Verdict {
+    deciding_rules
+        .first()
+        .map_or(Verdict::Pass, |rule| rule.get_verdict())
+}
+
+/// Returns a batch of changes to rules with IDs below `id_count`.
+pub(crate) fn generate_changes(generator: &mut Generator, id_count: u64) -> Vec<FilterChange> {
+    let change_count = generator.select_value(&[1, 3, id_count / 8, id_count / 3, id_count]);
+    let removal_probability = generator.select_value(&[0.0, 0.0, 0.5, 1.0]);
+    let mut changes: Vec<_> = (0..change_count)
+        .map(|_| {
+            let id = generator.rng.random_range(0..id_count);
+            if generator.rng.random_bool(removal_probability) {
+                return FilterChange::Remove(RuleId::Global(id));
+            }
+            build_upsert(
+                id,
+                generator.generate_match(),
+                generator.generate_action(),
+                generator.rng.random_bool(0.1),
+            )
+        })
+        .collect();
+    match generator.rng.random_range(0..30) {
+        0 => changes.insert(changes.len() / 2, FilterChange::Clear),
+        1..4 => {
+            let modes = [Mode::Enforce, Mode::Enforce, Mode::Observe];
+            let prefixes = [Family::V4, Family::V6].repeat(generator.select_value(&[0, 1, 20]));
+            let prefixes = prefixes
+                .into_iter()
+                .map(|family| {
+                    (
+                        generator.generate_prefix(family),
+                        generator.select_value(&modes),
+                    )
+                })
+                .collect();
+            changes.push(FilterChange::SetModes {
+                default: generator.select_value(&modes),
+                prefixes,
+            });
+        }
+        4 => generator.change_shape(),
+        _ => {}
+    }
+    changes
+}
+
+/// Returns a worker for each instruction set. Each samples every packet.
+pub(crate) fn create_workers(filter: &Filter) -> Vec<Worker> {
+    InstructionSet::iter_supported()
+        .map(|instruction_set| {
+            let mut worker = filter.create_worker(WorkerConfig {
+                sample_rate: 1,
+                packet_weight: 1,
+            });
+            worker.set_instruction_set(instruction_set);
+            worker
+        })
+        .collect()
+}
+
+fn check_worker(
+    worker: &mut Worker,
+    headers: &[PacketHeader],
+    expected: &[Vec<RuleMatch>],
+    seed: u64,
+) {
+    let (mut verdicts, mut samples) = (vec![Verdict::Drop; headers.len()], Vec::new());
+    worker.classify(headers, &mut verdicts, &mut samples);
+    let mut samples = samples.into_iter();
+    for ((header, verdict), rules) in headers.iter().zip(verdicts).zip(expected) {
+        assert_eq!(verdict, get_verdict(rules), "seed {seed}: {header:?}");
+        if rules
+            .first()
+            .is_none_or(|rule| rule.action != Action::Allow)
+        {
+            let sample = samples.next().unwrap();
+            assert_eq!(
+                (sample.header, sample.verdict),
+                (*header, verdict),
+                "seed {seed}"
+            );
+            let is_expected = sample.rule.map_or(rules.is_empty(), |id| {
+                rules.iter().any(|rule| rule.id == id)
+            });
+            assert!(
+                is_expected,
+                "seed {seed}: {sample:?}, expected one of {rules:?}"
+            );
+        }
+    }
+    assert_eq!(samples.next(), None, "seed {seed}");
+}
+
+#[test]
+fn every_instruction_set_equals_the_reference_after_each_batch_of_changes() {
+    let (mut header_count, mut match_count) = (0, 0);
+    for seed in 0..120 {
+        let mut generator = Generator::new(seed);
+        let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
+        let mut workers = create_workers(&filter);
+        let id_count = generator.select_value(&[4, 30, 200, 200, 1500]);
+        let mut headers = Vec::new();
+        for _ in 0..30 {
+            let changes = generate_changes(&mut generator, id_count);
+            filter.apply(&changes);
+            reference.apply_changes(&changes);
+            // The retained headers aim at rules that may just have been replaced or removed.
+            headers.drain(..headers.len().saturating_sub(80));
+            let (rule_count, count) = (
+                generator.select_value(&[3, usize::MAX]),
+                generator.rng.random_range(0..400),
+            );
+            headers.extend(reference.generate_headers(&mut generator, rule_count, count));
+            let expected: Vec<_> = headers
+                .iter()
+                .map(|header| reference.find_deciding_rules(header))
+                .collect();
+            for worker in &mut workers {
+                check_worker(worker, &headers, &expected, seed);
+            }
+            for ((header, rules), verdict) in
+                headers.iter().zip(&expected).zip(filter.classify(&headers))
+            {
+                let found = filter.find_rule(header);
+                let is_expected = found.map_or(rules.is_empty(), |rule| rules.contains(&rule));
+                assert!(
+                    is_expected,
+                    "seed {seed}: {found:?}, expected one of {rules:?}"
+                );
+                assert_eq!(verdict, get_verdict(rules), "seed {seed}: {header:?}");
+                match_count += usize::from(found.is_some());
+            }
+            header_count += headers.len();
+        }
+    }
+    assert!(
+        (header_count / 5..header_count * 4 / 5).contains(&match_count),
+        "{match_count} of {header_count} headers matched: the generator should give both outcomes"
+    );
+}
