@@ -1,0 +1,61 @@
+# The agent's threads, and what they cost
+
+## Problem
+
+The node is one state machine with one ordered output queue. Its shell must carry that queue out so that neither a slow disk nor a large
+API request delays detection, within 1% of a core normally and 5% under attack and churn. The two pull apart: isolation needs threads, and
+on a 32-core VM with 1,000 agents each thread wake-up cost 40 to 60 µs, because caches are always cold there.
+
+## The order "record, mark, filter" on a slow disk
+
+The starting design writes the record, then the high-water mark, then the filter. Taken literally, a stalled disk stops every change. These
+options were compared by argument, not built:
+
+| option | stalled disk | killed at a random time under churn |
+| --- | --- | --- |
+| Wait for every write | No new rule, local ones included | The disk has reached the mark |
+| Never wait | Unaffected | The disk may be behind the mark, so a server that restarts while cut off enforces no global rule |
+| **Wait 50 ms at most, and not at all once a new local rule is queued** | Log changes are late by 50 ms and up to one round | As the first, unless the disk was slow at that moment |
+
+Safety needs only the mark to precede the filter: a disk behind the mark is distrusted. So the wait is for availability, and can be bounded.
+`stalled_disk_does_not_stop_filtering` blocks the writer on a FIFO to show it. The mark is still written synchronously, which is why the
+runtime directory belongs on tmpfs. The write queue needs no limit of its own, because a snapshot discards the writes queued before it.
+
+Replies to API reads go through the same queue as filter changes. So a client that has seen revision R finds R in `/v1/classify`, and the API
+needs no second copy of 100,000 rules. A search copies 2,000 shared rules at a time from the control thread and decodes them elsewhere.
+
+## Wake-ups
+
+The first version sent each batch to a storage thread and an enforcer thread, and the storage thread then acknowledged to the enforcer. My guess
+was 5 to 10 µs per wake-up. With 1,000 agents the enforcer woke 62 times a second, storage 33, the API thread 31 and the history's blocking thread
+11: 0.6% of a core per agent, or 6 cores of the machine.
+
+Three changes followed. Each affects different threads, so one comparison separates them. `benchmarks/run agent cost`, 32-core AMD EPYC VM, three
+alternating runs, range over 6 agents, in percent of a core, with the first (locked) filter:
+
+| change | threads | load | before | after |
+| --- | --- | --- | --- | --- |
+| Read sFlow before each other input, and never wake for it | control | 100 datagrams/s | 1.29-1.61 | 0.96-1.25 |
+| The storage thread applies the batch that it wrote | storage, enforcer | 3,000 changes/s | 1.31-1.60 | 1.05-1.21 |
+| The history's write interval doubles up to 1 s under churn | api, blocking | 3,000 changes/s | 0.29-0.32 | 0.16-0.18 |
+| All three | all | attack and churn | 4.15-5.79 | 3.47-4.78 |
+
+Polling sFlow loses nothing, since samples are needed only when a summary is built. It needs a receive buffer that holds a round, so the agent still
+wakes for each datagram where `net.core.rmem_max` is below 4 MiB. A fixed 1 s history interval would be simpler, but a kill could then lose an operator's
+lone change; with doubling only sustained churn is at risk.
+
+## What a request still delays
+
+The benchmark probes `/healthz` every 2 ms during each request. The probe takes a local rule's path through both threads, and also waits for the API
+thread, so its worst latency is an upper bound. With 100,000 rules, listing and searching stayed under 10 ms.
+
+**An import of 100,000 rules is a miss:** 187 to 254 ms in six runs. Parsing is off the control thread, but the import is one atomic batch, and every agent
+applies it in one step. A profile split the receiving agent's time in thirds: control (decoding each rule several times, and allocation), the filter update, and JSON
+with the history. Removing it needs a log client that applies a batch incrementally and a filter that can publish a local rule during a bulk build. Neither is built.
+
+## Memory
+
+An idle agent's resident size is mostly the executable's pages, which processes share: 13.1 MB of 14.5 MB without traffic. With 100,000 rules and churn the first
+version peaked at 103 to 121 MB, against a target of 96. heaptrack put 25.6 MB of a 73.8 MB heap in decoded rules that the first filter kept, and 15 MB in its tables, against 5.6 MB
+for the same rules in the log's encoding. The current filter takes an iterator of changes and keeps no decoded rule. Events, pages and the history hold encoded rules, and a reply of over
+10,000 rules is streamed.
