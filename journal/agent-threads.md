@@ -59,3 +59,13 @@ An idle agent's resident size is mostly the executable's pages, which processes 
 version peaked at 103 to 121 MB, against a target of 96. heaptrack put 25.6 MB of a 73.8 MB heap in decoded rules that the first filter kept, and 15 MB in its tables, against 5.6 MB
 for the same rules in the log's encoding. The current filter takes an iterator of changes and keeps no decoded rule. Events, pages and the history hold encoded rules, and a reply of over
 10,000 rules is streamed.
+
+With the current filter, one run each on a busy 8-core machine, range over 6 agents, whole process:
+
+| allocator setting | peak | after 60 s of churn | CPU |
+| --- | --- | --- | --- |
+| glibc's default | 91-101 MB | 91-101 MB | 5.9-7.6% |
+| `MALLOC_MMAP_THRESHOLD_=262144` | 84-85 MB | 80-81 MB | 6.5-8.6% |
+
+So 10 to 20 MB is large buffers that were freed, but that glibc keeps once it has raised its mapping threshold. The setting is not built in: `mallopt` is an unsafe call that would also
+change the allocator of an embedding packet processor, and these runs do not rule out a cost in CPU.
