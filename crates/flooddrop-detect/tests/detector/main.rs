@@ -1,0 +1,9 @@
+//! Tests of the detector's public interface, on one site in virtual time.
+
+mod alerts;
+mod captures;
+mod floods;
+mod guard;
+mod site;
+mod summary;
+mod surges;
