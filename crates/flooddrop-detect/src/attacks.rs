@@ -65,13 +65,13 @@ impl AttackTable {
         self.entries.iter().map(|entry| &entry.attack)
     }
 
-    /// Returns the victim of the mitigated attack that covers `destination`, or else `destination`.
-    pub(crate) fn find_aggregate(&self, destination: Prefix) -> Prefix {
+    /// Returns the victim of the mitigated attack that covers `destination`.
+    pub(crate) fn find_victim(&self, destination: &Prefix) -> Option<Prefix> {
         self.iter()
             .find(|attack| {
-                attack.status == AttackStatus::Mitigated && attack.victim.covers(&destination)
+                attack.status == AttackStatus::Mitigated && attack.victim.covers(destination)
             })
-            .map_or(destination, |attack| attack.victim)
+            .map(|attack| attack.victim)
     }
 
     pub(crate) fn record_observation(

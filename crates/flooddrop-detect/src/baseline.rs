@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
+use crate::anomaly::hash_service;
 use crate::region::Region;
 use crate::segments::{MAX_RAMP_MS, list_segment_ages};
 use crate::volume::{convert_to_millis, scale_count};
@@ -49,11 +50,41 @@ impl HistoryEntry {
     }
 }
 
+/// Chooses the samples that enter a tier. Uniform thinning would lose a small service within a
+/// minute, and its surge would then look like a flood, so rare services are kept at a lower weight.
+#[derive(Debug, Default)]
+struct Thinner {
+    /// The number of samples admitted at random.
+    admitted_count: u32,
+    /// For each service hash: the `admitted_count` from which the service counts as rare.
+    rare_from_counts: Vec<u32>,
+}
+
+impl Thinner {
+    /// With 256 hashes, rare samples are at most a third of a tier.
+    const RARE_INTERVAL: u32 = 512;
+
+    fn admit_entry(&mut self, entry: &mut HistoryEntry, thinning: u32, rng: &mut SmallRng) -> bool {
+        self.rare_from_counts.resize(1 << u8::BITS, 0);
+        let rare_from_count = &mut self.rare_from_counts[usize::from(hash_service(&entry.header))];
+        if self.admitted_count.wrapping_sub(*rare_from_count) < u32::MAX / 2 {
+            entry.weight = entry.weight.div_ceil(thinning);
+        } else if rng.random_range(0..thinning) == 0 {
+            self.admitted_count = self.admitted_count.wrapping_add(1);
+        } else {
+            return false;
+        }
+        *rare_from_count = self.admitted_count.wrapping_add(Self::RARE_INTERVAL);
+        true
+    }
+}
+
 /// Passed samples, thinned with age.
 #[derive(Debug, Default)]
 pub(crate) struct History {
     /// The newest tier first. Each has its oldest sample first.
     tiers: [VecDeque<HistoryEntry>; TIERS.len()],
+thinners: [Thinner; TIERS.len()],
 }
 
 impl History {
@@ -73,8 +104,8 @@ impl History {
             is_anomalous,
             time_ms,
         };
-        for (tier, (capacity, thinning)) in self.tiers.iter_mut().zip(TIERS) {
-            if thinning > 1 && rng.random_range(0..thinning) != 0 {
+        for ((tier, thinner), (capacity, thinning)) in self.tiers.iter_mut().zip(&mut self.thinners).zip(TIERS) {
+            if thinning > 1 && !thinner.admit_entry(&mut entry, thinning, rng) {
                 return;
             }
             let evicted = if tier.len() < capacity {

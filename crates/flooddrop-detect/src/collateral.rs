@@ -3,8 +3,8 @@
 use flooddrop_core::{EffectivePolicy, Evidence, Prefix};
 
 use crate::baseline::SiteRate;
-use crate::query::{BaselineTally, Candidate, CandidateTally, Tally};
-use crate::segments::{OLD_SEGMENT_COUNT, SEGMENT_COUNT};
+use crate::query::{BaselineTally, Candidate, CandidateTally, Query, Tally};
+use crate::segments::{OLD_SEGMENT_COUNT, SEGMENT_COUNT, SegmentSet, count_start_up_segments};
 use crate::volume::{PPM, Volume, scale_count};
 
 /// The most of a destination's legitimate packets that its rules may match.
@@ -13,6 +13,8 @@ const DESTINATION_LIMIT_PPM: u64 = 10_000;
 const SITE_LIMIT_PPM: u64 = 1000;
 /// New rules use this percentage of the limits, which leaves room for the error of the estimate.
 const LIMIT_USE_PERCENT: u64 = 80;
+/// The share of the limits that even the smallest part of an attack gets.
+const MIN_SHARE_PERCENT: u64 = 8;
 /// 5% of the smallest flow that sampling can see, 2,000 packets/s.
 const SMALL_FLOW_LIMIT_PPS: u64 = 100;
 /// A candidate may match 1 in this many of the samples in its reference.
@@ -25,7 +27,7 @@ const MIN_REFERENCE_RATIO_ELSEWHERE: u64 = 2;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Collateral {
     /// The established samples, matching or not.
-    baseline_sample_count: u64,
+    pub(crate) baseline_sample_count: u64,
     pub(crate) sample_count: u64,
     /// The established samples that only the reference matches.
     reference_count: u64,
@@ -34,27 +36,23 @@ pub(crate) struct Collateral {
     /// The share of the packets to the candidate's destination.
     pub(crate) destination_ppm: u64,
     pub(crate) rate_pps: u64,
+    /// The rate that one established sample stands for.
+    pub(crate) resolution_pps: u64,
 }
 
 impl Collateral {
-    /// Returns whether a new rule may have this collateral, when the attack's other new rules
-    /// already have `used`.
-    pub(crate) fn is_acceptable(&self, used: &Self) -> bool {
+    /// Returns whether a new rule for `attack_percent` of an attack's packets may have this
+    /// collateral. It gets that share of the limits, so that the attack's rules together meet them.
+    pub(crate) fn is_acceptable(&self, attack_percent: u64) -> bool {
         // One sample is no evidence of a share: in a baseline of 1,000 it is already the limit.
         let site_ppm = scale_count(
             self.site_ppm,
             self.sample_count.saturating_sub(1),
             self.sample_count,
         );
-        let is_within = |ppm: u64, used_ppm: u64, limit_ppm: u64| {
-            ppm == 0 || ppm.saturating_add(used_ppm) <= limit_ppm * LIMIT_USE_PERCENT / 100
-        };
-        is_within(site_ppm, used.site_ppm, SITE_LIMIT_PPM)
-            && is_within(
-                self.destination_ppm,
-                used.destination_ppm,
-                DESTINATION_LIMIT_PPM,
-            )
+        let get_share = |limit_ppm: u64| limit_ppm * LIMIT_USE_PERCENT * attack_percent.clamp(MIN_SHARE_PERCENT, 100) / 10_000;
+        site_ppm <= get_share(SITE_LIMIT_PPM)
+            && self.destination_ppm <= get_share(DESTINATION_LIMIT_PPM)
             && (self.sample_count <= 1
                 || self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
                 || self.reference_count >= MIN_REFERENCE_RATIO * self.sample_count)
@@ -89,25 +87,18 @@ impl Collateral {
 pub(crate) struct CountedCandidate<'a> {
     pub(crate) candidate: &'a Candidate,
     pub(crate) counts: &'a CandidateTally,
-    tally: &'a Tally,
-    site_rate: SiteRate,
-}
+    pub(crate) tally: &'a Tally, site_rate: SiteRate, 
+/// The segments outside the episodes of the matches at the destination, and of those elsewhere.
+pub(crate) established: [SegmentSet; 2],}
 
-/// Pairs each of `candidates` with its counts in `tally`.
-pub(crate) fn pair_counts<'a>(
-    candidates: &'a [Candidate],
-    tally: &'a Tally,
-    site_rate: SiteRate,
-) -> Vec<CountedCandidate<'a>> {
-    let pairs = candidates.iter().zip(&tally.candidates);
-    pairs
-        .map(|(candidate, counts)| CountedCandidate {
-            candidate,
-            counts,
-            tally,
-            site_rate,
-        })
-        .collect()
+/// Pairs each candidate of `query` with its counts in `tally`.
+pub(crate) fn pair_counts<'a>(query: &'a Query, tally: &'a Tally, site_rate: SiteRate) -> Vec<CountedCandidate<'a>> {
+    let start_up_count = count_start_up_segments(query.span_ms);
+    let pair_candidate = |(candidate, counts): (_, &'a CandidateTally)| {
+        let established = [&counts.at_destination, &counts.elsewhere].map(|baseline| baseline.matched.find_established(&tally.baseline, start_up_count));
+        CountedCandidate { candidate, counts, tally, site_rate, established }
+    };
+    query.candidates.iter().zip(&tally.candidates).map(pair_candidate).collect()
 }
 
 impl CountedCandidate<'_> {
@@ -120,24 +111,20 @@ impl CountedCandidate<'_> {
     }
 
     pub(crate) fn estimate_collateral(&self) -> Collateral {
-        self.summarize_baseline(&self.counts.at_destination)
+        self.summarize_baseline(&self.counts.at_destination, self.established[0])
     }
 
     /// Returns whether traffic like the candidate's is established at other destinations.
     pub(crate) fn resembles_ordinary_service(&self) -> bool {
-        let elsewhere = self.summarize_baseline(&self.counts.elsewhere);
+        let elsewhere = self.summarize_baseline(&self.counts.elsewhere, self.established[1]);
         elsewhere.sample_count > 2
             && elsewhere.reference_count < MIN_REFERENCE_RATIO_ELSEWHERE * elsewhere.sample_count
     }
 
-    fn summarize_baseline(&self, baseline: &BaselineTally) -> Collateral {
+    fn summarize_baseline(&self, baseline: &BaselineTally, established: SegmentSet) -> Collateral {
         let totals = &self.tally.baseline;
-        let onset = if self.candidate.is_refined {
-            baseline.matched.find_onset(totals)
-        } else {
-            SEGMENT_COUNT
-        };
-        let (matched, total) = (baseline.matched.sum_oldest(onset), totals.sum_oldest(onset));
+        let segments = if self.candidate.is_refined { established } else { SegmentSet::ALL };
+        let (matched, total) = (baseline.matched.sum_segments(segments), totals.sum_segments(segments));
         let destination_packets = scale_count(
             self.counts.destination_baseline.packets,
             total.packets,
@@ -157,6 +144,7 @@ impl CountedCandidate<'_> {
                 PPM,
                 destination_packets.max(matched.packets),
             ),
+            resolution_pps: self.site_rate.get_pps() / u64::from(total.sample_count.max(1)),
             rate_pps: scale_count(matched.packets, self.site_rate.get_pps(), total.packets),
         }
     }

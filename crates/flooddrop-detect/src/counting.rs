@@ -8,7 +8,7 @@ use crate::baseline::{History, HistoryEntry};
 use crate::query::{
     Candidate, CandidateTally, Counterexample, Query, Tally, get_counterexample_limit,
 };
-use crate::recent::{RecentSamples, WINDOWS};
+use crate::recent::{RecentSample, RecentSamples, WINDOWS};
 use crate::region::Region;
 use crate::segments::OLD_SEGMENT_COUNT;
 use crate::volume::Volume;
@@ -43,7 +43,8 @@ impl CompiledCandidate {
 
     #[inline]
     fn matches(&self, header: &PacketHeader) -> bool {
-        self.regions.iter().any(|region| region.contains(header))
+        self.destination.contains_destination(header)
+            && self.regions.iter().any(|region| region.contains(header))
     }
 }
 
@@ -153,30 +154,29 @@ pub(crate) fn measure_rates(
     if candidates.is_empty() {
         return;
     }
-    for (window_index, window) in WINDOWS.into_iter().enumerate() {
+    let mut totals = vec![[Volume::default(); 3]; candidates.len()];
+    let mut passed = Volume::default();
+    let mut visited_count = 0;
+    // A survey has no matches, and so no use for the longest window.
+    let has_matches = candidates
+        .iter()
+        .any(|candidate| !candidate.regions.is_empty());
+    let window_count = if has_matches {
+        WINDOWS.len()
+    } else {
+        UNMATCHED_WINDOW_INDEX + 1
+    };
+    for (window_index, window) in WINDOWS.into_iter().enumerate().take(window_count) {
         let (samples, interval) = recent.select_window(now, window);
-        let mut totals = vec![[Volume::default(); 3]; candidates.len()];
-        let mut passed = Volume::default();
-        for sample in samples {
+        // Each window extends the previous one.
+        for sample in samples.rev().skip(visited_count) {
+            visited_count += 1;
             if !sample.is_dropped {
                 passed += sample.get_volume();
             }
-            let mut is_claimed = false;
-            for (candidate, [matched, dropped, unmatched]) in candidates.iter().zip(&mut totals) {
-                if !candidate.aggregate.contains_destination(&sample.header) {
-                    continue;
-                }
-                if sample.is_dropped {
-                    *dropped += sample.get_volume();
-                } else if !is_claimed && candidate.matches(&sample.header) {
-                    is_claimed = true;
-                    *matched += sample.get_volume();
-                } else if candidate.destination.contains_destination(&sample.header) {
-                    *unmatched += sample.get_volume();
-                }
-            }
+            attribute_sample(sample, &candidates, &mut totals);
         }
-        for (counts, volumes) in tally.candidates.iter_mut().zip(totals) {
+        for (counts, volumes) in tally.candidates.iter_mut().zip(&totals) {
             let [matched, dropped, unmatched] = volumes.map(|volume| volume.to_rate(interval));
             counts.matched_rates[window_index] = matched;
             match window_index {
@@ -192,6 +192,29 @@ pub(crate) fn measure_rates(
                 }
                 _ => {}
             }
+        }
+    }
+}
+
+/// Adds `sample` to the matched, dropped or unmatched total of each candidate that it concerns.
+#[inline]
+fn attribute_sample(
+    sample: &RecentSample,
+    candidates: &[CompiledCandidate],
+    totals: &mut [[Volume; 3]],
+) {
+    let mut is_claimed = false;
+    for (candidate, [matched, dropped, unmatched]) in candidates.iter().zip(totals) {
+        if !candidate.aggregate.contains_destination(&sample.header) {
+            continue;
+        }
+        if sample.is_dropped {
+            *dropped += sample.get_volume();
+        } else if !is_claimed && candidate.matches(&sample.header) {
+            is_claimed = true;
+            *matched += sample.get_volume();
+        } else if candidate.destination.contains_destination(&sample.header) {
+            *unmatched += sample.get_volume();
         }
     }
 }

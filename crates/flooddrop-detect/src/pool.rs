@@ -9,13 +9,16 @@ use flooddrop_core::{MonotonicTime, PacketHeader};
 
 use crate::header_sample::{Interest, SampledHeader};
 use crate::mining::BaselineSample;
-use crate::query::{CandidateTally, Counterexample};
-use crate::region::Region;
-use crate::segments::SEGMENT_COUNT;
+use crate::query::Counterexample;
+use crate::collateral::CountedCandidate;
+
+use crate::segments::SegmentSet;
 use crate::volume::Volume;
 
 pub(crate) const HEADER_RETENTION: Duration = Duration::from_millis(2500);
 const MAX_HEADER_COUNT: usize = 4096;
+const COVERED_HEADER_RETENTION: Duration = Duration::from_secs(10);
+const MAX_COVERED_HEADER_COUNT: usize = 512;
 const COUNTEREXAMPLE_RETENTION: Duration = Duration::from_secs(5);
 const MAX_COUNTEREXAMPLE_COUNT: usize = 2048;
 
@@ -37,7 +40,7 @@ impl PooledHeader {
 struct PooledCounterexample {
     example: Counterexample,
     /// The fraction of the site's baseline that the header stands for.
-    baseline_share: f64,
+    baseline_share: f64, episodes: SegmentSet,
     time: MonotonicTime,
 }
 
@@ -45,21 +48,22 @@ struct PooledCounterexample {
 #[derive(Debug, Default)]
 pub(crate) struct HeaderPool {
     headers: VecDeque<PooledHeader>,
+    /// Headers that a rule has covered since they were shared.
+    covered_headers: VecDeque<PooledHeader>,
     counterexamples: VecDeque<PooledCounterexample>,
 }
 
 impl HeaderPool {
-    pub(crate) fn add_header(&mut self, now: MonotonicTime, entry: &SampledHeader) {
-        if self.headers.len() == MAX_HEADER_COUNT {
-            self.headers.pop_front();
-        }
+    pub(crate) fn add_header(&mut self, now: MonotonicTime, entry: &SampledHeader, is_covered: bool) {
+let (headers, capacity) = if is_covered { (&mut self.covered_headers, MAX_COVERED_HEADER_COUNT) } else { (&mut self.headers, MAX_HEADER_COUNT) };
+if headers.len() == capacity { headers.pop_front(); }
         let SampledHeader {
             header,
             weight,
             interest,
             ..
         } = *entry;
-        self.headers.push_back(PooledHeader {
+        headers.push_back(PooledHeader {
             header,
             weight,
             interest,
@@ -67,32 +71,19 @@ impl HeaderPool {
         });
     }
 
-    /// Adds the counterexamples of `counts`, from a baseline of `baseline_count` samples.
-    /// `is_match` tells those that the candidate matches from those to other destinations.
-    pub(crate) fn add_counterexamples(
-        &mut self,
-        now: MonotonicTime,
-        counts: &CandidateTally,
-        baseline_count: u64,
-        is_match: impl Fn(&PacketHeader) -> bool,
-    ) {
-        let (matching, elsewhere): (Vec<_>, Vec<_>) = counts
-            .counterexamples
-            .iter()
-            .partition(|example| is_match(&example.header));
-        for (examples, baseline) in [
-            (matching, &counts.at_destination),
-            (elsewhere, &counts.elsewhere),
-        ] {
-            let share =
-                baseline.matched.count_oldest(SEGMENT_COUNT) as f64 / baseline_count.max(1) as f64;
-            let baseline_share = share / examples.len().max(1) as f64;
+    pub(crate) fn add_counterexamples(&mut self, now: MonotonicTime, counted: &CountedCandidate) {
+        let CountedCandidate { candidate, counts, tally, .. } = counted;
+        let (matching, elsewhere): (Vec<Counterexample>, Vec<_>) = counts.counterexamples.iter().partition(|example| {
+            candidate.matches.iter().any(|matcher| matcher.matches(&example.header))
+        });
+        
+        let groups = [(matching, &counts.at_destination), (elsewhere, &counts.elsewhere)];
+for ((examples, baseline), established) in groups.into_iter().zip(counted.established) {
+let share = baseline.matched.count_segments(established) as f64 / tally.baseline.count_segments(established).max(1) as f64;
+let established_count = examples.iter().filter(|example| established.contains(example.segment)).count();
+let (baseline_share, episodes) = (share / established_count.max(1) as f64, established.to_complement());
             for example in examples {
-                self.add_counterexample(PooledCounterexample {
-                    example,
-                    baseline_share,
-                    time: now,
-                });
+                self.add_counterexample(PooledCounterexample { example, baseline_share, episodes, time: now });
             }
         }
     }
@@ -109,11 +100,15 @@ impl HeaderPool {
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
-        while self
-            .headers
-            .pop_front_if(|oldest| now - oldest.time > HEADER_RETENTION)
-            .is_some()
-        {}
+        for (headers, retention) in [
+            (&mut self.headers, HEADER_RETENTION),
+            (&mut self.covered_headers, COVERED_HEADER_RETENTION),
+        ] {
+            while headers
+                .pop_front_if(|oldest| now - oldest.time > retention)
+                .is_some()
+            {}
+        }
         while self
             .counterexamples
             .pop_front_if(|oldest| now - oldest.time > COUNTEREXAMPLE_RETENTION)
@@ -121,10 +116,23 @@ impl HeaderPool {
         {}
     }
 
-    /// Removes the current headers that a new drop rule covers.
-    pub(crate) fn remove_matches(&mut self, region: &Region) {
-        self.headers
-            .retain(|pooled| !region.contains(&pooled.header));
+    /// Sets aside the current headers that a new drop rule covers.
+    pub(crate) fn mark_covered(&mut self, is_covered: impl Fn(&PacketHeader) -> bool) {
+        self.headers.retain(|pooled| {
+            let is_covered = is_covered(&pooled.header);
+            self.covered_headers.extend(is_covered.then_some(*pooled));
+            !is_covered
+        });
+        self.covered_headers.drain(
+            ..self
+                .covered_headers
+                .len()
+                .saturating_sub(MAX_COVERED_HEADER_COUNT),
+        );
+    }
+
+    pub(crate) fn iter_covered(&self) -> impl Iterator<Item = &PacketHeader> {
+        self.covered_headers.iter().map(|pooled| &pooled.header)
     }
 
     /// Returns the current headers that arrived in the last `window`, newest first.
@@ -148,7 +156,7 @@ impl HeaderPool {
             .iter()
             .map(move |pooled| BaselineSample {
                 header: &pooled.example.header,
-                segment: pooled.example.segment,
+                segment: pooled.example.segment, episodes: pooled.episodes,
                 remote_weight: Some(pooled.baseline_share * history_length as f64),
             })
     }

@@ -56,7 +56,7 @@ pub(crate) struct Candidate {
     /// Candidates with the same ID are one vector at several destinations.
     pub(crate) vector_id: u16,
     /// Whether mining has seen matching baseline samples and could not exclude them. If so,
-    /// samples after the onset are taken for the flood's own.
+    /// samples in episodes are taken for the flood's own.
     pub(crate) is_refined: bool,
     /// The rule under examination in a guard query.
     pub(crate) rule: Option<RuleId>,

@@ -91,7 +91,10 @@ impl RecentSamples {
         &self,
         now: MonotonicTime,
         window: Duration,
-    ) -> (impl Iterator<Item = &RecentSample> + Clone, Duration) {
+    ) -> (
+        impl DoubleEndedIterator<Item = &RecentSample> + Clone,
+        Duration,
+    ) {
         let start = self
             .samples
             .partition_point(|sample| now - sample.time >= window);

@@ -340,6 +340,22 @@ impl Region {
         self
     }
 
+    /// Replaces the condition on `dimension` by that of `other`.
+    pub(crate) const fn with_condition_of(self, other: &Self, dimension: Dimension) -> Self {
+        match dimension {
+            Dimension::Range(field) => self.with_range(field, other.get_range(field)),
+            Dimension::Mask(field) => self.with_pattern(field, other.get_pattern(field)),
+        }
+    }
+
+    /// Returns whether `header` meets the condition on `dimension`.
+    pub(crate) fn contains_value(&self, dimension: Dimension, header: &PacketHeader) -> bool {
+        match dimension {
+            Dimension::Range(field) => self.get_range(field).contains(field.get_value(header)),
+            Dimension::Mask(field) => self.get_pattern(field).matches(field.get_bits(header)),
+        }
+    }
+
     /// Shortens the source prefix by `bit_count` bits.
     pub(crate) fn with_shorter_source(self, bit_count: u32) -> Self {
         let source = self.get_pattern(MaskField::Source);

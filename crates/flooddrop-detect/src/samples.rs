@@ -26,7 +26,8 @@ const ANOMALY_ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 const ANOMALY_ADMISSION_BURST: Duration = Duration::from_millis(500);
 /// Samples that passed just before a rule was installed can arrive for this long after it.
 const IN_FLIGHT_DURATION: Duration = Duration::from_millis(300);
-/// A rule's matches leave the history after this long, when the guard has had time to count them.
+const MAX_LATEST_RULE_COUNT: usize = 256;
+/// A global rule's matches leave the history once the guard has had this long to count them.
 const HISTORY_REMOVAL_DELAY: Duration = Duration::from_millis(800);
 /// The interval over which the server's passed rate is measured.
 const PASSED_RATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,8 +49,10 @@ pub(crate) struct LocalSamples {
     /// The passed traffic in the current interval, and the interval's start.
     passed: (Volume, MonotonicTime),
     passed_pps: u64,
-    /// Recently installed drop rules, oldest first.
-    new_rules: VecDeque<(RuleId, Region, MonotonicTime)>,
+    /// The latest drop rules that are enforced, with their installation times, oldest first.
+latest_rules: VecDeque<(RuleId, Region, MonotonicTime)>,
+/// The rules whose matches are still in the history, and when to remove them.
+pending_removals: Vec<(RuleId, Region, MonotonicTime)>,
 }
 
 impl LocalSamples {
@@ -66,7 +69,7 @@ impl LocalSamples {
             anomaly_admission_time: MonotonicTime::ZERO,
             passed: Default::default(),
             passed_pps: 0,
-            new_rules: VecDeque::new(),
+            latest_rules: VecDeque::new(), pending_removals: Vec::new(),
         }
     }
 
@@ -124,23 +127,29 @@ impl LocalSamples {
     /// Returns whether a rule that was installed a moment ago matches `header`.
     #[inline]
     pub(crate) fn is_newly_dropped(&self, now: MonotonicTime, header: &PacketHeader) -> bool {
-        let mut newest = self
-            .new_rules
-            .iter()
-            .rev()
+        let mut newest = self.latest_rules.iter().rev()
             .take_while(|(_, _, time)| now - *time < IN_FLIGHT_DURATION);
         newest.any(|(_, region, _)| region.contains(header))
     }
 
+    /// Returns whether one of the latest drop rules matches `header`. A peer that has yet to
+    /// receive such a rule still shares its flood's headers.
+    pub(crate) fn is_covered(&self, header: &PacketHeader) -> bool { self.latest_rules.iter().any(|(_, region, _)| region.contains(header)) }
+
     /// Takes note of a new automatic drop rule.
     pub(crate) fn record_rule(&mut self, now: MonotonicTime, id: RuleId, region: Region) {
         self.recent.mark_dropped(&region);
-        self.new_rules.push_back((id, region, now));
-    }
+        if self.latest_rules.len() == MAX_LATEST_RULE_COUNT { self.latest_rules.pop_front(); }
+self.latest_rules.push_back((id, region, now));
+let removal_time = if id.is_local() { now } else { now + HISTORY_REMOVAL_DELAY };
+self.pending_removals.push((id, region, removal_time)); }
+
+pub(crate) fn remove_rule(&mut self, id: RuleId) { self.latest_rules.retain(|(other, _, _)| *other != id); }
 
     /// Keeps the matches of a rule in the history after all, because they are legitimate.
     pub(crate) fn cancel_rule(&mut self, id: RuleId) {
-        self.new_rules.retain(|(other, _, _)| *other != id);
+        self.remove_rule(id);
+self.pending_removals.retain(|(other, _, _)| *other != id);
     }
 
     /// Shares more of the headers to `prefix`, until `end_time`.
@@ -154,15 +163,9 @@ impl LocalSamples {
     /// Does the periodic work.
     pub(crate) fn advance_time(&mut self, now: MonotonicTime) {
         self.suspects.retain(|(_, end_time)| now < *end_time);
-        let due_count = self
-            .new_rules
-            .partition_point(|(_, _, time)| now - *time >= HISTORY_REMOVAL_DELAY);
-        if due_count > 0 {
-            let regions: Vec<_> = self
-                .new_rules
-                .drain(..due_count)
-                .map(|(_, region, _)| region)
-                .collect();
+let due = self.pending_removals.extract_if(.., |(_, _, time)| *time <= now);
+let regions: Vec<_> = due.map(|(_, region, _)| region).collect();
+if !regions.is_empty() {
             self.history.remove_matches(&regions);
         }
         self.is_starting_up = self.history.get_span_ms(now) < START_UP_MS;

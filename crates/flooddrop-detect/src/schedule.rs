@@ -44,15 +44,18 @@ pub(crate) struct MiningSchedule {
 }
 
 impl MiningSchedule {
-    /// Takes note of a round that added `header_count` headers of interest to `pool`.
+    /// Takes note of a round whose headers are in `pool`.
     pub(crate) fn record_round(
         &mut self,
         now: MonotonicTime,
-        header_count: usize,
         pool: &HeaderPool,
         thresholds: &Thresholds,
     ) {
         let elapsed_ms = convert_to_millis(now - self.last_round_time).min(2000);
+        let added = pool.iter_newest(now, now - self.last_round_time);
+        let header_count = added
+            .filter(|pooled| pooled.interest != Interest::Ordinary)
+            .count();
         self.last_round_time = now;
         self.new_header_count += header_count;
         if header_count < 12 {

@@ -1,7 +1,7 @@
-//! Baseline counts by age, and the change point that separates established traffic from new.
+//! Baseline counts by age, and the change points that separate established traffic from new.
 //!
 //! A slow ramp enters the baseline long before it reaches the threshold. No fixed lag excludes
-//! every ramp, so each match gets its own: the baseline ends where the match's share starts to rise.
+//! every ramp, so each match gets its own: its baseline is the time outside the episodes of its rise.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +20,9 @@ const SEGMENT_END_PERMILLE: [u64; SEGMENT_COUNT] = [
 ];
 
 /// The fractional bits of a fixed-point logarithm.
-const FRACTION_BITS: u32 = 24;
+pub(crate) const FRACTION_BITS: u32 = 24;
 /// The log-likelihood ratio, in bits, above which a rise is taken as real.
-const CHANGE_POINT_BITS: i128 = 10;
+const CHANGE_POINT_BITS: i128 = 13;
 /// The same for the first, sparse samples of a ramp whose later rise is certain.
 const RAMP_START_BITS: i128 = 3;
 
@@ -34,6 +34,29 @@ pub(crate) fn list_segment_ages(span_ms: u64) -> [u64; SEGMENT_COUNT] {
     let first_segment_ms = (span_ms / 25).max(1000);
     let rest_ms = span_ms.saturating_sub(first_segment_ms + lag_ms);
     SEGMENT_END_PERMILLE.map(|permille| lag_ms + rest_ms * permille / 1000)
+}
+
+/// Returns the number of segments that end within 3 s of the start of a history of `span_ms`.
+pub(crate) fn count_start_up_segments(span_ms: u64) -> usize {
+    list_segment_ages(span_ms).partition_point(|age_ms| span_ms.saturating_sub(*age_ms) <= 3000)
+}
+
+/// A set of segments, one per bit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentSet(u16);
+
+impl SegmentSet {
+    pub(crate) const EMPTY: Self = Self(0);
+pub(crate) const ALL: Self = Self(u16::MAX);
+
+pub(crate) const fn intersect(self, other: Self) -> Self { Self(self.0 & other.0) }
+
+pub(crate) const fn to_complement(self) -> Self { Self(!self.0) }
+
+    #[inline]
+    pub(crate) const fn contains(self, segment: u8) -> bool {
+        self.0 >> segment & 1 == 1
+    }
 }
 
 /// A number of samples and their total weight.
@@ -100,46 +123,58 @@ impl SegmentCounts {
         self.sum_oldest(segment_count).sample_count.into()
     }
 
-    /// Returns the number of segments before these counts' share of `totals` began to rise.
-    pub(crate) fn find_onset(&self, totals: &Self) -> usize {
-        let mut end = SEGMENT_COUNT;
-        while let Some((bits, onset)) = self.find_rise(totals, end) {
-            if bits >= CHANGE_POINT_BITS << FRACTION_BITS {
-                end = onset;
-                continue;
-            }
-            let kept_percent =
-                scale_count(totals.count_oldest(onset), 100, totals.count_oldest(end));
-            let is_ramp_start = end < SEGMENT_COUNT
-                && bits >= RAMP_START_BITS << FRACTION_BITS
-                && kept_percent >= 65;
-            return if is_ramp_start { onset } else { end };
-        }
-        end
+    /// Returns the sum over `segments`.
+    pub(crate) fn sum_segments(&self, segments: SegmentSet) -> Count {
+        let selected = (0..).zip(&self.0).filter(|(segment, _)| segments.contains(*segment));
+        selected.map(|(_, count)| *count).fold(Count::default(), Count::saturating_add)
     }
 
-    /// Returns the log-likelihood ratio and the position of the most likely fourfold rise among
-    /// the oldest `end` segments.
-    fn find_rise(&self, totals: &Self, end: usize) -> Option<(i128, usize)> {
-        let (matched, total) = (self.count_oldest(end), totals.count_oldest(end));
-        let evaluate_onset = |onset| {
-            let (early_matched, early_total) =
-                (self.count_oldest(onset), totals.count_oldest(onset));
-            let (late_matched, late_total) = (matched - early_matched, total - early_total);
-            let is_rise = late_total > 0
-                && u128::from(late_matched * early_total)
-                    > 4 * u128::from(early_matched * late_total);
-            is_rise.then(|| {
-                let bits = compute_log_likelihood(early_matched, early_total)
-                    + compute_log_likelihood(late_matched, late_total)
-                    - compute_log_likelihood(matched, total);
-                (bits, onset)
+    pub(crate) fn count_segments(&self, segments: SegmentSet) -> u64 {
+        self.sum_segments(segments).sample_count.into()
+    }
+
+    /// Returns the segments outside every episode in which these counts' share of `totals` was at
+    /// least four times as high as otherwise.
+    ///
+    /// What the history begins with is established even if it has since been drained, unless it
+    /// ended within the first `start_up_count` segments.
+    pub(crate) fn find_established(&self, totals: &Self, start_up_count: usize) -> SegmentSet {
+        let mut established = SegmentSet::ALL;
+        while let Some((bits, rest)) = self.find_episode(totals, established, start_up_count) {
+            if bits >= CHANGE_POINT_BITS << FRACTION_BITS {
+                established = rest;
+                continue;
+            }
+            let removed = established.0 & !rest.0;
+            let is_ramp_start = removed << 1 & !established.0 != 0
+                && bits >= RAMP_START_BITS << FRACTION_BITS
+                && scale_count(totals.count_segments(rest), 100, totals.count_segments(established)) >= 65;
+            return if is_ramp_start { rest } else { established };
+        }
+        established
+    }
+
+    /// Returns the log-likelihood ratio of the most likely episode among `segments`, and the
+    /// segments outside it.
+    fn find_episode(&self, totals: &Self, segments: SegmentSet, start_up_count: usize) -> Option<(i128, SegmentSet)> {
+        let (matched, total) = (self.count_segments(segments), totals.count_segments(segments));
+        // An episode starts and ends with a segment that has matches.
+        let bounds: Vec<u8> = (0..).zip(&self.0).filter(|(segment, count)| segments.contains(*segment) && count.sample_count > 0).map(|(segment, _)| segment).collect();
+        let overall_bits = compute_log_likelihood(matched, total);
+        let evaluate_episode = |first: u8, last: u8| {
+            let rest = SegmentSet(segments.0 & !(u16::MAX << first & u16::MAX >> (15 - last)));
+            let (rest_matched, rest_total) = (self.count_segments(rest), totals.count_segments(rest));
+            let (episode_matched, episode_total) = (matched - rest_matched, total - rest_total);
+            let is_episode = episode_total > 0
+                && (first > 0 || usize::from(last) < start_up_count && rest_total > episode_total / 2)
+                && u128::from(episode_matched * rest_total) > 4 * u128::from(rest_matched * episode_total);
+            is_episode.then(|| {
+                let bits = compute_log_likelihood(rest_matched, rest_total) + compute_log_likelihood(episode_matched, episode_total);
+                (bits - overall_bits, rest)
             })
         };
-        (1..end)
-            .filter(|_| matched > 0)
-            .filter_map(evaluate_onset)
-            .max()
+        let intervals = (0..bounds.len()).flat_map(|start| (start..bounds.len()).map(move |end| (start, end)));
+        intervals.filter_map(|(start, end)| evaluate_episode(bounds[start], bounds[end])).max()
     }
 }
 
@@ -150,7 +185,7 @@ fn compute_log_likelihood(matched: u64, total: u64) -> i128 {
 
 /// Returns `log2(max(value, 1))` in fixed point. Every server must reach the same decision, and
 /// floating-point logarithms differ between math libraries.
-fn compute_log2(value: u64) -> i128 {
+pub(crate) fn compute_log2(value: u64) -> i128 {
     let exponent = value.max(1).ilog2();
     let mut mantissa = u128::from(value.max(1)) << 62 >> exponent;
     let mut logarithm = i128::from(exponent);
@@ -179,7 +214,7 @@ mod tests {
     }
 
     fn find_onset(sample_counts: [u32; SEGMENT_COUNT]) -> usize {
-        build_counts(sample_counts).find_onset(&build_counts([50_000; SEGMENT_COUNT]))
+        build_counts(sample_counts).find_established(&build_counts([50_000; SEGMENT_COUNT]), 0).0.trailing_ones() as usize
     }
 
     #[test]
@@ -191,6 +226,14 @@ mod tests {
                 "log2({value}) = {actual}"
             );
         }
+    }
+
+    #[test]
+    fn past_episode_is_excluded_unless_the_history_begins_with_a_long_one() {
+        let totals = build_counts([50_000; SEGMENT_COUNT]);
+        let counts = build_counts([90, 90, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9000]);
+        assert_eq!(counts.count_segments(counts.find_established(&totals, 2)), 0);
+        assert!(counts.count_segments(counts.find_established(&totals, 0)) >= 90);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use crate::decision::NewRule;
 use crate::query::Comparison;
 use crate::recent::WINDOWS;
 use crate::region::join_prefixes;
+use crate::segments::{FRACTION_BITS, compute_log2};
 use crate::thresholds::Thresholds;
 use crate::volume::{Volume, convert_to_millis, scale_count};
 
@@ -23,9 +24,15 @@ pub(crate) const MIN_ATTACK_SAMPLE_COUNT: u64 = 24;
 /// No rule rests on fewer samples of its own.
 const MIN_RULE_SAMPLE_COUNT: u64 = 5;
 /// A smaller part of an attack than 1 in this many gets no rule, unless it is a flood by itself.
-const MAX_ATTACK_TO_RULE_RATIO: u64 = 2000;
+const MAX_ATTACK_TO_RULE_RATIO: u64 = 1000;
 /// A rule matches at least this many times the traffic that it matched in the baseline.
 const MIN_GROWTH_RATIO: u64 = 8;
+
+/// A match has enough parameters to fit a few legitimate samples and avoid the baseline by chance.
+/// The odds against its samples all being current by chance must be at least 2 to this power.
+const MIN_EVIDENCE_BITS: i128 = 30;
+/// No match can be fitted to this many samples.
+const UNFITTED_SAMPLE_COUNT: u64 = 32;
 
 /// The accepted candidates of one victim.
 #[derive(Debug)]
@@ -37,10 +44,10 @@ pub(crate) struct Mitigation {
 
 /// Returns whether the baseline contradicts a candidate, so that its counterexamples are of use.
 pub(crate) fn is_contradicted(counted: &CountedCandidate) -> bool {
+    // Even acceptable collateral is first returned to mining, which may be able to exclude it.
     let has_collateral = || {
-        !counted
-            .estimate_collateral()
-            .is_acceptable(&Collateral::default())
+        let collateral = counted.estimate_collateral();
+        !collateral.is_acceptable(100) || !counted.candidate.is_refined && collateral.sample_count > 2
     };
     match counted.candidate.comparison {
         Comparison::Site => has_collateral() || counted.resembles_ordinary_service(),
@@ -130,11 +137,21 @@ fn get_collateral(counted: &CountedCandidate) -> Collateral {
 
 /// Returns the shortest window in which the candidate matches far more than in the baseline.
 fn find_significant_window(counted: &CountedCandidate) -> Option<usize> {
-    let min_pps = get_collateral(counted)
+    let collateral = get_collateral(counted);
+    let baseline_pps = collateral
         .rate_pps
-        .saturating_mul(MIN_GROWTH_RATIO);
-    let mut rates = counted.counts.matched_rates.iter();
-    rates.position(|rate| rate.sample_count >= MIN_RULE_SAMPLE_COUNT && rate.packets >= min_pps)
+        .saturating_add(collateral.resolution_pps);
+    counted.counts.matched_rates.iter().position(|rate| {
+        let bits_per_sample = compute_log2(
+            rate.packets
+                .saturating_add(baseline_pps.saturating_mul(rate.sample_count)),
+        ) - compute_log2(baseline_pps.saturating_mul(rate.sample_count));
+        rate.sample_count >= MIN_RULE_SAMPLE_COUNT
+            && rate.packets / MIN_GROWTH_RATIO >= baseline_pps
+            && (rate.sample_count >= UNFITTED_SAMPLE_COUNT
+                || bits_per_sample * i128::from(rate.sample_count)
+                    >= MIN_EVIDENCE_BITS << FRACTION_BITS)
+    })
 }
 
 /// Returns whether `rate` is a flood at `destination`, by a Poisson test against half the threshold.
@@ -174,7 +191,7 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         excess: Volume::default(),
         rules: Vec::new(),
     };
-    let mut accepted: Vec<(Prefix, Collateral)> = Vec::new();
+    
     for counted in attack {
         let destination = counted.candidate.destination;
         let Some(window_index) = excess_rates
@@ -187,12 +204,14 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         let window_index = window_index.max(find_significant_window(counted)?);
         let rate = counted.counts.matched_rates[window_index];
         let is_negligible = rate.packets < excess.packets / MAX_ATTACK_TO_RULE_RATIO
-            && thresholds.get_load_percent(rate.scale_by(10, 1), &destination) == 0;
+            && thresholds.get_load_percent(rate.scale_by(4, 1), &destination) == 0;
         let collateral = get_collateral(counted);
-        if is_negligible || !collateral.is_acceptable(&sum_collateral(&accepted, &destination)) {
+        // A part that is a flood by itself gets a fair share beside any larger one.
+let attack_percent = scale_count(rate.packets, 100, excess_rates[window_index].packets).max((thresholds.get_load_percent(rate, &destination) / 2).min(50));
+if is_negligible || !collateral.is_acceptable(attack_percent) {
             continue;
         }
-        accepted.push((destination, collateral));
+        
         mitigation.excess = excess;
         let limits = thresholds.resolve_destination(&destination);
         let window_ms = convert_to_millis(WINDOWS[window_index]);
@@ -210,18 +229,6 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         mitigation.rules.extend(build_rules(counted, &evidence));
     }
     (!mitigation.rules.is_empty()).then_some(mitigation)
-}
-
-/// Returns the collateral of the `accepted` candidates at the site and at `destination`.
-fn sum_collateral(accepted: &[(Prefix, Collateral)], destination: &Prefix) -> Collateral {
-    let mut total = Collateral::default();
-    for (prefix, collateral) in accepted {
-        total.site_ppm += collateral.site_ppm;
-        if prefix.overlaps(destination) {
-            total.destination_ppm += collateral.destination_ppm;
-        }
-    }
-    total
 }
 
 fn build_rules(counted: &CountedCandidate, evidence: &Evidence) -> Vec<NewRule> {
@@ -251,15 +258,15 @@ pub(crate) fn judge_consolidation(
     thresholds: &Thresholds,
 ) -> Vec<NewRule> {
     let mut rules = Vec::new();
-    let mut accepted = Vec::new();
+    
     for counted in candidates {
         let (destination, victim) = (counted.candidate.destination, counted.candidate.aggregate);
         let (collateral, rate) = (counted.estimate_collateral(), counted.counts.dropped_rate);
         if thresholds.is_protected(&destination)
             && rate.sample_count >= MIN_RULE_SAMPLE_COUNT
-            && collateral.is_acceptable(&sum_collateral(&accepted, &destination))
+            && collateral.is_acceptable(50 / candidates.len() as u64)
         {
-            accepted.push((destination, collateral));
+            
             let limits = thresholds.resolve_destination(&destination);
             let evidence = Evidence {
                 sample_count: rate.sample_count,

@@ -15,7 +15,7 @@ use crate::attacks::AttackTable;
 use crate::baseline::{BaselineError, MIN_BASELINE_MS, SiteRate};
 use crate::decision::{Attack, Decision, MatchEstimate, RuleView};
 use crate::guard::Guard;
-use crate::header_sample::Interest;
+
 use crate::pool::HeaderPool;
 use crate::query::{LOWEST_RULE_ID, Query, QueryKind, Tally};
 use crate::renewal::RuleCounters;
@@ -245,15 +245,11 @@ impl Detector {
             && history.get_span_ms(now) >= merged.max_history_span_ms / 4 * 3;
 
         self.pool.remove_expired(now);
-        let mut interesting_count = 0;
         for entry in merged.headers.entries() {
-            if !self.samples.is_newly_dropped(now, &entry.header) {
-                self.pool.add_header(now, entry);
-                interesting_count += usize::from(entry.interest != Interest::Ordinary);
-            }
-        }
+            self.pool.add_header(now, entry, self.samples.is_covered(&entry.header));
+}
         self.schedule
-            .record_round(now, interesting_count, &self.pool, &self.thresholds);
+            .record_round(now, &self.pool, &self.thresholds);
     }
 
     /// Counts a proposed query on this server's samples.

@@ -17,7 +17,7 @@ use crate::pool::{HEADER_RETENTION, PooledHeader};
 use crate::query::{Candidate, Query, QueryKind};
 use crate::recent::EXAMPLE_HEADER_COUNT;
 use crate::renewal::ActiveRule;
-use crate::segments::SegmentCounts;
+use crate::segments::{SegmentCounts, count_start_up_segments};
 use crate::thresholds::get_host_prefix;
 use crate::volume::Volume;
 
@@ -104,14 +104,10 @@ impl Detector {
         let mut totals = SegmentCounts::default();
         history.visit_segments(now, history.get_span_ms(now), |entry, segment| {
             totals.add_sample(segment, entry.weight);
-            samples.push(BaselineSample {
-                header: &entry.header,
-                segment,
-                remote_weight: None,
-            });
+            samples.push(BaselineSample::from_local(&entry.header, segment));
         });
         samples.extend(self.pool.iter_counterexamples(samples.len()));
-        BaselineView { samples, totals }
+        BaselineView { samples, totals, start_up_segment_count: count_start_up_segments(history.get_span_ms(now)) }
     }
 
     /// Mines the headers that the site shared in the last `window`.
@@ -146,6 +142,8 @@ impl Detector {
                 })
                 .collect(),
             baseline: self.build_baseline_view(now),
+            covered_headers: self.pool.iter_covered().collect(),
+            find_victim: &|prefix| self.attacks.find_victim(prefix),
             is_protected: &|prefix| self.thresholds.is_protected(prefix),
         };
         let mut candidates = if span_ms >= MIN_BASELINE_MS {
@@ -169,9 +167,7 @@ impl Detector {
                 candidates = start_up_candidates;
             }
         }
-        for candidate in &mut candidates {
-            candidate.aggregate = self.attacks.find_aggregate(candidate.destination);
-        }
+
         candidates
     }
 

@@ -44,7 +44,7 @@ impl Detector {
 
     /// Takes note of a rule that has ended.
     pub fn handle_rule_removed(&mut self, id: RuleId) {
-        self.automatic_rules.remove(&id);
+        if self.automatic_rules.remove(&id).is_some() { self.samples.remove_rule(id); }
         self.guard.remove_rule(id);
     }
 
@@ -91,7 +91,7 @@ impl Detector {
         if is_guarded && let Some(candidate) = build_guard_candidate(rule) {
             let query = Query::new(span_ms, true, vec![candidate]);
             let tally = self.samples.count_baseline(now, &query, usize::MAX);
-            let counted = pair_counts(&query.candidates, &tally, self.site_rate);
+            let counted = pair_counts(&query, &tally, self.site_rate);
             if counted[0].estimate_collateral().may_be_excessive() {
                 return self
                     .guard
@@ -100,7 +100,7 @@ impl Detector {
         }
         if !self.guard.is_held(rule.id) {
             let region = Region::from_match(&rule.matcher);
-            self.pool.remove_matches(&region);
+            self.pool.mark_covered(|header| region.contains(header));
             self.samples.record_rule(now, rule.id, region);
         }
         None

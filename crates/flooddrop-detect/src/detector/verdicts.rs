@@ -32,22 +32,10 @@ impl Detector {
         tally: &Tally,
         decision: &mut Decision,
     ) {
-        let candidates = pair_counts(&query.candidates, tally, round.merged.site_rate);
+        let candidates = pair_counts(query, tally, round.merged.site_rate);
         if matches!(kind, QueryKind::Signature | QueryKind::Consolidation) {
             for counted in candidates.iter().filter(|counted| is_contradicted(counted)) {
-                let baseline_count = tally.baseline.count_oldest(SEGMENT_COUNT);
-                self.pool.add_counterexamples(
-                    round.now,
-                    counted.counts,
-                    baseline_count,
-                    |header| {
-                        counted
-                            .candidate
-                            .matches
-                            .iter()
-                            .any(|matcher| matcher.matches(header))
-                    },
-                );
+self.pool.add_counterexamples(round.now, counted);
             }
         }
         match kind {
@@ -77,7 +65,8 @@ impl Detector {
             .record_verdict(round.now, !mitigations.is_empty());
         for mitigation in mitigations {
             for rule in &mitigation.rules {
-                self.pool.remove_matches(&Region::from_match(&rule.matcher));
+                let region = Region::from_match(&rule.matcher);
+                self.pool.mark_covered(|header| region.contains(header));
             }
             self.samples
                 .add_suspect(mitigation.victim, round.now + SUSPECT_DURATION);

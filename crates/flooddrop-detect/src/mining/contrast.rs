@@ -3,7 +3,7 @@
 use flooddrop_core::PacketHeader;
 
 use super::BaselineSample;
-use crate::region::Dimension;
+use crate::region::{Dimension, MaskField};
 
 const MAX_HEADER_COUNT: usize = 256;
 const MAX_BASELINE_COUNT: usize = 768;
@@ -91,6 +91,14 @@ pub(super) fn find_contrast(
             }
             next.key == kept.key
         });
+        let mut totals = totals;
+        // A busy client is no evidence: a surge may have new ones. Only their number counts.
+        if is_shape && dimension == Dimension::Mask(MaskField::Source) {
+            for value in &mut values {
+                value.counts = value.counts.map(|count| count.min(1));
+            }
+            totals = [0, 1].map(|set| values.iter().map(|value| f64::from(value.counts[set])).sum());
+        }
         for (current_weight, baseline_weight) in WEIGHTS
             .into_iter()
             .filter(|(weight, _)| is_shape || *weight < 0.0)

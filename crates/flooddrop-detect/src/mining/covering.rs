@@ -1,50 +1,63 @@
 //! Covers a flood's headers with few regions that avoid the baseline of their destinations.
 
-use flooddrop_core::{PacketHeader, Prefix};
+use flooddrop_core::PacketHeader;
 
 use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
+use super::clustering::{
+    choose_listing_partition, choose_separating_partition, choose_vector_partition,
+};
 use super::exclusion::{Part, exclude_baseline};
-use super::generalization::{extend_until_baseline, extrapolate_region};
-use super::partition::{Partition, list_partitions};
+use super::generalization::{extend_until_baseline, extrapolate_region, inherit_conditions};
+use super::partition::list_partitions;
 use super::protocol_evidence::find_evidence;
-use super::{MIN_CLUSTER_SIZE, count_distinct, group_by_class};
+use super::{
+    MIN_CLUSTER_SIZE, MiningInput, count_distinct, get_class, group_by_class, select_headers,
+};
 use crate::query::{Candidate, Comparison, MAX_MATCHES_PER_CANDIDATE};
 use crate::recent::EXAMPLE_HEADER_COUNT;
-use crate::region::{BitPattern, Dimension, MaskField, RangeField, Region};
+use crate::region::{BitPattern, MaskField, RangeField, Region};
 
 /// Bounds the CPU time of one pass. The remaining headers wait for the next one.
 const MAX_CLUSTER_COUNT: usize = 160;
-/// A flood with up to this many destinations or service ports gets a rule for each.
-const MAX_LISTED_VALUE_COUNT: usize = 8;
-/// The saving, in bits, below which a cluster is taken for chance.
-const MIN_GAIN_BITS: f64 = 10.0;
 /// With this many similar samples at other destinations, labeling has had enough to compare with.
 const MIN_COMPARED_SAMPLE_COUNT: usize = 13;
+/// Fewer headers that are scattered over a prefix are taken for noise, and wait for more.
+const MIN_SCATTERED_HEADER_COUNT: usize = 12;
+
+/// Headers of one flood, and the region that very likely holds their distribution.
+struct Cluster<'a, 'c> {
+    headers: &'c [&'a PacketHeader],
+    target: Region,
+    vector_id: u16,
+}
 
 /// Builds the candidates for the unusual headers of one mining pass.
 pub(super) struct Covering<'a> {
+    input: &'a MiningInput<'a>,
     baseline: &'a BaselineView<'a>,
     /// Current headers that resemble the baseline, such as those of a flash crowd.
     ordinary_headers: &'a [&'a PacketHeader],
-    is_protected: &'a dyn Fn(&Prefix) -> bool,
+    /// The headers that no rule covers yet, sorted.
+    passed_headers: Vec<&'a PacketHeader>,
     /// The strictest comparison that a candidate needs.
     comparison: Comparison,
     cluster_count: usize,
     vector_count: u16,
-    /// Each candidate with the number of headers that it covers.
+    /// Each candidate with the number of passed headers that it covers.
     candidates: Vec<(usize, Candidate)>,
 }
 
 impl<'a> Covering<'a> {
     pub(super) fn new(
+        input: &'a MiningInput<'a>,
         baseline: &'a BaselineView<'a>,
         ordinary_headers: &'a [&'a PacketHeader],
-        is_protected: &'a dyn Fn(&Prefix) -> bool,
     ) -> Self {
         Self {
+            input,
             baseline,
             ordinary_headers,
-            is_protected,
+            passed_headers: Vec::new(),
             comparison: Comparison::Site,
             cluster_count: 0,
             vector_count: 0,
@@ -55,9 +68,20 @@ impl<'a> Covering<'a> {
     /// Adds candidates for `headers`, which need `comparison` with the site's baseline.
     pub(super) fn cover_headers(&mut self, headers: &[&'a PacketHeader], comparison: Comparison) {
         self.comparison = comparison;
-        for class_headers in group_by_class(headers) {
-            let vector_id = self.allocate_vector_id();
-            self.cover_cluster(&class_headers, &self.baseline.samples, vector_id);
+        self.passed_headers = headers.to_vec();
+        self.passed_headers.sort_unstable();
+        for mut headers in group_by_class(headers) {
+            let class = get_class(headers[0]);
+            headers.extend(select_headers(&self.input.covered_headers, |header| {
+                get_class(header) == class
+            }));
+            let cluster = self.create_vector(&headers);
+            let protocols = cluster.target.get_range(RangeField::Protocol);
+            let samples = select_samples(&self.baseline.samples, |header| {
+                header.attributes == headers[0].attributes
+                    && protocols.contains(header.protocol.into())
+            });
+            self.cover_cluster(&cluster, &samples);
         }
     }
 
@@ -68,119 +92,91 @@ impl<'a> Covering<'a> {
         super::limit_candidates(self.candidates.into_iter().map(|(_, candidate)| candidate))
     }
 
-    fn allocate_vector_id(&mut self) -> u16 {
+    fn create_vector<'c>(&mut self, headers: &'c [&'a PacketHeader]) -> Cluster<'a, 'c> {
         self.vector_count += 1;
-        self.vector_count
+        Cluster {
+            headers,
+            target: extrapolate_region(headers),
+            vector_id: self.vector_count,
+        }
     }
 
-    fn cover_cluster(
-        &mut self,
-        headers: &[&'a PacketHeader],
-        samples: &[BaselineSample<'a>],
-        vector_id: u16,
-    ) {
-        if headers.len() < MIN_CLUSTER_SIZE || self.cluster_count == MAX_CLUSTER_COUNT {
+    fn count_passed(&self, headers: &[&PacketHeader]) -> usize {
+        headers
+            .iter()
+            .filter(|header| self.passed_headers.binary_search(header).is_ok())
+            .count()
+    }
+
+    /// Divides `cluster` as far as is useful. `class_samples` are the baseline samples of its class.
+    fn cover_cluster(&mut self, cluster: &Cluster<'a, '_>, class_samples: &[BaselineSample<'a>]) {
+        let Cluster {
+            headers,
+            target,
+            vector_id,
+        } = *cluster;
+        if self.count_passed(headers) < MIN_CLUSTER_SIZE || self.cluster_count == MAX_CLUSTER_COUNT
+        {
             return;
         }
         self.cluster_count += 1;
         let hull = Region::from_headers(headers);
         let destination = hull.get_destination();
-        if !(self.is_protected)(&destination) {
+        if !(self.input.is_protected)(&destination) {
             let next_bit = (1_u128 << 127).unbounded_shr(destination.length().into());
             let halves: (Vec<_>, Vec<_>) = headers
                 .iter()
                 .partition(|header| header.dst_addr & next_bit == 0);
             for half in <[_; 2]>::from(halves)
                 .iter()
-                .filter(|half| half.len() < headers.len())
+                .filter(|half| (1..headers.len()).contains(&half.len()))
             {
-                self.cover_cluster(half, samples, vector_id);
+                self.cover_cluster(
+                    &Cluster {
+                        headers: half,
+                        target: extrapolate_region(half),
+                        vector_id,
+                    },
+                    class_samples,
+                );
             }
             return;
         }
-        let target = extrapolate_region(headers);
-        let samples = select_samples(samples, |header| target.contains_shape(header));
         let partitions = list_partitions(headers, MIN_CLUSTER_SIZE);
-        let vectors = choose_vector_partition(&partitions);
-        let partition = vectors
-            .or_else(|| choose_listing_partition(&partitions))
-            .or_else(|| self.choose_separating_partition(&partitions, &hull, &samples));
-        if let Some(partition) = partition {
-            self.cover_cluster(&partition.cluster, &samples, vector_id);
-            let rest_id = if vectors.is_some() {
-                self.allocate_vector_id()
-            } else {
-                vector_id
-            };
-            self.cover_cluster(&partition.rest, &samples, rest_id);
-        } else {
-            self.cover_vector(headers, &hull, &target, &samples, vector_id);
+        if let Some(partition) = choose_vector_partition(&partitions) {
+            for part in [&partition.cluster, &partition.rest] {
+                let vector = self.create_vector(part);
+                self.cover_cluster(&vector, class_samples);
+            }
+            return;
         }
-    }
-
-    /// Returns the partition whose parts avoid the most baseline samples, if it avoids enough.
-    fn choose_separating_partition<'p>(
-        &self,
-        partitions: &'p [Partition<'a>],
-        hull: &Region,
-        samples: &[BaselineSample],
-    ) -> Option<&'p Partition<'a>> {
-        let inside = self
-            .baseline
-            .select_established(&select_samples(samples, |header| {
-                self.is_relevant(hull, header)
-            }));
-        if inside.is_empty() || inside.len() <= 2 && self.is_small_part_of_flow(hull, &inside) {
-            return None;
+        let partition = choose_listing_partition(&partitions).or_else(|| {
+            let inside = self
+                .baseline
+                .select_established(&select_samples(class_samples, |header| {
+                    self.is_relevant(&hull, header)
+                }));
+            let is_clean = inside.is_empty()
+                || inside.len() <= 2 && self.is_small_part_of_flow(&hull, &inside);
+            let is_inside =
+                |region: &Region, header: &PacketHeader| self.is_relevant(region, header);
+            (!is_clean)
+                .then(|| choose_separating_partition(&partitions, &hull, &inside, is_inside))?
+        });
+        let Some(partition) = partition else {
+            return self.cover_vector(cluster, &hull, class_samples);
+        };
+        for part in [&partition.cluster, &partition.rest] {
+            let target = inherit_conditions(part, partition.dimension, headers, &target);
+            self.cover_cluster(
+                &Cluster {
+                    headers: part,
+                    target,
+                    vector_id,
+                },
+                class_samples,
+            );
         }
-        let subset: Vec<_> = inside.iter().step_by(inside.len().div_ceil(512)).collect();
-        // The mean, over the headers, of the share of the samples that remain in a header's part.
-        let measure_remaining_share = |partition: &Partition| {
-            let parts = [&partition.cluster, &partition.rest];
-            let pair_count: usize = parts
-                .iter()
-                .map(|part| {
-                    let part_hull = Region::from_headers(part);
-                    part.len()
-                        * subset
-                            .iter()
-                            .filter(|sample| self.is_relevant(&part_hull, sample.header))
-                            .count()
-                })
-                .sum();
-            pair_count as f64 / (subset.len() * (parts[0].len() + parts[1].len())) as f64
-        };
-        let separates_cluster = |partition: &Partition| {
-            let cluster_hull = extrapolate_region(&partition.cluster);
-            let narrowed = match partition.dimension {
-                Dimension::Range(field) => hull.with_range(field, cluster_hull.get_range(field)),
-                Dimension::Mask(field) => hull.with_pattern(
-                    field,
-                    Region::from_headers(&partition.cluster).get_pattern(field),
-                ),
-            };
-            subset
-                .iter()
-                .filter(|sample| self.is_relevant(&narrowed, sample.header))
-                .count()
-                * 2
-                <= subset.len()
-        };
-        // Few flag combinations exist, so any of them may be a cluster without saving bits.
-        let is_cluster = |partition: &Partition| {
-            partition.gain_bits > MIN_GAIN_BITS
-                || partition.dimension == Dimension::Mask(MaskField::Flags)
-                    && partition.gain_bits > -MIN_GAIN_BITS
-                    && count_distinct(&partition.rest, |header| header.tcp_flags)
-                        < MAX_LISTED_VALUE_COUNT
-        };
-        partitions
-            .iter()
-            .filter(|partition| is_cluster(partition))
-            .map(|partition| (measure_remaining_share(partition), partition))
-            .filter(|(share, partition)| *share < 0.6 || separates_cluster(partition))
-            .min_by(|(left, _), (right, _)| left.total_cmp(right))
-            .map(|(_, partition)| partition)
     }
 
     /// Returns whether a rule for `region` must avoid the baseline sample `header`.
@@ -193,79 +189,149 @@ impl<'a> Covering<'a> {
     /// Returns whether the `established` samples in `region` are few beside those around it.
     fn is_small_part_of_flow(&self, region: &Region, established: &[BaselineSample]) -> bool {
         let neighborhood = region.build_neighborhood();
-        self.baseline
-            .count_local(|header| neighborhood.contains(header) && !region.contains(header))
-            > 12.0 * estimate_local_count(established).max(0.1)
+        let count = estimate_local_count(established);
+        count < 0.0003 * self.baseline.count_local_samples() as f64
+            && self
+                .baseline
+                .count_local(|header| neighborhood.contains(header) && !region.contains(header))
+                > 12.0 * count.max(0.1)
     }
 
-    /// Adds the candidates for one vector, whose `headers` are not divided further.
-    fn cover_vector(
-        &mut self,
-        headers: &[&'a PacketHeader],
+    /// Returns the widest region for `cluster` that the baseline allows, before any exclusions.
+    /// `surge` are current headers that the region must avoid too.
+    fn extend_cluster(
+        &self,
+        cluster: &Cluster<'a, '_>,
         hull: &Region,
-        target: &Region,
-        samples: &[BaselineSample<'a>],
-        vector_id: u16,
-    ) {
-        let ordinary: Vec<_> = self
+        class_samples: &[BaselineSample<'a>],
+        surge: &[BaselineSample<'a>],
+    ) -> Part<'a> {
+        let target = &cluster.target;
+        // A region from few headers holds only a part of each service that the flood overlaps,
+        // and perhaps none of its samples. The services are thus looked up by their ports alone.
+        let services = RangeField::PORTS
+            .iter()
+            .fold(target.build_service(), |region, field| {
+                region.with_range(*field, target.get_range(*field))
+            });
+        let service_region = if cluster.headers.len() < 32 {
+            services
+        } else {
+            *target
+        };
+        let (service_samples, elsewhere): (Vec<_>, Vec<_>) =
+            select_samples(class_samples, |header| {
+                service_region.contains_shape(header)
+            })
+            .into_iter()
+            .partition(|sample| self.is_relevant(&service_region, sample.header));
+        let ordinary = self
             .ordinary_headers
             .iter()
-            .filter(|header| target.contains(header))
-            .map(|header| BaselineSample::from_established(header))
-            .collect();
-        let (mut relevant, elsewhere): (Vec<_>, Vec<_>) = samples
-            .iter()
-            .partition(|sample| self.is_relevant(target, sample.header));
-        // The few headers of a surge that labeling took for unusual span the whole surge.
-        let is_amid_surge = ordinary
-            .iter()
-            .filter(|sample| hull.contains(sample.header))
-            .count()
-            > 2 * headers.len();
-        if is_amid_surge {
-            relevant.extend(&ordinary);
-        }
-        let nearby_samples = [select_widespread_services(&elsewhere, hull), ordinary].concat();
-        let region = extend_until_baseline(
-            hull,
-            target,
-            &[
-                self.baseline.select_established(&relevant),
-                nearby_samples.clone(),
+            .filter(|header| target.contains(header));
+        let mut whole = Part {
+            region: *target,
+            headers: cluster.headers.to_vec(),
+            samples: [
+                &select_samples(&service_samples, |header| target.contains_shape(header)),
+                surge,
             ]
             .concat(),
-        );
-        let whole = Part {
-            region,
-            headers: headers.to_vec(),
-            samples: select_samples(&relevant, |header| region.contains_shape(header)),
-            nearby_samples: select_samples(&nearby_samples, |header| region.contains_shape(header)),
+            nearby_samples: select_widespread_services(&elsewhere, hull),
             volume_share: 1.0,
         };
-        let has_counterexamples = samples
+        whole
+            .nearby_samples
+            .extend(ordinary.map(|header| BaselineSample::from_established(header)));
+
+        let mut obstacles =
+            whole.remove_excludable_services(self.baseline.select_established(&whole.samples));
+        if surge.is_empty()
+            && !obstacles.is_empty()
+            && self.is_small_part_of_flow(target, &obstacles)
+        {
+            obstacles.clear();
+        }
+        let neighborhood = target.build_neighborhood();
+        let neighbor_count = class_samples
             .iter()
-            .any(|sample| sample.remote_weight.is_some() && region.contains_shape(sample.header));
-        let compared_count = elsewhere
+            .filter(|sample| neighborhood.contains_shape(sample.header))
+            .count();
+        if neighbor_count
+            < 8 * elsewhere
+                .iter()
+                .filter(|sample| target.contains_shape(sample.header))
+                .count()
+        {
+            obstacles.extend(whole.remove_excludable_services(whole.nearby_samples.clone()));
+        }
+        whole.region = extend_until_baseline(hull, target, &obstacles);
+        whole
+            .samples
+            .retain(|sample| whole.region.contains_shape(sample.header));
+        whole
+            .nearby_samples
+            .retain(|sample| whole.region.contains_shape(sample.header));
+        whole.nearby_samples.extend(
+            service_samples
+                .iter()
+                .filter(|sample| !target.contains_shape(sample.header)),
+        );
+        whole
+    }
+
+    /// Adds the candidates for one vector, whose headers are not divided further.
+    fn cover_vector(
+        &mut self,
+        cluster: &Cluster<'a, '_>,
+        hull: &Region,
+        class_samples: &[BaselineSample<'a>],
+    ) {
+        let (headers, destination) = (cluster.headers, hull.get_destination());
+        if headers.len() < MIN_SCATTERED_HEADER_COUNT
+            && destination.length() < destination.family().bit_count()
+        {
+            return;
+        }
+        // The few headers of a surge that labeling took for unusual span the whole surge.
+        let ordinary = select_headers(self.ordinary_headers, |header| {
+            cluster.target.contains(header)
+        });
+        let is_amid_surge = ordinary
             .iter()
-            .filter(|sample| region.contains_shape(sample.header))
+            .filter(|header| hull.contains(header))
+            .count()
+            > 2 * headers.len();
+        let surge: Vec<_> = ordinary
+            .into_iter()
+            .filter(|_| is_amid_surge)
+            .map(BaselineSample::from_established)
+            .collect();
+        let whole = self.extend_cluster(cluster, hull, class_samples, &surge);
+        let region = whole.region;
+
+        let similar = select_samples(class_samples, |header| region.contains_shape(header));
+        let has_counterexamples = similar.iter().any(|sample| sample.remote_weight.is_some());
+        let compared_count = similar
+            .iter()
+            .filter(|sample| !region.contains_destination(sample.header))
             .count();
         let is_compared = !is_amid_surge
             && headers.len() >= 3 * MIN_CLUSTER_SIZE
             && (has_counterexamples || compared_count >= MIN_COMPARED_SAMPLE_COUNT);
         let template = Candidate {
+            aggregate: (self.input.find_victim)(&destination).unwrap_or(destination),
             comparison: if is_compared {
                 self.comparison.max(Comparison::Destination)
             } else {
                 self.comparison
             },
-            vector_id,
+            vector_id: cluster.vector_id,
             is_refined: has_counterexamples,
-            ..Candidate::from_destination(hull.get_destination())
+            ..Candidate::from_destination(destination)
         };
-        let parts = exclude_baseline(whole, |part| {
-            let established = self.baseline.select_established(&part.samples);
-            established.iter().any(|sample| sample.segment < 8)
-                && !self.is_small_part_of_flow(&part.region, &established)
+        let parts = exclude_baseline(whole, self.baseline, |region, established| {
+            self.is_small_part_of_flow(region, established)
         });
         // A part with baseline samples is judged alone, so that it cannot fail the others.
         let (clean, doubtful): (Vec<_>, Vec<_>) = parts
@@ -289,10 +355,18 @@ impl<'a> Covering<'a> {
 
     fn add_candidate(&mut self, parts: &[Part], reference: &Region, template: &Candidate) {
         let parts = &parts[..parts.len().min(MAX_MATCHES_PER_CANDIDATE)];
-        let header_count: usize = parts.iter().map(|part| part.headers.len()).sum();
-        if header_count == 0 {
+        let passed_count: usize = parts
+            .iter()
+            .map(|part| self.count_passed(&part.headers))
+            .sum();
+        if passed_count == 0 {
             return;
         }
+        // Existing rules cover a part that has many headers and none that pass.
+        let parts: Vec<_> = parts
+            .iter()
+            .filter(|part| part.headers.len() < 32 || self.count_passed(&part.headers) > 0)
+            .collect();
         let examples = (0..EXAMPLE_HEADER_COUNT)
             .flat_map(|index| parts.iter().filter_map(move |part| part.headers.get(index)));
         let candidate = Candidate {
@@ -304,7 +378,7 @@ impl<'a> Covering<'a> {
                 .collect(),
             ..template.clone()
         };
-        self.candidates.push((header_count, candidate));
+        self.candidates.push((passed_count, candidate));
     }
 }
 
@@ -326,78 +400,6 @@ fn build_reference(part: &Part, is_final: bool) -> Region {
     } else {
         neighborhood.with_pattern(MaskField::Flags, BitPattern::ANY)
     }
-}
-
-/// Returns the partition into vectors, which differ in several fields at once.
-fn choose_vector_partition<'p, 'a>(partitions: &'p [Partition<'a>]) -> Option<&'p Partition<'a>> {
-    let get_total_gain =
-        |partition: &Partition| partition.gain_bits + partition.dependent_gain_bits;
-    partitions
-        .iter()
-        .filter(|partition| {
-            let smaller_size = partition.cluster.len().min(partition.rest.len()) as f64;
-            partition.gain_bits > MIN_GAIN_BITS
-                && partition.dependent_gain_bits > 4.0 * (MIN_GAIN_BITS + smaller_size)
-                && has_dependent_field(partition)
-        })
-        .max_by(|left, right| get_total_gain(left).total_cmp(&get_total_gain(right)))
-}
-
-/// Returns whether most of the rest lies outside the cluster in a second dimension. One outlier
-/// enlarges a hull too, but is no sign of dependence.
-fn has_dependent_field(partition: &Partition) -> bool {
-    let hull = Region::from_headers(&partition.cluster);
-    let (cluster_size, rest_size) = (partition.cluster.len() as f64, partition.rest.len() as f64);
-    Dimension::iter_all()
-        .filter(|dimension| *dimension != partition.dimension)
-        .any(|dimension| {
-            let is_inside = |header: &&&PacketHeader| match dimension {
-                Dimension::Range(field) => hull.get_range(field).contains(field.get_value(header)),
-                Dimension::Mask(field) => hull.get_pattern(field).matches(field.get_bits(header)),
-            };
-            let inside_count = partition.rest.iter().filter(is_inside).count() as f64;
-            let information = super::contrast::compute_entropy([cluster_size, rest_size])
-                - super::contrast::compute_entropy([cluster_size, inside_count]);
-            inside_count * 2.0 <= rest_size
-                && (information > 11.0 || partition.rest.len() < MIN_CLUSTER_SIZE)
-        })
-}
-
-/// Returns the partition that splits off one of a few destinations, source prefixes or ports, whose
-/// common range would include others that the flood does not use.
-fn choose_listing_partition<'p, 'a>(partitions: &'p [Partition<'a>]) -> Option<&'p Partition<'a>> {
-    partitions
-        .iter()
-        .filter(|partition| {
-            let Partition {
-                dimension,
-                cluster,
-                rest,
-                gain_bits,
-                ..
-            } = partition;
-            let is_listable = matches!(
-                dimension,
-                Dimension::Mask(MaskField::Destination)
-                    | Dimension::Range(
-                        RangeField::DstPort | RangeField::SrcPort | RangeField::Protocol
-                    )
-            );
-            let is_rest_small = rest.len() * 6 < cluster.len()
-                || count_distinct(rest, |header| dimension.get_key(header))
-                    < MAX_LISTED_VALUE_COUNT.min(rest.len() / 3 + 2);
-            // Two prefixes or ranges that are far apart both shrink.
-            let is_rest_compact =
-                super::partition::get_extent_bits(&Region::from_headers(rest), *dimension) + 3.0
-                    <= super::partition::get_extent_bits(
-                        &Region::from_headers(rest).join(&Region::from_headers(cluster)),
-                        *dimension,
-                    );
-            is_listable
-                && *gain_bits > MIN_GAIN_BITS + 2.0 * cluster.len() as f64
-                && (is_rest_small || is_rest_compact)
-        })
-        .max_by(|left, right| left.gain_bits.total_cmp(&right.gain_bits))
 }
 
 /// Returns the `samples` of services that run on several addresses around the destination of

@@ -2,7 +2,7 @@
 
 use flooddrop_core::{PacketHeader, ValueRange};
 
-use super::baseline_view::{BaselineSample, select_samples};
+use super::baseline_view::{BaselineSample, BaselineView, select_samples};
 use super::contrast::{Contrast, ContrastGoal, find_contrast};
 use super::select_headers;
 use crate::region::{
@@ -15,6 +15,12 @@ const MIN_FLOOD_SHARE: f64 = 0.0007;
 const MAX_EXCLUSION_COUNT: usize = 40;
 /// Excluding one value of a narrower range loses too much of the flood.
 const MIN_WIDTH_FOR_VALUE: u64 = 200;
+
+const SERVICE_FIELDS: [RangeField; 3] = [
+    RangeField::Protocol,
+    RangeField::DstPort,
+    RangeField::SrcPort,
+];
 
 /// A region that remains, and the baseline samples that could not be excluded from it.
 #[derive(Debug)]
@@ -154,6 +160,7 @@ impl Part<'_> {
             let mut values: Vec<_> = samples
                 .iter()
                 .map(|sample| field.get_value(sample.header))
+                .filter(|value| self.region.get_range(field).contains(*value))
                 .collect();
             values.sort_unstable();
             let expected_count = values.len() as f64 / width as f64;
@@ -173,6 +180,7 @@ impl Part<'_> {
                 };
                 if run.len() > best_count
                     && (accepts_single || is_well_known || is_significant())
+                    && (SERVICE_FIELDS.contains(&field) || run.len() * 5 >= values.len())
                     && is_rare_in_flood()
                 {
                     (best, best_count) = (Some((field, run[0])), run.len());
@@ -182,47 +190,75 @@ impl Part<'_> {
         best
     }
 
-    /// Returns the parts that remain after the best exclusion, if there is one.
-    fn exclude_once(&self) -> Option<Vec<Self>> {
-        const SERVICE_FIELDS: [RangeField; 3] = [
-            RangeField::Protocol,
-            RangeField::DstPort,
-            RangeField::SrcPort,
-        ];
-        let exclude_value = |(field, value)| self.split_range(field, ValueRange::exact(value)).0;
-        let exclude_interval = || {
-            let contrast = find_contrast(
-                &self.headers,
-                &self.samples,
-                ContrastGoal::BaselineConcentration,
-            )?;
-            let (mut parts, inside) = self.split_contrast(&contrast)?;
-            if matches!(contrast.dimension, Dimension::Range(_)) {
-                parts.retain(|part| !part.headers.is_empty());
-            }
-            parts.extend((!inside.headers.is_empty()).then_some(inside));
-            Some(parts)
+    /// Returns the `samples` that excluding their service's port would leave in the region.
+    pub(super) fn remove_excludable_services<'s>(
+        &self,
+        mut samples: Vec<BaselineSample<'s>>,
+    ) -> Vec<BaselineSample<'s>> {
+        for _ in 0..MAX_EXCLUSION_COUNT {
+            let Some((field, value)) = self.find_shared_value(&samples, &SERVICE_FIELDS, false)
+            else {
+                break;
+            };
+            samples.retain(|sample| field.get_value(sample.header) != value);
+        }
+        samples
+    }
+
+    /// Returns the parts that remain without the interval in which `samples` are most concentrated,
+    /// if it holds at least `min_percent` of them.
+    fn exclude_interval(
+        &self,
+        samples: &[BaselineSample],
+        min_percent: usize,
+    ) -> Option<Vec<Self>> {
+        let contrast = find_contrast(&self.headers, samples, ContrastGoal::BaselineConcentration)?;
+        let inside_count = samples
+            .iter()
+            .filter(|sample| contrast.get_side(sample.header) == 1)
+            .count();
+        let (mut parts, inside) = self.split_contrast(&contrast)?;
+        if matches!(contrast.dimension, Dimension::Range(_)) {
+            parts.retain(|part| !part.headers.is_empty());
+        }
+        parts.extend((!inside.headers.is_empty()).then_some(inside));
+        (inside_count * 100 >= samples.len() * min_percent).then_some(parts)
+    }
+
+    /// Returns the parts that remain after the best exclusion, if there is one. The more the site
+    /// would object to the part's `established` samples, the less evidence an exclusion needs.
+    fn exclude_once(
+        &self,
+        established: &[BaselineSample],
+        is_acceptable: bool,
+    ) -> Option<Vec<Self>> {
+        let exclude_value = |samples, fields, accepts_single| {
+            let (field, value) = self.find_shared_value(samples, fields, accepts_single)?;
+            Some(self.split_range(field, ValueRange::exact(value)).0)
         };
-        self.find_shared_value(&self.samples, &SERVICE_FIELDS, false)
-            .map(exclude_value)
-            .or_else(exclude_interval)
+        let unacceptable = if is_acceptable { &[] } else { established };
+        let is_sparse =
+            unacceptable.len() <= 8 && unacceptable.iter().any(|sample| sample.segment < 8);
+        exclude_value(established, &SERVICE_FIELDS, false)
+            .or_else(|| self.exclude_interval(established, 0))
+            // New samples are mostly the flood's own, unless they are a cluster within it.
             .or_else(|| {
-                self.find_shared_value(&self.samples, &RangeField::ALL, false)
-                    .map(exclude_value)
+                self.exclude_interval(&self.samples, 80)
+                    .filter(|_| self.samples.len() > established.len())
             })
-            .or_else(|| {
-                self.find_shared_value(&self.nearby_samples, &SERVICE_FIELDS, false)
-                    .map(exclude_value)
-            })
+            .or_else(|| exclude_value(unacceptable, &RangeField::ALL, false))
+            .or_else(|| exclude_value(&self.nearby_samples, &SERVICE_FIELDS, false))
+            .or_else(|| exclude_value(unacceptable, &[RangeField::DstPort], is_sparse))
     }
 }
 
-/// Returns the parts of `whole` that remain, largest first. `is_rejected` tells whether the site
-/// would refuse a part for its samples, in which case even a single sample's port is excluded.
-pub(super) fn exclude_baseline(
-    whole: Part<'_>,
-    is_rejected: impl Fn(&Part) -> bool,
-) -> Vec<Part<'_>> {
+/// Returns the parts of `whole` that remain, largest first. `is_acceptable` tells whether the site
+/// would accept a region with the given established samples in it.
+pub(super) fn exclude_baseline<'a>(
+    whole: Part<'a>,
+    baseline: &BaselineView,
+    is_acceptable: impl Fn(&Region, &[BaselineSample]) -> bool,
+) -> Vec<Part<'a>> {
     let header_count = whole.headers.len() as f64;
     // A part without headers is kept if it is too small for that to be significant.
     let may_hold_flood = |part: &Part| {
@@ -233,13 +269,13 @@ pub(super) fn exclude_baseline(
     let mut finished = Vec::new();
     let mut exclusion_count = 0;
     while let Some(part) = pending.pop_front() {
-        let exclude_single_port = || {
-            let (field, port) = (part.samples.len() <= 8 && is_rejected(&part))
-                .then(|| part.find_shared_value(&part.samples, &[RangeField::DstPort], true))??;
-            Some(part.split_range(field, ValueRange::exact(port)).0)
-        };
-        let remaining = (exclusion_count < MAX_EXCLUSION_COUNT)
-            .then(|| part.exclude_once().or_else(exclude_single_port));
+        let remaining = (exclusion_count < MAX_EXCLUSION_COUNT).then(|| {
+            let established = baseline.select_established(&part.samples);
+            part.exclude_once(
+                &established,
+                established.is_empty() || is_acceptable(&part.region, &established),
+            )
+        });
         if let Some(parts) = remaining.flatten() {
             exclusion_count += 1;
             pending.extend(parts.into_iter().filter(may_hold_flood));

@@ -3,7 +3,9 @@
 use flooddrop_core::{PacketHeader, ValueRange};
 
 use super::{BaselineSample, count_distinct};
-use crate::region::{BitPattern, MaskField, RangeField, Region, extend_range, get_width};
+use crate::region::{
+    BitPattern, Dimension, MaskField, RangeField, Region, extend_range, get_width,
+};
 
 /// A range of `n` values is extended by this many `n`ths of its width on each side. The true end
 /// of a uniform range lies beyond that with a probability of about e^-8.
@@ -47,6 +49,34 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
         2..10 => region.with_shorter_source(2),
         _ => region,
     }
+}
+
+/// Returns the region for `part`, which was split from `parent` in `split_dimension`. A small part
+/// takes the conditions of `parent_region` in each field where it does not differ from the parent.
+pub(super) fn inherit_conditions(
+    part: &[&PacketHeader],
+    split_dimension: Dimension,
+    parent: &[&PacketHeader],
+    parent_region: &Region,
+) -> Region {
+    let (hull, region) = (Region::from_headers(part), extrapolate_region(part));
+    let is_like_parent = |dimension: &Dimension| {
+        let inside_count = parent
+            .iter()
+            .filter(|header| hull.contains_value(*dimension, header))
+            .count();
+        // The log-odds against a random subset of the parent having so narrow a hull.
+        part.len().saturating_sub(2) as f64 * (parent.len() as f64 / inside_count as f64).ln() < 6.0
+    };
+    Dimension::iter_all()
+        .filter(|dimension| {
+            part.len() * 4 < parent.len() * 3
+                && ![split_dimension, Dimension::DESTINATION].contains(dimension)
+        })
+        .filter(is_like_parent)
+        .fold(region, |region, dimension| {
+            region.with_condition_of(parent_region, dimension)
+        })
 }
 
 /// Extends `hull` toward `target`, one field at a time, without including more of `samples`.

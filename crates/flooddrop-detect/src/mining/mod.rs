@@ -4,6 +4,7 @@
 //! becomes a rule. It may therefore use floating point, and data that only this server has.
 
 mod baseline_view;
+mod clustering;
 mod consolidation;
 mod contrast;
 mod covering;
@@ -41,12 +42,17 @@ pub(crate) struct MiningInput<'a> {
     /// The anomalous headers. Each group is compared with the baseline separately, so that a large
     /// group of mostly ordinary headers does not hide a small one.
     pub(crate) header_groups: Vec<Vec<&'a PacketHeader>>,
+    /// Headers that new rules cover. A flood's remainder is mined together with them, which gives
+    /// one better rule in place of many that each rest on a few headers.
+    pub(crate) covered_headers: Vec<&'a PacketHeader>,
     /// A sample of all traffic that the site currently passes.
     pub(crate) site_traffic: Vec<WeightedHeader<'a>>,
     /// The miner's own samples of that traffic.
     pub(crate) local_traffic: Vec<WeightedHeader<'a>>,
     pub(crate) baseline: BaselineView<'a>,
     pub(crate) is_protected: &'a dyn Fn(&Prefix) -> bool,
+    /// Returns the victim of the mitigated attack that covers a destination.
+    pub(crate) find_victim: &'a dyn Fn(&Prefix) -> Option<Prefix>,
 }
 
 /// Returns candidates for the headers that are unlike the baseline.
@@ -73,7 +79,7 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     );
     exempt_bulk_transfers(&mut labels, &input.baseline);
 
-    let mut covering = Covering::new(&input.baseline, &labels.ordinary, input.is_protected);
+    let mut covering = Covering::new(input, &input.baseline, &labels.ordinary);
     covering.cover_headers(&labels.unusual, Comparison::Site);
     covering.cover_headers(&evident, Comparison::Destination);
     covering.into_candidates()

@@ -55,7 +55,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             && header.protocol == protocol::UDP
             && fragmented.iter().any(|flood| is_victim(flood, header))
     }));
-    let mut covering = Covering::new(&bystanders, &[], input.is_protected);
+    let mut covering = Covering::new(input, &bystanders, &[]);
     covering.cover_headers(&headers, Comparison::NoBaseline);
     covering.into_candidates()
 }
@@ -69,7 +69,7 @@ fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
     let baseline = &input.baseline;
     let mut samples = select_samples(&baseline.samples, is_in_flood);
     samples.retain(|sample| sample.remote_weight.is_none());
-    let early_total = baseline.totals.count_oldest(baseline.find_onset(&samples));
+    let early_total = baseline.totals.count_segments(baseline.find_established(&samples));
     let early_count = baseline.select_established(&samples).len();
     let current_count = input
         .local_traffic

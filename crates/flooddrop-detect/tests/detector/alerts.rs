@@ -10,13 +10,27 @@ fn flood_is_one_attack_that_starts_and_ends() {
     let mut site = TestSite::with_web_baseline(4, Policy::default());
     site.add_flow(4e6, SYN_FLOOD);
     site.run_for(2000);
-    assert_eq!(site.detectors[0].list_attacks(), site.detectors[3].list_attacks());
+    assert_eq!(
+        site.detectors[0].list_attacks(),
+        site.detectors[3].list_attacks()
+    );
     site.flows.pop();
     site.run_for(4000);
     let events = site.list_attack_events();
-    let steps: Vec<_> = events.iter().map(|event| (event.kind, event.attack.status)).filter(|(kind, _)| *kind != AttackEventKind::Updated).collect();
-    assert_eq!(steps, [AttackEventKind::Started, AttackEventKind::Ended].map(|kind| (kind, AttackStatus::Mitigated)));
-    assert!((3_500_000..5_000_000).contains(&events.last().unwrap().attack.peak_pps), "{events:#?}");
+    let steps: Vec<_> = events
+        .iter()
+        .map(|event| (event.kind, event.attack.status))
+        .filter(|(kind, _)| *kind != AttackEventKind::Updated)
+        .collect();
+    assert_eq!(
+        steps,
+        [AttackEventKind::Started, AttackEventKind::Ended]
+            .map(|kind| (kind, AttackStatus::Mitigated))
+    );
+    assert!(
+        (3_500_000..5_000_000).contains(&events.last().unwrap().attack.peak_pps),
+        "{events:#?}"
+    );
 }
 
 #[test]
@@ -25,16 +39,36 @@ fn inseparable_excess_is_alerted_and_limited_only_at_overload() {
     site.add_flow(3e6, &override_fields(WEB, "dst_addr = '198.18.0.0'"));
     site.run_for(3000);
     let attacks = site.detectors[0].list_attacks();
-    let alerts: Vec<_> = attacks.iter().map(|attack| (attack.victim.to_string(), attack.status)).collect();
-    assert_eq!(alerts, [("198.18.0.0".to_owned(), AttackStatus::Unmitigated)]);
+    let alerts: Vec<_> = attacks
+        .iter()
+        .map(|attack| (attack.victim.to_string(), attack.status))
+        .collect();
+    assert_eq!(
+        alerts,
+        [("198.18.0.0".to_owned(), AttackStatus::Unmitigated)]
+    );
     assert!(site.table.rules.is_empty());
 
     site.flows[1].pps = 18e6;
     site.run_for(3000);
-    let [rule] = &site.table.rules[..] else { panic!("expected one rule: {:#?}", site.table.rules) };
-    assert!(matches!(rule.action, Action::RateLimit { pps: 3_800_000..4_400_000 }), "{rule:?}");
+    let [rule] = &site.table.rules[..] else {
+        panic!("expected one rule: {:#?}", site.table.rules)
+    };
+    assert!(
+        matches!(
+            rule.action,
+            Action::RateLimit {
+                pps: 3_800_000..4_400_000
+            }
+        ),
+        "{rule:?}"
+    );
     assert_eq!(rule.matcher.to_string(), "dst_addr=198.18.0.0");
-    assert!(site.decisions.iter().any(|decision| decision.renewals == [rule.id]));
+    assert!(
+        site.decisions
+            .iter()
+            .any(|decision| decision.renewals == [rule.id])
+    );
 }
 
 #[test]
@@ -42,5 +76,9 @@ fn traffic_that_moves_between_servers_is_no_excess() {
     let mut site = TestSite::with_web_baseline(12, Policy::default());
     site.detectors.truncate(6);
     site.run_for(4000);
-    assert!(site.list_attack_events().is_empty(), "{:#?}", site.list_attack_events());
+    assert!(
+        site.list_attack_events().is_empty(),
+        "{:#?}",
+        site.list_attack_events()
+    );
 }

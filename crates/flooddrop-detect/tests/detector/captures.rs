@@ -10,11 +10,27 @@ use flooddrop_traffic::capture::read_capture;
 fn read_captures(subdirectory: &str) -> Vec<(PathBuf, Vec<PacketHeader>)> {
     let directory = Path::new(&std::env::var("FLOODDROP_CAPTURES").unwrap()).join(subdirectory);
     let dst_addr = PacketHeader::new("198.18.0.1".parse().unwrap(), 0).dst_addr;
-    let mut paths: Vec<_> = directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut paths: Vec<_> = directory
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     paths.sort();
     let read_headers = |path: PathBuf| {
-        let headers = read_capture(&path).unwrap().packets.into_iter().map(|packet| PacketHeader { dst_addr, ..packet.header });
-        (path, headers.filter(|header| header.family() == Family::V4).collect())
+        let headers = read_capture(&path)
+            .unwrap()
+            .packets
+            .into_iter()
+            .map(|packet| PacketHeader {
+                dst_addr,
+                ..packet.header
+            });
+        (
+            path,
+            headers
+                .filter(|header| header.family() == Family::V4)
+                .collect(),
+        )
     };
     paths.into_iter().map(read_headers).collect()
 }
@@ -22,15 +38,29 @@ fn read_captures(subdirectory: &str) -> Vec<(PathBuf, Vec<PacketHeader>)> {
 #[test]
 #[ignore = "needs FLOODDROP_CAPTURES"]
 fn analysis_of_flood_captures_meets_the_targets() {
-    let baseline: Vec<_> = read_captures("benign").into_iter().flat_map(|(_, headers)| headers).collect();
+    let baseline: Vec<_> = read_captures("benign")
+        .into_iter()
+        .flat_map(|(_, headers)| headers)
+        .collect();
     let mut failures = Vec::new();
     for (path, headers) in read_captures("floods") {
         let analysis = analyze(&headers, Some(&baseline));
-        println!("{} {}/{} {}", path.display(), analysis.matched_count, headers.len(), analysis.baseline_matched_count);
+        println!(
+            "{} {}/{} {}",
+            path.display(),
+            analysis.matched_count,
+            headers.len(),
+            analysis.baseline_matched_count
+        );
         for rule in &analysis.rules {
-            println!("  {} {} {}", rule.matched_count, rule.baseline_matched_count, rule.matcher);
+            println!(
+                "  {} {} {}",
+                rule.matched_count, rule.baseline_matched_count, rule.matcher
+            );
         }
-        if analysis.matched_count * 100 < headers.len() * 95 || analysis.baseline_matched_count * 1000 > baseline.len() {
+        if analysis.matched_count * 100 < headers.len() * 95
+            || analysis.baseline_matched_count * 1000 > baseline.len()
+        {
             failures.push(path);
         }
     }

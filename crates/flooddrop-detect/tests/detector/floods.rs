@@ -20,8 +20,14 @@ fn syn_flood_is_dropped_within_250_ms_by_one_rule_with_evidence() {
     let rule = &site.table.rules[0];
     let evidence = rule.evidence.as_ref().unwrap();
     assert_eq!(evidence.victim, rule.matcher.dst_addr);
-    assert!((500_000..900_000).contains(&evidence.baseline_pps), "{evidence:?}");
-    assert!((2_000_000..7_500_000).contains(&evidence.rate_pps), "{evidence:?}");
+    assert!(
+        (500_000..900_000).contains(&evidence.baseline_pps),
+        "{evidence:?}"
+    );
+    assert!(
+        (2_000_000..7_500_000).contains(&evidence.rate_pps),
+        "{evidence:?}"
+    );
     assert!(evidence.baseline_sample_count > 40_000, "{evidence:?}");
     assert!(rule.matcher.matches(&evidence.example_headers[0]));
 }
@@ -49,7 +55,8 @@ fn flood_that_differs_in_one_field_is_dropped() {
 fn rules_exclude_small_flows_that_most_servers_have_never_sampled() {
     let mut site = TestSite::new(24);
     site.add_flow(6e6, WEB);
-    let small_flows = ["dst_port = 5060", "dst_port = 27015", "src_port = 4500"].map(|port| override_fields(RANDOM_UDP, port));
+    let small_flows = ["dst_port = 5060", "dst_port = 27015", "src_port = 4500"]
+        .map(|port| override_fields(RANDOM_UDP, port));
     for fields in &small_flows {
         site.add_flow(2000.0, fields);
     }
@@ -82,7 +89,10 @@ fn slow_ramp_does_not_become_the_baseline() {
 fn flood_at_start_up_needs_protocol_evidence() {
     let mut site = TestSite::new(6);
     site.add_flow(6e6, WEB);
-    let reflection = override_fields(RANDOM_UDP, &format!("dst_addr = '2001:db8::1'; {NTP_REFLECTION}"));
+    let reflection = override_fields(
+        RANDOM_UDP,
+        &format!("dst_addr = '2001:db8::1'; {NTP_REFLECTION}"),
+    );
     let video = override_fields(RANDOM_UDP, "dst_port = 443; length = 1350");
     for fields in [SYN_FLOOD, &reflection, &video] {
         site.add_flow(2e6, fields);
@@ -100,8 +110,15 @@ fn batched_samples_with_mixed_sampling_rates_are_weighted() {
         let mut site = TestSite::new(4);
         site.batch_interval_ms = batch_interval_ms;
         let flood = override_fields(RANDOM_UDP, "dst_port = 7777");
-        let below_threshold = override_fields(RANDOM_UDP, &format!("dst_addr = '198.19.0.1'; {NTP_REFLECTION}"));
-        for (pps, fields, sampling_rate, duration_ms) in [(1e6, WEB, 1000, 5000), (4e5, &below_threshold, 100, 3000), (1.5e6, &flood, 10_000, 3000)] {
+        let below_threshold = override_fields(
+            RANDOM_UDP,
+            &format!("dst_addr = '198.19.0.1'; {NTP_REFLECTION}"),
+        );
+        for (pps, fields, sampling_rate, duration_ms) in [
+            (1e6, WEB, 1000, 5000),
+            (4e5, &below_threshold, 100, 3000),
+            (1.5e6, &flood, 10_000, 3000),
+        ] {
             site.assert_no_drop_rule();
             let flow = site.add_flow(pps, fields);
             (flow.server, flow.sampling_rate) = (Some(2), sampling_rate);
@@ -122,18 +139,38 @@ fn few_samples_with_a_huge_sampling_rate_create_no_rule() {
 
 #[test]
 fn prefix_and_bit_thresholds_apply() {
-    let build_override = |prefix: &str, threshold_pps, threshold_bps| PrefixOverride { prefix: prefix.parse().unwrap(), threshold_pps, threshold_bps, mode: None };
+    let build_override = |prefix: &str, threshold_pps, threshold_bps| PrefixOverride {
+        prefix: prefix.parse().unwrap(),
+        threshold_pps,
+        threshold_bps,
+        mode: None,
+    };
     let prefix_overrides = vec![
         build_override("198.19.1.0/24", Some(100_000), None),
         build_override("198.19.2.0/24", Some(10_000_000), None),
         build_override("198.19.3.0/24", None, Some(1_000_000_000)),
     ];
-    for (address, pps, is_flood) in [("198.19.1.1", 2e5, true), ("198.19.2.1", 3e6, false), ("198.19.3.1", 3e5, true), ("203.0.113.1", 3e6, false)] {
-        let mut site = TestSite::with_web_baseline(2, Policy { prefix_overrides: prefix_overrides.clone(), ..Policy::default() });
+    for (address, pps, is_flood) in [
+        ("198.19.1.1", 2e5, true),
+        ("198.19.2.1", 3e6, false),
+        ("198.19.3.1", 3e5, true),
+        ("203.0.113.1", 3e6, false),
+    ] {
+        let mut site = TestSite::with_web_baseline(
+            2,
+            Policy {
+                prefix_overrides: prefix_overrides.clone(),
+                ..Policy::default()
+            },
+        );
         let fields = override_fields(RANDOM_UDP, &format!("dst_addr = '{address}'"));
         site.add_flow(pps, &fields);
         site.run_for(3000);
-        if is_flood { site.assert_dropped(&fields) } else { site.assert_no_drop_rule() }
+        if is_flood {
+            site.assert_dropped(&fields)
+        } else {
+            site.assert_no_drop_rule()
+        }
     }
 }
 
@@ -146,7 +183,13 @@ fn rule_is_renewed_until_the_excess_is_below_half_the_threshold() {
         site.run_for(1000);
         site.decisions.clear();
         site.run_for(1000);
-        assert_eq!(site.decisions.iter().any(|decision| !decision.renewals.is_empty()), expects_renewal, "{pps} pps");
+        assert_eq!(
+            site.decisions
+                .iter()
+                .any(|decision| !decision.renewals.is_empty()),
+            expects_renewal,
+            "{pps} pps"
+        );
     }
 }
 
@@ -154,7 +197,8 @@ fn rule_is_renewed_until_the_excess_is_below_half_the_threshold() {
 fn full_log_leads_to_a_wider_rule_that_covers_the_others() {
     let mut site = TestSite::with_web_baseline(3, Policy::default());
     for index in 1..=4 {
-        let difference = format!("dst_addr = '198.18.{index}.1'; src_port = {index}000; length = {index}00");
+        let difference =
+            format!("dst_addr = '198.18.{index}.1'; src_port = {index}000; length = {index}00");
         site.add_flow(2e6, &override_fields(RANDOM_UDP, &difference));
     }
     site.run_for(1000);
@@ -163,7 +207,12 @@ fn full_log_leads_to_a_wider_rule_that_covers_the_others() {
     site.table.is_log_full = true;
     site.run_for(400);
     let matches = site.list_drop_matches();
-    assert!(matches[..narrow_count].iter().all(|narrow| matches[narrow_count].covers(narrow)), "{matches:#?}");
+    assert!(
+        matches[..narrow_count]
+            .iter()
+            .all(|narrow| matches[narrow_count].covers(narrow)),
+        "{matches:#?}"
+    );
     site.assert_passed(WEB);
 }
 
@@ -173,8 +222,15 @@ fn imported_baseline_detects_a_flood_without_protocol_evidence() {
     let bytes = original.detectors[0].export_baseline(original.now);
     let mut site = TestSite::new(1);
     let detector = &mut site.detectors[0];
-    assert_eq!(detector.import_baseline(site.now, &[9]), Err(BaselineError::UnsupportedVersion(9)));
-    assert!(detector.import_baseline(site.now, &bytes[..bytes.len() / 2]).is_err());
+    assert_eq!(
+        detector.import_baseline(site.now, &[9]),
+        Err(BaselineError::UnsupportedVersion(9))
+    );
+    assert!(
+        detector
+            .import_baseline(site.now, &bytes[..bytes.len() / 2])
+            .is_err()
+    );
     assert!(!detector.has_baseline());
     detector.import_baseline(site.now, &bytes).unwrap();
     assert!(detector.has_baseline());
@@ -188,7 +244,13 @@ fn imported_baseline_detects_a_flood_without_protocol_evidence() {
 fn match_estimate_gives_the_recent_rate() {
     let site = TestSite::with_web_baseline(1, Policy::default());
     let estimate = site.detectors[0].estimate_match(site.now, &"dst_port=80".parse().unwrap());
-    assert!((70_000..130_000).contains(&estimate.matched_pps), "{estimate:?}");
-    assert!((900_000..1_100_000).contains(&estimate.total_pps), "{estimate:?}");
+    assert!(
+        (70_000..130_000).contains(&estimate.matched_pps),
+        "{estimate:?}"
+    );
+    assert!(
+        (900_000..1_100_000).contains(&estimate.total_pps),
+        "{estimate:?}"
+    );
     assert_eq!(estimate.example_headers[0].dst_port, 80);
 }

@@ -7,22 +7,40 @@ use crate::site::{RANDOM_UDP, TestSite, WEB, override_fields};
 
 /// Installs another site's rule, and returns the number of servers that hold it at once.
 fn install_foreign_rule(site: &mut TestSite, matcher: &str) -> usize {
-    let evidence = Evidence { baseline_sample_count: 100_000, ..Evidence::default() };
-    let rule = NewRule { matcher: matcher.parse().unwrap(), action: Action::Drop, evidence };
+    let evidence = Evidence {
+        baseline_sample_count: 100_000,
+        ..Evidence::default()
+    };
+    let rule = NewRule {
+        matcher: matcher.parse().unwrap(),
+        action: Action::Drop,
+        evidence,
+    };
     site.install_rule(RuleId::Global, SiteId(1), rule)
 }
 
-fn is_held(site: &TestSite) -> bool {
-    site.decisions.iter().flat_map(|decision| &decision.holds).next_back().is_some_and(|hold| hold.is_held)
+/// Returns the number of servers that hold the first rule.
+fn count_holds(site: &mut TestSite) -> usize {
+    let holds = site
+        .detectors
+        .iter_mut()
+        .map(|detector| detector.handle_rule_added(site.now, &site.table.rules[0]));
+    holds.filter(|is_held| *is_held).count()
 }
 
 #[test]
 fn rule_that_matches_a_large_flow_is_held_before_it_drops_anything() {
     let mut site = TestSite::with_web_baseline(6, Policy::default());
-    assert_eq!(install_foreign_rule(&mut site, "dst_addr=198.18.0.0 protocol=tcp dst_port=80"), 6);
+    assert_eq!(
+        install_foreign_rule(&mut site, "dst_addr=198.18.0.0 protocol=tcp dst_port=80"),
+        6
+    );
     site.run_for(5000);
-    assert!(is_held(&site));
-    assert_eq!(site.detectors[5].list_attacks()[0].status, AttackStatus::RuleHeld);
+    assert_eq!(count_holds(&mut site), 6);
+    assert_eq!(
+        site.detectors[5].list_attacks()[0].status,
+        AttackStatus::RuleHeld
+    );
 }
 
 #[test]
@@ -31,18 +49,23 @@ fn rule_that_matches_a_small_flow_is_held_everywhere_after_one_round() {
     site.add_flow(6e6, WEB);
     site.add_flow(2000.0, &override_fields(RANDOM_UDP, "dst_port = 5060"));
     site.run_for(8000);
-    assert!((1..24).contains(&install_foreign_rule(&mut site, "dst_addr=198.18.0.1 protocol=udp")));
+    assert!((1..24).contains(&install_foreign_rule(
+        &mut site,
+        "dst_addr=198.18.0.1 protocol=udp"
+    )));
     site.run_for(20);
-    let rule = site.table.rules[0].clone();
-    assert!(site.detectors.iter_mut().all(|detector| detector.handle_rule_added(site.now, &rule)));
+    assert_eq!(count_holds(&mut site), 24);
 }
 
 #[test]
 fn rule_with_collateral_within_the_limits_is_enforced() {
     let mut site = TestSite::with_web_baseline(12, Policy::default());
-    install_foreign_rule(&mut site, "dst_addr=198.18.0.0 protocol=tcp src_addr=11.0.0.0/9");
+    install_foreign_rule(
+        &mut site,
+        "dst_addr=198.18.0.0 protocol=tcp src_addr=11.0.0.0/9",
+    );
     site.run_for(20);
-    assert!(!is_held(&site));
+    assert_eq!(count_holds(&mut site), 0);
 }
 
 #[test]
@@ -53,5 +76,5 @@ fn rule_is_enforced_where_its_flood_has_run_below_the_threshold() {
     site.assert_no_drop_rule();
     install_foreign_rule(&mut site, "dst_addr=198.18.0.1 protocol=udp");
     site.run_for(20);
-    assert!(!is_held(&site));
+    assert_eq!(count_holds(&mut site), 0);
 }

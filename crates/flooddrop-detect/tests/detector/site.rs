@@ -36,7 +36,10 @@ const EXTRA_ROUND_MS: u64 = 5;
 pub(crate) fn override_fields(fields: &str, overrides: &str) -> String {
     let mut table: toml::Table = fields.parse().unwrap();
     table.extend(overrides.replace(';', "\n").parse::<toml::Table>().unwrap());
-    let lines: Vec<_> = table.iter().map(|(key, value)| format!("{key} = {value}")).collect();
+    let lines: Vec<_> = table
+        .iter()
+        .map(|(key, value)| format!("{key} = {value}"))
+        .collect();
     lines.join("\n")
 }
 
@@ -102,10 +105,18 @@ impl TestSite {
 
     pub(crate) fn with_policy(server_count: u32, policy: Policy) -> Self {
         let seed = std::env::var("FLOODDROP_TEST_SEED").map_or(1, |text| text.parse().unwrap());
-        let protected_prefixes = ["198.18.0.0/15", "2001:db8::/32"].map(|text| text.parse().unwrap());
-        let policy = Policy { protected_prefixes: protected_prefixes.into(), ..policy };
+        let protected_prefixes =
+            ["198.18.0.0/15", "2001:db8::/32"].map(|text| text.parse().unwrap());
+        let policy = Policy {
+            protected_prefixes: protected_prefixes.into(),
+            ..policy
+        };
         let create_detector = |index| {
-            let mut detector = Detector::new(DetectorConfig { site: SiteId(0), server: ServerId(index), seed });
+            let mut detector = Detector::new(DetectorConfig {
+                site: SiteId(0),
+                server: ServerId(index),
+                seed,
+            });
             detector.set_policy(&policy);
             detector
         };
@@ -132,7 +143,13 @@ impl TestSite {
 
     pub(crate) fn add_flow(&mut self, pps: f64, fields: &str) -> &mut TestFlow {
         let generator = create_generator(fields, self.rng.random());
-        self.flows.push(TestFlow { generator, pps, sampling_rate: 1000, server: None, next_sample: 1.0 });
+        self.flows.push(TestFlow {
+            generator,
+            pps,
+            sampling_rate: 1000,
+            server: None,
+            next_sample: 1.0,
+        });
         self.flows.last_mut().unwrap()
     }
 
@@ -150,30 +167,69 @@ impl TestSite {
 
     fn deliver_samples(&mut self) {
         for flow in &mut self.flows {
-            flow.next_sample -= flow.pps / f64::from(flow.sampling_rate) * self.batch_interval_ms as f64 / 1e3;
+            flow.next_sample -=
+                flow.pps / f64::from(flow.sampling_rate) * self.batch_interval_ms as f64 / 1e3;
             while flow.next_sample < 0.0 {
                 flow.next_sample -= (1.0 - self.rng.random::<f64>()).ln();
                 let header = flow.generator.draw_header();
-                let rule = self.table.rules.iter().find(|rule| rule.matcher.matches(&header)).map(|rule| rule.id);
-                let verdict = if rule.is_some() { Verdict::Drop } else { Verdict::Pass };
-                let server = flow.server.unwrap_or_else(|| self.rng.random_range(0..self.detectors.len()));
-                self.detectors[server].add_sample(self.now, &Sample { header, weight: flow.sampling_rate, rule, verdict });
+                let rule = self
+                    .table
+                    .rules
+                    .iter()
+                    .find(|rule| rule.matcher.matches(&header))
+                    .map(|rule| rule.id);
+                let verdict = if rule.is_some() {
+                    Verdict::Drop
+                } else {
+                    Verdict::Pass
+                };
+                let server = flow
+                    .server
+                    .unwrap_or_else(|| self.rng.random_range(0..self.detectors.len()));
+                self.detectors[server].add_sample(
+                    self.now,
+                    &Sample {
+                        header,
+                        weight: flow.sampling_rate,
+                        rule,
+                        verdict,
+                    },
+                );
             }
         }
     }
 
     fn run_round(&mut self) {
         let (now, round) = (self.now, self.rounds.len() as u64);
-        let contributions: Vec<_> = self.detectors.iter_mut().map(|detector| detector.build_summary(now, round)).collect();
+        let contributions: Vec<_> = self
+            .detectors
+            .iter_mut()
+            .map(|detector| detector.build_summary(now, round))
+            .collect();
         let merged = merge_summaries(&contributions);
         self.rounds.push(contributions);
-        let decisions: Vec<_> = self.detectors.iter_mut().map(|detector| detector.handle_merged(now, round, &merged, &self.table)).collect();
+        let decisions: Vec<_> = self
+            .detectors
+            .iter_mut()
+            .map(|detector| detector.handle_merged(now, round, &merged, &self.table))
+            .collect();
         for decision in &decisions {
-            assert_eq!(decision.new_rules, decisions[0].new_rules, "servers disagree in round {round}");
-            assert_eq!(decision.renewals, decisions[0].renewals, "servers disagree in round {round}");
+            assert_eq!(
+                decision.new_rules, decisions[0].new_rules,
+                "servers disagree in round {round}"
+            );
+            assert_eq!(
+                decision.renewals, decisions[0].renewals,
+                "servers disagree in round {round}"
+            );
         }
         let is_urgent = decisions.iter().any(|decision| decision.start_next_round);
-        self.next_round_ms = now.as_millis() + if is_urgent { EXTRA_ROUND_MS } else { ROUND_INTERVAL_MS };
+        self.next_round_ms = now.as_millis()
+            + if is_urgent {
+                EXTRA_ROUND_MS
+            } else {
+                ROUND_INTERVAL_MS
+            };
         for new_rule in &decisions[0].new_rules {
             self.install_rule(RuleId::Local, SiteId(0), new_rule.clone());
         }
@@ -181,7 +237,12 @@ impl TestSite {
     }
 
     /// Installs a rule of `site`, and returns the number of servers that hold it at once.
-    pub(crate) fn install_rule(&mut self, create_id: fn(u64) -> RuleId, site: SiteId, new_rule: NewRule) -> usize {
+    pub(crate) fn install_rule(
+        &mut self,
+        create_id: fn(u64) -> RuleId,
+        site: SiteId,
+        new_rule: NewRule,
+    ) -> usize {
         let rule = Rule {
             id: create_id(self.table.rules.len() as u64),
             version: 1,
@@ -190,10 +251,16 @@ impl TestSite {
             matcher: new_rule.matcher,
             created_at_unix_ms: self.now.as_millis(),
             expires_at_unix_ms: None,
-            author: Author { site, ..Author::default() },
+            author: Author {
+                site,
+                ..Author::default()
+            },
             evidence: Some(new_rule.evidence.into()),
         };
-        let holds = self.detectors.iter_mut().map(|detector| detector.handle_rule_added(self.now, &rule));
+        let holds = self
+            .detectors
+            .iter_mut()
+            .map(|detector| detector.handle_rule_added(self.now, &rule));
         let hold_count = holds.filter(|is_held| *is_held).count();
         if hold_count > 0 {
             self.next_round_ms = self.now.as_millis() + EXTRA_ROUND_MS;
@@ -203,30 +270,50 @@ impl TestSite {
     }
 
     pub(crate) fn list_drop_matches(&self) -> Vec<&Match> {
-        let drop_rules = self.table.rules.iter().filter(|rule| rule.action == Action::Drop);
+        let drop_rules = self
+            .table
+            .rules
+            .iter()
+            .filter(|rule| rule.action == Action::Drop);
         drop_rules.map(|rule| &rule.matcher).collect()
     }
 
     pub(crate) fn list_attack_events(&self) -> Vec<&AttackEvent> {
-        self.decisions.iter().flat_map(|decision| &decision.attack_events).collect()
+        self.decisions
+            .iter()
+            .flat_map(|decision| &decision.attack_events)
+            .collect()
     }
 
     fn measure_dropped_fraction(&self, fields: &str) -> f64 {
         let matches = self.list_drop_matches();
-        let is_dropped = |header: &PacketHeader| matches.iter().any(|matcher| matcher.matches(header));
-        create_generator(fields, u64::MAX).take(10_000).filter(is_dropped).count() as f64 / 1e4
+        let is_dropped =
+            |header: &PacketHeader| matches.iter().any(|matcher| matcher.matches(header));
+        create_generator(fields, u64::MAX)
+            .take(10_000)
+            .filter(is_dropped)
+            .count() as f64
+            / 1e4
     }
 
     #[track_caller]
     pub(crate) fn assert_dropped(&self, fields: &str) {
         let fraction = self.measure_dropped_fraction(fields);
-        assert!(fraction >= 0.99, "only {fraction} of\n{fields}\nis dropped by {:#?}", self.list_drop_matches());
+        assert!(
+            fraction >= 0.99,
+            "only {fraction} of\n{fields}\nis dropped by {:#?}",
+            self.list_drop_matches()
+        );
     }
 
     #[track_caller]
     pub(crate) fn assert_passed(&self, fields: &str) {
         let fraction = self.measure_dropped_fraction(fields);
-        assert!(fraction <= 0.01, "{fraction} of\n{fields}\nis dropped by {:#?}", self.list_drop_matches());
+        assert!(
+            fraction <= 0.01,
+            "{fraction} of\n{fields}\nis dropped by {:#?}",
+            self.list_drop_matches()
+        );
     }
 
     #[track_caller]

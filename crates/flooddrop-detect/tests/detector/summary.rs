@@ -51,8 +51,15 @@ fn summary_fits_one_datagram_when_idle_and_once_a_flood_is_dropped() {
         site.run_for(1500);
         site.rounds.clear();
         site.run_for(2000);
-        let sizes: Vec<_> = site.rounds.iter().map(|round| encode_summary(&merge_summaries(round)).len()).collect();
-        assert!(sizes.iter().filter(|size| **size > 1200).count() <= sizes.len() / 20, "{sizes:?}");
+        let sizes: Vec<_> = site
+            .rounds
+            .iter()
+            .map(|round| encode_summary(&merge_summaries(round)).len())
+            .collect();
+        assert!(
+            sizes.iter().filter(|size| **size > 1200).count() <= sizes.len() / 20,
+            "{sizes:?}"
+        );
     }
 }
 
@@ -60,14 +67,22 @@ fn summary_fits_one_datagram_when_idle_and_once_a_flood_is_dropped() {
 fn corrupt_summaries_and_baselines_never_cause_a_panic() {
     let mut site = run_attack();
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut inputs: Vec<_> = site.rounds.iter().map(|round| encode_summary(&merge_summaries(round))).collect();
+    let mut inputs: Vec<_> = site
+        .rounds
+        .iter()
+        .map(|round| encode_summary(&merge_summaries(round)))
+        .collect();
     inputs.push(site.detectors[1].export_baseline(site.now));
     let mut decoded_count = 0;
     for round in 0..4000 {
         let mut bytes = inputs.choose(&mut rng).unwrap().clone();
         for _ in 0..rng.random_range(1..4) {
             // Most bytes are headers, so half of the changes go to the fields at the two ends.
-            let offset = if rng.random() { rng.random_range(0..bytes.len()) } else { (bytes.len() - 200 + rng.random_range(0..240)) % bytes.len() };
+            let offset = if rng.random() {
+                rng.random_range(0..bytes.len())
+            } else {
+                (bytes.len() - 200 + rng.random_range(0..240)) % bytes.len()
+            };
             if rng.random() {
                 bytes[offset] = rng.random();
             } else {
@@ -79,9 +94,16 @@ fn corrupt_summaries_and_baselines_never_cause_a_panic() {
         let _ = detector.import_baseline(site.now, &bytes);
         if let Ok(summary) = Summary::decode(&bytes) {
             decoded_count += 1;
-            let merged = merge_summaries(&[summary.clone(), summary, detector.build_summary(site.now, round)]);
+            let merged = merge_summaries(&[
+                summary.clone(),
+                summary,
+                detector.build_summary(site.now, round),
+            ]);
             detector.handle_merged(site.now, round, &merged, &site.table);
         }
     }
-    assert!(decoded_count > 400, "only {decoded_count} inputs reached the detector");
+    assert!(
+        decoded_count > 400,
+        "only {decoded_count} inputs reached the detector"
+    );
 }

@@ -8,7 +8,10 @@ use crate::site::{RANDOM_UDP, SYN_FLOOD, TestSite, WEB, override_fields};
 fn flash_crowd_gets_no_rule_at_a_busy_or_an_idle_address() {
     for address in ["198.18.0.0", "198.19.7.7"] {
         let mut site = TestSite::with_web_baseline(6, Policy::default());
-        site.add_flow(10e6, &override_fields(WEB, &format!("dst_addr = '{address}'")));
+        site.add_flow(
+            10e6,
+            &override_fields(WEB, &format!("dst_addr = '{address}'")),
+        );
         site.run_for(4000);
         site.assert_no_drop_rule();
     }
@@ -18,7 +21,10 @@ fn flash_crowd_gets_no_rule_at_a_busy_or_an_idle_address() {
 fn thousandfold_surge_of_a_small_service_gets_no_rule() {
     let mut site = TestSite::new(12);
     site.add_flow(3e6, WEB);
-    site.add_flow(3000.0, &override_fields(RANDOM_UDP, "dst_port = 27015; length = [80, '200-300']"));
+    site.add_flow(
+        3000.0,
+        &override_fields(RANDOM_UDP, "dst_port = 27015; length = [80, '200-300']"),
+    );
     site.run_for(8000);
     site.flows[1].pps = 3e6;
     site.run_for(5000);
@@ -37,7 +43,8 @@ fn bulk_transfer_gets_no_rule() {
 #[test]
 fn flood_during_a_flash_crowd_at_an_idle_address_is_dropped_alone() {
     let mut site = TestSite::with_web_baseline(6, Policy::default());
-    let [crowd, flood] = [WEB, SYN_FLOOD].map(|fields| override_fields(fields, "dst_addr = '198.19.7.7'"));
+    let [crowd, flood] =
+        [WEB, SYN_FLOOD].map(|fields| override_fields(fields, "dst_addr = '198.19.7.7'"));
     site.add_flow(10e6, &crowd);
     site.run_for(3000);
     site.add_flow(5e6, &flood);
@@ -55,5 +62,9 @@ fn baseline_outlasts_a_drain() {
     site.flows[0].pps = 4e6;
     site.run_for(3000);
     site.assert_no_drop_rule();
-    assert!(site.list_attack_events().is_empty(), "{:#?}", site.list_attack_events());
+    assert!(
+        site.list_attack_events().is_empty(),
+        "{:#?}",
+        site.list_attack_events()
+    );
 }
