@@ -175,8 +175,19 @@ pub(crate) fn hash_service(header: &PacketHeader) -> u8 {
         (port @ 0..1024, _) => 1024 + port,
         (_, port) => 2048 + (port >> 10),
     };
-    let key = u64::from_le_bytes([header.attributes, header.protocol, header.tcp_flags, (header.length > 300).into(), 0, 0, 0, 0]);
-    (key << 16 | u64::from(ports)).wrapping_mul(GOLDEN_RATIO).to_be_bytes()[0]
+    let key = u64::from_le_bytes([
+        header.attributes,
+        header.protocol,
+        header.tcp_flags,
+        (header.length > 300).into(),
+        0,
+        0,
+        0,
+        0,
+    ]);
+    (key << 16 | u64::from(ports))
+        .wrapping_mul(GOLDEN_RATIO)
+        .to_be_bytes()[0]
 }
 
 /// Returns each field exactly and in buckets, coarse combinations, and last the destination.

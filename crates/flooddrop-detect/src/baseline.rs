@@ -84,7 +84,7 @@ impl Thinner {
 pub(crate) struct History {
     /// The newest tier first. Each has its oldest sample first.
     tiers: [VecDeque<HistoryEntry>; TIERS.len()],
-thinners: [Thinner; TIERS.len()],
+    thinners: [Thinner; TIERS.len()],
 }
 
 impl History {
@@ -104,7 +104,9 @@ impl History {
             is_anomalous,
             time_ms,
         };
-        for ((tier, thinner), (capacity, thinning)) in self.tiers.iter_mut().zip(&mut self.thinners).zip(TIERS) {
+        for ((tier, thinner), (capacity, thinning)) in
+            self.tiers.iter_mut().zip(&mut self.thinners).zip(TIERS)
+        {
             if thinning > 1 && !thinner.admit_entry(&mut entry, thinning, rng) {
                 return;
             }

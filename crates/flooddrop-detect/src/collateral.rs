@@ -50,7 +50,9 @@ impl Collateral {
             self.sample_count.saturating_sub(1),
             self.sample_count,
         );
-        let get_share = |limit_ppm: u64| limit_ppm * LIMIT_USE_PERCENT * attack_percent.clamp(MIN_SHARE_PERCENT, 100) / 10_000;
+        let get_share = |limit_ppm: u64| {
+            limit_ppm * LIMIT_USE_PERCENT * attack_percent.clamp(MIN_SHARE_PERCENT, 100) / 10_000
+        };
         site_ppm <= get_share(SITE_LIMIT_PPM)
             && self.destination_ppm <= get_share(DESTINATION_LIMIT_PPM)
             && (self.sample_count <= 1
@@ -87,18 +89,39 @@ impl Collateral {
 pub(crate) struct CountedCandidate<'a> {
     pub(crate) candidate: &'a Candidate,
     pub(crate) counts: &'a CandidateTally,
-    pub(crate) tally: &'a Tally, site_rate: SiteRate, 
-/// The segments outside the episodes of the matches at the destination, and of those elsewhere.
-pub(crate) established: [SegmentSet; 2],}
+    pub(crate) tally: &'a Tally,
+    site_rate: SiteRate,
+    /// The segments outside the episodes of the matches at the destination, and of those elsewhere.
+    pub(crate) established: [SegmentSet; 2],
+}
 
 /// Pairs each candidate of `query` with its counts in `tally`.
-pub(crate) fn pair_counts<'a>(query: &'a Query, tally: &'a Tally, site_rate: SiteRate) -> Vec<CountedCandidate<'a>> {
+pub(crate) fn pair_counts<'a>(
+    query: &'a Query,
+    tally: &'a Tally,
+    site_rate: SiteRate,
+) -> Vec<CountedCandidate<'a>> {
     let start_up_count = count_start_up_segments(query.span_ms);
     let pair_candidate = |(candidate, counts): (_, &'a CandidateTally)| {
-        let established = [&counts.at_destination, &counts.elsewhere].map(|baseline| baseline.matched.find_established(&tally.baseline, start_up_count));
-        CountedCandidate { candidate, counts, tally, site_rate, established }
+        let established = [&counts.at_destination, &counts.elsewhere].map(|baseline| {
+            baseline
+                .matched
+                .find_established(&tally.baseline, start_up_count)
+        });
+        CountedCandidate {
+            candidate,
+            counts,
+            tally,
+            site_rate,
+            established,
+        }
     };
-    query.candidates.iter().zip(&tally.candidates).map(pair_candidate).collect()
+    query
+        .candidates
+        .iter()
+        .zip(&tally.candidates)
+        .map(pair_candidate)
+        .collect()
 }
 
 impl CountedCandidate<'_> {
@@ -123,8 +146,15 @@ impl CountedCandidate<'_> {
 
     fn summarize_baseline(&self, baseline: &BaselineTally, established: SegmentSet) -> Collateral {
         let totals = &self.tally.baseline;
-        let segments = if self.candidate.is_refined { established } else { SegmentSet::ALL };
-        let (matched, total) = (baseline.matched.sum_segments(segments), totals.sum_segments(segments));
+        let segments = if self.candidate.is_refined {
+            established
+        } else {
+            SegmentSet::ALL
+        };
+        let (matched, total) = (
+            baseline.matched.sum_segments(segments),
+            totals.sum_segments(segments),
+        );
         let destination_packets = scale_count(
             self.counts.destination_baseline.packets,
             total.packets,

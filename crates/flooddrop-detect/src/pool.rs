@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use flooddrop_core::{MonotonicTime, PacketHeader};
 
+use crate::collateral::CountedCandidate;
 use crate::header_sample::{Interest, SampledHeader};
 use crate::mining::BaselineSample;
 use crate::query::Counterexample;
-use crate::collateral::CountedCandidate;
 
 use crate::segments::SegmentSet;
 use crate::volume::Volume;
@@ -40,7 +40,8 @@ impl PooledHeader {
 struct PooledCounterexample {
     example: Counterexample,
     /// The fraction of the site's baseline that the header stands for.
-    baseline_share: f64, episodes: SegmentSet,
+    baseline_share: f64,
+    episodes: SegmentSet,
     time: MonotonicTime,
 }
 
@@ -54,9 +55,20 @@ pub(crate) struct HeaderPool {
 }
 
 impl HeaderPool {
-    pub(crate) fn add_header(&mut self, now: MonotonicTime, entry: &SampledHeader, is_covered: bool) {
-let (headers, capacity) = if is_covered { (&mut self.covered_headers, MAX_COVERED_HEADER_COUNT) } else { (&mut self.headers, MAX_HEADER_COUNT) };
-if headers.len() == capacity { headers.pop_front(); }
+    pub(crate) fn add_header(
+        &mut self,
+        now: MonotonicTime,
+        entry: &SampledHeader,
+        is_covered: bool,
+    ) {
+        let (headers, capacity) = if is_covered {
+            (&mut self.covered_headers, MAX_COVERED_HEADER_COUNT)
+        } else {
+            (&mut self.headers, MAX_HEADER_COUNT)
+        };
+        if headers.len() == capacity {
+            headers.pop_front();
+        }
         let SampledHeader {
             header,
             weight,
@@ -72,18 +84,42 @@ if headers.len() == capacity { headers.pop_front(); }
     }
 
     pub(crate) fn add_counterexamples(&mut self, now: MonotonicTime, counted: &CountedCandidate) {
-        let CountedCandidate { candidate, counts, tally, .. } = counted;
-        let (matching, elsewhere): (Vec<Counterexample>, Vec<_>) = counts.counterexamples.iter().partition(|example| {
-            candidate.matches.iter().any(|matcher| matcher.matches(&example.header))
-        });
-        
-        let groups = [(matching, &counts.at_destination), (elsewhere, &counts.elsewhere)];
-for ((examples, baseline), established) in groups.into_iter().zip(counted.established) {
-let share = baseline.matched.count_segments(established) as f64 / tally.baseline.count_segments(established).max(1) as f64;
-let established_count = examples.iter().filter(|example| established.contains(example.segment)).count();
-let (baseline_share, episodes) = (share / established_count.max(1) as f64, established.to_complement());
+        let CountedCandidate {
+            candidate,
+            counts,
+            tally,
+            ..
+        } = counted;
+        let (matching, elsewhere): (Vec<Counterexample>, Vec<_>) =
+            counts.counterexamples.iter().partition(|example| {
+                candidate
+                    .matches
+                    .iter()
+                    .any(|matcher| matcher.matches(&example.header))
+            });
+
+        let groups = [
+            (matching, &counts.at_destination),
+            (elsewhere, &counts.elsewhere),
+        ];
+        for ((examples, baseline), established) in groups.into_iter().zip(counted.established) {
+            let share = baseline.matched.count_segments(established) as f64
+                / tally.baseline.count_segments(established).max(1) as f64;
+            let established_count = examples
+                .iter()
+                .filter(|example| established.contains(example.segment))
+                .count();
+            let (baseline_share, episodes) = (
+                share / established_count.max(1) as f64,
+                established.to_complement(),
+            );
             for example in examples {
-                self.add_counterexample(PooledCounterexample { example, baseline_share, episodes, time: now });
+                self.add_counterexample(PooledCounterexample {
+                    example,
+                    baseline_share,
+                    episodes,
+                    time: now,
+                });
             }
         }
     }
@@ -156,7 +192,8 @@ let (baseline_share, episodes) = (share / established_count.max(1) as f64, estab
             .iter()
             .map(move |pooled| BaselineSample {
                 header: &pooled.example.header,
-                segment: pooled.example.segment, episodes: pooled.episodes,
+                segment: pooled.example.segment,
+                episodes: pooled.episodes,
                 remote_weight: Some(pooled.baseline_share * history_length as f64),
             })
     }

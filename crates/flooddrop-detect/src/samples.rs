@@ -50,9 +50,9 @@ pub(crate) struct LocalSamples {
     passed: (Volume, MonotonicTime),
     passed_pps: u64,
     /// The latest drop rules that are enforced, with their installation times, oldest first.
-latest_rules: VecDeque<(RuleId, Region, MonotonicTime)>,
-/// The rules whose matches are still in the history, and when to remove them.
-pending_removals: Vec<(RuleId, Region, MonotonicTime)>,
+    latest_rules: VecDeque<(RuleId, Region, MonotonicTime)>,
+    /// The rules whose matches are still in the history, and when to remove them.
+    pending_removals: Vec<(RuleId, Region, MonotonicTime)>,
 }
 
 impl LocalSamples {
@@ -69,7 +69,8 @@ impl LocalSamples {
             anomaly_admission_time: MonotonicTime::ZERO,
             passed: Default::default(),
             passed_pps: 0,
-            latest_rules: VecDeque::new(), pending_removals: Vec::new(),
+            latest_rules: VecDeque::new(),
+            pending_removals: Vec::new(),
         }
     }
 
@@ -127,29 +128,45 @@ impl LocalSamples {
     /// Returns whether a rule that was installed a moment ago matches `header`.
     #[inline]
     pub(crate) fn is_newly_dropped(&self, now: MonotonicTime, header: &PacketHeader) -> bool {
-        let mut newest = self.latest_rules.iter().rev()
+        let mut newest = self
+            .latest_rules
+            .iter()
+            .rev()
             .take_while(|(_, _, time)| now - *time < IN_FLIGHT_DURATION);
         newest.any(|(_, region, _)| region.contains(header))
     }
 
     /// Returns whether one of the latest drop rules matches `header`. A peer that has yet to
     /// receive such a rule still shares its flood's headers.
-    pub(crate) fn is_covered(&self, header: &PacketHeader) -> bool { self.latest_rules.iter().any(|(_, region, _)| region.contains(header)) }
+    pub(crate) fn is_covered(&self, header: &PacketHeader) -> bool {
+        self.latest_rules
+            .iter()
+            .any(|(_, region, _)| region.contains(header))
+    }
 
     /// Takes note of a new automatic drop rule.
     pub(crate) fn record_rule(&mut self, now: MonotonicTime, id: RuleId, region: Region) {
         self.recent.mark_dropped(&region);
-        if self.latest_rules.len() == MAX_LATEST_RULE_COUNT { self.latest_rules.pop_front(); }
-self.latest_rules.push_back((id, region, now));
-let removal_time = if id.is_local() { now } else { now + HISTORY_REMOVAL_DELAY };
-self.pending_removals.push((id, region, removal_time)); }
+        if self.latest_rules.len() == MAX_LATEST_RULE_COUNT {
+            self.latest_rules.pop_front();
+        }
+        self.latest_rules.push_back((id, region, now));
+        let removal_time = if id.is_local() {
+            now
+        } else {
+            now + HISTORY_REMOVAL_DELAY
+        };
+        self.pending_removals.push((id, region, removal_time));
+    }
 
-pub(crate) fn remove_rule(&mut self, id: RuleId) { self.latest_rules.retain(|(other, _, _)| *other != id); }
+    pub(crate) fn remove_rule(&mut self, id: RuleId) {
+        self.latest_rules.retain(|(other, _, _)| *other != id);
+    }
 
     /// Keeps the matches of a rule in the history after all, because they are legitimate.
     pub(crate) fn cancel_rule(&mut self, id: RuleId) {
         self.remove_rule(id);
-self.pending_removals.retain(|(other, _, _)| *other != id);
+        self.pending_removals.retain(|(other, _, _)| *other != id);
     }
 
     /// Shares more of the headers to `prefix`, until `end_time`.
@@ -163,9 +180,11 @@ self.pending_removals.retain(|(other, _, _)| *other != id);
     /// Does the periodic work.
     pub(crate) fn advance_time(&mut self, now: MonotonicTime) {
         self.suspects.retain(|(_, end_time)| now < *end_time);
-let due = self.pending_removals.extract_if(.., |(_, _, time)| *time <= now);
-let regions: Vec<_> = due.map(|(_, region, _)| region).collect();
-if !regions.is_empty() {
+        let due = self
+            .pending_removals
+            .extract_if(.., |(_, _, time)| *time <= now);
+        let regions: Vec<_> = due.map(|(_, region, _)| region).collect();
+        if !regions.is_empty() {
             self.history.remove_matches(&regions);
         }
         self.is_starting_up = self.history.get_span_ms(now) < START_UP_MS;

@@ -47,11 +47,15 @@ pub(crate) struct SegmentSet(u16);
 
 impl SegmentSet {
     pub(crate) const EMPTY: Self = Self(0);
-pub(crate) const ALL: Self = Self(u16::MAX);
+    pub(crate) const ALL: Self = Self(u16::MAX);
 
-pub(crate) const fn intersect(self, other: Self) -> Self { Self(self.0 & other.0) }
+    pub(crate) const fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
 
-pub(crate) const fn to_complement(self) -> Self { Self(!self.0) }
+    pub(crate) const fn to_complement(self) -> Self {
+        Self(!self.0)
+    }
 
     #[inline]
     pub(crate) const fn contains(self, segment: u8) -> bool {
@@ -125,8 +129,12 @@ impl SegmentCounts {
 
     /// Returns the sum over `segments`.
     pub(crate) fn sum_segments(&self, segments: SegmentSet) -> Count {
-        let selected = (0..).zip(&self.0).filter(|(segment, _)| segments.contains(*segment));
-        selected.map(|(_, count)| *count).fold(Count::default(), Count::saturating_add)
+        let selected = (0..)
+            .zip(&self.0)
+            .filter(|(segment, _)| segments.contains(*segment));
+        selected
+            .map(|(_, count)| *count)
+            .fold(Count::default(), Count::saturating_add)
     }
 
     pub(crate) fn count_segments(&self, segments: SegmentSet) -> u64 {
@@ -148,7 +156,11 @@ impl SegmentCounts {
             let removed = established.0 & !rest.0;
             let is_ramp_start = removed << 1 & !established.0 != 0
                 && bits >= RAMP_START_BITS << FRACTION_BITS
-                && scale_count(totals.count_segments(rest), 100, totals.count_segments(established)) >= 65;
+                && scale_count(
+                    totals.count_segments(rest),
+                    100,
+                    totals.count_segments(established),
+                ) >= 65;
             return if is_ramp_start { rest } else { established };
         }
         established
@@ -156,25 +168,44 @@ impl SegmentCounts {
 
     /// Returns the log-likelihood ratio of the most likely episode among `segments`, and the
     /// segments outside it.
-    fn find_episode(&self, totals: &Self, segments: SegmentSet, start_up_count: usize) -> Option<(i128, SegmentSet)> {
-        let (matched, total) = (self.count_segments(segments), totals.count_segments(segments));
+    fn find_episode(
+        &self,
+        totals: &Self,
+        segments: SegmentSet,
+        start_up_count: usize,
+    ) -> Option<(i128, SegmentSet)> {
+        let (matched, total) = (
+            self.count_segments(segments),
+            totals.count_segments(segments),
+        );
         // An episode starts and ends with a segment that has matches.
-        let bounds: Vec<u8> = (0..).zip(&self.0).filter(|(segment, count)| segments.contains(*segment) && count.sample_count > 0).map(|(segment, _)| segment).collect();
+        let bounds: Vec<u8> = (0..)
+            .zip(&self.0)
+            .filter(|(segment, count)| segments.contains(*segment) && count.sample_count > 0)
+            .map(|(segment, _)| segment)
+            .collect();
         let overall_bits = compute_log_likelihood(matched, total);
         let evaluate_episode = |first: u8, last: u8| {
             let rest = SegmentSet(segments.0 & !(u16::MAX << first & u16::MAX >> (15 - last)));
-            let (rest_matched, rest_total) = (self.count_segments(rest), totals.count_segments(rest));
+            let (rest_matched, rest_total) =
+                (self.count_segments(rest), totals.count_segments(rest));
             let (episode_matched, episode_total) = (matched - rest_matched, total - rest_total);
             let is_episode = episode_total > 0
-                && (first > 0 || usize::from(last) < start_up_count && rest_total > episode_total / 2)
-                && u128::from(episode_matched * rest_total) > 4 * u128::from(rest_matched * episode_total);
+                && (first > 0
+                    || usize::from(last) < start_up_count && rest_total > episode_total / 2)
+                && u128::from(episode_matched * rest_total)
+                    > 4 * u128::from(rest_matched * episode_total);
             is_episode.then(|| {
-                let bits = compute_log_likelihood(rest_matched, rest_total) + compute_log_likelihood(episode_matched, episode_total);
+                let bits = compute_log_likelihood(rest_matched, rest_total)
+                    + compute_log_likelihood(episode_matched, episode_total);
                 (bits - overall_bits, rest)
             })
         };
-        let intervals = (0..bounds.len()).flat_map(|start| (start..bounds.len()).map(move |end| (start, end)));
-        intervals.filter_map(|(start, end)| evaluate_episode(bounds[start], bounds[end])).max()
+        let intervals =
+            (0..bounds.len()).flat_map(|start| (start..bounds.len()).map(move |end| (start, end)));
+        intervals
+            .filter_map(|(start, end)| evaluate_episode(bounds[start], bounds[end]))
+            .max()
     }
 }
 
@@ -214,7 +245,10 @@ mod tests {
     }
 
     fn find_onset(sample_counts: [u32; SEGMENT_COUNT]) -> usize {
-        build_counts(sample_counts).find_established(&build_counts([50_000; SEGMENT_COUNT]), 0).0.trailing_ones() as usize
+        build_counts(sample_counts)
+            .find_established(&build_counts([50_000; SEGMENT_COUNT]), 0)
+            .0
+            .trailing_ones() as usize
     }
 
     #[test]
@@ -232,7 +266,10 @@ mod tests {
     fn past_episode_is_excluded_unless_the_history_begins_with_a_long_one() {
         let totals = build_counts([50_000; SEGMENT_COUNT]);
         let counts = build_counts([90, 90, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9000]);
-        assert_eq!(counts.count_segments(counts.find_established(&totals, 2)), 0);
+        assert_eq!(
+            counts.count_segments(counts.find_established(&totals, 2)),
+            0
+        );
         assert!(counts.count_segments(counts.find_established(&totals, 0)) >= 90);
     }
 

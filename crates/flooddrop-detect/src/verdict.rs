@@ -47,7 +47,8 @@ pub(crate) fn is_contradicted(counted: &CountedCandidate) -> bool {
     // Even acceptable collateral is first returned to mining, which may be able to exclude it.
     let has_collateral = || {
         let collateral = counted.estimate_collateral();
-        !collateral.is_acceptable(100) || !counted.candidate.is_refined && collateral.sample_count > 2
+        !collateral.is_acceptable(100)
+            || !counted.candidate.is_refined && collateral.sample_count > 2
     };
     match counted.candidate.comparison {
         Comparison::Site => has_collateral() || counted.resembles_ordinary_service(),
@@ -191,7 +192,7 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         excess: Volume::default(),
         rules: Vec::new(),
     };
-    
+
     for counted in attack {
         let destination = counted.candidate.destination;
         let Some(window_index) = excess_rates
@@ -207,11 +208,12 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
             && thresholds.get_load_percent(rate.scale_by(4, 1), &destination) == 0;
         let collateral = get_collateral(counted);
         // A part that is a flood by itself gets a fair share beside any larger one.
-let attack_percent = scale_count(rate.packets, 100, excess_rates[window_index].packets).max((thresholds.get_load_percent(rate, &destination) / 2).min(50));
-if is_negligible || !collateral.is_acceptable(attack_percent) {
+        let attack_percent = scale_count(rate.packets, 100, excess_rates[window_index].packets)
+            .max((thresholds.get_load_percent(rate, &destination) / 2).min(50));
+        if is_negligible || !collateral.is_acceptable(attack_percent) {
             continue;
         }
-        
+
         mitigation.excess = excess;
         let limits = thresholds.resolve_destination(&destination);
         let window_ms = convert_to_millis(WINDOWS[window_index]);
@@ -258,7 +260,7 @@ pub(crate) fn judge_consolidation(
     thresholds: &Thresholds,
 ) -> Vec<NewRule> {
     let mut rules = Vec::new();
-    
+
     for counted in candidates {
         let (destination, victim) = (counted.candidate.destination, counted.candidate.aggregate);
         let (collateral, rate) = (counted.estimate_collateral(), counted.counts.dropped_rate);
@@ -266,7 +268,6 @@ pub(crate) fn judge_consolidation(
             && rate.sample_count >= MIN_RULE_SAMPLE_COUNT
             && collateral.is_acceptable(50 / candidates.len() as u64)
         {
-            
             let limits = thresholds.resolve_destination(&destination);
             let evidence = Evidence {
                 sample_count: rate.sample_count,

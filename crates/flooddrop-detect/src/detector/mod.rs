@@ -246,8 +246,9 @@ impl Detector {
 
         self.pool.remove_expired(now);
         for entry in merged.headers.entries() {
-            self.pool.add_header(now, entry, self.samples.is_covered(&entry.header));
-}
+            self.pool
+                .add_header(now, entry, self.samples.is_covered(&entry.header));
+        }
         self.schedule
             .record_round(now, &self.pool, &self.thresholds);
     }

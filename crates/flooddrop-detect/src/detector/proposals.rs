@@ -107,7 +107,11 @@ impl Detector {
             samples.push(BaselineSample::from_local(&entry.header, segment));
         });
         samples.extend(self.pool.iter_counterexamples(samples.len()));
-        BaselineView { samples, totals, start_up_segment_count: count_start_up_segments(history.get_span_ms(now)) }
+        BaselineView {
+            samples,
+            totals,
+            start_up_segment_count: count_start_up_segments(history.get_span_ms(now)),
+        }
     }
 
     /// Mines the headers that the site shared in the last `window`.

@@ -44,7 +44,9 @@ impl Detector {
 
     /// Takes note of a rule that has ended.
     pub fn handle_rule_removed(&mut self, id: RuleId) {
-        if self.automatic_rules.remove(&id).is_some() { self.samples.remove_rule(id); }
+        if self.automatic_rules.remove(&id).is_some() {
+            self.samples.remove_rule(id);
+        }
         self.guard.remove_rule(id);
     }
 

@@ -12,7 +12,6 @@ use crate::excess::judge_excess;
 use crate::query::{LOWEST_RULE_ID, MAX_REPORTED_RULE_COUNT, Query, QueryKind, Tally};
 use crate::region::Region;
 use crate::renewal::{judge_renewals, list_active_rules};
-use crate::segments::SEGMENT_COUNT;
 use crate::verdict::{is_contradicted, judge_consolidation, judge_signatures};
 use crate::volume::Volume;
 
@@ -35,7 +34,7 @@ impl Detector {
         let candidates = pair_counts(query, tally, round.merged.site_rate);
         if matches!(kind, QueryKind::Signature | QueryKind::Consolidation) {
             for counted in candidates.iter().filter(|counted| is_contradicted(counted)) {
-self.pool.add_counterexamples(round.now, counted);
+                self.pool.add_counterexamples(round.now, counted);
             }
         }
         match kind {

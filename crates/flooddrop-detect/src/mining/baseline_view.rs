@@ -15,13 +15,18 @@ pub(crate) struct BaselineSample<'a> {
     pub(crate) segment: u8,
     /// For a counterexample: the number of the miner's own samples that it stands for.
     pub(crate) remote_weight: Option<f64>,
-/// For a counterexample: the segments in which its candidate's share was above normal.
-pub(crate) episodes: SegmentSet,
+    /// For a counterexample: the segments in which its candidate's share was above normal.
+    pub(crate) episodes: SegmentSet,
 }
 
 impl<'a> BaselineSample<'a> {
     pub(crate) const fn from_local(header: &'a PacketHeader, segment: u8) -> Self {
-        Self { header, segment, remote_weight: None, episodes: SegmentSet::EMPTY }
+        Self {
+            header,
+            segment,
+            remote_weight: None,
+            episodes: SegmentSet::EMPTY,
+        }
     }
 
     /// Creates a sample that is legitimate whatever its age.
@@ -61,7 +66,7 @@ pub(crate) struct BaselineView<'a> {
     pub(crate) samples: Vec<BaselineSample<'a>>,
     /// The miner's own samples per segment.
     pub(crate) totals: SegmentCounts,
-pub(crate) start_up_segment_count: usize,
+    pub(crate) start_up_segment_count: usize,
 }
 
 impl<'a> BaselineView<'a> {
@@ -82,19 +87,34 @@ impl<'a> BaselineView<'a> {
     /// Returns the segments in which `samples` had their normal share.
     pub(super) fn find_established(&self, samples: &[BaselineSample]) -> SegmentSet {
         let mut counts = SegmentCounts::default();
-        for sample in samples.iter().filter(|sample| sample.remote_weight.is_none() && sample.segment != TIMELESS_SEGMENT) { counts.add_sample(sample.segment, 1);
+        for sample in samples
+            .iter()
+            .filter(|sample| sample.remote_weight.is_none() && sample.segment != TIMELESS_SEGMENT)
+        {
+            counts.add_sample(sample.segment, 1);
         }
         counts.find_established(&self.totals, self.start_up_segment_count)
     }
 
     /// Returns the `samples` from the time in which they had their normal share.
-    pub(super) fn select_established<'b>(&self, samples: &[BaselineSample<'b>]) -> Vec<BaselineSample<'b>> {
-        let counterexamples = samples.iter().filter(|sample| sample.remote_weight.is_some());
-let segments = self.find_established(samples);
+    pub(super) fn select_established<'b>(
+        &self,
+        samples: &[BaselineSample<'b>],
+    ) -> Vec<BaselineSample<'b>> {
+        let counterexamples = samples
+            .iter()
+            .filter(|sample| sample.remote_weight.is_some());
+        let segments = self.find_established(samples);
         // The site has found the episodes of each counterexample's candidate, from far more samples.
-        let episodes = counterexamples.map(|sample| sample.episodes).reduce(SegmentSet::intersect).unwrap_or(SegmentSet::EMPTY);
+        let episodes = counterexamples
+            .map(|sample| sample.episodes)
+            .reduce(SegmentSet::intersect)
+            .unwrap_or(SegmentSet::EMPTY);
         let is_established = |sample: &&BaselineSample| {
-            sample.segment == TIMELESS_SEGMENT || segments.contains(sample.segment) && !sample.episodes.contains(sample.segment) && !episodes.contains(sample.segment)
+            sample.segment == TIMELESS_SEGMENT
+                || segments.contains(sample.segment)
+                    && !sample.episodes.contains(sample.segment)
+                    && !episodes.contains(sample.segment)
         };
         samples.iter().filter(is_established).copied().collect()
     }

@@ -97,7 +97,12 @@ pub(super) fn find_contrast(
             for value in &mut values {
                 value.counts = value.counts.map(|count| count.min(1));
             }
-            totals = [0, 1].map(|set| values.iter().map(|value| f64::from(value.counts[set])).sum());
+            totals = [0, 1].map(|set| {
+                values
+                    .iter()
+                    .map(|value| f64::from(value.counts[set]))
+                    .sum()
+            });
         }
         for (current_weight, baseline_weight) in WEIGHTS
             .into_iter()

@@ -9,7 +9,7 @@ use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, s
 use super::contrast::{ContrastGoal, find_contrast};
 use super::generalization::extrapolate_region;
 use super::{get_class, group_by_class};
-use crate::region::{BitPattern, MaskField, FIRST_EPHEMERAL_PORT, RangeField, Region, get_width};
+use crate::region::{BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, get_width};
 
 /// Bounds the CPU time of one pass. Headers that remain undecided are taken as ordinary.
 const MAX_SPLIT_COUNT: usize = 48;
@@ -58,7 +58,7 @@ impl<'a> Tree<'a, '_> {
             _ => Some(Region::from_headers(headers)),
         };
         let hull = hull.map(|hull| remove_client_condition(hull, headers));
-let mut inside = select_samples(samples, |header| {
+        let mut inside = select_samples(samples, |header| {
             hull.as_ref().is_none_or(|hull| hull.contains_shape(header))
         });
         for field in RangeField::PORTS {
@@ -134,9 +134,15 @@ let mut inside = select_samples(samples, |header| {
 
 /// Removes the source condition of `hull` if it only reflects that `headers` have few clients.
 fn remove_client_condition(hull: Region, headers: &[&PacketHeader]) -> Region {
-    let is_one_network = headers.len() >= 2 * MIN_HULL_HEADER_COUNT && hull.get_pattern(MaskField::Source).mask.count_ones() * 8 >= u32::from(hull.family().bit_count()) * 7;
+    let is_one_network = headers.len() >= 2 * MIN_HULL_HEADER_COUNT
+        && hull.get_pattern(MaskField::Source).mask.count_ones() * 8
+            >= u32::from(hull.family().bit_count()) * 7;
     let source_count = super::count_distinct(headers, |header| header.src_addr);
-    if is_one_network || source_count >= headers.len().min(8) { hull } else { hull.with_pattern(MaskField::Source, BitPattern::ANY) }
+    if is_one_network || source_count >= headers.len().min(8) {
+        hull
+    } else {
+        hull.with_pattern(MaskField::Source, BitPattern::ANY)
+    }
 }
 
 /// Removes the samples of the services, known by their port in `field`, that no header belongs to.

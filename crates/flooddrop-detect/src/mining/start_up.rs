@@ -69,7 +69,9 @@ fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
     let baseline = &input.baseline;
     let mut samples = select_samples(&baseline.samples, is_in_flood);
     samples.retain(|sample| sample.remote_weight.is_none());
-    let early_total = baseline.totals.count_segments(baseline.find_established(&samples));
+    let early_total = baseline
+        .totals
+        .count_segments(baseline.find_established(&samples));
     let early_count = baseline.select_established(&samples).len();
     let current_count = input
         .local_traffic

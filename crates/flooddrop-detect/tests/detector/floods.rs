@@ -167,9 +167,9 @@ fn prefix_and_bit_thresholds_apply() {
         site.add_flow(pps, &fields);
         site.run_for(3000);
         if is_flood {
-            site.assert_dropped(&fields)
+            site.assert_dropped(&fields);
         } else {
-            site.assert_no_drop_rule()
+            site.assert_no_drop_rule();
         }
     }
 }
