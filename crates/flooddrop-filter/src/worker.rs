@@ -1,5 +1,6 @@
 //! The classifier, counters and sampler of one packet thread.
 
+use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
 
 use crate::classifier::{Classifier, PacketSet};
@@ -38,6 +39,10 @@ pub struct Worker {
     classifier: Classifier,
     enforcer: Enforcer,
     sampler: Sampler,
+    /// The buffer of [`Worker::classify_frames`].
+    parsed_headers: Vec<PacketHeader>,
+    /// The indices of the frames that hold no IP packet, in the same call.
+    skipped_indices: Vec<usize>,
 }
 
 impl Worker {
@@ -54,6 +59,8 @@ impl Worker {
                 packet_weight,
             },
             sampler: Sampler::new(f64::from(packet_weight) / f64::from(sample_rate.max(1))),
+            parsed_headers: Vec::new(),
+            skipped_indices: Vec::new(),
             filter,
         }
     }
@@ -105,6 +112,44 @@ impl Worker {
                     verdicts[index],
                 ));
             });
+        }
+    }
+
+    /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
+    /// after its headers. One that holds no IP packet, such as ARP, passes and is not counted.
+    ///
+    /// # Panics
+    ///
+    /// If `frames` and `verdicts` differ in length.
+    pub fn classify_frames(
+        &mut self,
+        link_type: LinkType,
+        frames: &[impl AsRef<[u8]>],
+        verdicts: &mut [Verdict],
+        samples: &mut Vec<Sample>,
+    ) {
+        assert_eq!(
+            frames.len(),
+            verdicts.len(),
+            "frames and verdicts differ in length"
+        );
+        let mut headers = std::mem::take(&mut self.parsed_headers);
+        headers.clear();
+        for (index, frame) in frames.iter().enumerate() {
+            match parse_frame(link_type, frame.as_ref()) {
+                Some(packet) => headers.push(packet.header),
+                None => self.skipped_indices.push(index),
+            }
+        }
+        self.classify(&headers, &mut verdicts[..headers.len()], samples);
+        self.parsed_headers = headers;
+        // From the back, move each run of verdicts up by the number of frames skipped before it.
+        let mut end = frames.len();
+        while let Some(index) = self.skipped_indices.pop() {
+            let skipped_count = self.skipped_indices.len() + 1;
+            verdicts.copy_within(index + 1 - skipped_count..end - skipped_count, index + 1);
+            verdicts[index] = Verdict::Pass;
+            end = index;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod counting;
+mod frames;
 mod generator;
 mod reference;
 
