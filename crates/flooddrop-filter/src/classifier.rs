@@ -1,50 +1,17 @@
-//! Finds the deciding rule of each packet: the allowlist first, then the other rules.
+//! Finds the deciding rule of each packet, in the hot rules and the two trees.
 
 use flooddrop_core::PacketHeader;
 
-use crate::search::{BestMatch, CHUNK_LENGTH, Queues, Search};
+use crate::hot_rules::HotRules;
+use crate::search::{BestMatch, CHUNK_LENGTH, Queues, Search, select_packets};
 use crate::simd::{InstructionSet, Kernel, KernelTask};
 use crate::snapshot::Snapshot;
-use crate::tree::NodeRef;
-
-/// A subset of the packets of one chunk.
-pub(crate) struct PacketSet {
-    indices: [u8; CHUNK_LENGTH],
-    length: usize,
-}
-
-impl PacketSet {
-    /// Creates the set of the first `length` packets.
-    #[inline]
-    pub(crate) fn new(length: usize) -> Self {
-        Self {
-            indices: std::array::from_fn(|index| index.to_le_bytes()[0]),
-            length,
-        }
-    }
-
-    #[inline]
-    pub(crate) fn get_indices(&self) -> &[u8] {
-        &self.indices[..self.length]
-    }
-
-    /// Keeps the packets whose index satisfies `predicate`, without a branch.
-    #[inline(always)]
-    pub(crate) fn retain(&mut self, mut predicate: impl FnMut(usize) -> bool) {
-        let mut retained_count = 0;
-        for position in 0..self.length.min(CHUNK_LENGTH) {
-            let index = self.indices[position];
-            self.indices[retained_count % CHUNK_LENGTH] = index;
-            retained_count += usize::from(predicate(index.into()));
-        }
-        self.length = retained_count;
-    }
-}
 
 /// The working memory of one thread's searches.
 pub(crate) struct Classifier {
     pub(crate) instruction_set: InstructionSet,
     queues: Queues,
+    hot_rules: HotRules,
     matches: Box<[BestMatch; CHUNK_LENGTH]>,
 }
 
@@ -53,24 +20,30 @@ impl Default for Classifier {
         Self {
             instruction_set: InstructionSet::default(),
             queues: Queues::default(),
+            hot_rules: HotRules::default(),
             matches: Box::new([BestMatch::NONE; CHUNK_LENGTH]),
         }
     }
 }
 
 impl Classifier {
-    /// Returns the deciding rule of each of at most [`CHUNK_LENGTH`] `headers`.
+    /// Returns the deciding rule of each of at most [`CHUNK_LENGTH`] `headers`, and prefetches
+    /// `next_headers` meanwhile.
     pub(crate) fn find_matches(
         &mut self,
         snapshot: &Snapshot,
         headers: &[PacketHeader],
+        next_headers: &[PacketHeader],
     ) -> &[BestMatch] {
         self.instruction_set.run_task(ClassifyTask {
             classifier: self,
             snapshot,
             headers,
+            next_headers,
         });
-        &self.matches[..headers.len()]
+        let matches = &self.matches[..headers.len()];
+        self.hot_rules.record_matches(snapshot, matches);
+        matches
     }
 }
 
@@ -78,6 +51,7 @@ struct ClassifyTask<'a> {
     classifier: &'a mut Classifier,
     snapshot: &'a Snapshot,
     headers: &'a [PacketHeader],
+    next_headers: &'a [PacketHeader],
 }
 
 impl KernelTask for ClassifyTask<'_> {
@@ -96,20 +70,38 @@ impl ClassifyTask<'_> {
             classifier,
             snapshot,
             headers,
+            next_headers,
         } = self;
         classifier.matches[..headers.len()].fill(BestMatch::NONE);
         let mut search = Search {
             kernel,
-            rules: &snapshot.rules,
+            rules: snapshot.rules.get_rules(),
             headers,
+            next_headers,
             queues: &mut classifier.queues,
             matches: &mut classifier.matches,
         };
-        let mut undecided = PacketSet::new(headers.len());
-        if snapshot.allowlist.get_root() != NodeRef::EMPTY {
-            search.search_tree(&snapshot.allowlist, undecided.get_indices());
-            undecided.retain(|index| search.matches[index] == BestMatch::NONE);
+        let packets = headers
+            .iter()
+            .enumerate()
+            .map(|(index, header)| (index.to_le_bytes()[0], header));
+        if classifier
+            .hot_rules
+            .match_headers(kernel, snapshot, headers, search.matches)
+        {
+            let mut buffer = [0; CHUNK_LENGTH];
+            let indices = select_packets(
+                &search.matches[..headers.len()],
+                |best| best == BestMatch::NONE,
+                &mut buffer,
+            );
+            let undecided = indices
+                .iter()
+                .map(|&index| (index, &headers[usize::from(index)]));
+            search.search_tree(&snapshot.blocklist, &undecided);
+        } else {
+            search.search_tree(&snapshot.blocklist, &packets);
         }
-        search.search_tree(&snapshot.blocklist, undecided.get_indices());
+        search.search_tree(&snapshot.allowlist, &packets);
     }
 }

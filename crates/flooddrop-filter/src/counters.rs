@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use flooddrop_core::{Action, Verdict};
 use parking_lot::RwLock;
 
+use crate::RuleMatch;
+use crate::simd::Kernel;
 use crate::slot_array::SlotArray;
 use crate::store::Slot;
 
@@ -50,6 +53,26 @@ pub struct Totals {
     pub allowed: Counter,
     /// Packets that passed because their rule or destination is in observe mode.
     pub observed: Counter,
+}
+
+impl Totals {
+    #[inline]
+    pub(crate) fn add_packets(
+        &mut self,
+        increment: Counter,
+        rule: Option<RuleMatch>,
+        verdict: Verdict,
+    ) {
+        match verdict {
+            Verdict::Pass => self.passed += increment,
+            Verdict::Drop => self.dropped += increment,
+        }
+        match rule {
+            Some(rule) if rule.action == Action::Allow => self.allowed += increment,
+            Some(rule) if rule.is_observed => self.observed += increment,
+            _ => {}
+        }
+    }
 }
 
 #[derive(Default)]
@@ -109,15 +132,30 @@ impl ShardWriter {
         self.0.observed.add(totals.observed);
     }
 
-    #[inline]
-    pub(crate) fn add_to_rule(&mut self, slot: Slot, generation: u32, increment: Counter) {
-        let entry = self.0.rules.get_or_default(slot);
-        if entry.generation.load(Relaxed) == generation {
-            entry.counter.add(increment);
-        } else {
-            entry.counter.store(increment);
-            entry.generation.store(generation, Release);
+    #[inline(always)]
+    pub(crate) fn prefetch_rule_counter(&self, kernel: impl Kernel, slot: Slot) {
+        if let Some(entry) = self.0.rules.get(slot) {
+            kernel.prefetch_line(entry);
         }
+    }
+
+    /// Adds each increment to the rule with its slot and generation, and returns their sum.
+    #[inline(always)]
+    pub(crate) fn add_to_rules(
+        &mut self,
+        increments: impl IntoIterator<Item = (Slot, u32, Counter)>,
+    ) -> Counter {
+        let (rules, mut sum) = (&self.0.rules, Counter::default());
+        for (slot, generation, increment) in increments {
+            let entry = rules.get_or_default(slot);
+            if entry.generation.load(Relaxed) != generation {
+                entry.counter.store(Counter::default());
+                entry.generation.store(generation, Release);
+            }
+            entry.counter.add(increment);
+            sum += increment;
+        }
+        sum
     }
 }
 

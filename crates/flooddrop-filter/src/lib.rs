@@ -10,6 +10,8 @@
 
 mod classifier;
 mod counters;
+mod enforcer;
+mod hot_rules;
 mod modes;
 mod pattern;
 mod rate_limit;
@@ -118,23 +120,13 @@ impl Filter {
         let snapshot = self.0.published.load();
         let increment = Counter::from_packets(weight, header.length);
         let rule = snapshot.find_slot(header).map(|slot| {
-            counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
+            counters.add_to_rules([(slot, snapshot.rules.get_rule(slot).generation, increment)]);
             snapshot.describe_match(slot, header)
         });
         let verdict = rule.map_or(Verdict::Pass, RuleMatch::get_verdict);
-        let count_if = |condition: bool| {
-            if condition {
-                increment
-            } else {
-                Counter::default()
-            }
-        };
-        counters.add_totals(&Totals {
-            passed: count_if(verdict == Verdict::Pass),
-            dropped: count_if(verdict == Verdict::Drop),
-            allowed: count_if(rule.is_some_and(|rule| rule.action == Action::Allow)),
-            observed: count_if(rule.is_some_and(|rule| rule.is_observed)),
-        });
+        let mut totals = Totals::default();
+        totals.add_packets(increment, rule, verdict);
+        counters.add_totals(&totals);
         worker::build_sample(header, weight, rule, verdict)
     }
 

@@ -25,6 +25,11 @@ impl ModeMap {
     }
 
     #[inline]
+    pub(crate) fn is_all_enforced(&self) -> bool {
+        self.default == Mode::Enforce && self.intervals.iter().all(Vec::is_empty)
+    }
+
+    #[inline]
     pub(crate) fn get_mode(&self, header: &PacketHeader) -> Mode {
         let intervals = &self.intervals[header.family() as usize];
         let end = intervals.partition_point(|(first, _)| *first <= header.dst_addr);

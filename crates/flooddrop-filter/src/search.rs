@@ -6,11 +6,11 @@
 
 use std::hint::select_unpredictable;
 
-use flooddrop_core::PacketHeader;
+use flooddrop_core::{Family, PacketHeader};
 
 use crate::simd::{GROUP_LENGTH, Kernel};
-use crate::store::{Rank, RuleStore, Slot};
-use crate::tree::{Block, NodeKind, NodeRef, Nodes, Partition, Table, Tree};
+use crate::store::{Rank, Rules, Slot};
+use crate::tree::{Block, NodeKind, NodeRef, Nodes, Partition, Table, Tree, count_lines};
 
 /// The number of packets that an 8-bit packet index can address.
 pub(crate) const CHUNK_LENGTH: usize = 256;
@@ -93,24 +93,39 @@ pub(crate) struct Queues {
     leaves: Stack<NodeRef>,
     rules: Stack<NodeRef>,
     deferred: Stack<DeferredVisit>,
+    bucket_positions: Stack<u32>,
 }
+
+/// Some packets of a chunk: the index and the header of each.
+pub(crate) trait Packets<'a>:
+    ExactSizeIterator<Item = (u8, &'a PacketHeader)> + Clone
+{
+}
+
+impl<'a, T: ExactSizeIterator<Item = (u8, &'a PacketHeader)> + Clone> Packets<'a> for T {}
 
 pub(crate) struct Search<'a, K> {
     pub(crate) kernel: K,
-    pub(crate) rules: &'a RuleStore,
+    pub(crate) rules: Rules<'a>,
     pub(crate) headers: &'a [PacketHeader],
+    /// The headers of the next chunk that have not been prefetched yet.
+    pub(crate) next_headers: &'a [PacketHeader],
     pub(crate) queues: &'a mut Queues,
     pub(crate) matches: &'a mut [BestMatch; CHUNK_LENGTH],
 }
 
 impl<K: Kernel> Search<'_, K> {
-    /// Lowers `matches` to the best rule of `tree`, for the packets at `packet_indices`.
+    /// Lowers `matches` to the best rule of `tree`, for each of `packets`.
     #[inline(always)]
-    pub(crate) fn search_tree(&mut self, tree: &Tree, packet_indices: &[u8]) {
+    pub(crate) fn search_tree<'a>(&mut self, tree: &Tree, packets: &impl Packets<'a>) {
+        if tree.get_root() == NodeRef::EMPTY {
+            return;
+        }
         let nodes = tree.get_nodes();
-        self.visit_root(nodes, tree.get_root(), packet_indices);
+        self.visit_root(nodes, tree.get_root(), packets);
         loop {
-            self.sort_visits();
+            self.prefetch_headers();
+            self.sort_visits(tree);
             if self.queues.tables.length > 0 {
                 self.visit_tables(nodes);
             } else if self.queues.partitions.length > 0 {
@@ -127,29 +142,43 @@ impl<K: Kernel> Search<'_, K> {
         }
     }
 
+    /// Prefetches a quarter of the next chunk. More at once would fill the miss queue and stall.
+    #[inline(always)]
+    fn prefetch_headers(&mut self) {
+        for header in self
+            .next_headers
+            .split_off(..CHUNK_LENGTH / 4)
+            .unwrap_or_default()
+        {
+            self.kernel.prefetch_line(header);
+        }
+    }
+
     /// Every packet visits the root and its chain of remainders, so these need no queue.
     #[inline(always)]
-    fn visit_root(&mut self, nodes: Nodes<'_>, mut node: NodeRef, packet_indices: &[u8]) {
-        let headers = self.headers;
+    fn visit_root<'a>(&mut self, nodes: Nodes<'_>, mut node: NodeRef, packets: &impl Packets<'a>) {
         while node != NodeRef::EMPTY {
-            let output = self.queues.unsorted.push_elements(packet_indices.len());
-            let visits = output.iter_mut().zip(packet_indices);
-            if !node.has_kind(NodeKind::Table) {
-                return visits.for_each(|(visit, &index)| *visit = node.with_packet_index(index));
+            let output = self.queues.unsorted.push_elements(packets.len());
+            if node.has_kind(NodeKind::Table) {
+                let table: Table = *nodes.get_node(node.get_index());
+                let buckets = nodes.get_buckets(&table);
+                // The assertion and the mask replace the bounds check, which lets the loop be unrolled.
+                assert!(!buckets.is_empty());
+                for (visit, (_, header)) in output.iter_mut().zip(packets.clone()) {
+                    *visit = buckets[table.hash_header(header) & (buckets.len() - 1)];
+                }
+                node = table.remainder;
+            } else {
+                output.fill(std::mem::take(&mut node));
             }
-            let table: Table = *nodes.get_node(node.get_index());
-            for (visit, &index) in visits {
-                let bucket_index = table.hash_header(&headers[usize::from(index)]);
-                *visit = nodes
-                    .get_bucket(&table, bucket_index)
-                    .with_packet_index(index);
+            for (visit, (index, _)) in output.iter_mut().zip(packets.clone()) {
+                *visit = visit.with_packet_index(index);
             }
-            node = table.remainder;
         }
     }
 
     #[inline(always)]
-    fn sort_visits(&mut self) {
+    fn sort_visits(&mut self, tree: &Tree) {
         let queues = &mut *self.queues;
         let padded_count = queues.unsorted.length.next_multiple_of(GROUP_LENGTH);
         queues
@@ -170,6 +199,16 @@ impl<K: Kernel> Search<'_, K> {
                     .expect("output is as long as groups");
                 count += self.kernel.select_nodes(group, kind, output);
             }
+            if tree.is_large() {
+                prefetch_nodes(
+                    self.kernel,
+                    tree.get_nodes(),
+                    self.rules,
+                    self.headers,
+                    kind,
+                    &output[..count],
+                );
+            }
             queue.length += count;
         }
     }
@@ -177,21 +216,22 @@ impl<K: Kernel> Search<'_, K> {
     #[inline(always)]
     fn visit_tables(&mut self, nodes: Nodes<'_>) {
         let (headers, visits) = (self.headers, self.queues.tables.pop_all());
-        let (outputs, _) = self
+        let (children, remainders) = self
             .queues
             .unsorted
             .push_elements(2 * visits.len())
-            .as_chunks_mut();
-        for (visit, output) in visits.iter().zip(outputs) {
-            let packet_index = visit.get_packet_index();
+            .split_at_mut(visits.len());
+        let positions = self.queues.bucket_positions.get_spare(visits.len());
+        for ((visit, position), remainder) in visits.iter().zip(&mut *positions).zip(remainders) {
             let table: &Table = nodes.get_node(visit.get_index());
-            let bucket_index = table.hash_header(&headers[usize::from(packet_index)]);
-            *output = [
-                nodes
-                    .get_bucket(table, bucket_index)
-                    .with_packet_index(packet_index),
-                table.remainder.with_packet_index(packet_index),
-            ];
+            *position = table.locate_bucket(&headers[usize::from(visit.get_packet_index())]);
+            *remainder = table.remainder.with_packet_index(visit.get_packet_index());
+        }
+        // This loop is short, so many of its cache misses are in flight at once.
+        for ((visit, position), child) in visits.iter().zip(positions).zip(children) {
+            *child = nodes
+                .get_bucket(*position)
+                .with_packet_index(visit.get_packet_index());
         }
     }
 
@@ -235,7 +275,7 @@ impl<K: Kernel> Search<'_, K> {
                 .match_pattern(&rule.pattern, &headers[packet_index]);
             let found = BestMatch::new(rule.rank, visit.get_slot());
             let best = &mut matches[packet_index];
-            *best = select_unpredictable(is_match, found, BestMatch::NONE).min(*best);
+            *best = select_unpredictable(is_match, found.min(*best), *best);
         }
     }
 
@@ -275,4 +315,55 @@ fn split_first_child(block: &Block, entry: DeferredVisit) -> (NodeRef, DeferredV
             child_set: child_set & child_set.wrapping_sub(1),
         },
     )
+}
+
+/// Prefetches the nodes of `visits`, which are all of `kind`.
+#[inline(always)]
+fn prefetch_nodes(
+    kernel: impl Kernel,
+    nodes: Nodes<'_>,
+    rules: Rules<'_>,
+    headers: &[PacketHeader],
+    kind: NodeKind,
+    visits: &[NodeRef],
+) {
+    match kind {
+        NodeKind::Rule => {
+            for visit in visits {
+                let rule = rules.get_rule(visit.get_slot());
+                kernel.prefetch_line(rule);
+                // Most IPv6 rules need the extension, which is on the line of `id`.
+                if headers[usize::from(visit.get_packet_index())].family() == Family::V6 {
+                    kernel.prefetch_line(&rule.id);
+                }
+            }
+        }
+        NodeKind::Leaf => prefetch_lines::<Block>(kernel, nodes, visits),
+        NodeKind::Table => prefetch_lines::<Table>(kernel, nodes, visits),
+        NodeKind::Partition => prefetch_lines::<Partition>(kernel, nodes, visits),
+    }
+}
+
+#[inline(always)]
+fn prefetch_lines<T>(kernel: impl Kernel, nodes: Nodes<'_>, visits: &[NodeRef]) {
+    for visit in visits {
+        for offset in (0..count_lines::<T>()).rev() {
+            kernel.prefetch_line(nodes.get_line(visit.get_index() + offset));
+        }
+    }
+}
+
+/// Returns the indices of the `matches` that satisfy `predicate`, stored in `buffer`.
+#[inline(always)]
+pub(crate) fn select_packets<'a>(
+    matches: &[BestMatch],
+    predicate: impl Fn(BestMatch) -> bool,
+    buffer: &'a mut [u8; CHUNK_LENGTH],
+) -> &'a [u8] {
+    let mut count = 0;
+    for (index, &best) in matches.iter().enumerate() {
+        buffer[count % CHUNK_LENGTH] = index.to_le_bytes()[0];
+        count += usize::from(predicate(best));
+    }
+    &buffer[..count]
 }

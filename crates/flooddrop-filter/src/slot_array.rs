@@ -41,6 +41,7 @@ fn allocate_array<T: Default, const LENGTH: usize>() -> Box<[T; LENGTH]> {
 }
 
 impl<T: Default> SlotArray<T> {
+    #[inline]
     pub(crate) fn get(&self, slot: Slot) -> Option<&T> {
         let (directory_index, page_index, index) = split_slot(slot);
         Some(&self.0[directory_index].get()?[page_index].get()?[index])

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use flooddrop_core::{Mode, PacketHeader};
 
@@ -14,6 +15,8 @@ use crate::tree::Tree;
 
 #[derive(Clone, Default)]
 pub(crate) struct Snapshot {
+    /// Unique among the snapshots of all filters in the process, except for 0: the initial state.
+    pub(crate) version: u64,
     pub(crate) rules: RuleStore,
     pub(crate) allowlist: Tree,
     /// The drop and rate-limit rules, enforced and observed.
@@ -34,7 +37,7 @@ impl Snapshot {
         }
         CLASSIFIER.with_borrow_mut(|classifier| {
             for chunk in headers.chunks(CHUNK_LENGTH) {
-                for (header, &best) in chunk.iter().zip(classifier.find_matches(self, chunk)) {
+                for (header, &best) in chunk.iter().zip(classifier.find_matches(self, chunk, &[])) {
                     consume(header, (best != BestMatch::NONE).then(|| best.get_slot()));
                 }
             }
@@ -58,19 +61,21 @@ impl Snapshot {
         let rule = self.rules.get_rule(slot);
         RuleMatch {
             id: rule.id,
-            action: rule.action,
+            action: rule.get_action(),
             is_observed: self.is_observed(rule, header),
         }
     }
 
-    /// Starts to record changes for [`Self::copy_changes`].
-    pub(crate) fn mark_clean(&mut self) {
+    /// Takes a new version number, and starts to record changes for [`Self::copy_changes`].
+    pub(crate) fn begin_version(&mut self) {
+        static NEXT_VERSION: AtomicU64 = AtomicU64::new(1);
+        self.version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
         self.rules.mark_clean();
         self.allowlist.mark_clean();
         self.blocklist.mark_clean();
     }
 
-    /// Makes `self` equal to `newer`, which it equalled when `newer` was last marked clean.
+    /// Makes `self` equal to `newer`, which it equalled when `newer` began its version.
     pub(crate) fn copy_changes(&mut self, newer: &Self) {
         self.rules.copy_changes(&newer.rules);
         self.allowlist.copy_changes(&newer.allowlist);

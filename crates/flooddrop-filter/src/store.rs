@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use flooddrop_core::{Action, Rule, RuleId};
 
-use crate::pattern::Pattern;
+use crate::pattern::{PackedPattern, Pattern};
 
-/// A change copies one chunk: 1.8 kB.
+/// A change copies one chunk: 2 kB.
 const CHUNK_LENGTH: usize = 16;
 
 /// The index of a rule in the store. It is the same for all versions of the rule.
@@ -20,15 +20,16 @@ pub(crate) const DROP_RANK: Rank = 1;
 /// The rank of an observed drop rule. Enforced rate limits rank below it, by rate.
 pub(crate) const OBSERVED_RANK: Rank = Rank::MAX - 2;
 
+/// Two cache lines. Matching and counting a typical IPv4 drop rule reads only the first.
 #[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct CompiledRule {
-    pub(crate) pattern: Pattern,
     pub(crate) rank: Rank,
     /// Distinguishes the rules that have occupied one slot, for the counters.
     pub(crate) generation: u32,
+    pub(crate) pattern: PackedPattern,
     pub(crate) id: RuleId,
-    pub(crate) action: Action,
+    rate_limit_pps: u64,
 }
 
 impl CompiledRule {
@@ -44,11 +45,25 @@ impl CompiledRule {
             (Action::RateLimit { .. }, true) => OBSERVED_RANK + 1,
         };
         Self {
-            pattern: Pattern::compile(&rule.matcher),
+            pattern: PackedPattern::new(&Pattern::compile(&rule.matcher)),
             rank,
             generation,
             id: rule.id,
-            action: rule.action,
+            rate_limit_pps: match rule.action {
+                Action::RateLimit { pps } => pps,
+                Action::Allow | Action::Drop => 0,
+            },
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_action(&self) -> Action {
+        match self.rank {
+            ALLOW_RANK => Action::Allow,
+            DROP_RANK | OBSERVED_RANK => Action::Drop,
+            _ => Action::RateLimit {
+                pps: self.rate_limit_pps,
+            },
         }
     }
 }
@@ -59,10 +74,26 @@ pub(crate) struct RuleStore {
     dirty_chunk_indices: Vec<usize>,
 }
 
+/// Read access to a [`RuleStore`]. Unlike a reference to the store, a loop keeps it in registers.
+#[derive(Clone, Copy)]
+pub(crate) struct Rules<'a>(&'a [Arc<[CompiledRule; CHUNK_LENGTH]>]);
+
+impl<'a> Rules<'a> {
+    #[inline]
+    pub(crate) fn get_rule(self, slot: Slot) -> &'a CompiledRule {
+        &self.0[slot as usize / CHUNK_LENGTH][slot as usize % CHUNK_LENGTH]
+    }
+}
+
 impl RuleStore {
     #[inline]
+    pub(crate) fn get_rules(&self) -> Rules<'_> {
+        Rules(&self.chunks)
+    }
+
+    #[inline]
     pub(crate) fn get_rule(&self, slot: Slot) -> &CompiledRule {
-        &self.chunks[slot as usize / CHUNK_LENGTH][slot as usize % CHUNK_LENGTH]
+        self.get_rules().get_rule(slot)
     }
 
     /// Writes `rule` to `slot`, which is at most one above the highest slot written so far.

@@ -3,14 +3,12 @@
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
 
-use crate::classifier::{Classifier, PacketSet};
-use crate::counters::ShardWriter;
-use crate::rate_limit::RateLimiters;
+use crate::classifier::Classifier;
+use crate::enforcer::Enforcer;
 use crate::sampler::Sampler;
 use crate::search::{BestMatch, CHUNK_LENGTH};
-use crate::snapshot::Snapshot;
-use crate::store::DROP_RANK;
-use crate::{Counter, Filter, InstructionSet, RuleMatch, Totals};
+use crate::simd::{Kernel, KernelTask};
+use crate::{Filter, InstructionSet, RuleMatch};
 
 /// How a worker samples and counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,10 +52,7 @@ impl Worker {
         Self {
             sample_rate,
             classifier: Classifier::default(),
-            enforcer: Enforcer {
-                counters: filter.0.counters.create_writer(),
-                packet_weight,
-            },
+            enforcer: Enforcer::new(filter.0.counters.create_writer(), packet_weight),
             sampler: Sampler::new(f64::from(packet_weight) / f64::from(sample_rate.max(1))),
             parsed_headers: Vec::new(),
             skipped_indices: Vec::new(),
@@ -71,7 +66,7 @@ impl Worker {
     }
 
     /// Writes the verdict of each header, and appends a random selection of them to `samples`. The
-    /// whole batch sees one state of the rules. Batches of 256 or more are the fastest.
+    /// whole batch sees one state of the rules. Longer batches are faster.
     ///
     /// # Panics
     ///
@@ -87,32 +82,12 @@ impl Worker {
             verdicts.len(),
             "headers and verdicts differ in length"
         );
-        let shared = &*self.filter.0;
-        let snapshot = shared.published.load();
-        for (headers, verdicts) in headers
-            .chunks(CHUNK_LENGTH)
-            .zip(verdicts.chunks_mut(CHUNK_LENGTH))
-        {
-            let matches = self.classifier.find_matches(&snapshot, headers);
-            self.enforcer.enforce_matches(
-                &snapshot,
-                &shared.rate_limiters,
-                headers,
-                matches,
-                verdicts,
-            );
-            self.sampler.select_samples(headers.len(), |index| {
-                let (header, best) = (&headers[index], matches[index]);
-                let rule = (best != BestMatch::NONE)
-                    .then(|| snapshot.describe_match(best.get_slot(), header));
-                samples.extend(build_sample(
-                    header,
-                    self.sample_rate,
-                    rule,
-                    verdicts[index],
-                ));
-            });
-        }
+        self.classifier.instruction_set.run_task(Batch {
+            worker: self,
+            headers,
+            verdicts,
+            samples,
+        });
     }
 
     /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
@@ -154,59 +129,58 @@ impl Worker {
     }
 }
 
-/// Turns matches into verdicts, and counts them.
-struct Enforcer {
-    counters: ShardWriter,
-    packet_weight: u32,
+struct Batch<'a> {
+    worker: &'a mut Worker,
+    headers: &'a [PacketHeader],
+    verdicts: &'a mut [Verdict],
+    samples: &'a mut Vec<Sample>,
 }
 
-impl Enforcer {
-    fn enforce_matches(
-        &mut self,
-        snapshot: &Snapshot,
-        rate_limiters: &RateLimiters,
-        headers: &[PacketHeader],
-        matches: &[BestMatch],
-        verdicts: &mut [Verdict],
-    ) {
-        let weight = self.packet_weight;
-        let mut cached_ticks = None;
-        let mut totals = Totals::default();
-        let mut decided = PacketSet::new(matches.len());
-        decided.retain(|index| matches[index] != BestMatch::NONE);
-        verdicts.fill(Verdict::Pass);
-        for index in decided
-            .get_indices()
-            .iter()
-            .map(|&index| usize::from(index))
+impl KernelTask for Batch<'_> {
+    fn run(self, kernel: impl Kernel) {
+        let Self {
+            worker,
+            headers,
+            verdicts,
+            samples,
+        } = self;
+        let shared = &*worker.filter.0;
+        let snapshot = shared.published.load();
+        let mut next_chunks = headers.chunks(CHUNK_LENGTH).skip(1);
+        for (headers, verdicts) in headers
+            .chunks(CHUNK_LENGTH)
+            .zip(verdicts.chunks_mut(CHUNK_LENGTH))
         {
-            let (header, slot) = (&headers[index], matches[index].get_slot());
-            let rule = snapshot.rules.get_rule(slot);
-            let increment = Counter::from_packets(weight, header.length);
-            self.counters.add_to_rule(slot, rule.generation, increment);
-            if snapshot.is_observed(rule, header) {
-                totals.observed += increment;
-                continue;
-            }
-            // The rank is on a cache line that the search has read; the action may not be.
-            if rule.rank != DROP_RANK {
-                let Action::RateLimit { pps } = rule.action else {
-                    totals.allowed += increment;
-                    continue;
-                };
-                if rate_limiters.admit_packets(slot, pps, weight, &mut cached_ticks) {
-                    continue;
-                }
-            }
-            totals.dropped += increment;
-            verdicts[index] = Verdict::Drop;
+            let matches = worker.classifier.find_matches(
+                &snapshot,
+                headers,
+                next_chunks.next().unwrap_or_default(),
+            );
+            kernel.run_vectorized(
+                #[inline(always)]
+                || {
+                    worker.enforcer.enforce_matches(
+                        kernel,
+                        &snapshot,
+                        &shared.rate_limiters,
+                        headers,
+                        matches,
+                        verdicts,
+                    );
+                },
+            );
+            worker.sampler.select_samples(headers.len(), |index| {
+                let (header, best) = (&headers[index], matches[index]);
+                let rule = (best != BestMatch::NONE)
+                    .then(|| snapshot.describe_match(best.get_slot(), header));
+                samples.extend(build_sample(
+                    header,
+                    worker.sample_rate,
+                    rule,
+                    verdicts[index],
+                ));
+            });
         }
-        let byte_count: u64 = headers.iter().map(|header| u64::from(header.length)).sum();
-        totals.passed = Counter {
-            packets: headers.len() as u64 * u64::from(weight) - totals.dropped.packets,
-            bytes: byte_count * u64::from(weight) - totals.dropped.bytes,
-        };
-        self.counters.add_totals(&totals);
     }
 }
 

@@ -102,7 +102,7 @@ impl Writer {
     ) {
         let mut next = self.take_standby(published.load_full());
         let snapshot = Arc::make_mut(&mut next);
-        snapshot.mark_clean();
+        snapshot.begin_version();
         let mut transaction = Transaction {
             edit_budget: self.slots.entries.len() / 2 + 2,
             writer: self,
@@ -191,7 +191,7 @@ impl Transaction<'_> {
             None => self.writer.slots.allocate_slot(rule.id),
         };
         if matches!(rule.action, Action::RateLimit { .. })
-            && previous.is_none_or(|previous| previous.action != rule.action)
+            && previous.is_none_or(|previous| previous.get_action() != rule.action)
         {
             self.rate_limiters.reset_limiter(slot);
         }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::rules::RuleSet;
 
-pub(crate) const BATCH_LENGTH: usize = 256;
+pub(crate) const BATCH_LENGTH: usize = 2048;
 
 pub(crate) fn get_name(value: &impl ValueEnum) -> String {
     value
@@ -54,7 +54,7 @@ pub(crate) fn measure_batches<P>(
 
 pub(crate) fn measure_pass(worker: &mut Worker, headers: &[PacketHeader]) -> (f64, Vec<Verdict>) {
     measure_batches(headers, BATCH_LENGTH, |headers, verdicts, samples| {
-        worker.classify(headers, verdicts, samples)
+        worker.classify(headers, verdicts, samples);
     })
 }
 

@@ -89,7 +89,7 @@ pub(crate) fn measure_churn(options: &Options, report: &mut Report) {
                 let static_rate = run_workers(&filter, &headers, 1);
                 let churn_rate = thread::scope(|scope| {
                     scope.spawn(|| {
-                        latencies_us.extend(apply_paced_changes(&filter, &changes, batch_length))
+                        latencies_us.extend(apply_paced_changes(&filter, &changes, batch_length));
                     });
                     run_workers(&filter, &headers, 1)
                 });

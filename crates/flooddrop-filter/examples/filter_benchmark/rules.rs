@@ -161,7 +161,7 @@ impl RuleSet {
         let mut matcher = Match::default();
         match self.shape {
             Shape::Mixed | Shape::Ipv6 | Shape::LargeAllowlist | Shape::RateLimits => {
-                matcher = self.generate_mixed_match()
+                matcher = self.generate_mixed_match();
             }
             Shape::Sources => matcher.src_addr = Some(self.generate_prefix(32)),
             Shape::OneVictim => matcher = self.generate_signature(Some(self.get_victim(1))),
@@ -171,7 +171,7 @@ impl RuleSet {
                 matcher.src_addr = Some(self.generate_prefix(8));
             }
             Shape::Ipv6Prefixes if self.rng.random() => {
-                matcher.dst_addr = Some(self.generate_prefix(24))
+                matcher.dst_addr = Some(self.generate_prefix(24));
             }
             Shape::Ipv6Prefixes => matcher.src_addr = Some(self.generate_prefix(24)),
             Shape::Ranges => {

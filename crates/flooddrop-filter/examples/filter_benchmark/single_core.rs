@@ -34,7 +34,7 @@ pub(crate) fn measure_shape(options: &Options, shape: Shape, report: &mut Report
     let time = measure_cpu_time(|| {
         changes
             .chunks(CHANGE_BATCH_LENGTH)
-            .for_each(|batch| filter.apply(batch))
+            .for_each(|batch| filter.apply(batch));
     });
     report.add_result(
         &format!("update_mean_{suffix}"),
@@ -57,7 +57,7 @@ pub(crate) fn measure_shape(options: &Options, shape: Shape, report: &mut Report
                 rule_set.generate_trace(*trace, options.header_count),
             ),
             None => (
-                "worst".to_owned(),
+                "searched".to_owned(),
                 rule_set.search_worst_trace(&filter, options.header_count / 8),
             ),
         };
@@ -115,11 +115,13 @@ pub(crate) fn measure_interfaces(
             })?;
         }
         worker.set_instruction_set(InstructionSet::default());
-        measure_case("batch_of_32", &mut || {
-            measure_batches(&headers, 32, |headers, verdicts, samples| {
-                worker.classify(headers, verdicts, samples)
-            })
-        })?;
+        for batch_length in [32, 256] {
+            measure_case(&format!("batch_of_{batch_length}"), &mut || {
+                measure_batches(&headers, batch_length, |headers, verdicts, samples| {
+                    worker.classify(headers, verdicts, samples);
+                })
+            })?;
+        }
         let frames = build_frames(&headers);
         measure_case("frames", &mut || {
             measure_batches(&frames, BATCH_LENGTH, |frames, verdicts, samples| {

@@ -133,12 +133,13 @@ impl RuleSet {
         filter: &Filter,
         header_count: usize,
     ) -> Vec<PacketHeader> {
-        const POPULATION_SIZE: usize = 512;
-        const GENERATION_COUNT: usize = 12;
+        // Large, so that the trace also causes cache misses.
+        const POPULATION_SIZE: usize = 1 << 15;
+        const GENERATION_COUNT: usize = 4;
         let mut worker = filter.create_worker(WorkerConfig::default());
         let mut measure_time = |header: PacketHeader| {
             let start = Instant::now();
-            worker.classify(&[header; 64], &mut [Verdict::Pass; 64], &mut Vec::new());
+            worker.classify(&[header; 16], &mut [Verdict::Pass; 16], &mut Vec::new());
             start.elapsed()
         };
         let mut population = Vec::new();

@@ -1,4 +1,4 @@
-//! The three vector operations of the search, and the run-time choice of their implementation.
+//! The vector operations of the search, and the run-time choice of their implementation.
 
 mod portable;
 #[cfg(target_arch = "x86_64")]
@@ -6,7 +6,7 @@ mod x86;
 
 use flooddrop_core::PacketHeader;
 
-use crate::pattern::Pattern;
+use crate::pattern::PackedPattern;
 use crate::tree::{Block, NodeKind, NodeRef};
 
 /// The number of references that [`Kernel::select_nodes`] takes at once.
@@ -19,8 +19,8 @@ pub(crate) trait Kernel: Copy {
     /// code that is inlined into `function` benefits.
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R;
 
-    /// Returns whether `header` is within the prefixes and ranges of `pattern`.
-    fn match_ranges(self, pattern: &Pattern, header: &PacketHeader) -> bool;
+    /// Returns whether the key and the flags of `header` meet the conditions of `pattern`.
+    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool;
 
     /// Returns a bit for each child of `block` whose ranges contain `header`.
     fn match_block(self, block: &Block, header: &PacketHeader) -> u8;
@@ -28,10 +28,18 @@ pub(crate) trait Kernel: Copy {
     /// Copies the `nodes` of `kind` to the start of `output`, and returns their count.
     fn select_nodes(self, nodes: &NodeGroup, kind: NodeKind, output: &mut NodeGroup) -> usize;
 
+    /// Starts to load the cache line at the start of `value`, if the kernel can.
+    #[inline(always)]
+    fn prefetch_line<T>(self, _value: &T) {}
+
     /// Returns whether `pattern` contains `header`.
     #[inline(always)]
-    fn match_pattern(self, pattern: &Pattern, header: &PacketHeader) -> bool {
-        self.match_ranges(pattern, header) & pattern.matches_flags(header)
+    fn match_pattern(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+        if pattern.needs_extension() {
+            std::hint::cold_path();
+            return self.match_key(pattern, header) & pattern.matches_extension(header);
+        }
+        self.match_key(pattern, header)
     }
 }
 

@@ -5,7 +5,7 @@ use std::array;
 use flooddrop_core::PacketHeader;
 
 use super::{GROUP_LENGTH, Kernel, NodeGroup};
-use crate::pattern::{Pattern, RangeBound};
+use crate::pattern::{KEY_LENGTH, PackedPattern, extract_key};
 use crate::tree::{Block, NodeKind};
 
 #[derive(Clone, Copy)]
@@ -18,18 +18,17 @@ impl Kernel for Portable {
     }
 
     #[inline]
-    fn match_ranges(self, pattern: &Pattern, header: &PacketHeader) -> bool {
-        let (addresses, masks) = (pattern.get_addresses(), pattern.get_address_masks());
-        let mismatch = (header.dst_addr ^ addresses[0]) & masks[0]
-            | (header.src_addr ^ addresses[1]) & masks[1];
-        let values = RangeBound::from_header(header).to_lanes();
-        let (min, max) = (pattern.min.to_lanes(), pattern.max.to_lanes());
-        let excess = (0..values.len()).fold(0, |excess, index| {
-            excess
-                | min[index].saturating_sub(values[index])
-                | values[index].saturating_sub(max[index])
-        });
-        mismatch | u128::from(excess) == 0
+    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+        let (key, [minima, spans]) = (extract_key(header), pattern.get_range_vectors());
+        let compute_excess = |index: usize| {
+            key[index]
+                .wrapping_sub(minima[index])
+                .saturating_sub(spans[index])
+        };
+        (0..KEY_LENGTH).fold(
+            u16::from(!pattern.matches_flags(header)),
+            |excess, index| excess | compute_excess(index),
+        ) == 0
     }
 
     #[inline]

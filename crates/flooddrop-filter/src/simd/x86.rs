@@ -1,6 +1,6 @@
 //! The AVX2 and AVX-512 kernels.
 //!
-//! No intrinsic here takes a pointer: vectors are converted with `bytemuck`. The only safety
+//! Nothing is loaded through a pointer: vectors are converted with `bytemuck`. The only safety
 //! condition is processor support, and a kernel value exists only after that was detected.
 
 #![expect(
@@ -15,20 +15,18 @@ use bytemuck::cast;
 use flooddrop_core::PacketHeader;
 
 use super::{Kernel, NodeGroup};
-use crate::pattern::{PREFIX_MASKS, Pattern, RangeBound};
+use crate::pattern::PackedPattern;
 use crate::tree::{Block, NodeKind, NodeRef};
 
-/// The byte shuffle that computes [`RangeBound::to_lanes`]. Index -1 gives zero.
-const LANE_SHUFFLE: [[i8; 4]; 8] = [
-    [0, 1, -1, -1],
-    [2, 3, -1, -1],
-    [4, 5, -1, -1],
-    [6, 7, -1, -1],
-    [8, 9, 10, 11],
-    [12, -1, -1, -1],
-    [13, -1, -1, -1],
-    [-1; 4],
+/// The byte shuffle that computes [`crate::pattern::extract_key`], followed by the flags. Its input
+/// is the last 16 bytes of a header, the first 32 bits of each address, and the last 8 bytes again.
+/// Index -1 gives zero.
+const KEY_SHUFFLE: [[i8; 16]; 2] = [
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, -1, 13, -1],
+    [0, 1, 2, 3, 4, 5, 6, 7, 14, 15, -1, -1, -1, -1, -1, -1],
 ];
+const KEY_LANES: [i64; 4] = [-1, -1, -1, 0];
+const KEY_AND_FLAG_LANES: [i64; 4] = [-1, -1, -1, 0xffff];
 
 /// The positions of the set bits of each byte.
 static BIT_POSITIONS: [[u8; 8]; 256] = {
@@ -65,16 +63,13 @@ fn run_with_avx2<R>(function: impl FnOnce() -> R) -> R {
     function()
 }
 
-#[inline]
-#[target_feature(enable = "avx2")]
-fn expand_lanes(bound: &RangeBound) -> __m256i {
-    _mm256_shuffle_epi8(
-        _mm256_broadcastsi128_si256(cast(*bound)),
-        cast(LANE_SHUFFLE),
-    )
-}
-
 impl Kernel for Avx2 {
+    #[inline(always)]
+    fn prefetch_line<T>(self, value: &T) {
+        // SAFETY: a prefetch has no effect on the program, and `value` is a valid reference.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    }
+
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         // SAFETY: `self` proves processor support.
@@ -82,24 +77,19 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn match_ranges(self, pattern: &Pattern, header: &PacketHeader) -> bool {
-        let [dst_length, src_length] = pattern.prefix_lengths;
+    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+        let [minima, spans]: [__m256i; 2] = cast(pattern.get_range_vectors());
+        let [destination, source, fields]: [__m128i; 3] = cast(*header);
         // SAFETY: `self` proves processor support.
         unsafe {
-            let masks = _mm256_set_m128i(
-                cast(PREFIX_MASKS[usize::from(src_length)]),
-                cast(PREFIX_MASKS[usize::from(dst_length)]),
-            );
-            let addresses = _mm256_set_m128i(cast(header.src_addr), cast(header.dst_addr));
-            let address_mismatch =
-                _mm256_xor_si256(_mm256_and_si256(addresses, masks), cast(pattern.addresses));
-            let values = expand_lanes(RangeBound::from_header(header));
-            let clamped = _mm256_min_epu32(
-                _mm256_max_epu32(values, expand_lanes(&pattern.min)),
-                expand_lanes(&pattern.max),
-            );
-            let mismatch = _mm256_or_si256(address_mismatch, _mm256_xor_si256(clamped, values));
-            _mm256_testz_si256(mismatch, mismatch) != 0
+            let addresses = _mm_unpackhi_epi32(destination, source);
+            let unordered = _mm256_set_m128i(_mm_unpackhi_epi64(addresses, fields), fields);
+            let key = _mm256_shuffle_epi8(unordered, cast(KEY_SHUFFLE));
+            // The flags are masked, and then tested as a range whose span is zero.
+            let key = _mm256_and_si256(key, _mm256_or_si256(spans, cast(KEY_LANES)));
+            let spans = _mm256_and_si256(spans, cast(KEY_LANES));
+            let excess = _mm256_subs_epu16(_mm256_sub_epi16(key, minima), spans);
+            _mm256_testz_si256(excess, cast(KEY_AND_FLAG_LANES)) != 0
         }
     }
 
@@ -160,14 +150,19 @@ fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
 
 impl Kernel for Avx512 {
     #[inline(always)]
+    fn prefetch_line<T>(self, value: &T) {
+        self.0.prefetch_line(value);
+    }
+
+    #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         // SAFETY: `self` proves processor support.
         unsafe { run_with_avx512(function) }
     }
 
     #[inline(always)]
-    fn match_ranges(self, pattern: &Pattern, header: &PacketHeader) -> bool {
-        self.0.match_ranges(pattern, header)
+    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+        self.0.match_key(pattern, header)
     }
 
     #[inline(always)]

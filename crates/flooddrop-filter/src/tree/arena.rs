@@ -15,7 +15,7 @@ const SIZE_CLASS_COUNT: usize = 32;
 #[repr(C, align(64))]
 struct Line([u32; BUCKETS_PER_LINE]);
 
-pub(super) const fn count_lines<T>() -> usize {
+pub(crate) const fn count_lines<T>() -> usize {
     size_of::<T>() / LINE_BYTES
 }
 
@@ -36,8 +36,19 @@ impl<'a> Nodes<'a> {
     }
 
     #[inline]
-    pub(crate) fn get_bucket(self, table: &Table, bucket_index: usize) -> NodeRef {
-        bytemuck::cast_slice(self.0)[table.first_bucket as usize + bucket_index]
+    pub(crate) fn get_line(self, index: usize) -> &'a impl Sized {
+        &self.0[index]
+    }
+
+    /// Returns the bucket at `position`, which counts from the start of the arena.
+    #[inline]
+    pub(crate) fn get_bucket(self, position: u32) -> NodeRef {
+        bytemuck::cast_slice(self.0)[position as usize]
+    }
+
+    #[inline]
+    pub(crate) fn get_buckets(self, table: &Table) -> &'a [NodeRef] {
+        &bytemuck::cast_slice(self.0)[table.first_bucket as usize..][..table.get_bucket_count()]
     }
 }
 
@@ -81,11 +92,20 @@ impl Arena {
         &mut self.lines[range]
     }
 
+    /// Grows the capacity to at least `total_count` lines, by a quarter instead of by doubling.
+    fn reserve_lines(&mut self, total_count: usize) {
+        if total_count > self.lines.capacity() {
+            self.lines
+                .reserve_exact(total_count + total_count / 4 - self.lines.len());
+        }
+    }
+
     /// Returns the index of `line_count` zeroed lines.
     pub(super) fn allocate_lines(&mut self, line_count: usize) -> usize {
         let free_list = &mut self.free_lists[get_size_class(line_count)];
         if *free_list == 0 {
             let index = self.lines.len().max(1);
+            self.reserve_lines(index + line_count);
             self.lines.resize(index + line_count, Line::zeroed());
             return index;
         }
@@ -117,6 +137,7 @@ impl Arena {
         if newer.clean_length == 0 {
             self.lines = Vec::with_capacity(newer.lines.capacity());
         }
+        self.reserve_lines(newer.lines.len());
         self.lines
             .extend_from_slice(&newer.lines[newer.clean_length..]);
         for range in &newer.dirty_ranges {

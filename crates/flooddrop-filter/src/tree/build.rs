@@ -3,15 +3,19 @@
 use bytemuck::{Pod, Zeroable};
 use rand::RngExt;
 
-use super::Editor;
 use super::arena::{BUCKETS_PER_LINE, count_lines};
 use super::block::{BLOCK_WIDTH, Block, Child, Column};
 use super::node::{NodeKind, NodeRef, Partition, Table};
-use super::split::{Split, get_partition_child_size, select_split};
+use super::split::{Split, get_partition_child_size, select_common_key, select_split};
+use super::{Editor, Level};
+use crate::pattern::PackedPattern;
 use crate::store::{RuleStore, Slot};
 
 /// A packet that hits an empty bucket needs no further work, so tables are sparse.
 const MIN_BUCKETS_PER_KEY: usize = 4;
+/// Tables that every packet visits are sparser still, up to 16 kB.
+const ROOT_BUCKETS_PER_KEY: usize = 32;
+const MAX_SPARSE_BUCKET_COUNT: usize = 4096;
 /// Multiply-shift hashing is uniform only on average: some multipliers collide on dense keys.
 const MULTIPLIER_ATTEMPTS: usize = 4;
 
@@ -20,12 +24,12 @@ fn describe_child(rules: &RuleStore, node: NodeRef, slots: &[Slot]) -> Child {
     let first = rules.get_rule(slots[0]);
     let mut child = Child {
         node,
-        hull: first.pattern,
+        hull: first.pattern.unpack(),
         min_rank: first.rank,
     };
     for &slot in &slots[1..] {
         let rule = rules.get_rule(slot);
-        child.hull = child.hull.compute_hull(&rule.pattern);
+        child.hull = child.hull.compute_hull(&rule.pattern.unpack());
         child.min_rank = child.min_rank.min(rule.rank);
     }
     child
@@ -37,8 +41,18 @@ fn describe_child(rules: &RuleStore, node: NodeRef, slots: &[Slot]) -> Child {
 )]
 impl Editor<'_> {
     /// Builds the subtree of the rules in `slots`, which it reorders.
-    pub(super) fn build_node(&mut self, slots: &mut [Slot]) -> NodeRef {
+    pub(super) fn build_node(&mut self, slots: &mut [Slot], level: Level) -> NodeRef {
         let rules = self.rules;
+        // At the root a table costs a fifth of a leaf or a rule.
+        if level == Level::Root && (1..=BLOCK_WIDTH).contains(&slots.len()) {
+            let fixed_bits: Vec<_> = slots
+                .iter()
+                .map(|&slot| rules.get_rule(slot).pattern.unpack().compute_fixed_bits())
+                .collect();
+            if let Some((word_index, mask)) = select_common_key(&fixed_bits) {
+                return self.build_table(slots, level, word_index, mask);
+            }
+        }
         let refer_to_rule = |slot: Slot| NodeRef::new(NodeKind::Rule, slot as usize);
         match slots.len() {
             0 => NodeRef::EMPTY,
@@ -53,11 +67,13 @@ impl Editor<'_> {
                 let sample: Vec<_> = (0..rule_count.min(8 + 4 * rule_count.isqrt()))
                     .map(|index| {
                         slots.swap(index, self.rng.random_range(index..rule_count));
-                        &rules.get_rule(slots[index]).pattern
+                        rules.get_rule(slots[index]).pattern.unpack()
                     })
                     .collect();
-                match select_split(&sample, rule_count) {
-                    Split::Table { word_index, mask } => self.build_table(slots, word_index, mask),
+                match select_split(&sample, rule_count, level) {
+                    Split::Table { word_index, mask } => {
+                        self.build_table(slots, level, word_index, mask)
+                    }
                     Split::Partition(column) => self.build_partition(slots, column),
                 }
             }
@@ -70,7 +86,13 @@ impl Editor<'_> {
         NodeRef::new(kind, index)
     }
 
-    fn build_table(&mut self, slots: &mut [Slot], word_index: u32, mask: u64) -> NodeRef {
+    fn build_table(
+        &mut self,
+        slots: &mut [Slot],
+        level: Level,
+        word_index: u32,
+        mask: u64,
+    ) -> NodeRef {
         let mut keyed_slots = Vec::with_capacity(slots.len());
         let mut remainder_count = 0;
         for index in 0..slots.len() {
@@ -78,6 +100,7 @@ impl Editor<'_> {
                 .rules
                 .get_rule(slots[index])
                 .pattern
+                .unpack()
                 .compute_fixed_bits();
             if let Some(key) = fixed_bits.get_value(word_index as usize, mask) {
                 keyed_slots.push((key, slots[index]));
@@ -90,10 +113,10 @@ impl Editor<'_> {
         let mut table = Table {
             mask,
             word_index,
-            remainder: self.build_node(remainder_slots),
+            remainder: self.build_node(remainder_slots, level),
             rule_count: keyed_slots.len() as u32,
             initial_rule_count: keyed_slots.len() as u32,
-            ..self.select_hash_function(keyed_slots.iter().map(|(key, _)| *key).collect())
+            ..self.select_hash_function(level, keyed_slots.iter().map(|(key, _)| *key).collect())
         };
         let line_count = table.get_bucket_count() / BUCKETS_PER_LINE;
         table.first_bucket = (self.tree.arena.allocate_lines(line_count) * BUCKETS_PER_LINE) as u32;
@@ -106,7 +129,7 @@ impl Editor<'_> {
             for (target, (_, slot)) in bucket_slots.iter_mut().zip(bucket) {
                 *target = *slot;
             }
-            let child = self.build_node(bucket_slots);
+            let child = self.build_node(bucket_slots, Level::Inner);
             self.tree
                 .arena
                 .set_bucket(&table, table.hash_key(bucket[0].0), child);
@@ -115,12 +138,16 @@ impl Editor<'_> {
     }
 
     /// Returns a table with only `shift` and `multiplier` set, to values that suit `keys`.
-    fn select_hash_function(&mut self, mut keys: Vec<u64>) -> Table {
+    fn select_hash_function(&mut self, level: Level, mut keys: Vec<u64>) -> Table {
         keys.sort_unstable();
         keys.dedup();
+        let min_bucket_count = match level {
+            Level::Root => (keys.len() * ROOT_BUCKETS_PER_KEY).min(MAX_SPARSE_BUCKET_COUNT),
+            Level::Inner => BUCKETS_PER_LINE,
+        };
         let bucket_count = (keys.len() * MIN_BUCKETS_PER_KEY)
-            .next_power_of_two()
-            .max(BUCKETS_PER_LINE);
+            .max(min_bucket_count)
+            .next_power_of_two();
         let mut is_occupied = vec![false; bucket_count];
         (0..MULTIPLIER_ATTEMPTS)
             .map(|_| Table {
@@ -140,7 +167,7 @@ impl Editor<'_> {
     fn build_partition(&mut self, slots: &mut [Slot], sort_column: Column) -> NodeRef {
         let rules = self.rules;
         let compute_key = |slot: Slot| {
-            Partition::compute_sort_key(sort_column, &rules.get_rule(slot).pattern, slot)
+            Partition::compute_sort_key(sort_column, &rules.get_rule(slot).pattern.unpack(), slot)
         };
         slots.sort_by_cached_key(|&slot| compute_key(slot));
         let mut pivots = [u64::MAX; BLOCK_WIDTH - 1];
@@ -150,13 +177,20 @@ impl Editor<'_> {
         }
         let children: Vec<_> = slots
             .chunks_mut(child_size)
-            .map(|child_slots| describe_child(rules, self.build_node(child_slots), child_slots))
+            .map(|child_slots| {
+                describe_child(
+                    rules,
+                    self.build_node(child_slots, Level::Inner),
+                    child_slots,
+                )
+            })
             .collect();
+        let hull = children.iter().fold(children[0].hull, |hull, child| {
+            hull.compute_hull(&child.hull)
+        });
         let partition = Partition {
             block: Block::new(children.iter().copied()),
-            hull: children.iter().fold(children[0].hull, |hull, child| {
-                hull.compute_hull(&child.hull)
-            }),
+            hull: PackedPattern::new(&hull),
             pivots,
             sort_column,
             change_budget: slots.len() as u32,

@@ -13,9 +13,10 @@ mod split;
 
 use rand::rngs::SmallRng;
 
+use crate::pattern::PackedPattern;
 use crate::store::{RuleStore, Slot};
-pub(crate) use arena::Nodes;
-use arena::{Arena, BUCKETS_PER_LINE, count_lines};
+use arena::{Arena, BUCKETS_PER_LINE};
+pub(crate) use arena::{Nodes, count_lines};
 pub(crate) use block::Block;
 pub(crate) use node::{NodeKind, NodeRef, Partition, Table};
 
@@ -40,6 +41,12 @@ impl Tree {
         self.arena.get_size_bytes()
     }
 
+    /// Returns whether the tree and its rules may exceed the L2 cache, so that prefetching pays.
+    #[inline]
+    pub(crate) fn is_large(&self) -> bool {
+        self.get_size_bytes() >= 256 << 10
+    }
+
     pub(crate) fn mark_clean(&mut self) {
         self.arena.mark_clean();
     }
@@ -59,6 +66,13 @@ pub(crate) enum Edit {
     Remove,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Level {
+    /// The root or its chain of remainders, which every packet visits.
+    Root,
+    Inner,
+}
+
 /// Write access to a tree whose rules are in `rules`.
 pub(crate) struct Editor<'a> {
     pub(crate) tree: &'a mut Tree,
@@ -70,17 +84,17 @@ impl Editor<'_> {
     /// Replaces the content of the tree with the rules in `slots`.
     pub(crate) fn replace_rules(&mut self, slots: &mut [Slot]) {
         self.tree.arena = Arena::default();
-        self.tree.root = self.build_node(slots);
+        self.tree.root = self.build_node(slots, Level::Root);
     }
 
     pub(crate) fn edit_rule(&mut self, edit: Edit, slot: Slot) {
-        self.tree.root = self.edit_node(self.tree.root, edit, slot);
+        self.tree.root = self.edit_node(self.tree.root, Level::Root, edit, slot);
     }
 
     /// Edits the subtree at `node`, and returns the node that replaces it.
-    fn edit_node(&mut self, node: NodeRef, edit: Edit, slot: Slot) -> NodeRef {
+    fn edit_node(&mut self, node: NodeRef, level: Level, edit: Edit, slot: Slot) -> NodeRef {
         let is_edited = match (node.get_kind(), edit) {
-            (Some(NodeKind::Table), _) => self.try_edit_table(node.get_index(), edit, slot),
+            (Some(NodeKind::Table), _) => self.try_edit_table(node.get_index(), level, edit, slot),
             (Some(NodeKind::Partition), _) => self.try_edit_partition(node.get_index(), edit, slot),
             (Some(NodeKind::Leaf), Edit::Remove) => {
                 self.try_remove_from_leaf(node.get_index(), slot)
@@ -99,13 +113,14 @@ impl Editor<'_> {
         if node == self.tree.root {
             self.tree.arena = Arena::default();
         }
-        self.build_node(&mut slots)
+        self.build_node(&mut slots, level)
     }
 
     /// Returns false, with nothing changed, if the table is due for a rebuild.
-    fn try_edit_table(&mut self, index: usize, edit: Edit, slot: Slot) -> bool {
+    fn try_edit_table(&mut self, index: usize, level: Level, edit: Edit, slot: Slot) -> bool {
         let mut table: Table = *self.tree.get_nodes().get_node(index);
-        if let Some(bucket_index) = table.hash_pattern(&self.rules.get_rule(slot).pattern) {
+        if let Some(bucket_index) = table.hash_pattern(&self.rules.get_rule(slot).pattern.unpack())
+        {
             match edit {
                 Edit::Insert => table.rule_count += 1,
                 Edit::Remove => table.rule_count -= 1,
@@ -115,13 +130,18 @@ impl Editor<'_> {
             {
                 return false;
             }
-            let child = self.tree.get_nodes().get_bucket(&table, bucket_index);
-            let new_child = self.edit_node(child, edit, slot);
+            let child = self.tree.get_nodes().get_buckets(&table)[bucket_index];
+            let new_child = self.edit_node(child, Level::Inner, edit, slot);
             if new_child != child {
                 self.tree.arena.set_bucket(&table, bucket_index, new_child);
             }
+        } else if table.remainder == NodeRef::EMPTY
+            && table.initial_rule_count as usize <= block::BLOCK_WIDTH
+        {
+            // A shorter key may suit the new rule too, which avoids a chain of tiny tables.
+            return false;
         } else {
-            table.remainder = self.edit_node(table.remainder, edit, slot);
+            table.remainder = self.edit_node(table.remainder, level, edit, slot);
         }
         *self.tree.arena.get_node_mut(index) = table;
         true
@@ -135,13 +155,15 @@ impl Editor<'_> {
             return false;
         }
         let rule = self.rules.get_rule(slot);
-        let child_index = partition.find_child_index(&rule.pattern, slot);
+        let pattern = rule.pattern.unpack();
+        let child_index = partition.find_child_index(&pattern, slot);
         let block = &mut partition.block;
-        block.children[child_index] = self.edit_node(block.children[child_index], edit, slot);
+        block.children[child_index] =
+            self.edit_node(block.children[child_index], Level::Inner, edit, slot);
         if edit == Edit::Insert {
-            block.widen_child(child_index, &rule.pattern);
+            block.widen_child(child_index, &pattern);
             block.min_rank = block.min_rank.min(rule.rank);
-            partition.hull = partition.hull.compute_hull(&rule.pattern);
+            partition.hull = PackedPattern::new(&partition.hull.unpack().compute_hull(&pattern));
         }
         *self.tree.arena.get_node_mut(index) = partition;
         true
@@ -173,7 +195,7 @@ impl Editor<'_> {
                 let table: Table = *self.tree.get_nodes().get_node(index);
                 for bucket_index in 0..table.get_bucket_count() {
                     self.free_subtree(
-                        self.tree.get_nodes().get_bucket(&table, bucket_index),
+                        self.tree.get_nodes().get_buckets(&table)[bucket_index],
                         slots,
                     );
                 }

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
 
 use super::block::{BLOCK_WIDTH, Block, Column};
-use crate::pattern::Pattern;
+use crate::pattern::{PackedPattern, Pattern};
 use crate::store::Slot;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,6 +102,7 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    #[inline]
     pub(super) fn get_bucket_count(&self) -> usize {
         1 << (64 - self.shift)
     }
@@ -116,6 +117,13 @@ impl Table {
     pub(crate) fn hash_header(&self, header: &PacketHeader) -> usize {
         let words: &[u64; 6] = bytemuck::cast_ref(header);
         self.hash_key(words[self.word_index as usize] & self.mask)
+    }
+
+    /// Returns the position in the arena of the bucket of `header`.
+    #[inline]
+    #[expect(clippy::cast_possible_truncation, reason = "shift is above 32")]
+    pub(crate) fn locate_bucket(&self, header: &PacketHeader) -> u32 {
+        self.first_bucket + self.hash_header(header) as u32
     }
 
     /// Returns the bucket index of `pattern`, or `None` if it belongs to the remainder.
@@ -136,13 +144,13 @@ pub(crate) struct Partition {
     pub(crate) block: Block,
     /// Contains every rule below. It rejects a packet that fails a condition common to the rules,
     /// which the four columns of `block` may not test.
-    pub(crate) hull: Pattern,
+    pub(crate) hull: PackedPattern,
     /// The lowest sort key of each child but the first.
     pub(super) pivots: [u64; BLOCK_WIDTH - 1],
     pub(super) sort_column: Column,
     /// The changes left until a rebuild. Bounds only widen and pivots do not move until then.
     pub(super) change_budget: u32,
-    pub(super) padding: [u64; 7],
+    pub(super) padding: [u64; 4],
 }
 
 impl Partition {

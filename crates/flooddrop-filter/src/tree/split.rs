@@ -5,11 +5,16 @@
 
 use flooddrop_core::PacketHeader;
 
+use super::Level;
 use super::block::{BLOCK_WIDTH, Column};
 use crate::pattern::{FixedBits, Pattern};
 
 /// A partition costs more to visit than a table, and needs periodic rebuilds.
 const PARTITION_PENALTY: f32 = 1.5;
+/// Tables at the root are cheap, so several with long keys beat one with a short key, as long as
+/// most of their buckets fit a leaf.
+const ROOT_REMAINDER_WEIGHT: f32 = 0.15;
+const MAX_DISCOUNTED_RULE_COUNT: usize = 3000;
 
 pub(super) enum Split {
     Table { word_index: u32, mask: u64 },
@@ -26,10 +31,10 @@ pub(super) fn get_partition_child_size(rule_count: usize) -> usize {
 }
 
 /// Returns the cheapest split for `rule_count` rules, of which `sample` is a uniform sample.
-pub(super) fn select_split(sample: &[&Pattern], rule_count: usize) -> Split {
+pub(super) fn select_split(sample: &[Pattern], rule_count: usize, level: Level) -> Split {
     let child_size = get_partition_child_size(rule_count);
     let child_cost = PARTITION_PENALTY * estimate_search_cost(child_size as f32);
-    match select_table(sample, rule_count) {
+    match select_table(sample, rule_count, level) {
         Some((table_cost, table)) if table_cost <= child_cost => table,
         table => {
             let (visit_count, column) = select_sort_column(sample, rule_count.div_ceil(child_size));
@@ -63,11 +68,24 @@ fn iter_key_fields() -> impl Iterator<Item = (u32, u64)> {
     })
 }
 
-fn select_table(sample: &[&Pattern], rule_count: usize) -> Option<(f32, Split)> {
-    let sample: Vec<FixedBits> = sample
-        .iter()
-        .map(|pattern| pattern.compute_fixed_bits())
-        .collect();
+/// Returns the word index and mask of the longest key that all `rules` fix, if it rejects most packets.
+pub(super) fn select_common_key(rules: &[FixedBits]) -> Option<(u32, u64)> {
+    const MIN_KEY_BITS: u32 = 12;
+    iter_key_fields()
+        .map(|(word_index, field_mask)| {
+            (
+                word_index,
+                rules.iter().fold(field_mask, |mask, bits| {
+                    mask & bits.masks[word_index as usize]
+                }),
+            )
+        })
+        .filter(|(_, mask)| mask.count_ones() >= MIN_KEY_BITS)
+        .min_by_key(|(_, mask)| mask.count_zeros())
+}
+
+fn select_table(sample: &[Pattern], rule_count: usize, level: Level) -> Option<(f32, Split)> {
+    let sample: Vec<FixedBits> = sample.iter().map(Pattern::compute_fixed_bits).collect();
     let mut best: Option<(f32, Split)> = None;
     let mut masks = Vec::with_capacity(sample.len());
     let mut keys = Vec::with_capacity(sample.len());
@@ -92,7 +110,7 @@ fn select_table(sample: &[&Pattern], rule_count: usize) -> Option<(f32, Split)> 
                     .iter()
                     .filter_map(|bits| bits.get_value(word_index as usize, mask)),
             );
-            if let Some(cost) = estimate_table_cost(&mut keys, sample.len(), rule_count)
+            if let Some(cost) = estimate_table_cost(&mut keys, sample.len(), rule_count, level)
                 && best.as_ref().is_none_or(|(best_cost, _)| cost < *best_cost)
             {
                 best = Some((cost, Split::Table { word_index, mask }));
@@ -104,7 +122,12 @@ fn select_table(sample: &[&Pattern], rule_count: usize) -> Option<(f32, Split)> 
 
 /// Returns the cost of one bucket plus that of the remainder, or `None` if the table would not
 /// divide the sample. `keys` are those of the sampled rules that have one.
-fn estimate_table_cost(keys: &mut [u64], sample_size: usize, rule_count: usize) -> Option<f32> {
+fn estimate_table_cost(
+    keys: &mut [u64],
+    sample_size: usize,
+    rule_count: usize,
+    level: Level,
+) -> Option<f32> {
     keys.sort_unstable();
     if keys.len() == sample_size && keys.first() == keys.last() {
         return None;
@@ -116,16 +139,25 @@ fn estimate_table_cost(keys: &mut [u64], sample_size: usize, rule_count: usize) 
         .map(|count| count * estimate_search_cost(1.0 + (count - 1.0) * scale))
         .sum();
     let remainder_count = (sample_size - keys.len()) as f32 * scale;
-    Some(bucket_cost_sum / keys.len() as f32 + estimate_search_cost(remainder_count))
+
+    let is_discounted = level == Level::Root
+        && rule_count <= MAX_DISCOUNTED_RULE_COUNT
+        && 2 * keys.len() >= sample_size;
+    let remainder_weight = if is_discounted {
+        ROOT_REMAINDER_WEIGHT
+    } else {
+        1.0
+    };
+    Some(
+        bucket_cost_sum / keys.len() as f32
+            + remainder_weight * estimate_search_cost(remainder_count),
+    )
 }
 
 /// Returns the column on which `child_count` children overlap least, after the mean number of them
 /// that a packet visits.
-fn select_sort_column(sample: &[&Pattern], child_count: usize) -> (f32, Column) {
-    let bounds: Vec<_> = sample
-        .iter()
-        .map(|pattern| pattern.compute_word_bounds())
-        .collect();
+fn select_sort_column(sample: &[Pattern], child_count: usize) -> (f32, Column) {
+    let bounds: Vec<_> = sample.iter().map(Pattern::compute_word_bounds).collect();
     let mut ranges = Vec::with_capacity(sample.len());
     Column::iter_all()
         .map(|column| {

@@ -1,16 +1,20 @@
 //! The compiled form of a [`Match`].
 
+mod packed;
+
 use std::array;
 
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{Field, Match, PacketHeader, protocol};
+
+pub(crate) use packed::{KEY_LENGTH, PackedPattern, extract_key};
 
 /// The bits of [`PacketHeader::attributes`] that have a meaning.
 pub(crate) const ATTRIBUTE_MASK: u8 =
     PacketHeader::FRAGMENT_MASK | PacketHeader::IPV6 | PacketHeader::NO_TRANSPORT;
 
 /// The network mask of each prefix length. With 256 entries, a `u8` index needs no bounds check.
-pub(crate) static PREFIX_MASKS: [u128; 256] = {
+static PREFIX_MASKS: [u128; 256] = {
     let mut masks = [u128::MAX; 256];
     let mut length = 0;
     while length < 128 {
@@ -36,12 +40,12 @@ static PROTOCOL_CLASSES: [u8; 256] = {
 /// One bound of every field that is matched by range, laid out as the last 16 bytes of a header.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-pub(crate) struct RangeBound {
+struct RangeBound {
     /// The source port, destination port, length and TCP window.
-    pub(crate) words: [u16; 4],
-    pub(crate) payload_prefix: u32,
-    pub(crate) protocol: u8,
-    pub(crate) ttl: u8,
+    words: [u16; 4],
+    payload_prefix: u32,
+    protocol: u8,
+    ttl: u8,
     padding: [u8; 2],
 }
 
@@ -62,11 +66,6 @@ impl RangeBound {
         })
     }
 
-    #[inline]
-    pub(crate) fn from_header(header: &PacketHeader) -> &Self {
-        &bytemuck::cast_ref::<_, [Self; 3]>(header)[2]
-    }
-
     #[expect(
         clippy::cast_possible_truncation,
         reason = "lanes are at most LANE_MAXIMA"
@@ -82,7 +81,7 @@ impl RangeBound {
     }
 
     #[inline]
-    pub(crate) fn to_lanes(self) -> [u32; 7] {
+    fn to_lanes(self) -> [u32; 7] {
         let [src_port, dst_port, length, tcp_window] = self.words.map(u32::from);
         let (protocol, ttl) = (self.protocol.into(), self.ttl.into());
         [
@@ -105,21 +104,19 @@ impl RangeBound {
     }
 }
 
-/// A set of headers that can be tested without a branch. The default is the empty set.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
+/// A set of headers, in the form that trees are built from. The default is the empty set.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Pattern {
-    /// The destination and source prefixes, laid out as the first 32 bytes of a header.
-    pub(crate) addresses: [u64; 4],
-    pub(crate) min: RangeBound,
-    pub(crate) max: RangeBound,
-    pub(crate) prefix_lengths: [u8; 2],
+    /// The destination and source prefixes.
+    addresses: [u128; 2],
+    min: RangeBound,
+    max: RangeBound,
+    prefix_lengths: [u8; 2],
     /// Bit `n` is set if a header whose attributes are `n` can match.
     attribute_set: u16,
     protocol_classes: u8,
     tcp_flags: u8,
     tcp_flags_mask: u8,
-    padding: u8,
 }
 
 impl Pattern {
@@ -137,9 +134,7 @@ impl Pattern {
         }
         let prefixes = [matcher.dst_addr, matcher.src_addr];
         Self {
-            addresses: bytemuck::cast(
-                prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.bits())),
-            ),
+            addresses: prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.bits())),
             min: RangeBound::from_lanes(min),
             max: RangeBound::from_lanes(max),
             prefix_lengths: prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.length())),
@@ -147,26 +142,11 @@ impl Pattern {
             protocol_classes: compute_protocol_classes(matcher),
             tcp_flags: matcher.tcp_flags.map_or(0, |flags| flags.value),
             tcp_flags_mask: matcher.tcp_flags.map_or(0, |flags| flags.mask),
-            padding: 0,
         }
     }
 
-    /// Tests the conditions that are neither prefixes nor ranges.
     #[inline]
-    pub(crate) fn matches_flags(&self, header: &PacketHeader) -> bool {
-        let mismatch = u32::from(header.tcp_flags & self.tcp_flags_mask ^ self.tcp_flags)
-            | u32::from(PROTOCOL_CLASSES[usize::from(header.protocol)] & !self.protocol_classes)
-            | !u32::from(self.attribute_set) >> (header.attributes & ATTRIBUTE_MASK) & 1;
-        mismatch == 0
-    }
-
-    #[inline]
-    pub(crate) fn get_addresses(&self) -> [u128; 2] {
-        bytemuck::cast(self.addresses)
-    }
-
-    #[inline]
-    pub(crate) fn get_address_masks(&self) -> [u128; 2] {
+    fn get_address_masks(&self) -> [u128; 2] {
         self.prefix_lengths
             .map(|length| PREFIX_MASKS[usize::from(length)])
     }
@@ -181,18 +161,18 @@ impl Pattern {
             let (left, right) = (left.to_lanes(), right.to_lanes());
             RangeBound::from_lanes(array::from_fn(|index| select(left[index], right[index])))
         };
-        let addresses = self.get_addresses();
+        let addresses = self.addresses;
         let prefix_lengths: [u8; 2] = array::from_fn(|index| {
-            ((addresses[index] ^ other.get_addresses()[index]).leading_zeros() as u8)
+            ((addresses[index] ^ other.addresses[index]).leading_zeros() as u8)
                 .min(self.prefix_lengths[index])
                 .min(other.prefix_lengths[index])
         });
         let tcp_flags_mask =
             self.tcp_flags_mask & other.tcp_flags_mask & !(self.tcp_flags ^ other.tcp_flags);
         Self {
-            addresses: bytemuck::cast::<[u128; 2], _>(array::from_fn(|index| {
+            addresses: array::from_fn(|index| {
                 addresses[index] & PREFIX_MASKS[usize::from(prefix_lengths[index])]
-            })),
+            }),
             min: merge_bounds(self.min, other.min, u32::min),
             max: merge_bounds(self.max, other.max, u32::max),
             prefix_lengths,
@@ -200,7 +180,6 @@ impl Pattern {
             protocol_classes: self.protocol_classes | other.protocol_classes,
             tcp_flags: self.tcp_flags & tcp_flags_mask,
             tcp_flags_mask,
-            padding: 0,
         }
     }
 
@@ -217,7 +196,7 @@ impl Pattern {
             .fold((ATTRIBUTE_MASK, 0), |(min, max), attributes| {
                 (min & attributes, max | attributes)
             });
-        let (first, masks) = (self.get_addresses(), self.get_address_masks());
+        let (first, masks) = (self.addresses, self.get_address_masks());
         let last = array::from_fn(|index| first[index] | !masks[index]);
         bytemuck::cast([
             min.build_header(first, self.tcp_flags, min_attributes & max_attributes),
@@ -235,10 +214,7 @@ impl Pattern {
         let masks = common_prefixes.build_header(self.get_address_masks(), self.tcp_flags_mask, 0);
         FixedBits {
             masks: bytemuck::cast(masks),
-            values: bytemuck::cast(
-                self.min
-                    .build_header(self.get_addresses(), self.tcp_flags, 0),
-            ),
+            values: bytemuck::cast(self.min.build_header(self.addresses, self.tcp_flags, 0)),
         }
     }
 }
