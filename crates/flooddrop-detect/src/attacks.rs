@@ -74,6 +74,15 @@ impl AttackTable {
             .map(|attack| attack.victim)
     }
 
+    /// Returns whether a mitigated attack on `destination` began after its baseline did.
+    pub(crate) fn had_baseline(&self, destination: &Prefix) -> bool {
+        self.iter().any(|attack| {
+            attack.status == AttackStatus::Mitigated
+                && attack.victim.overlaps(destination)
+                && attack.evidence.baseline_sample_count > 0
+        })
+    }
+
     pub(crate) fn record_observation(
         &mut self,
         now: MonotonicTime,

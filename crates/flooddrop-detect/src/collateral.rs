@@ -45,16 +45,14 @@ impl Collateral {
     /// collateral. It gets that share of the limits, so that the attack's rules together meet them.
     pub(crate) fn is_acceptable(&self, attack_percent: u64) -> bool {
         // One sample is no evidence of a share: in a baseline of 1,000 it is already the limit.
-        let site_ppm = scale_count(
-            self.site_ppm,
-            self.sample_count.saturating_sub(1),
-            self.sample_count,
-        );
+        let discount =
+            |ppm| scale_count(ppm, self.sample_count.saturating_sub(1), self.sample_count);
         let get_share = |limit_ppm: u64| {
             limit_ppm * LIMIT_USE_PERCENT * attack_percent.clamp(MIN_SHARE_PERCENT, 100) / 10_000
         };
-        site_ppm <= get_share(SITE_LIMIT_PPM)
-            && self.destination_ppm <= get_share(DESTINATION_LIMIT_PPM)
+        discount(self.site_ppm) <= get_share(SITE_LIMIT_PPM)
+            && discount(self.destination_ppm) <= get_share(DESTINATION_LIMIT_PPM)
+            && self.destination_ppm <= DESTINATION_LIMIT_PPM
             && (self.sample_count <= 1
                 || self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
                 || self.reference_count >= MIN_REFERENCE_RATIO * self.sample_count)
@@ -93,6 +91,8 @@ pub(crate) struct CountedCandidate<'a> {
     site_rate: SiteRate,
     /// The segments outside the episodes of the matches at the destination, and of those elsewhere.
     pub(crate) established: [SegmentSet; 2],
+    /// The span of the history that was counted.
+    pub(crate) span_ms: u64,
 }
 
 /// Pairs each candidate of `query` with its counts in `tally`.
@@ -114,6 +114,7 @@ pub(crate) fn pair_counts<'a>(
             tally,
             site_rate,
             established,
+            span_ms: query.span_ms,
         }
     };
     query

@@ -19,7 +19,7 @@ use crate::thresholds::{Thresholds, get_host_prefix};
 use crate::volume::Volume;
 
 /// While the history is shorter than this, headers with protocol evidence are of interest.
-const START_UP_MS: u64 = 4000;
+pub(crate) const START_UP_MS: u64 = 4000;
 /// The history admits an anomalous sample per this interval, so that no flood can evict it.
 const ANOMALY_ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 /// The burst size of that admission, as its refill time.

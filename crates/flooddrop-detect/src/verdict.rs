@@ -8,6 +8,7 @@ use crate::decision::NewRule;
 use crate::query::Comparison;
 use crate::recent::WINDOWS;
 use crate::region::join_prefixes;
+use crate::samples::START_UP_MS;
 use crate::segments::{FRACTION_BITS, compute_log2};
 use crate::thresholds::Thresholds;
 use crate::volume::{Volume, convert_to_millis, scale_count};
@@ -67,6 +68,7 @@ pub(crate) fn judge_signatures(
     allowed.retain(|counted| {
         thresholds.is_protected(&counted.candidate.destination)
             && find_significant_window(counted).is_some()
+            && !is_minor_without_baseline(counted, thresholds)
             && !contradicted
                 .iter()
                 .any(|larger| may_be_part_of(counted, larger))
@@ -127,6 +129,19 @@ fn may_be_part_of(counted: &CountedCandidate, contradicted: &CountedCandidate) -
             .overlaps(&contradicted.candidate.destination)
         && get_protocol(counted) == get_protocol(contradicted)
         && get_rate(counted).packets < excess_pps
+}
+
+/// Returns whether `counted` has only protocol evidence, and is too small to be a flood or one of
+/// its main vectors. Legitimate traffic has a few such packets, which an attack must not implicate.
+fn is_minor_without_baseline(counted: &CountedCandidate, thresholds: &Thresholds) -> bool {
+    let min_load_percent = if counted.span_ms < START_UP_MS {
+        0
+    } else {
+        NO_RULE_LOAD_PERCENT
+    };
+    let rate = counted.counts.matched_rates[UNMATCHED_WINDOW_INDEX];
+    counted.candidate.comparison == Comparison::NoBaseline
+        && thresholds.get_load_percent(rate, &counted.candidate.destination) < min_load_percent
 }
 
 fn get_collateral(counted: &CountedCandidate) -> Collateral {

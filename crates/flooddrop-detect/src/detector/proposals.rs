@@ -163,7 +163,9 @@ impl Detector {
                 .next()
                 .is_some_and(|oldest| oldest.get_age_ms(now) >= 2 * MIN_START_UP_SPAN_MS);
         if span_ms < START_UP_FLOOD_MS && has_enough_traffic {
-            let start_up_candidates = mine_without_baseline(&input, span_ms >= MIN_BASELINE_MS);
+            let mut start_up_candidates = mine_without_baseline(&input, span_ms >= MIN_BASELINE_MS);
+            start_up_candidates
+                .retain(|candidate| !self.attacks.had_baseline(&candidate.destination));
             if self.estimate_load_percent(now, &start_up_candidates)
                 > self.estimate_load_percent(now, &candidates)
                 || candidates.is_empty()

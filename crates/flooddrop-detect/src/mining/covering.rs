@@ -9,7 +9,7 @@ use super::clustering::{
 use super::exclusion::{Part, exclude_baseline};
 use super::generalization::{extend_until_baseline, extrapolate_region, inherit_conditions};
 use super::partition::list_partitions;
-use super::protocol_evidence::find_evidence;
+use super::protocol_evidence::{find_evidence, is_one_reflection};
 use super::{
     MIN_CLUSTER_SIZE, MiningInput, count_distinct, get_class, group_by_class, select_headers,
 };
@@ -143,14 +143,17 @@ impl<'a> Covering<'a> {
             return;
         }
         let partitions = list_partitions(headers, MIN_CLUSTER_SIZE);
-        if let Some(partition) = choose_vector_partition(&partitions) {
+        // The replies of one service to one address are one vector, however many forms they take.
+        let is_divisible = !is_one_reflection(&hull, headers);
+        let optional_partitions = if is_divisible { &partitions[..] } else { &[] };
+        if let Some(partition) = choose_vector_partition(optional_partitions) {
             for part in [&partition.cluster, &partition.rest] {
                 let vector = self.create_vector(part);
                 self.cover_cluster(&vector, class_samples);
             }
             return;
         }
-        let partition = choose_listing_partition(&partitions).or_else(|| {
+        let partition = choose_listing_partition(optional_partitions).or_else(|| {
             let inside = self
                 .baseline
                 .select_established(&select_samples(class_samples, |header| {

@@ -134,11 +134,8 @@ impl<'a> Tree<'a, '_> {
 
 /// Removes the source condition of `hull` if it only reflects that `headers` have few clients.
 fn remove_client_condition(hull: Region, headers: &[&PacketHeader]) -> Region {
-    let is_one_network = headers.len() >= 2 * MIN_HULL_HEADER_COUNT
-        && hull.get_pattern(MaskField::Source).mask.count_ones() * 8
-            >= u32::from(hull.family().bit_count()) * 7;
     let source_count = super::count_distinct(headers, |header| header.src_addr);
-    if is_one_network || source_count >= headers.len().min(8) {
+    if source_count >= headers.len().min(8) {
         hull
     } else {
         hull.with_pattern(MaskField::Source, BitPattern::ANY)

@@ -100,6 +100,15 @@ pub(crate) fn find_evidence(header: &PacketHeader) -> Option<EvidenceKind> {
     }
 }
 
+/// Returns whether `headers`, whose hull is `hull`, all go from one amplifying service to one address.
+pub(super) fn is_one_reflection(hull: &Region, headers: &[&PacketHeader]) -> bool {
+    hull.get_range(RangeField::SrcPort).is_exact()
+        && hull.get_destination() == get_host_prefix(headers[0])
+        && headers
+            .iter()
+            .all(|header| find_evidence(header) == Some(EvidenceKind::Reflection))
+}
+
 /// Headers of one kind that are an abnormal share of the traffic to one address or prefix.
 #[derive(Debug)]
 pub(super) struct EvidentFlood<'a> {
@@ -195,6 +204,13 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, baseline: &BaselineView
 fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
     if headers[0].protocol == protocol::TCP {
         return true;
+    }
+    // Many sources with a new port in every packet are not a few connections.
+    let connection_count = count_distinct(headers, |header| (header.src_addr, header.src_port));
+    if connection_count * 10 > headers.len() * 9
+        && count_distinct(headers, |header| header.src_addr) > 4
+    {
+        return false;
     }
     let hull = Region::from_headers(headers);
     let service = hull.build_service();
