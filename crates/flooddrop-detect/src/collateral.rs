@@ -4,7 +4,9 @@ use flooddrop_core::{EffectivePolicy, Evidence, Prefix};
 
 use crate::baseline::SiteRate;
 use crate::query::{BaselineTally, Candidate, CandidateTally, Query, Tally};
-use crate::segments::{OLD_SEGMENT_COUNT, SEGMENT_COUNT, SegmentSet, count_start_up_segments};
+use crate::segments::{
+    OLD_SEGMENT_COUNT, SEGMENT_COUNT, SegmentCounts, SegmentSet, count_start_up_segments,
+};
 use crate::volume::{PPM, Volume, scale_count};
 
 /// The most of a destination's legitimate packets that its rules may match.
@@ -102,12 +104,29 @@ pub(crate) fn pair_counts<'a>(
     site_rate: SiteRate,
 ) -> Vec<CountedCandidate<'a>> {
     let start_up_count = count_start_up_segments(query.span_ms);
-    let pair_candidate = |(candidate, counts): (_, &'a CandidateTally)| {
-        let established = [&counts.at_destination, &counts.elsewhere].map(|baseline| {
-            baseline
-                .matched
-                .find_established(&tally.baseline, start_up_count)
-        });
+    let find_established =
+        |matched: &SegmentCounts| matched.find_established(&tally.baseline, start_up_count);
+    let pairs = query.candidates.iter().zip(&tally.candidates);
+    let pair_candidate = |(candidate, counts): (&'a Candidate, &'a CandidateTally)| {
+        // The largest part of a vector shows best when it began.
+        let get_count =
+            |counts: &&CandidateTally| counts.at_destination.matched.count_oldest(SEGMENT_COUNT);
+        let is_sibling = |other: &Candidate| {
+            candidate.vector_id != 0
+                && other.vector_id == candidate.vector_id
+                && other.destination == candidate.destination
+        };
+        let largest = pairs
+            .clone()
+            .filter(|(other, _)| is_sibling(other))
+            .map(|(_, counts)| counts)
+            .max_by_key(get_count);
+        let mut established = [&counts.at_destination, &counts.elsewhere]
+            .map(|baseline| find_established(&baseline.matched));
+        if let Some(largest) = largest.filter(|largest| get_count(largest) > get_count(&counts)) {
+            established[0] =
+                established[0].intersect(find_established(&largest.at_destination.matched));
+        }
         CountedCandidate {
             candidate,
             counts,
@@ -117,12 +136,7 @@ pub(crate) fn pair_counts<'a>(
             span_ms: query.span_ms,
         }
     };
-    query
-        .candidates
-        .iter()
-        .zip(&tally.candidates)
-        .map(pair_candidate)
-        .collect()
+    pairs.clone().map(pair_candidate).collect()
 }
 
 impl CountedCandidate<'_> {

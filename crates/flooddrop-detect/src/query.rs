@@ -53,7 +53,7 @@ pub(crate) struct Candidate {
     /// A superset of `matches`. They may take only a small fraction of its baseline.
     pub(crate) reference: Option<Match>,
     pub(crate) comparison: Comparison,
-    /// Candidates with the same ID are one vector at several destinations.
+    /// Candidates with the same ID are parts of one vector. It is 0 for one that was not mined.
     pub(crate) vector_id: u16,
     /// Whether mining has seen matching baseline samples and could not exclude them. If so,
     /// samples in episodes are taken for the flood's own.

@@ -53,6 +53,10 @@ impl SegmentSet {
         Self(self.0 & other.0)
     }
 
+    pub(crate) const fn unite(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub(crate) const fn to_complement(self) -> Self {
         Self(!self.0)
     }

@@ -1,5 +1,7 @@
 //! The legitimate samples that mining compares with.
 
+use std::borrow::Cow;
+
 use flooddrop_core::PacketHeader;
 
 use crate::region::Region;
@@ -15,7 +17,7 @@ pub(crate) struct BaselineSample<'a> {
     pub(crate) segment: u8,
     /// For a counterexample: the number of the miner's own samples that it stands for.
     pub(crate) remote_weight: Option<f64>,
-    /// For a counterexample: the segments in which its candidate's share was above normal.
+    /// The known episodes of a region that holds the sample.
     pub(crate) episodes: SegmentSet,
 }
 
@@ -45,6 +47,25 @@ pub(super) fn select_samples<'a>(
         .filter(|sample| predicate(sample.header))
         .copied()
         .collect()
+}
+
+/// Returns `samples`, with `episodes` added to those that lie in `region`.
+pub(super) fn mark_episodes<'a, 's>(
+    samples: &'s [BaselineSample<'a>],
+    region: &Region,
+    episodes: SegmentSet,
+) -> Cow<'s, [BaselineSample<'a>]> {
+    let mut marked = Cow::Borrowed(samples);
+    if episodes != SegmentSet::EMPTY {
+        for sample in marked
+            .to_mut()
+            .iter_mut()
+            .filter(|sample| region.contains(sample.header))
+        {
+            sample.episodes = sample.episodes.unite(episodes);
+        }
+    }
+    marked
 }
 
 /// Returns a low estimate of the number of the miner's own samples that `samples` stand for.
@@ -96,25 +117,29 @@ impl<'a> BaselineView<'a> {
         counts.find_established(&self.totals, self.start_up_segment_count)
     }
 
+    /// Returns the segments in which the share of `samples` was above normal.
+    pub(super) fn find_episodes(&self, samples: &[BaselineSample]) -> SegmentSet {
+        // The site has found the episodes of each counterexample's candidate, from far more samples.
+        let counterexamples = samples
+            .iter()
+            .filter(|sample| sample.remote_weight.is_some());
+        let reported = counterexamples
+            .map(|sample| sample.episodes)
+            .reduce(SegmentSet::intersect);
+        self.find_established(samples)
+            .to_complement()
+            .unite(reported.unwrap_or(SegmentSet::EMPTY))
+    }
+
     /// Returns the `samples` from the time in which they had their normal share.
     pub(super) fn select_established<'b>(
         &self,
         samples: &[BaselineSample<'b>],
     ) -> Vec<BaselineSample<'b>> {
-        let counterexamples = samples
-            .iter()
-            .filter(|sample| sample.remote_weight.is_some());
-        let segments = self.find_established(samples);
-        // The site has found the episodes of each counterexample's candidate, from far more samples.
-        let episodes = counterexamples
-            .map(|sample| sample.episodes)
-            .reduce(SegmentSet::intersect)
-            .unwrap_or(SegmentSet::EMPTY);
+        let episodes = self.find_episodes(samples);
         let is_established = |sample: &&BaselineSample| {
             sample.segment == TIMELESS_SEGMENT
-                || segments.contains(sample.segment)
-                    && !sample.episodes.contains(sample.segment)
-                    && !episodes.contains(sample.segment)
+                || !episodes.unite(sample.episodes).contains(sample.segment)
         };
         samples.iter().filter(is_established).copied().collect()
     }

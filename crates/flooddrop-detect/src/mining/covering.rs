@@ -2,7 +2,9 @@
 
 use flooddrop_core::PacketHeader;
 
-use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
+use super::baseline_view::{
+    BaselineSample, BaselineView, estimate_local_count, mark_episodes, select_samples,
+};
 use super::clustering::{
     choose_listing_partition, choose_separating_partition, choose_vector_partition,
 };
@@ -153,12 +155,9 @@ impl<'a> Covering<'a> {
             }
             return;
         }
+        let relevant = select_samples(class_samples, |header| self.is_relevant(&hull, header));
         let partition = choose_listing_partition(optional_partitions).or_else(|| {
-            let inside = self
-                .baseline
-                .select_established(&select_samples(class_samples, |header| {
-                    self.is_relevant(&hull, header)
-                }));
+            let inside = self.baseline.select_established(&relevant);
             let is_clean = inside.is_empty()
                 || inside.len() <= 2 && self.is_small_part_of_flow(&hull, &inside);
             let is_inside =
@@ -169,6 +168,12 @@ impl<'a> Covering<'a> {
         let Some(partition) = partition else {
             return self.cover_vector(cluster, &hull, class_samples);
         };
+        // A part has too few samples to show when a ramp began, so it takes the vector's episodes.
+        let class_samples = &mark_episodes(
+            class_samples,
+            &target,
+            self.baseline.find_episodes(&relevant),
+        );
         for part in [&partition.cluster, &partition.rest] {
             let target = inherit_conditions(part, partition.dimension, headers, &target);
             self.cover_cluster(

@@ -1,0 +1,22 @@
+# False rules, and what removed them
+
+The first detector passed 25 of its 29 tests, and the demo. The independent generator
+([detector-evaluation.md](detector-evaluation.md)) then found 67 misses in about 800 floods, a rule in 19
+of about 130 surge cases, and collateral on 5 of 8 captures. An overloaded 1,000-agent run made 12,705
+rules in 30 s. The changes below were made in batches, so the effect of each alone was not measured.
+
+| fault | cause | change |
+| --- | --- | --- |
+| Dozens of random boxes on legitimate traffic after a correct rule | Once a flood was being dropped, 5 samples made a rule, and they were the samples that it had been fitted to. Ten ranges can fit any 5 headers and miss the baseline. | Require odds of 2^30 against chance, given the baseline's resolution, and 12 headers for a prefix. |
+| Many narrow rules for the last few percent of a flood; one dropped 17% of a small flow | A box from 5 headers holds too little of the flood, and too few of a small flow's samples to show it. | Keep the covered headers and mine the remainder with them. A small cluster inherits its parent's ranges, and excludes services by port alone. |
+| A 40 s ramp got over 100 rules and 96% coverage | Mining excluded single lengths and payloads, to avoid the ramp's own samples. | Exclude only established samples, and single values only if the rule would be refused. |
+| That ramp then stayed at 95% to 98% | Its smaller parts had too few samples to show when they began, so their first samples counted as legitimate. | The parts of a vector share its episodes. This alone took it from 98.3% to over 99%. |
+| Rules together exceeded 0.1% of all traffic | Each round had the whole limit. | A rule gets the share of the limit that it has of the attack. |
+| Rules for flash crowds and tunnels with new clients | A busy new client is a significant difference in source address. | Count each address once. Fewer than 8 sources are no condition. |
+| Rules for a small service's surge after a minute | Uniform thinning had removed its few samples, and an earlier surge cut the baseline short. | Keep rare services at a lower weight. Remove each episode, not everything after the first rise. |
+| 36% of a legitimate capture dropped during a reflection flood | Steady large DNS replies had protocol evidence and were as old as the history, and the real flood supplied the excess. | Start-up rules need their own excess after 4 s, and never join an attack that had a baseline. |
+| Slices of floods that were already dropped, under overload | Servers that lacked a rule kept sharing its flood's headers. | Check shared headers against the latest 256 rules. |
+
+A wrong guess: we first kept the source condition for many headers from one /28, to catch single-host
+floods. The anomaly score selects exactly a crowd's busiest client, so that dropped 4.5% of a flash
+crowd. A single host whose packets are otherwise ordinary now gets an alert only.
