@@ -11,7 +11,7 @@ use crate::anomaly::AnomalyScorer;
 use crate::baseline::History;
 use crate::counting::{count_baseline, measure_rates};
 use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, Interest, SampledHeader};
-use crate::mining::find_evidence;
+use crate::mining::{find_evidence, is_later_udp_fragment};
 use crate::query::{Query, Tally};
 use crate::recent::RecentSamples;
 use crate::region::Region;
@@ -103,7 +103,8 @@ impl LocalSamples {
             .suspects
             .iter()
             .any(|(prefix, _)| prefix.covers(&destination))
-            || self.is_starting_up && find_evidence(header).is_some()
+            || self.is_starting_up
+                && (find_evidence(header).is_some() || is_later_udp_fragment(header))
         {
             interest = interest.max(Interest::Suspect);
         }

@@ -13,11 +13,12 @@ use super::generalization::{extend_until_baseline, extrapolate_region, inherit_c
 use super::partition::list_partitions;
 use super::protocol_evidence::{find_evidence, is_one_reflection};
 use super::{
-    MIN_CLUSTER_SIZE, MiningInput, count_distinct, get_class, group_by_class, select_headers,
+    MIN_CLUSTER_SIZE, MIN_SOURCE_COUNT, MiningInput, count_distinct, get_class, group_by_class,
+    select_headers,
 };
 use crate::query::{Candidate, Comparison, MAX_MATCHES_PER_CANDIDATE};
 use crate::recent::EXAMPLE_HEADER_COUNT;
-use crate::region::{BitPattern, MaskField, RangeField, Region};
+use crate::region::{BitPattern, MaskField, RangeField, Region, get_width};
 
 /// Bounds the CPU time of one pass. The remaining headers wait for the next one.
 const MAX_CLUSTER_COUNT: usize = 160;
@@ -205,6 +206,34 @@ impl<'a> Covering<'a> {
                 > 12.0 * count.max(0.1)
     }
 
+    /// Returns whether `headers` are a few clients of a service, and differ from its other clients
+    /// only by their addresses. The anomaly score singles out the busiest clients of a surge.
+    fn is_ordinary_client(
+        &self,
+        headers: &[&PacketHeader],
+        hull: &Region,
+        class_samples: &[BaselineSample],
+    ) -> bool {
+        let has_few_clients = hull.get_pattern(MaskField::Source).mask.count_ones() >= 8
+            && count_distinct(headers, |header| header.src_addr)
+                < headers.len().min(MIN_SOURCE_COUNT);
+        if !has_few_clients
+            || !RangeField::PORTS
+                .iter()
+                .any(|field| get_width(hull.get_range(*field)) < 1024)
+        {
+            return false;
+        }
+        let any_client =
+            extrapolate_region(headers).with_pattern(MaskField::Source, BitPattern::ANY);
+        let established = self
+            .baseline
+            .select_established(&select_samples(class_samples, |header| {
+                any_client.contains_shape(header)
+            }));
+        established.len() > 1 && !self.is_small_part_of_flow(&any_client, &established)
+    }
+
     /// Returns the widest region for `cluster` that the baseline allows, before any exclusions.
     /// `surge` are current headers that the region must avoid too.
     fn extend_cluster(
@@ -299,6 +328,9 @@ impl<'a> Covering<'a> {
         if headers.len() < MIN_SCATTERED_HEADER_COUNT
             && destination.length() < destination.family().bit_count()
         {
+            return;
+        }
+        if self.is_ordinary_client(headers, hull, class_samples) {
             return;
         }
         // The few headers of a surge that labeling took for unusual span the whole surge.

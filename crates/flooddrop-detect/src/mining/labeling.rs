@@ -135,7 +135,7 @@ impl<'a> Tree<'a, '_> {
 /// Removes the source condition of `hull` if it only reflects that `headers` have few clients.
 fn remove_client_condition(hull: Region, headers: &[&PacketHeader]) -> Region {
     let source_count = super::count_distinct(headers, |header| header.src_addr);
-    if source_count >= headers.len().min(8) {
+    if source_count >= headers.len().min(super::MIN_SOURCE_COUNT) {
         hull
     } else {
         hull.with_pattern(MaskField::Source, BitPattern::ANY)

@@ -19,7 +19,7 @@ use flooddrop_core::{PacketHeader, Prefix, protocol};
 
 pub(crate) use baseline_view::{BaselineSample, BaselineView};
 pub(crate) use consolidation::consolidate_rules;
-pub(crate) use protocol_evidence::find_evidence;
+pub(crate) use protocol_evidence::{find_evidence, is_later_udp_fragment};
 pub(crate) use start_up::{START_UP_FLOOD_MS, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
@@ -29,6 +29,9 @@ use protocol_evidence::{exempt_bulk_transfers, find_evident_floods};
 
 /// Fewer headers make no candidate.
 pub(crate) const MIN_CLUSTER_SIZE: usize = 4;
+
+/// Fewer source addresses are clients, not a network that a flood comes from.
+const MIN_SOURCE_COUNT: usize = 8;
 
 /// A header and the number of packets that it stands for.
 #[derive(Clone, Copy, Debug)]

@@ -100,6 +100,12 @@ pub(crate) fn find_evidence(header: &PacketHeader) -> Option<EvidenceKind> {
     }
 }
 
+/// Returns whether `header` may be the rest of a large reply, of which only the start has a port.
+#[inline]
+pub(crate) fn is_later_udp_fragment(header: &PacketHeader) -> bool {
+    header.fragment() == Fragment::Later && header.protocol == protocol::UDP
+}
+
 /// Returns whether `headers`, whose hull is `hull`, all go from one amplifying service to one address.
 pub(super) fn is_one_reflection(hull: &Region, headers: &[&PacketHeader]) -> bool {
     hull.get_range(RangeField::SrcPort).is_exact()

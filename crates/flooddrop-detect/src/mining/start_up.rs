@@ -1,12 +1,14 @@
 //! Mines floods that are as old as the history, and so have no baseline to differ from.
 
-use flooddrop_core::{Fragment, PacketHeader, protocol};
+use flooddrop_core::{PacketHeader, protocol};
 
 use super::baseline_view::{BaselineView, select_samples};
 use super::covering::Covering;
 use super::labeling::{Labels, label_headers};
 use super::partition::list_partitions;
-use super::protocol_evidence::{EvidenceKind, EvidentFlood, find_evidence, find_evident_floods};
+use super::protocol_evidence::{
+    EvidenceKind, EvidentFlood, find_evidence, find_evident_floods, is_later_udp_fragment,
+};
 use super::{MiningInput, select_headers};
 use crate::query::{Candidate, Comparison};
 use crate::thresholds::get_host_prefix;
@@ -24,37 +26,40 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .collect();
     let mut floods = find_evident_floods(&shared, input);
     floods.retain(|flood| !has_history || is_as_old_as_history(flood, input));
-    if floods.is_empty() {
-        return Vec::new();
-    }
+
     let is_victim =
         |flood: &EvidentFlood, header: &PacketHeader| flood.victim.covers(&get_host_prefix(header));
+    // A reflection flood's fragments may remain after its other packets have a rule.
+    let covered_floods = find_evident_floods(&input.covered_headers, input);
+    let fragmented: Vec<_> = floods
+        .iter()
+        .chain(&covered_floods)
+        .filter(|flood| flood.headers[0].protocol == protocol::UDP)
+        .collect();
+    let fragments = select_headers(&shared, |header| {
+        is_later_udp_fragment(header) && fragmented.iter().any(|flood| is_victim(flood, header))
+    });
+    if floods.is_empty() && fragments.is_empty() {
+        return Vec::new();
+    }
     let all_headers = input
         .baseline
         .samples
         .iter()
         .map(|sample| sample.header)
         .chain(shared.iter().copied());
-    let bystanders = BaselineView::from_established(
-        all_headers.filter(|header| !floods.iter().any(|flood| is_victim(flood, header))),
-    );
+    let bystanders = BaselineView::from_established(all_headers.filter(|header| {
+        !floods
+            .iter()
+            .chain(&covered_floods)
+            .any(|flood| is_victim(flood, header))
+    }));
 
     let mut headers: Vec<_> = floods
         .iter()
         .flat_map(|flood| remove_legitimate_headers(flood, &bystanders))
         .collect();
-    // Large replies arrive in fragments, of which only the first has a port.
-    let fragmented: Vec<_> = floods
-        .iter()
-        .filter(|flood| {
-            flood.kind != EvidenceKind::Handshake && flood.headers[0].protocol == protocol::UDP
-        })
-        .collect();
-    headers.extend(select_headers(&shared, |header| {
-        header.fragment() == Fragment::Later
-            && header.protocol == protocol::UDP
-            && fragmented.iter().any(|flood| is_victim(flood, header))
-    }));
+    headers.extend(fragments);
     let mut covering = Covering::new(input, &bystanders, &[]);
     covering.cover_headers(&headers, Comparison::NoBaseline);
     covering.into_candidates()
