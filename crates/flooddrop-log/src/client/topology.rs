@@ -6,9 +6,10 @@
 //! try widens step by step.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{Endpoint, PeerIdentity, ServerId, get_rendezvous_score};
+use flooddrop_core::{Endpoint, MonotonicTime, PeerIdentity, ServerId, get_rendezvous_score};
 
 /// The duty, for [`flooddrop_core::rank_servers`], by which a site's relays are chosen.
 pub const RELAY_DUTY: u64 = u64::from_be_bytes(*b"logrelay");
@@ -22,12 +23,16 @@ const FIRST_ESCALATION_DELAY: Duration = Duration::from_millis(200);
 /// How long before each remaining server probes one replica at a time.
 const LAST_ESCALATION_DELAY: Duration = Duration::from_millis(1500);
 const PROBE_DURATION_MS: u128 = 2500;
+const EXCLUSION_DURATION: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Topology {
     server: ServerId,
     replicas: Vec<Endpoint>,
-    /// The first members in rank order. This server's own entry is `None`.
+    /// In rank order. This server's own entry is `None`.
+    members: Vec<Option<Endpoint>>,
+    exclusion_deadlines: BTreeMap<ServerId, MonotonicTime>,
+    /// The first members that are not excluded.
     candidates: Vec<Option<Endpoint>>,
     own_rank: usize,
 }
@@ -37,6 +42,8 @@ impl Topology {
         Self {
             server,
             replicas,
+            members: vec![None],
+            exclusion_deadlines: BTreeMap::new(),
             candidates: vec![None],
             own_rank: 0,
         }
@@ -44,17 +51,39 @@ impl Topology {
 
     pub(super) fn set_members(&mut self, members: impl Iterator<Item = Endpoint>) {
         let peers = members.filter(|member| member.identity.server != self.server);
-        self.candidates = peers.map(Some).chain([None]).collect();
-        self.candidates.sort_by_cached_key(|member| {
+        self.members = peers.map(Some).chain([None]).collect();
+        self.members.sort_by_cached_key(|member| {
             let server = member.map_or(self.server, |endpoint| endpoint.identity.server);
             (Reverse(get_rendezvous_score(RELAY_DUTY, server)), server)
         });
-        self.own_rank = self
-            .candidates
-            .iter()
-            .take_while(|member| member.is_some())
-            .count();
-        self.candidates.truncate(MAX_CANDIDATE_PEERS);
+        self.update_ranks();
+    }
+
+    /// Leaves a peer that closed or refused a connection out of the ranking. Every server sees a
+    /// crash this way within milliseconds, well before the membership protocol reports it.
+    pub(super) fn exclude_peer(&mut self, now: MonotonicTime, server: ServerId) {
+        self.exclusion_deadlines
+            .insert(server, now + EXCLUSION_DURATION);
+        self.update_ranks();
+    }
+
+    pub(super) fn expire_exclusions(&mut self, now: MonotonicTime) {
+        if self
+            .exclusion_deadlines
+            .extract_if(.., |_, deadline| *deadline <= now)
+            .count()
+            > 0
+        {
+            self.update_ranks();
+        }
+    }
+
+    fn update_ranks(&mut self) {
+        let members = self.members.iter().copied().filter(|member| {
+            member.is_none_or(|peer| !self.exclusion_deadlines.contains_key(&peer.identity.server))
+        });
+        self.own_rank = members.clone().take_while(Option::is_some).count();
+        self.candidates = members.take(MAX_CANDIDATE_PEERS).collect();
     }
 
     pub(super) fn set_replicas(&mut self, replicas: Vec<Endpoint>) {

@@ -131,6 +131,12 @@ impl UpstreamSet {
     }
 
     pub(super) fn close_connection(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        let peer = self
+            .get_mut(connection)
+            .filter(|upstream| !upstream.is_replica());
+        if let Some(server) = peer.map(|peer| peer.endpoint.identity.server) {
+            self.topology.exclude_peer(now, server);
+        }
         self.close_connections(now, |upstream| upstream.connection == connection);
     }
 
@@ -150,6 +156,7 @@ impl UpstreamSet {
 
     /// Marks silent and stale upstreams, and closes dead and revoked ones.
     pub(super) fn detect_failures(&mut self, now: MonotonicTime, state: &LogState) {
+        self.topology.expire_exclusions(now);
         self.close_connections(now, |upstream| {
             upstream.needs_reconnection(now)
                 || state

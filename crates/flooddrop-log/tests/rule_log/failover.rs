@@ -68,7 +68,9 @@ fn failed_relays_delay_a_rule_briefly() {
     for (fault, server_count, timeout_ms) in [
         (Fault::Kill, 1, 450),
         (Fault::Kill, 2, 450),
-        (Fault::Kill, 4, 1500),
+        // A new relay needs three round trips before it knows the leader: TCP, TLS and the status.
+        (Fault::Kill, 4, 1060),
+        (Fault::Kill, 20, 1060),
         (Fault::Pause, 1, 800),
         (Fault::Pause, 2, 900),
         (Fault::LoseWan, 1, 800),
@@ -76,7 +78,7 @@ fn failed_relays_delay_a_rule_briefly() {
         (Fault::LoseWan, 4, 3000),
         (Fault::Pause, 4, 3000),
     ] {
-        let mut fleet = Fleet::start(2, 12);
+        let mut fleet = Fleet::start(2, 12.max(3 * server_count));
         for index in fleet.rank_agents(0).into_iter().take(server_count) {
             inject_fault(&mut fleet, fault, get_agent_id(index));
         }
