@@ -1,0 +1,51 @@
+# Keeping ended rules ended
+
+**Problem.** Agents repeat requests after each failover, and a paused relay can deliver a copy minutes
+later. A copy of a creation that arrives after the withdrawal makes the same rule under a new ID, so
+never reusing IDs is not enough.
+
+| Option | Result |
+| --- | --- |
+| Remember every request and every ended rule | Unbounded: 260 million requests a day at full churn |
+| A session and a sequence number for each agent | Needs order, but requests change routes and are reordered by priority. Not built |
+| Each request states the position and log time that its author had seen | Chosen. The log refuses what is over 20 s old, so it keeps replies and tombstones for only 20 s |
+
+Details that matter:
+
+- Refusals are cached too. Otherwise a caller gets 409, a rule is withdrawn, and a delayed copy succeeds.
+- An operator's request is stamped when it is first sent, and only by a current agent. A proposal is
+  stamped at the decision, so that its age is the age of the evidence.
+- A proposal needs no reply cache. A copy finds either the covering rule or its tombstone.
+- Covered automatic rules are always merged, not only at the limit. A rule that is widened as samples
+  arrive would otherwise leave each narrower version in the log for a whole TTL.
+- A site's quota is half of what the operator's rules leave. Half of `rule_limit` would let one site take
+  the whole 1% reserve.
+
+## Model check
+
+`tests/rule_log/lifecycle_model.rs` runs stateright on the real state machine, restored from its snapshot
+after every command. Three submissions from a view of any age, unlimited duplication and reordering, two
+ticks and one recovery give 575,197 states and no violation. The variant with four submissions has not
+been run. Three bugs were planted by hand, one at a time, and each was found:
+
+| Removed | Counterexample |
+| --- | --- |
+| Tombstones | Propose, withdraw the local twin, the suppression expires, the proposal arrives again |
+| The age limit | Create, two ticks evict the reply, the copy creates a second rule |
+| The suppression check | Withdraw a local rule, and its proposal arrives afterwards |
+
+## Mistakes found later
+
+- **The token crossed the relays.** Agents store only token hashes, but each request carried the bearer
+  token, so a compromised relay could have become the operator. Requests now carry a code under a key that
+  only replicas store.
+- **A reply went to the last copy's route.** The simulator showed that the last copy to arrive can come from
+  an abandoned connection: a saved write got 503, and a read barrier took 9.4 s. Every route is now answered.
+- **A snapshot with a repeated rule ID** decoded to a state that did not survive encoding again. Fuzzing
+  found it, and such a snapshot is refused.
+- **Validating each rule on receipt** would have stopped an older agent at the first rule with a new action.
+  It now checks the header only, and treats the rest as a match for nothing if it cannot decode it.
+
+**Not built: a signed stream.** Relays build snapshots, so signatures would have to cover a hash of the whole
+state, updated on every server for every change. Without them a compromised agent can falsify the rules of
+its own site, where it can already forge summaries.
