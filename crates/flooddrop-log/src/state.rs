@@ -14,20 +14,41 @@ use crate::{AppliedChange, Change, Cursor, FormatError, RuleTable, Suppression};
 
 /// The unit of the stream and of an agent's disk.
 #[derive(Serialize, Deserialize)]
-enum Record<State> {
-    Batch(Batch),
+enum Record<'a, State> {
+    #[serde(borrow)]
+    Batch(Batch<'a>),
     Snapshot(State),
 }
 
 /// The changes of one command.
 #[derive(Serialize, Deserialize)]
-struct Batch {
+struct Batch<'a> {
     previous: Cursor,
     /// The hash of `changes`, seeded with `previous.hash`.
     hash: u64,
     time_ms: u64,
     /// An encoded `Vec<Change>`.
-    changes: Bytes,
+    #[serde(serialize_with = "serialize_bytes")]
+    changes: &'a [u8],
+}
+
+fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// A decoded change with the layout of its result, so that applying an import reuses one vector.
+#[derive(Deserialize)]
+#[serde(from = "Change")]
+struct PendingChange(AppliedChange);
+
+impl From<Change> for PendingChange {
+    fn from(change: Change) -> Self {
+        Self(AppliedChange {
+            revision: Revision::default(),
+            change,
+            previous: None,
+        })
+    }
 }
 
 /// What a record did to the state.
@@ -161,16 +182,16 @@ impl LogState {
     }
 
     fn apply_batch(&mut self, batch: &Batch) -> Result<AppliedRecord, RecordError> {
-        if xxh3_64_with_seed(&batch.changes, self.cursor.hash) != batch.hash {
+        if xxh3_64_with_seed(batch.changes, self.cursor.hash) != batch.hash {
             return Err(RecordError::HashMismatch(self.revision()));
         }
-        let changes: Vec<Change> = decode(&batch.changes)?;
+        let changes: Vec<PendingChange> = decode(batch.changes)?;
         self.cursor.hash = batch.hash;
         self.time_ms = batch.time_ms;
         Ok(AppliedRecord::Batch(
             changes
                 .into_iter()
-                .map(|change| self.apply_change(change))
+                .map(|pending| self.apply_change(pending.0.change))
                 .collect(),
         ))
     }
@@ -240,7 +261,7 @@ impl LogState {
             previous,
             hash,
             time_ms: self.time_ms,
-            changes,
+            changes: &changes,
         }))
     }
 

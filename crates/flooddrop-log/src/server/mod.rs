@@ -127,7 +127,7 @@ impl LogServer {
         }
     }
 
-    /// Says whether this replica can vouch for its state. If not, agents choose another upstream.
+    /// Says whether this replica has validated its state. If not, agents choose another upstream.
     pub fn set_serving(&mut self, now: MonotonicTime, is_serving: bool) {
         self.is_serving = is_serving;
         self.update_advertisement(now);
