@@ -52,8 +52,9 @@ and the membership protocol gives no help.
 | --- | --- | --- | --- |
 | None, or one relay | 408 ms | 406 ms | |
 | Both relays killed | 414 ms | 414 ms | Standbys already have connections |
-| Both relays paused | 920 ms | 742 ms | An upstream must answer a subscription within 100 ms, so the second relay costs less |
+| Both relays paused | 920 ms | 766 ms | An upstream must answer a subscription within 100 ms, so the second relay costs less |
 | Relays and standbys killed | 1,404 ms | 1,008 ms | A refused connection removes the peer from the ranking at once |
+| The first 20 of 60 killed | not run | 1,016 ms | The same |
 | Snapshots over the WAN when a site of 60 reconnects | 6 | 1 or 2 | See below |
 
 The last 600 ms with all four killed are TCP, TLS and the first status. Sending requests to every replica before

@@ -26,7 +26,7 @@ Details that matter:
 `tests/rule_log/lifecycle_model.rs` runs stateright on the real state machine, restored from its snapshot
 after every command. Three submissions from a view of any age, unlimited duplication and reordering, two
 ticks and one recovery give 575,197 states and no violation. The variant with four submissions has not
-been run. Three bugs were planted by hand, one at a time, and each was found:
+been run. Three bugs were planted, one at a time, and each was found:
 
 | Removed | Counterexample |
 | --- | --- |
@@ -41,6 +41,9 @@ been run. Three bugs were planted by hand, one at a time, and each was found:
   only replicas store.
 - **A reply went to the last copy's route.** The simulator showed that the last copy to arrive can come from
   an abandoned connection: a saved write got 503, and a read barrier took 9.4 s. Every route is now answered.
+- **An idempotency key remembered only successes.** I had judged that harmless. On real processes a retry got 409,
+  and 8.5 s later the first attempt left a cut-off agent and created a rule whose ID nobody was told. Keys now
+  remember refusals too. The model has no idempotency keys, so it could not find this.
 - **A snapshot with a repeated rule ID** decoded to a state that did not survive encoding again. Fuzzing
   found it, and such a snapshot is refused.
 - **Validating each rule on receipt** would have stopped an older agent at the first rule with a new action.

@@ -224,10 +224,11 @@ impl StateMachine {
             Some(_) => Err(RefusalKind::IdempotencyConflict
                 .with_message("the Idempotency-Key was already used for a different request")),
             None => {
-                let outcome = self.execute_operation(operation, submission)?;
+                let reply = self.execute_operation(operation, submission);
+                // Refusals too: an earlier attempt may still be queued in another agent.
                 self.replies_by_idempotency_key
-                    .insert(key, fingerprint, time_ms, Ok(outcome));
-                Ok(outcome)
+                    .insert(key, fingerprint, time_ms, reply.clone());
+                reply
             }
         }
     }

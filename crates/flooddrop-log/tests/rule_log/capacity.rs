@@ -141,3 +141,26 @@ fn a_withdrawal_succeeds_with_the_suppression_table_full() {
     assert!(log.state().suppressions().contains_key(&id));
     assert_eq!(log.state().suppressions().len(), MAX_SUPPRESSIONS);
 }
+
+#[test]
+fn a_delayed_first_attempt_does_not_save_what_its_retry_saw_refused() {
+    let mut log = TestLog::new(Policy {
+        rule_limit: 1,
+        ..build_policy()
+    });
+    let id = get_rule_id(log.execute_operation(&build_create(1)));
+    let [first_attempt, retry] = [0, 1].map(|site| {
+        let mut submission = log.prepare_submission(site, &build_create(2));
+        submission.idempotency_key = Some(42);
+        submission
+    });
+    assert_eq!(
+        get_refusal_kind(log.apply_submission(&retry)),
+        RefusalKind::RuleLimit
+    );
+    log.execute_operation(&Operation::Withdraw(id)).unwrap();
+    assert_eq!(
+        get_refusal_kind(log.apply_submission(&first_attempt)),
+        RefusalKind::RuleLimit
+    );
+}
