@@ -1,0 +1,86 @@
+//! The promises with a time limit.
+
+use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
+use crate::record::{Fault, FaultKind, Observation, Probe, Record};
+
+/// Returns the latest end of the selected faults that started before `observation` ended.
+fn find_last_fault_end(
+    record: &Record,
+    observation: &Observation,
+    is_selected: impl Fn(&Fault) -> bool,
+) -> u64 {
+    let faults = record
+        .faults
+        .iter()
+        .filter(|fault| fault.time.start <= observation.time.end && is_selected(fault));
+    faults.map(|fault| fault.time.end).max().unwrap_or(0)
+}
+
+/// An agent has each saved write 5 s after its acknowledgement or after the agent connected.
+pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
+    for (agent, observation) in record.list_observations() {
+        let connected_ms = find_last_fault_end(record, observation, |fault| {
+            fault.nodes.contains(&agent) || fault.kind == FaultKind::LogOutage
+        });
+        let delay_ms = record
+            .list_saved_writes()
+            .filter(|(_, saved)| saved.revision > observation.revision)
+            .map(|(write, _)| {
+                observation
+                    .time
+                    .start
+                    .saturating_sub(write.time.end.max(connected_ms))
+            })
+            .max();
+        report.max_delay_ms = report.max_delay_ms.max(delay_ms);
+        report.check_condition(delay_ms <= Some(CONVERGENCE_LIMIT_MS), || {
+            format!(
+                "agent {agent} at {:?}, revision {}, is {delay_ms:?} ms behind",
+                observation.time, observation.revision
+            )
+        });
+    }
+}
+
+/// An agent of an attacked site drops the flood from 3 s after the flood started, the agent became
+/// ready or it was resumed, until the flood ends. No partition or fault of another node excuses it.
+pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
+    for (agent, process) in record.list_processes() {
+        let Some(first_ready) = process
+            .observations
+            .iter()
+            .find(|observation| observation.is_ready)
+        else {
+            continue;
+        };
+        for flood in record
+            .floods
+            .iter()
+            .filter(|flood| flood.agents.contains(&agent))
+        {
+            for observation in process
+                .observations
+                .iter()
+                .filter(|observation| flood.time.contains(&observation.time.end))
+            {
+                let resumed_ms = find_last_fault_end(record, observation, |fault| {
+                    fault.nodes.contains(&agent) && fault.kind == FaultKind::Pause
+                });
+                let start_ms = flood.time.start.max(first_ready.time.start).max(resumed_ms);
+                let is_passed = observation.passed.contains(&Probe::Flood(flood.victim));
+                let delay_ms = is_passed.then(|| observation.time.start.saturating_sub(start_ms));
+                report.max_delay_ms = report.max_delay_ms.max(delay_ms);
+                if observation.time.start > start_ms + TIME_TO_DROP_LIMIT_MS {
+                    report.check_condition(!is_passed, || {
+                        format!("agent {agent} at {:?} passes {flood:?}", observation.time)
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// After every fault, all nodes become ready and every write is answered, with no operator.
+pub(crate) fn check_recovery(record: &Record, report: &mut Report) {
+    report.check_condition(record.timeouts.is_empty(), || record.timeouts.join("; "));
+}

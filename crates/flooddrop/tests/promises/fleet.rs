@@ -1,0 +1,261 @@
+//! A fleet of `fleet up`, controlled through `fleet.json`, HTTP, signals and files.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::record::{Process, Record};
+
+pub(crate) const SITE_COUNT: usize = 3;
+pub(crate) const SERVERS_PER_SITE: usize = 3;
+pub(crate) const AGENTS: Range<usize> = 0..SITE_COUNT * SERVERS_PER_SITE;
+pub(crate) const REPLICAS: Range<usize> = AGENTS.end..AGENTS.end + 5;
+pub(crate) const RULE_LIMIT: usize = 24;
+const WAN_RTT_MS: u64 = 40;
+const THRESHOLD_PPS: u64 = 300_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) fn sleep_ms(duration_ms: u64) {
+    std::thread::sleep(Duration::from_millis(duration_ms));
+}
+
+/// Returns whether `condition` became true within [`RECOVERY_TIMEOUT`].
+fn wait_until(mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while start.elapsed() < RECOVERY_TIMEOUT {
+        if condition() {
+            return true;
+        }
+        sleep_ms(20);
+    }
+    false
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Node {
+    pid: i32,
+    command: Vec<String>,
+    api_url: String,
+    log_file: PathBuf,
+    server_id: Value,
+    pub(crate) data_directory: PathBuf,
+    pub(crate) runtime_directory: PathBuf,
+    pub(crate) peer_address: SocketAddr,
+    pub(crate) sflow_address: Option<SocketAddr>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Manifest {
+    pub(crate) token: String,
+    pub(crate) read_token: String,
+    conditions_file: PathBuf,
+    pub(crate) nodes: Vec<Node>,
+}
+
+/// Killed and reaped when dropped.
+struct ChildProcess(Child);
+
+impl ChildProcess {
+    fn spawn(command: &mut Command, log_file: &Path) -> Self {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(log_file)
+            .unwrap();
+        Self(
+            command
+                .stdout(log.try_clone().unwrap())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub(crate) struct Fleet {
+    pub(crate) manifest: Manifest,
+    /// By node. `None` until the launcher's process has been replaced.
+    restarted_nodes: Vec<Mutex<Option<ChildProcess>>>,
+    cuts: Mutex<Vec<Value>>,
+    record: Mutex<Record>,
+    client: ureq::Agent,
+    _launcher: ChildProcess,
+}
+
+impl Fleet {
+    pub(crate) fn start(binary: &str, directory: &Path) -> Self {
+        let arguments = format!(
+            "fleet up --sites {SITE_COUNT} --servers-per-site {SERVERS_PER_SITE} --rule-limit {RULE_LIMIT} \
+             --threshold-pps {THRESHOLD_PPS} --wan-rtt-ms {WAN_RTT_MS} --directory"
+        );
+        let launcher = ChildProcess::spawn(
+            Command::new(binary)
+                .args(arguments.split(' '))
+                .arg(directory),
+            &directory.join("launcher.log"),
+        );
+        let path = directory.join("fleet.json");
+        assert!(
+            wait_until(|| path.exists()),
+            "{} was not written",
+            path.display()
+        );
+        let client = ureq::Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .max_idle_connections(64)
+            .timeout_connect(Some(REQUEST_TIMEOUT))
+            .timeout_recv_response(Some(REQUEST_TIMEOUT))
+            .timeout_recv_body(Some(REQUEST_TIMEOUT));
+        Self {
+            manifest: serde_json::from_slice(&fs::read(path).unwrap()).unwrap(),
+            restarted_nodes: (0..REPLICAS.end).map(|_| Mutex::default()).collect(),
+            cuts: Mutex::default(),
+            record: Mutex::new(Record {
+                rule_limit: RULE_LIMIT,
+                agents: vec![vec![Process::default()]; AGENTS.end],
+                ..Record::default()
+            }),
+            client: client.build().into(),
+            _launcher: launcher,
+        }
+    }
+
+    pub(crate) fn lock_record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap()
+    }
+
+    /// Waits for `condition`, and records a timeout.
+    pub(crate) fn wait_for_recovery(&self, description: &str, condition: impl FnMut() -> bool) {
+        if !wait_until(condition) {
+            let message = format!("timeout of {RECOVERY_TIMEOUT:?} until {description}");
+            self.lock_record().timeouts.push(message);
+        }
+    }
+
+    pub(crate) fn build_request(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        token: &str,
+    ) -> ureq::http::request::Builder {
+        ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.manifest.nodes[node].api_url))
+            .header("Authorization", format!("Bearer {token}"))
+    }
+
+    /// Returns the status and the body, or `None` without a complete reply.
+    pub(crate) fn send_request(
+        &self,
+        request: ureq::http::request::Builder,
+        body: Option<&Value>,
+    ) -> Option<(u16, Value)> {
+        let mut response = match body {
+            Some(body) => self.client.run(request.body(body.to_string()).unwrap()),
+            None => self.client.run(request.body(()).unwrap()),
+        }
+        .ok()?;
+        let body = response.body_mut().read_to_vec().ok()?;
+        Some((
+            response.status().as_u16(),
+            serde_json::from_slice(&body).unwrap_or_default(),
+        ))
+    }
+
+    /// Returns the body of a successful reply.
+    pub(crate) fn call_api(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Option<Value> {
+        let request = self.build_request(node, method, path, &self.manifest.token);
+        let (status, body) = self.send_request(request, body)?;
+        (status < 300).then_some(body)
+    }
+
+    pub(crate) fn get_json(&self, node: usize, path: &str) -> Option<Value> {
+        self.call_api(node, "GET", path, None)
+    }
+
+    pub(crate) fn is_ready(&self, node: usize) -> bool {
+        self.get_json(node, "/readyz").is_some()
+    }
+
+    fn get_pid(&self, node: usize) -> Pid {
+        match &*self.restarted_nodes[node].lock().unwrap() {
+            Some(child) => Pid::from_child(&child.0),
+            None => Pid::from_raw(self.manifest.nodes[node].pid).unwrap(),
+        }
+    }
+
+    fn has_exited(&self, node: usize) -> bool {
+        let pid = self.get_pid(node);
+        match &mut *self.restarted_nodes[node].lock().unwrap() {
+            Some(child) => child.0.try_wait().unwrap().is_some(),
+            None => test_kill_process(pid).is_err(),
+        }
+    }
+
+    pub(crate) fn send_signal(&self, node: usize, signal: Signal) {
+        let log_file = self.manifest.nodes[node].log_file.display();
+        assert!(
+            !self.has_exited(node),
+            "node {node} exited by itself; see {log_file}"
+        );
+        kill_process(self.get_pid(node), signal).unwrap();
+    }
+
+    pub(crate) fn stop_node(&self, node: usize, signal: Signal) {
+        self.send_signal(node, signal);
+        assert!(
+            wait_until(|| self.has_exited(node)),
+            "node {node} still runs after {signal:?}"
+        );
+    }
+
+    pub(crate) fn start_node(&self, node: usize) {
+        let Node {
+            command, log_file, ..
+        } = &self.manifest.nodes[node];
+        let child = ChildProcess::spawn(Command::new(&command[0]).args(&command[1..]), log_file);
+        *self.restarted_nodes[node].lock().unwrap() = Some(child);
+    }
+
+    /// Separates `nodes` from all others while `action` runs.
+    pub(crate) fn run_with_cut(&self, nodes: &[usize], direction: &str, action: impl FnOnce()) {
+        let build_selector = |&node: &usize| json!({"server": self.manifest.nodes[node].server_id});
+        let inside: Vec<_> = nodes.iter().map(build_selector).collect();
+        let cut = json!({"inside": inside, "direction": direction});
+        self.edit_cuts(|cuts| cuts.push(cut.clone()));
+        action();
+        self.edit_cuts(|cuts| cuts.retain(|other| *other != cut));
+    }
+
+    fn edit_cuts(&self, edit: impl FnOnce(&mut Vec<Value>)) {
+        let mut cuts = self.cuts.lock().unwrap();
+        edit(&mut cuts);
+        let conditions = json!({"wan_rtt_ms": WAN_RTT_MS, "cuts": *cuts});
+        let temporary_file = self.manifest.conditions_file.with_extension("new");
+        fs::write(&temporary_file, conditions.to_string()).unwrap();
+        fs::rename(temporary_file, &self.manifest.conditions_file).unwrap();
+    }
+}

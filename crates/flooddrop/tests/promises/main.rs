@@ -1,0 +1,80 @@
+//! A black-box check of the promises of docs/guarantees.md, on real processes under faults.
+//!
+//! | variable | default | meaning |
+//! | --- | --- | --- |
+//! | `FLOODDROP_PROMISES_SEED` | 1 | Selects the faults. Thread timing is not reproducible |
+//! | `FLOODDROP_PROMISES_SECONDS` | 0 | The minimum duration. Every scenario runs at least once |
+//! | `FLOODDROP_PROMISES_BINARY` | This build's | The `flooddrop` executable |
+//!
+//! A failed run keeps its directory, with `record.json` and the nodes' logs.
+
+mod checkers;
+mod disk;
+mod faults;
+mod fleet;
+mod observer;
+mod planted_bugs;
+mod record;
+mod traffic;
+mod workload;
+mod writer;
+
+use std::time::Duration;
+use std::{env, fs, mem};
+
+use checkers::{CHECKERS, run_checker};
+use fleet::Fleet;
+
+fn read_number_variable(name: &str, default: u64) -> u64 {
+    env::var(name).map_or(default, |text| {
+        text.parse()
+            .unwrap_or_else(|error| panic!("{name}={text}: {error}"))
+    })
+}
+
+#[test]
+fn promises_hold_under_faults_floods_and_churn() {
+    let seed = read_number_variable("FLOODDROP_PROMISES_SEED", 1);
+    let duration = Duration::from_secs(read_number_variable("FLOODDROP_PROMISES_SECONDS", 0));
+    let binary = env::var("FLOODDROP_PROMISES_BINARY");
+    let binary = binary.as_deref().unwrap_or(env!("CARGO_BIN_EXE_flooddrop"));
+    let directory = tempfile::TempDir::with_prefix("flooddrop-promises-")
+        .unwrap()
+        .keep();
+    println!("seed {seed}, directory {}", directory.display());
+
+    let fleet = Fleet::start(binary, &directory);
+    workload::run_workload(&fleet, seed, duration);
+    let record = mem::take(&mut *fleet.lock_record());
+    drop(fleet);
+
+    println!("{}", record.format_totals());
+    let mut failed_checkers = Vec::new();
+    for (name, checker) in CHECKERS {
+        let report = run_checker(checker, &record);
+        let delay = report
+            .max_delay_ms
+            .map(|delay_ms| format!(", longest delay {delay_ms} ms"));
+        println!(
+            "{name}: {} of {} assertions failed{}",
+            report.violations.len(),
+            report.assertion_count,
+            delay.unwrap_or_default()
+        );
+        for violation in report.violations.iter().take(5) {
+            println!("    {violation}");
+        }
+        if report.assertion_count == 0 || !report.violations.is_empty() {
+            failed_checkers.push(name);
+        }
+    }
+    if !failed_checkers.is_empty() {
+        let path = directory.join("record.json");
+        fs::write(&path, serde_json::to_vec(&record).unwrap()).unwrap();
+        panic!(
+            "{failed_checkers:?} failed or asserted nothing; see {}",
+            path.display()
+        );
+    }
+    fs::remove_dir_all(directory).unwrap();
+}

@@ -1,0 +1,84 @@
+//! The packet headers of floods and of normal traffic, and their sFlow export.
+
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use flooddrop_traffic::sflow::{FlowSample, MAX_SAMPLES_PER_DATAGRAM, encode_datagram};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use serde_json::{Value, json};
+
+use crate::fleet::{AGENTS, Fleet};
+use crate::record::{Probe, read_clock_ms};
+
+const VICTIM_COUNT: usize = 8;
+const EXPORT_INTERVAL: Duration = Duration::from_millis(20);
+const SAMPLING_RATE: u32 = 1000;
+/// Per agent and interval: 200,000 pps.
+const LEGITIMATE_SAMPLE_COUNT: usize = 4;
+/// Per agent and interval: 800,000 pps, so that one agent's share is above the threshold.
+const FLOOD_SAMPLE_COUNT: usize = 16;
+
+pub(crate) fn get_victim(index: usize) -> Ipv4Addr {
+    Ipv4Addr::new(198, 18, (index % VICTIM_COUNT * 17).try_into().unwrap(), 1)
+}
+
+/// Half of the victims get a SYN flood, and the others NTP reflection.
+pub(crate) fn draw_header(probe: Probe, random: &mut SmallRng) -> Value {
+    // 11.0.0.0 to 99.255.255.255 overlaps no source of an operator's rule.
+    let random_source = Ipv4Addr::from_bits(random.random_range(11 << 24..100 << 24));
+    let (source, destination, is_flood) = match probe {
+        Probe::Source(source) => (source, Ipv4Addr::new(203, 0, 113, 1), false),
+        Probe::Flood(victim) => (random_source, victim, true),
+        Probe::Legitimate(victim) => (random_source, victim, false),
+        Probe::Allowlisted { source, victim } => (source, victim, true),
+    };
+    let port = random.random_range(1024..=65_535);
+    let mut header = if !is_flood {
+        let length = random.random_range(52..=1500);
+        json!({"protocol": "tcp", "src_port": port, "dst_port": 443, "tcp_flags": "A", "length": length})
+    } else if destination.octets()[2].is_multiple_of(2) {
+        json!({"protocol": "tcp", "src_port": port, "dst_port": 443, "tcp_flags": "S", "length": 40})
+    } else {
+        json!({"protocol": "udp", "src_port": 123, "dst_port": port, "length": 468})
+    };
+    header["src_addr"] = json!(source);
+    header["dst_addr"] = json!(destination);
+    header["ttl"] = json!(random.random_range(44..=60));
+    header
+}
+
+/// Sends each agent samples of normal traffic and of the record's current flood.
+pub(crate) fn export_samples(fleet: &Fleet, random: &mut SmallRng, is_running: &dyn Fn() -> bool) {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let mut sequence_numbers = [0; AGENTS.end];
+    let mut next_export = Instant::now();
+    while is_running() {
+        let flood = fleet.lock_record().floods.last().cloned();
+        for agent in AGENTS {
+            let mut probes: Vec<_> = (0..LEGITIMATE_SAMPLE_COUNT)
+                .map(|_| Probe::Legitimate(get_victim(random.random_range(0..VICTIM_COUNT))))
+                .collect();
+            if let Some(flood) = &flood
+                && flood.agents.contains(&agent)
+                && flood.time.contains(&read_clock_ms())
+            {
+                probes.extend([Probe::Flood(flood.victim); FLOOD_SAMPLE_COUNT]);
+            }
+            let draw_sample = |probe| FlowSample {
+                header: serde_json::from_value(draw_header(probe, random)).unwrap(),
+                sampling_rate: SAMPLING_RATE,
+            };
+            let samples: Vec<_> = probes.into_iter().map(draw_sample).collect();
+            for chunk in samples.chunks(MAX_SAMPLES_PER_DATAGRAM) {
+                sequence_numbers[agent] += 1;
+                let datagram =
+                    encode_datagram([127, 0, 0, 1].into(), sequence_numbers[agent], chunk);
+                let address = fleet.manifest.nodes[agent].sflow_address.unwrap();
+                socket.send_to(&datagram, address).unwrap();
+            }
+        }
+        next_export += EXPORT_INTERVAL;
+        std::thread::sleep(next_export.saturating_duration_since(Instant::now()));
+    }
+}

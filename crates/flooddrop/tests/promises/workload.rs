@@ -1,0 +1,169 @@
+//! Runs the clients, and phases of one flood with concurrent faults at two sites and in the log.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::checkers::{CONVERGENCE_LIMIT_MS, TIME_TO_DROP_LIMIT_MS};
+use crate::faults::{
+    DISK_FAULTS, LOG_SCENARIOS, SITE_SCENARIOS, Scenario, restart_nodes, wait_until_ready,
+};
+use crate::fleet::{AGENTS, Fleet, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_ms};
+use crate::observer::{ALLOWLISTED_SOURCE, observe_agent};
+use crate::record::{Flood, Operation, read_clock_ms};
+use crate::traffic::{export_samples, get_victim};
+use crate::writer::{WRITER_COUNT, allocate_source, churn_rules, send_invalid_input, send_write};
+
+const WARM_UP_MS: u64 = 3000;
+
+fn fork_random(random: &mut SmallRng) -> SmallRng {
+    SmallRng::seed_from_u64(random.random())
+}
+
+/// Runs every scenario once, and further phases until `duration` has passed.
+pub(crate) fn run_workload(fleet: &Fleet, seed: u64, duration: Duration) {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    configure_log(fleet, &mut fork_random(random));
+    thread::scope(|scope| {
+        // The clients stop when this is dropped, also by a panic.
+        let run_guard = Arc::new(());
+        for client_index in 0..=AGENTS.end + WRITER_COUNT {
+            let (mut random, guard) = (fork_random(random), Arc::downgrade(&run_guard));
+            scope.spawn(move || {
+                let is_running = || guard.strong_count() > 0;
+                match client_index.checked_sub(AGENTS.end) {
+                    None => observe_agent(fleet, client_index, &mut random, &is_running),
+                    Some(0) => export_samples(fleet, &mut random, &is_running),
+                    Some(_) => churn_rules(fleet, &mut random, &is_running),
+                }
+            });
+        }
+        run_phases(fleet, duration, random);
+        start_flood(fleet, 0..SERVERS_PER_SITE);
+        sleep_ms(CONVERGENCE_LIMIT_MS + 500);
+    });
+}
+
+fn configure_log(fleet: &Fleet, random: &mut SmallRng) {
+    send_write(fleet, Operation::Allow, ALLOWLISTED_SOURCE, random);
+    send_write(
+        fleet,
+        Operation::Drop { ttl_s: None },
+        allocate_source(),
+        random,
+    );
+    let mut policy = fleet.get_json(0, "/v1/policy").unwrap();
+    policy["rule_ttl_s"] = json!(6);
+    let covering_rule = json!({"action": "drop", "match": {"src_addr": "192.0.2.0/24"}});
+    for (method, path, body) in [
+        ("PUT", "/v1/policy", policy),
+        ("POST", "/v1/rules", covering_rule),
+    ] {
+        fleet.wait_for_recovery(&format!("{method} {path} succeeds"), || {
+            fleet.call_api(0, method, path, Some(&body)).is_some()
+        });
+    }
+}
+
+fn run_phases(fleet: &Fleet, duration: Duration, random: &mut SmallRng) {
+    let start = Instant::now();
+    let (mut site_scenarios, mut log_scenarios) = (SITE_SCENARIOS, LOG_SCENARIOS);
+    site_scenarios.shuffle(random);
+    log_scenarios.shuffle(random);
+    sleep_ms(WARM_UP_MS);
+    // The two lengths are coprime, so a long run has every pair of scenarios.
+    let pairs = site_scenarios
+        .into_iter()
+        .cycle()
+        .zip(log_scenarios.into_iter().cycle());
+    for (phase_index, (site_scenario, log_scenario)) in pairs.enumerate() {
+        let is_complete = phase_index >= log_scenarios.len() && start.elapsed() >= duration;
+        if is_complete || !fleet.lock_record().timeouts.is_empty() {
+            break;
+        }
+        if phase_index.is_multiple_of(3) {
+            for node in &fleet.manifest.nodes {
+                node.create_backup();
+            }
+        }
+        send_invalid_input(fleet, random);
+        run_phase(fleet, phase_index, site_scenario, log_scenario, random);
+    }
+}
+
+fn list_replicas_from_leader(fleet: &Fleet, random: &mut SmallRng) -> Vec<usize> {
+    let mut replicas: Vec<_> = REPLICAS.collect();
+    replicas.shuffle(random);
+    replicas.sort_by_cached_key(|&node| {
+        fleet
+            .get_json(node, "/v1/status")
+            .is_none_or(|status| status["is_leader"] != true)
+    });
+    replicas
+}
+
+/// Returns the source to allowlist during the flood.
+fn start_flood(fleet: &Fleet, agents: Range<usize>) -> Ipv4Addr {
+    let allowlisted_source = allocate_source();
+    let floods = &mut fleet.lock_record().floods;
+    floods.push(Flood {
+        time: read_clock_ms() + 100..u64::MAX,
+        agents,
+        victim: get_victim(floods.len()),
+        allowlisted_source,
+    });
+    allowlisted_source
+}
+
+fn run_phase(
+    fleet: &Fleet,
+    phase_index: usize,
+    site_scenario: Scenario,
+    log_scenario: Scenario,
+    random: &mut SmallRng,
+) {
+    let first_agent = random.random_range(0..SITE_COUNT) * SERVERS_PER_SITE;
+    let site = first_agent..first_agent + SERVERS_PER_SITE;
+    let mut agents: Vec<_> = site.clone().collect();
+    agents.shuffle(random);
+    let remote_agent = (agents[0] + SERVERS_PER_SITE) % AGENTS.end;
+    let replicas = list_replicas_from_leader(fleet, random);
+    let allowlisted_source = start_flood(fleet, site);
+    let tasks: [&(dyn Fn(&mut SmallRng) + Sync); 4] = [
+        &|random| site_scenario(fleet, &agents, random),
+        &|random| log_scenario(fleet, &replicas, random),
+        &|random| {
+            sleep_ms(random.random_range(500..3500));
+            let disk = DISK_FAULTS[phase_index % DISK_FAULTS.len()];
+            restart_nodes(
+                fleet,
+                &[remote_agent],
+                Signal::KILL,
+                disk,
+                random.random(),
+                || (),
+            );
+        },
+        &|random| {
+            sleep_ms(random.random_range(1000..2500));
+            send_write(fleet, Operation::Allow, allowlisted_source, random);
+        },
+    ];
+    thread::scope(|scope| {
+        for task in tasks {
+            let mut random = fork_random(random);
+            scope.spawn(move || task(&mut random));
+        }
+        sleep_ms(TIME_TO_DROP_LIMIT_MS + 1000);
+    });
+    wait_until_ready(fleet, AGENTS.chain(REPLICAS));
+    fleet.lock_record().floods[phase_index].time.end = read_clock_ms();
+}
