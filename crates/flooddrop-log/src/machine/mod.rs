@@ -213,7 +213,12 @@ impl StateMachine {
         let Some(key) = submission.idempotency_key else {
             return self.execute_operation(operation, submission);
         };
-        let (time_ms, fingerprint) = (self.state.time_ms(), xxh3_64(&submission.operation));
+        let fingerprint = match operation {
+            // Once the local rule has ended, an agent submits the same request as `Withdraw`.
+            Operation::Suppress(id, _) => xxh3_64(&encode(&Operation::Withdraw(*id))),
+            _ => xxh3_64(&submission.operation),
+        };
+        let time_ms = self.state.time_ms();
         let cache = &mut self.replies_by_idempotency_key;
         cache.evict_entries(
             time_ms.saturating_sub(IDEMPOTENCY_KEY_RETENTION_MS),

@@ -332,3 +332,18 @@ fn recoveries_from_one_backup_reuse_no_rule_id_and_accept_no_earlier_request() {
         "{ids:?}"
     );
 }
+
+#[test]
+fn the_retry_of_a_local_withdrawal_matches_its_idempotency_key() {
+    let (mut log, id) = (TestLog::new(build_policy()), RuleId::Local(9));
+    let operations = [
+        Operation::Suppress(id, build_host_match(1)),
+        Operation::Withdraw(id),
+    ];
+    let [first_outcome, retry_outcome] = operations.map(|operation| {
+        let mut submission = log.prepare_submission(0, &operation);
+        submission.idempotency_key = Some(42);
+        log.apply_submission(&submission).unwrap()
+    });
+    assert_eq!(retry_outcome, first_outcome);
+}
