@@ -23,7 +23,7 @@ fn select_probes(record: &Record, rules: &[Rule], random: &mut SmallRng) -> Vec<
         .chain([ALLOWLISTED_SOURCE])
         .map(Probe::Source)
         .collect();
-    for flood in record.floods.iter().rev().take(2) {
+    for flood in record.floods.iter().rev().take(4) {
         let victim = flood.victim;
         probes.extend([Probe::Flood(victim), Probe::Legitimate(victim)]);
         let sources = [ALLOWLISTED_SOURCE, flood.allowlisted_source];

@@ -170,6 +170,14 @@ fn resurrected_rule_is_caught() {
 }
 
 #[test]
+fn surviving_twin_is_caught() {
+    assert_caught(ordering::check_suppression, |record| {
+        record.writes[1].operation = Operation::Suppress { id: "l1".into() };
+        record.writes[1].source = VICTIM;
+    });
+}
+
+#[test]
 fn skipped_revision_is_caught() {
     assert_caught(ordering::check_no_gaps, |record| {
         record.agents[0][0].events[2].revision = Some(4);

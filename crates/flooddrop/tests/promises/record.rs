@@ -111,10 +111,20 @@ pub(crate) struct Process {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Drop { ttl_s: Option<u64> },
+    Drop {
+        ttl_s: Option<u64>,
+    },
     Allow,
-    Update { id: String },
-    Withdraw { id: String },
+    Update {
+        id: String,
+    },
+    Withdraw {
+        id: String,
+    },
+    /// Withdraws an automatic rule. The write's `source` is the victim.
+    Suppress {
+        id: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::fleet::{AGENTS, Fleet};
 use crate::record::{Probe, read_clock_ms};
 
-const VICTIM_COUNT: usize = 8;
+const VICTIM_COUNT: usize = 16;
 const EXPORT_INTERVAL: Duration = Duration::from_millis(20);
 const SAMPLING_RATE: u32 = 1000;
 /// Per agent and interval: 200,000 pps.
@@ -37,7 +37,7 @@ pub(crate) fn draw_header(probe: Probe, random: &mut SmallRng) -> Value {
     let mut header = if !is_flood {
         let length = random.random_range(52..=1500);
         json!({"protocol": "tcp", "src_port": port, "dst_port": 443, "tcp_flags": "A", "length": length})
-    } else if destination.octets()[2].is_multiple_of(2) {
+    } else if destination.octets()[2] % 4 < 2 {
         json!({"protocol": "tcp", "src_port": port, "dst_port": 443, "tcp_flags": "S", "length": 40})
     } else {
         json!({"protocol": "udp", "src_port": 123, "dst_port": port, "length": 468})
@@ -48,21 +48,19 @@ pub(crate) fn draw_header(probe: Probe, random: &mut SmallRng) -> Value {
     header
 }
 
-/// Sends each agent samples of normal traffic and of the record's current flood.
+/// Sends each agent samples of normal traffic and of the record's current floods.
 pub(crate) fn export_samples(fleet: &Fleet, random: &mut SmallRng, is_running: &dyn Fn() -> bool) {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let mut sequence_numbers = [0; AGENTS.end];
     let mut next_export = Instant::now();
     while is_running() {
-        let flood = fleet.lock_record().floods.last().cloned();
+        let mut floods = fleet.lock_record().floods.clone();
+        floods.retain(|flood| flood.time.contains(&read_clock_ms()));
         for agent in AGENTS {
             let mut probes: Vec<_> = (0..LEGITIMATE_SAMPLE_COUNT)
                 .map(|_| Probe::Legitimate(get_victim(random.random_range(0..VICTIM_COUNT))))
                 .collect();
-            if let Some(flood) = &flood
-                && flood.agents.contains(&agent)
-                && flood.time.contains(&read_clock_ms())
-            {
+            for flood in floods.iter().filter(|flood| flood.agents.contains(&agent)) {
                 probes.extend([Probe::Flood(flood.victim); FLOOD_SAMPLE_COUNT]);
             }
             let draw_sample = |probe| FlowSample {

@@ -1,7 +1,5 @@
-//! Runs the clients, and phases of one flood with concurrent faults at two sites and in the log.
+//! Runs the clients, and phases of concurrent floods and faults.
 
-use std::net::Ipv4Addr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::checkers::{CONVERGENCE_LIMIT_MS, TIME_TO_DROP_LIMIT_MS};
+use crate::checkers::{CONVERGENCE_LIMIT_MS, SUPPRESSION_MS, TIME_TO_DROP_LIMIT_MS};
 use crate::faults::{
     DISK_FAULTS, LOG_SCENARIOS, SITE_SCENARIOS, Scenario, restart_nodes, wait_until_ready,
 };
@@ -20,7 +18,10 @@ use crate::fleet::{AGENTS, Fleet, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_
 use crate::observer::{ALLOWLISTED_SOURCE, observe_agent};
 use crate::record::{Flood, Operation, read_clock_ms};
 use crate::traffic::{export_samples, get_victim};
-use crate::writer::{WRITER_COUNT, allocate_source, churn_rules, send_invalid_input, send_write};
+use crate::writer::{
+    WRITER_COUNT, allocate_source, churn_rules, send_invalid_input, send_write,
+    withdraw_automatic_rule,
+};
 
 const WARM_UP_MS: u64 = 3000;
 
@@ -47,7 +48,7 @@ pub(crate) fn run_workload(fleet: &Fleet, seed: u64, duration: Duration) {
             });
         }
         run_phases(fleet, duration, random);
-        start_flood(fleet, 0..SERVERS_PER_SITE);
+        start_flood(fleet, 0);
         sleep_ms(CONVERGENCE_LIMIT_MS + 500);
     });
 }
@@ -62,6 +63,7 @@ fn configure_log(fleet: &Fleet, random: &mut SmallRng) {
     );
     let mut policy = fleet.get_json(0, "/v1/policy").unwrap();
     policy["rule_ttl_s"] = json!(6);
+    policy["suppress_s"] = json!(SUPPRESSION_MS / 1000);
     let covering_rule = json!({"action": "drop", "match": {"src_addr": "192.0.2.0/24"}});
     for (method, path, body) in [
         ("PUT", "/v1/policy", policy),
@@ -110,19 +112,21 @@ fn list_replicas_from_leader(fleet: &Fleet, random: &mut SmallRng) -> Vec<usize>
     replicas
 }
 
-/// Returns the source to allowlist during the flood.
-fn start_flood(fleet: &Fleet, agents: Range<usize>) -> Ipv4Addr {
-    let allowlisted_source = allocate_source();
+fn start_flood(fleet: &Fleet, site: usize) -> Flood {
+    let first_agent = site % SITE_COUNT * SERVERS_PER_SITE;
     let floods = &mut fleet.lock_record().floods;
-    floods.push(Flood {
+    let flood = Flood {
         time: read_clock_ms() + 100..u64::MAX,
-        agents,
+        agents: first_agent..first_agent + SERVERS_PER_SITE,
         victim: get_victim(floods.len()),
-        allowlisted_source,
-    });
-    allowlisted_source
+        allowlisted_source: allocate_source(),
+    };
+    floods.push(flood.clone());
+    flood
 }
 
+/// One site has a flood and `site_scenario`, the next an agent with a disk fault, and the third a
+/// flood whose rule is withdrawn.
 fn run_phase(
     fleet: &Fleet,
     phase_index: usize,
@@ -130,14 +134,17 @@ fn run_phase(
     log_scenario: Scenario,
     random: &mut SmallRng,
 ) {
-    let first_agent = random.random_range(0..SITE_COUNT) * SERVERS_PER_SITE;
-    let site = first_agent..first_agent + SERVERS_PER_SITE;
-    let mut agents: Vec<_> = site.clone().collect();
+    let site = random.random_range(0..SITE_COUNT);
+    let (flood, withdrawn_flood) = (start_flood(fleet, site), start_flood(fleet, site + 2));
+    let mut agents: Vec<_> = flood.agents.collect();
     agents.shuffle(random);
     let remote_agent = (agents[0] + SERVERS_PER_SITE) % AGENTS.end;
     let replicas = list_replicas_from_leader(fleet, random);
-    let allowlisted_source = start_flood(fleet, site);
-    let tasks: [&(dyn Fn(&mut SmallRng) + Sync); 4] = [
+    let tasks: [&(dyn Fn(&mut SmallRng) + Sync); 5] = [
+        &|random| {
+            sleep_ms(random.random_range(1000..3000));
+            withdraw_automatic_rule(fleet, &withdrawn_flood, random);
+        },
         &|random| site_scenario(fleet, &agents, random),
         &|random| log_scenario(fleet, &replicas, random),
         &|random| {
@@ -154,7 +161,7 @@ fn run_phase(
         },
         &|random| {
             sleep_ms(random.random_range(1000..2500));
-            send_write(fleet, Operation::Allow, allowlisted_source, random);
+            send_write(fleet, Operation::Allow, flood.allowlisted_source, random);
         },
     ];
     thread::scope(|scope| {
@@ -165,5 +172,7 @@ fn run_phase(
         sleep_ms(TIME_TO_DROP_LIMIT_MS + 1000);
     });
     wait_until_ready(fleet, AGENTS.chain(REPLICAS));
-    fleet.lock_record().floods[phase_index].time.end = read_clock_ms();
+    for flood in &mut fleet.lock_record().floods {
+        flood.time.end = flood.time.end.min(read_clock_ms());
+    }
 }

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use serde_json::json;
 
 use crate::fleet::{AGENTS, Fleet, RULE_LIMIT, sleep_ms};
-use crate::record::{InvalidWrite, Operation, Write, read_clock_ms};
+use crate::record::{Flood, InvalidWrite, Operation, Write, read_clock_ms};
 
 pub(crate) const WRITER_COUNT: usize = 3;
 
@@ -25,7 +26,9 @@ fn complete_write(fleet: &Fleet, mut write: Write, random: &mut SmallRng) -> Wri
     let (method, path) = match &write.operation {
         Operation::Drop { .. } | Operation::Allow => ("POST", "/v1/rules".to_owned()),
         Operation::Update { id } => ("PUT", format!("/v1/rules/{id}")),
-        Operation::Withdraw { id } => ("DELETE", format!("/v1/rules/{id}")),
+        Operation::Withdraw { id } | Operation::Suppress { id } => {
+            ("DELETE", format!("/v1/rules/{id}"))
+        }
     };
     match write.operation {
         Operation::Drop { ttl_s: Some(ttl_s) } => body["ttl_s"] = json!(ttl_s),
@@ -36,8 +39,15 @@ fn complete_write(fleet: &Fleet, mut write: Write, random: &mut SmallRng) -> Wri
         }
         _ => {}
     }
+    // Only the agents of its site know a local rule.
+    let agents = fleet
+        .lock_record()
+        .floods
+        .iter()
+        .rfind(|flood| flood.victim == write.source)
+        .map_or(AGENTS, |flood| flood.agents.clone());
     fleet.wait_for_recovery(&format!("{write:?} is answered"), || {
-        write.agent = random.random_range(AGENTS);
+        write.agent = random.random_range(agents.clone());
         write.attempt_count += 1;
         let request = fleet
             .build_request(write.agent, method, &path, &fleet.manifest.token)
@@ -97,6 +107,30 @@ pub(crate) fn churn_rules(fleet: &Fleet, random: &mut SmallRng, is_running: &dyn
             }
         }
         sleep_ms(random.random_range(0..40));
+    }
+}
+
+/// Withdraws one of the automatic rules for `flood`, local or global, and repeats the request.
+pub(crate) fn withdraw_automatic_rule(fleet: &Fleet, flood: &Flood, random: &mut SmallRng) {
+    let id = fleet.lock_record().agents[flood.agents.start]
+        .last()
+        .and_then(|process| {
+            let rules = process.observations.last()?.rules.iter();
+            let rule = rules
+                .filter(|rule| rule.get_destination() == Some(flood.victim))
+                .choose(random)?;
+            Some(rule.id.clone())
+        });
+    if let Some(id) = id {
+        let write = send_write(fleet, Operation::Suppress { id }, flood.victim, random);
+        complete_write(
+            fleet,
+            Write {
+                attempt_count: 0,
+                ..write
+            },
+            random,
+        );
     }
 }
 

@@ -35,7 +35,12 @@ pub(crate) fn check_majority(record: &Record, report: &mut Report) {
 pub(crate) fn check_durability(record: &Record, report: &mut Report) {
     let withdrawal_revisions: HashMap<_, _> = record
         .list_saved_writes()
-        .filter(|(write, _)| matches!(write.operation, Operation::Withdraw { .. }))
+        .filter(|(write, _)| {
+            matches!(
+                write.operation,
+                Operation::Withdraw { .. } | Operation::Suppress { .. }
+            )
+        })
         .map(|(_, saved)| (&saved.id, saved.revision))
         .collect();
     for (write, saved) in record.list_saved_writes() {

@@ -65,7 +65,19 @@ pub(crate) fn check_rule_limit(record: &Record, report: &mut Report) {
         .filter(|write| write.acknowledgement.is_none())
     {
         let is_refusal = write.status == 409 && matches!(write.operation, Operation::Drop { .. });
-        report.check_condition(is_refusal, || format!("unexpected status of {write:?}"));
+        // An automatic rule may be merged into a wider one before its withdrawal arrives.
+        let is_merged = |id: &str| {
+            record.list_events().any(|(_, event)| {
+                event.kind == "merge"
+                    && event.time_unix_ms <= write.time.end
+                    && event.get_ended_rule().is_some_and(|rule| rule.id == id)
+            })
+        };
+        let has_ended = write.status == 404
+            && matches!(&write.operation, Operation::Suppress { id } if is_merged(id));
+        report.check_condition(is_refusal || has_ended, || {
+            format!("unexpected status of {write:?}")
+        });
         report.check_condition(!is_refusal || !sources.contains(&write.source), || {
             format!("the refused {write:?} was enforced")
         });

@@ -9,6 +9,8 @@ use crate::record::Record;
 
 pub(crate) const CONVERGENCE_LIMIT_MS: u64 = 5000;
 pub(crate) const TIME_TO_DROP_LIMIT_MS: u64 = 3000;
+/// The policy's `suppress_s`.
+pub(crate) const SUPPRESSION_MS: u64 = 10_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Report {
@@ -29,12 +31,13 @@ impl Report {
 
 pub(crate) type Checker = fn(&Record, &mut Report);
 
-pub(crate) const CHECKERS: [(&str, Checker); 17] = [
+pub(crate) const CHECKERS: [(&str, Checker); 18] = [
     ("P1 majority", durability::check_majority),
     ("P1 durability", durability::check_durability),
     ("P1 agreement", durability::check_agreement),
     ("P2 version order", ordering::check_version_order),
     ("P2 no resurrection", ordering::check_no_resurrection),
+    ("P2 suppression", ordering::check_suppression),
     ("P3 no gaps", ordering::check_no_gaps),
     ("P3 rules kept", ordering::check_rules_kept),
     ("P3 convergence", timeliness::check_convergence),

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use super::Report;
-use crate::record::{Probe, Process, Record, Rule};
+use super::{Report, SUPPRESSION_MS};
+use crate::record::{Operation, Probe, Process, Record, Rule};
 
 /// A global drop rule's version never decreases on an agent, and no event repeats a version.
 pub(crate) fn check_version_order(record: &Record, report: &mut Report) {
@@ -93,6 +93,30 @@ pub(crate) fn check_no_resurrection(record: &Record, report: &mut Report) {
         check_ended_rules(agent, processes, "global", report);
         for process in processes.chunks(1) {
             check_ended_rules(agent, process, "local", report);
+        }
+    }
+}
+
+/// Withdrawing an automatic rule ends its twins, and the flood gets no rule for `suppress_s`.
+pub(crate) fn check_suppression(record: &Record, report: &mut Report) {
+    for (write, saved) in record
+        .list_saved_writes()
+        .filter(|(write, _)| matches!(write.operation, Operation::Suppress { .. }))
+    {
+        for (agent, observation) in record.list_observations() {
+            if observation.revision >= saved.revision
+                && observation.time.end < write.time.start + SUPPRESSION_MS
+            {
+                report.check_condition(
+                    !observation.dropped.contains(&Probe::Flood(write.source)),
+                    || {
+                        format!(
+                            "agent {agent} at {:?} drops despite {write:?}",
+                            observation.time
+                        )
+                    },
+                );
+            }
         }
     }
 }

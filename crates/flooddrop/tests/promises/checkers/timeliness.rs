@@ -42,14 +42,15 @@ pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
     }
 }
 
-/// An agent of an attacked site drops the flood from 3 s after the flood started, the agent became
-/// ready or it was resumed, until the flood ends. No partition or fault of another node excuses it.
+/// An agent of an attacked site drops the flood from 3 s after the flood started, the agent first
+/// enforced any rule or it was resumed, until the flood ends or its rule is withdrawn. No partition
+/// or fault of another node excuses it.
 pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
     for (agent, process) in record.list_processes() {
-        let Some(first_ready) = process
+        let Some(first_enforcing) = process
             .observations
             .iter()
-            .find(|observation| observation.is_ready)
+            .find(|observation| observation.is_ready || !observation.rules.is_empty())
         else {
             continue;
         };
@@ -58,15 +59,24 @@ pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
             .iter()
             .filter(|flood| flood.agents.contains(&agent))
         {
+            let withdrawal = record.writes.iter().find(|write| {
+                write.source == flood.victim && flood.time.contains(&write.time.start)
+            });
+            let interval =
+                flood.time.start..withdrawal.map_or(flood.time.end, |write| write.time.start);
             for observation in process
                 .observations
                 .iter()
-                .filter(|observation| flood.time.contains(&observation.time.end))
+                .filter(|observation| interval.contains(&observation.time.end))
             {
                 let resumed_ms = find_last_fault_end(record, observation, |fault| {
                     fault.nodes.contains(&agent) && fault.kind == FaultKind::Pause
                 });
-                let start_ms = flood.time.start.max(first_ready.time.start).max(resumed_ms);
+                let start_ms = flood
+                    .time
+                    .start
+                    .max(first_enforcing.time.start)
+                    .max(resumed_ms);
                 let is_passed = observation.passed.contains(&Probe::Flood(flood.victim));
                 let delay_ms = is_passed.then(|| observation.time.start.saturating_sub(start_ms));
                 report.max_delay_ms = report.max_delay_ms.max(delay_ms);
