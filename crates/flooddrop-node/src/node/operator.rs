@@ -13,9 +13,11 @@ impl Node {
         self.begin_input(now);
         let mut local_id = None;
         if let Operation::Withdraw(id) = request.operation
-            && let Some(entry) = self.local_rules.get(id)
+            && id.is_local()
         {
-            request.operation = Operation::Suppress(id, entry.rule.matcher.clone());
+            if let Some(entry) = self.local_rules.get(id) {
+                request.operation = Operation::Suppress(id, entry.rule.matcher.clone());
+            }
             local_id = Some(id);
         }
         let request_id = self.log.submit(now, request);
