@@ -152,6 +152,24 @@ impl CountedCandidate<'_> {
         self.summarize_baseline(&self.counts.at_destination, self.established[0])
     }
 
+    /// Returns the rate that the candidate would match if the other excess at its destination were
+    /// a surge of ordinary traffic, and there were no flood.
+    pub(crate) fn estimate_surge_pps(&self) -> u64 {
+        let (own, elsewhere) = (
+            self.estimate_collateral(),
+            self.summarize_baseline(&self.counts.elsewhere, self.established[1]),
+        );
+        let surge = self
+            .counts
+            .unmatched_rate
+            .subtract_baseline(self.get_baseline_rate());
+        scale_count(
+            surge.packets,
+            own.destination_ppm.max(own.site_ppm + elsewhere.site_ppm),
+            PPM,
+        )
+    }
+
     /// Returns whether traffic like the candidate's is established at other destinations.
     pub(crate) fn resembles_ordinary_service(&self) -> bool {
         let elsewhere = self.summarize_baseline(&self.counts.elsewhere, self.established[1]);

@@ -203,17 +203,22 @@ fn attribute_sample(
     candidates: &[CompiledCandidate],
     totals: &mut [[Volume; 3]],
 ) {
-    let mut is_claimed = false;
-    for (candidate, [matched, dropped, unmatched]) in candidates.iter().zip(totals) {
+    let first_match = candidates
+        .iter()
+        .position(|candidate| !sample.is_dropped && candidate.matches(&sample.header));
+    for (index, (candidate, [matched, dropped, unmatched])) in
+        candidates.iter().zip(totals).enumerate()
+    {
         if !candidate.aggregate.contains_destination(&sample.header) {
             continue;
         }
         if sample.is_dropped {
             *dropped += sample.get_volume();
-        } else if !is_claimed && candidate.matches(&sample.header) {
-            is_claimed = true;
+        } else if first_match == Some(index) {
             *matched += sample.get_volume();
-        } else if candidate.destination.contains_destination(&sample.header) {
+        } else if first_match.is_none()
+            && candidate.destination.contains_destination(&sample.header)
+        {
             *unmatched += sample.get_volume();
         }
     }

@@ -143,7 +143,7 @@ pub(crate) struct CandidateTally {
     pub(crate) matched_rates: [Volume; WINDOWS.len()],
     /// The rate of traffic to the aggregate that drop rules match.
     pub(crate) dropped_rate: Volume,
-    /// The rate of passed traffic to the destination that the candidate does not match.
+    /// The rate of passed traffic to the destination that no candidate matches.
     pub(crate) unmatched_rate: Volume,
     /// The highest passed rate of one server, and the part of it that is in `unmatched_rate`.
     pub(crate) busiest_server_pps: (u64, u64),

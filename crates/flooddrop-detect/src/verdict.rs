@@ -68,7 +68,7 @@ pub(crate) fn judge_signatures(
     allowed.retain(|counted| {
         thresholds.is_protected(&counted.candidate.destination)
             && find_significant_window(counted).is_some()
-            && !is_minor_without_baseline(counted, thresholds)
+            && !may_be_legitimate(counted, thresholds)
             && !contradicted
                 .iter()
                 .any(|larger| may_be_part_of(counted, larger))
@@ -131,17 +131,22 @@ fn may_be_part_of(counted: &CountedCandidate, contradicted: &CountedCandidate) -
         && get_rate(counted).packets < excess_pps
 }
 
-/// Returns whether `counted` has only protocol evidence, and is too small to be a flood or one of
-/// its main vectors. Legitimate traffic has a few such packets, which an attack must not implicate.
-fn is_minor_without_baseline(counted: &CountedCandidate, thresholds: &Thresholds) -> bool {
-    let min_load_percent = if counted.span_ms < START_UP_MS {
-        0
+/// Returns whether `counted` is too small to be a flood by itself, and has a legitimate explanation
+/// that an attack on the same victim must not override: a surge, or the few packets with protocol
+/// evidence that ordinary traffic has.
+fn may_be_legitimate(counted: &CountedCandidate, thresholds: &Thresholds) -> bool {
+    let rate = counted.counts.matched_rates[find_significant_window(counted).unwrap_or(0)];
+    let has_explanation = if counted.candidate.comparison == Comparison::NoBaseline {
+        counted.span_ms >= START_UP_MS
     } else {
-        NO_RULE_LOAD_PERCENT
+        rate.packets / MIN_GROWTH_RATIO < counted.estimate_surge_pps()
     };
-    let rate = counted.counts.matched_rates[UNMATCHED_WINDOW_INDEX];
-    counted.candidate.comparison == Comparison::NoBaseline
-        && thresholds.get_load_percent(rate, &counted.candidate.destination) < min_load_percent
+    has_explanation
+        && !counted.counts.matched_rates.iter().any(|rate| {
+            rate.sample_count >= MIN_ATTACK_SAMPLE_COUNT
+                && thresholds.get_load_percent(*rate, &counted.candidate.destination)
+                    >= MIN_LOAD_PERCENT
+        })
 }
 
 fn get_collateral(counted: &CountedCandidate) -> Collateral {

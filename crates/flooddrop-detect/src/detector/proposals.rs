@@ -17,8 +17,10 @@ use crate::pool::{HEADER_RETENTION, PooledHeader};
 use crate::query::{Candidate, Query, QueryKind};
 use crate::recent::EXAMPLE_HEADER_COUNT;
 use crate::renewal::ActiveRule;
+use crate::samples::START_UP_MS;
 use crate::segments::{SegmentCounts, count_start_up_segments};
 use crate::thresholds::get_host_prefix;
+use crate::verdict::NO_RULE_LOAD_PERCENT;
 use crate::volume::Volume;
 
 /// A third of the shortest rule TTL.
@@ -164,8 +166,12 @@ impl Detector {
                 .is_some_and(|oldest| oldest.get_age_ms(now) >= 2 * MIN_START_UP_SPAN_MS);
         if span_ms < START_UP_FLOOD_MS && has_enough_traffic {
             let mut start_up_candidates = mine_without_baseline(&input, span_ms >= MIN_BASELINE_MS);
-            start_up_candidates
-                .retain(|candidate| !self.attacks.had_baseline(&candidate.destination));
+            start_up_candidates.retain(|candidate| {
+                span_ms < START_UP_MS
+                    || !self.attacks.had_baseline(&candidate.destination)
+                    || self.estimate_load_percent(now, std::slice::from_ref(candidate))
+                        >= NO_RULE_LOAD_PERCENT
+            });
             if self.estimate_load_percent(now, &start_up_candidates)
                 > self.estimate_load_percent(now, &candidates)
                 || candidates.is_empty()

@@ -74,9 +74,10 @@ impl<'a> Covering<'a> {
         self.passed_headers = headers.to_vec();
         self.passed_headers.sort_unstable();
         for mut headers in group_by_class(headers) {
-            let class = get_class(headers[0]);
+            let (class, flags) = (get_class(headers[0]), headers[0].tcp_flags);
             headers.extend(select_headers(&self.input.covered_headers, |header| {
                 get_class(header) == class
+                    && (comparison != Comparison::NoBaseline || header.tcp_flags == flags)
             }));
             let cluster = self.create_vector(&headers);
             let protocols = cluster.target.get_range(RangeField::Protocol);

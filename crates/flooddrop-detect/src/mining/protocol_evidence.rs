@@ -19,7 +19,10 @@ const NTP_PORT: u16 = 123;
 const LARGE_LENGTH: u16 = 1000;
 const MIN_HEADER_COUNT: usize = 16;
 /// A transfer has at most about this many sources.
-const MAX_BULK_SOURCE_COUNT: usize = 40;
+const MAX_BULK_SOURCE_COUNT: usize = 64;
+const MAX_BULK_PORT_COUNT: usize = 16;
+/// Nearly every path carries packets of this IP length.
+const MIN_PATH_MTU: u32 = 1350;
 
 /// A kind of packet that is suspicious in quantity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +45,12 @@ impl EvidenceKind {
         Self::LargeDnsReply,
     ];
 
-    /// Returns whether packets of this kind are an abnormal share of `traffic` to `victim`.
-    fn is_abnormal_share(self, traffic: &[WeightedHeader], victim: &Prefix) -> bool {
+    /// Returns whether packets of this kind are an abnormal share of `traffic` to the victim.
+    fn is_abnormal_share(
+        self,
+        traffic: &[WeightedHeader],
+        is_victim: impl Fn(&Prefix) -> bool,
+    ) -> bool {
         let (is_comparable, min_percent): (fn(&PacketHeader) -> bool, u128) = match self {
             Self::InvalidTcp | Self::Reflection => return true,
             Self::Handshake => (|header| header.protocol == protocol::TCP, 40),
@@ -54,7 +61,7 @@ impl EvidenceKind {
         };
         let (mut sample_count, mut total_weight, mut evident_weight) = (0, 0, 0);
         for WeightedHeader { header, weight } in traffic {
-            if victim.covers(&get_host_prefix(header)) && is_comparable(header) {
+            if is_victim(&get_host_prefix(header)) && is_comparable(header) {
                 sample_count += 1;
                 total_weight += u128::from(*weight);
                 evident_weight += if find_evidence(header) == Some(self) {
@@ -142,13 +149,25 @@ pub(super) fn find_evident_floods<'a>(
                 groups[usize::from(run[0].family() == Family::V6)].extend(run);
             }
         }
+        let busy_addresses: Vec<_> = groups[2..]
+            .iter()
+            .map(|group| get_host_prefix(group[0]))
+            .collect();
         for headers in groups
             .into_iter()
             .filter(|group| group.len() >= MIN_HEADER_COUNT)
         {
             let victim = Region::from_headers(&headers).get_destination();
-            if kind.is_abnormal_share(&input.site_traffic, &victim)
-                && kind.is_abnormal_share(&input.local_traffic, &victim)
+            // A flood at one address is no evidence against the addresses around it.
+            let is_victim = |address: &Prefix| {
+                *address == victim || victim.covers(address) && !busy_addresses.contains(address)
+            };
+            // A resolver may get large replies from a few servers. Reflection uses many.
+            let has_enough_sources = kind != EvidenceKind::LargeDnsReply
+                || count_distinct(&headers, |header| header.src_addr) >= super::MIN_SOURCE_COUNT;
+            if has_enough_sources
+                && kind.is_abnormal_share(&input.site_traffic, is_victim)
+                && kind.is_abnormal_share(&input.local_traffic, is_victim)
             {
                 floods.push(EvidentFlood {
                     kind,
@@ -183,8 +202,7 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, baseline: &BaselineView
     });
     large.sort_by_key(get_service);
     for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
-        let source_count = count_distinct(group, |header| header.src_addr);
-        if source_count > MAX_BULK_SOURCE_COUNT || source_count * 10 > group.len() * 9 {
+        if !has_few_connections(group) || !has_full_segments(group) {
             continue;
         }
         let is_in_transfer = |header: &&PacketHeader| {
@@ -204,6 +222,29 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, baseline: &BaselineView
             );
         }
     }
+}
+
+/// Returns whether `headers` have few sources, and their addresses or ports repeat.
+fn has_few_connections(headers: &[&PacketHeader]) -> bool {
+    let source_count = count_distinct(headers, |header| header.src_addr);
+    let port_count = count_distinct(headers, |header| header.src_port);
+    source_count <= MAX_BULK_SOURCE_COUNT
+        && (source_count * 10 <= headers.len() * 9
+            || port_count <= MAX_BULK_PORT_COUNT.min(headers.len() / 2))
+}
+
+/// Returns whether `headers` fill the path's MTU with data that varies between their sources.
+fn has_full_segments(headers: &[&PacketHeader]) -> bool {
+    let hull = Region::from_headers(headers);
+    let (lengths, payloads) = (
+        hull.get_range(RangeField::Length),
+        hull.get_range(RangeField::Payload),
+    );
+    let repeats_payload = headers[0].protocol == protocol::TCP
+        && payloads.is_exact()
+        && payloads.min != 0
+        && count_distinct(headers, |header| header.src_addr) > 2;
+    (lengths.is_exact() || lengths.max >= MIN_PATH_MTU) && !repeats_payload
 }
 
 /// Returns whether `headers` are TCP, or of a service that normally has packets of their length.

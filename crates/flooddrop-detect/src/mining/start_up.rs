@@ -57,11 +57,20 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
 
     let mut headers: Vec<_> = floods
         .iter()
-        .flat_map(|flood| remove_legitimate_headers(flood, &bystanders))
+        .flat_map(|flood| remove_legitimate_headers(flood, &shared, &bystanders))
         .collect();
     headers.extend(fragments);
     let mut covering = Covering::new(input, &bystanders, &[]);
-    covering.cover_headers(&headers, Comparison::NoBaseline);
+    // The hull of SYNs and RSTs would hold every ACK, and no baseline is there to object.
+    let get_handshake_flags = |header: &&PacketHeader| {
+        (find_evidence(header) == Some(EvidenceKind::Handshake)).then_some(header.tcp_flags)
+    };
+    headers.sort_by_key(get_handshake_flags);
+    for group in
+        headers.chunk_by(|left, right| get_handshake_flags(left) == get_handshake_flags(right))
+    {
+        covering.cover_headers(group, Comparison::NoBaseline);
+    }
     covering.into_candidates()
 }
 
@@ -92,6 +101,7 @@ fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
 /// Returns the headers of `flood` without the victim's legitimate packets of the same kind.
 fn remove_legitimate_headers<'a>(
     flood: &EvidentFlood<'a>,
+    shared: &[&PacketHeader],
     bystanders: &BaselineView,
 ) -> Vec<&'a PacketHeader> {
     let mut labels = Labels::default();
@@ -100,14 +110,20 @@ fn remove_legitimate_headers<'a>(
         return labels.unusual;
     }
     let mut headers = flood.headers.clone();
+    let is_ordinary_reply = |header: &&PacketHeader| {
+        flood.victim.covers(&get_host_prefix(header))
+            && header.protocol == protocol::UDP
+            && header.src_port == flood.headers[0].src_port
+            && find_evidence(header).is_none()
+    };
+    let has_legitimate_part = flood.kind == EvidenceKind::Handshake
+        || flood.kind == EvidenceKind::LargeDnsReply && shared.iter().any(is_ordinary_reply);
     // With nothing to compare with, the flood is taken to be the dense majority.
-    while matches!(
-        flood.kind,
-        EvidenceKind::Handshake | EvidenceKind::LargeDnsReply
-    ) && let Some(partition) = list_partitions(&headers, flood.headers.len() * 2 / 3)
-        .into_iter()
-        .filter(|partition| partition.gain_bits > 2.0 * headers.len() as f64)
-        .max_by(|left, right| left.gain_bits.total_cmp(&right.gain_bits))
+    while has_legitimate_part
+        && let Some(partition) = list_partitions(&headers, flood.headers.len() * 2 / 3)
+            .into_iter()
+            .filter(|partition| partition.gain_bits > 2.0 * headers.len() as f64)
+            .max_by(|left, right| left.gain_bits.total_cmp(&right.gain_bits))
     {
         headers = partition.cluster;
     }
