@@ -8,6 +8,7 @@ use std::time::Duration;
 use flooddrop_core::frame::LinkType;
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapReader, PcapTsResolution};
+use pcap_file::pcapng::blocks::{ENHANCED_PACKET_BLOCK, PACKET_BLOCK, SIMPLE_PACKET_BLOCK};
 use pcap_file::pcapng::{Block, PcapNgReader};
 
 use super::CaptureError;
@@ -92,9 +93,21 @@ fn visit_pcapng(reader: impl Read, offset: &mut u64, visit: Visit) -> Result<(),
     let mut previous_timestamp = Duration::ZERO;
     loop {
         *offset = reader.bytes_parsed();
-        let Some((block, state)) = reader.next_block().transpose().map_err(describe_error)? else {
+        let Some((block, state)) = reader
+            .next_raw_block()
+            .transpose()
+            .map_err(describe_error)?
+        else {
             return Ok(());
         };
+        // Decoding a name resolution or statistics block fails on a string that is not UTF-8.
+        if !matches!(
+            block.type_,
+            ENHANCED_PACKET_BLOCK | PACKET_BLOCK | SIMPLE_PACKET_BLOCK
+        ) {
+            continue;
+        }
+        let block = block.try_into_block(state).map_err(describe_error)?;
         let (interface_id, timestamp, bytes) = match block {
             Block::EnhancedPacket(packet) => (packet.interface_id, packet.timestamp, packet.data),
             Block::Packet(packet) => (packet.interface_id.into(), packet.timestamp, packet.data),

@@ -78,7 +78,7 @@ fn decode_flow_sample(format: u32, bytes: &[u8]) -> Result<Option<FlowSample>, S
     for _ in 0..reader.read_word()? {
         let (format, body) = (reader.read_word()?, reader.read_opaque()?);
         match format {
-            FORMAT_SAMPLED_HEADER => raw_header = decode_sampled_header(body)?,
+            FORMAT_SAMPLED_HEADER => raw_header = decode_sampled_header(body).ok().flatten(),
             FORMAT_SAMPLED_IPV4 => decoded_header = decode_sampled_ip(Family::V4, body).ok(),
             FORMAT_SAMPLED_IPV6 => decoded_header = decode_sampled_ip(Family::V6, body).ok(),
             _ => {}

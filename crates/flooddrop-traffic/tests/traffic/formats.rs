@@ -83,6 +83,24 @@ fn big_endian_pcapng_is_read() {
 }
 
 #[test]
+fn invalid_string_in_an_unused_pcapng_block_is_ignored() {
+    let name_resolution_block = [4, 28, 0x0001_0008, 0xc000_0201, 0xfffe_fd00, 0, 28];
+    let bytes = [
+        encode_pcapng(),
+        encode_words(&name_resolution_block),
+        encode_pcapng(),
+    ]
+    .concat();
+    let count_packets = |bytes: &[u8]| {
+        read_capture_from(bytes, "memory".as_ref())
+            .unwrap()
+            .packets
+            .len()
+    };
+    assert_eq!(count_packets(&bytes), 2 * count_packets(&encode_pcapng()));
+}
+
+#[test]
 fn capture_errors_name_the_file_offset_and_cause() {
     let pcap = encode_pcap(&[build_syn().0; 2]);
     let cases: [(&[u8], &str); 6] = [
@@ -173,6 +191,21 @@ fn encoded_sflow_decodes() {
                 .all(|sample| sample.sampling_rate == 1000)
         );
     }
+}
+
+#[test]
+fn sflow_uses_decoded_fields_if_the_raw_header_is_malformed() {
+    let (datagram_header, sample_header) = ([5, 0, 0, 1, 0, 1], [1, 84, 1, 1, 512, 0, 0, 1, 2, 2]);
+    let truncated_raw_header = [1, 4, 1];
+    let sampled_ipv4 = [3, 32, 60, 17, 0xc000_0201, 0xc612_0001, 53, 4000, 0, 0];
+    let words = [
+        &datagram_header[..],
+        &sample_header,
+        &truncated_raw_header,
+        &sampled_ipv4,
+    ];
+    let datagram = decode_datagram(&encode_words(&words.concat())).unwrap();
+    assert_eq!(datagram.samples[0].header.src_port, 53);
 }
 
 #[test]
