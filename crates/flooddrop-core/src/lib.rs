@@ -55,4 +55,4 @@ pub use sample::{Sample, Verdict};
 pub use scalar::Scalar;
 pub use summary::MergeableSummary;
 pub use tcp_flags::TcpFlagsMatch;
-pub use time::MonotonicTime;
+pub use time::{MonotonicTime, convert_to_millis};

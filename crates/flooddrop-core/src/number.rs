@@ -93,7 +93,7 @@ pub mod seconds {
     /// Writes seconds in text formats, as an integer where possible, and milliseconds otherwise.
     pub fn serialize<S: Serializer>(value: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
         if !serializer.is_human_readable() {
-            serializer.serialize_u64(u64::try_from(value.as_millis()).unwrap_or(u64::MAX))
+            serializer.serialize_u64(crate::convert_to_millis(*value))
         } else if value.subsec_nanos() == 0 {
             serializer.serialize_u64(value.as_secs())
         } else {

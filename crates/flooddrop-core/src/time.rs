@@ -36,6 +36,12 @@ impl MonotonicTime {
     }
 }
 
+/// Returns the whole milliseconds of `duration`, saturating.
+#[inline]
+pub fn convert_to_millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}
+
 #[inline]
 fn convert_to_micros(duration: Duration) -> u64 {
     u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)

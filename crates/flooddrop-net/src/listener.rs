@@ -25,6 +25,8 @@ pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit this. It ends a connection whose peer closed it during a partition.
+    socket.set_keepalive(true)?;
     socket
         .bind(address)
         .and_then(|()| socket.listen(ACCEPT_BACKLOG))
