@@ -14,7 +14,7 @@ Each rejected option is a planted bug in the stateright model (`crates/flooddrop
 | --- | --- |
 | Same ID, vote at once | Two leaders in one term after 8 steps; a saved entry lost after 12 |
 | Same ID, vote only after copying a leader's log | A saved entry lost after 12 steps. The replica acknowledges an entry to the new leader, loses its disk, and catches up from a deposed leader. With the first acknowledgement still in flight, both leaders commit |
-| New ID, discard the unvouched log at once | Lost after 19 steps: a replica that had merely rebooted held the last copy |
+| New ID, discard the unvalidated log at once | Lost after 19 steps: a replica that had merely rebooted held the last copy |
 | Resume from the newest log of a majority | Lost after 14 steps: the replica left out held the last copy |
 | New ID, keep the log until admitted, resume only from all replicas | No violation. Chosen |
 
@@ -33,8 +33,8 @@ Each rejected option is a planted bug in the stateright model (`crates/flooddrop
 
 These were found by reasoning while writing the protocol, not by the model.
 
-- **"Recover when fewer than three vouch."** A vouching replica may be a learner, or the membership may be stuck between
-  its two steps, so three can vouch and still elect nobody. The trigger is now that no member could win an election.
+- **"Recover when fewer than three disks are validated."** A replica with a validated disk may be a learner, or the membership may be stuck between
+  its two steps, so three can be validated and still elect nobody. The trigger is now that no member could win an election.
 - **"Suspend all five, then compare."** Replicas are suspended at different times. The first three can rejoin the old epoch
   one after another before the last two are suspended. The new epoch then exists only on two replicas, but has the higher
   number, and a later recovery would prefer it and lose writes. The coordinator now reads all reports a second time.

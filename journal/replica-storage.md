@@ -35,7 +35,7 @@ applications have no place to occur:
 | Entries read at start-up are only in the page cache | Start-up always writes and syncs a new file. Syncing the old one is not enough: after a failed fsync, Linux can mark lost pages clean |
 
 The format cannot tell corruption from a torn tail, and does not try. The high-water mark does: a file that ends before
-the mark is not vouched for. The test flips every bit of a file and truncates it at every offset; the mark rejects all of them.
+the mark is not validated. The test flips every bit of a file and truncates it at every offset; the mark rejects all of them.
 
 Compaction starts when the entries outweigh the snapshot. openraft's policy counts entries, which here range from a
 tick of about 40 bytes to an import of megabytes. The snapshot is written and synced outside the writer thread, which

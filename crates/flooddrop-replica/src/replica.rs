@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flooddrop_config::{ReplicaConfig, TokenHashes};
+use flooddrop_net::host::register_termination_signals;
 use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -48,12 +48,10 @@ pub fn run_replica(config: ReplicaConfig) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     runtime.block_on(async {
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let mut terminations = signal(SignalKind::terminate())?;
+        let termination = register_termination_signals()?;
         let mut replica = Replica::start(config).await?;
         tokio::select! {
-            _ = interrupts.recv() => {}
-            _ = terminations.recv() => {}
+            () = termination => {}
             Some(Err(panic)) = replica.tasks.join_next() => return Err(panic.into()),
             Err(panic) = &mut replica.supervisor => return Err(panic.into()),
         }

@@ -18,7 +18,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Member {
     /// Handles a join request. Success proves that a majority without `node_id` holds every
-    /// committed entry, so the sender may discard its unvouched log.
+    /// committed entry, so the sender may discard its unvalidated log.
     pub(crate) async fn admit_learner(
         &self,
         node_id: NodeId,

@@ -52,11 +52,8 @@ fn build_error(status: StatusCode, code: &str, message: &str) -> Response {
 }
 
 async fn require_token(State(api): State<Api>, request: Request, next: Next) -> Response {
-    let authorization = request.headers().get(header::AUTHORIZATION);
-    let access = authorization
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .and_then(|(_, token)| api.context.token_hashes.get_access(token.trim()));
+    let access = flooddrop_net::find_bearer_token(request.headers())
+        .and_then(|token| api.context.token_hashes.get_access(token));
     if access.is_some() {
         return next.run(request).await;
     }

@@ -21,7 +21,7 @@ pub(crate) struct LogPosition {
 pub(crate) struct Report {
     /// A member's ID, or the ID under which a waiting replica will next become a member.
     pub(crate) node_id: NodeId,
-    /// The end of the log on the replica's disk, vouched for or not.
+    /// The end of the log on the replica's disk, validated or not.
     pub(crate) position: Option<LogPosition>,
     /// The voters according to that log: two sets during a membership change.
     pub(crate) voter_sets: Vec<BTreeSet<NodeId>>,
@@ -30,7 +30,7 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
-    /// The replica cannot vouch for its disk, and takes no part in Raft.
+    /// The replica cannot validate its disk, and takes no part in Raft.
     Waiting { is_first_start: bool },
     /// The replica runs Raft.
     Member { epoch: u64, is_leader: bool },

@@ -1,11 +1,10 @@
-//! Starting a new epoch, when Raft cannot continue because too few replicas vouch for their disks.
+//! Starting a new epoch, when Raft cannot continue because too few replicas validate their disks.
 //!
 //! The coordinator keeps no state, so an attempt may fail or race with another at any step.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::{join_all, try_join_all};
 
 use super::decision::{Base, Report, choose_base};
@@ -117,12 +116,7 @@ async fn suspend_replicas(participants: &[&Peer]) -> anyhow::Result<Vec<Report>>
 /// Restored disks do not know the epochs that followed their backups. Using the wall clock keeps the
 /// new number distinct from those and, unless the clock is wrong, above them.
 fn choose_epoch(previous_epoch: u64) -> u64 {
-    let elapsed = SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default();
-    u64::try_from(elapsed.as_millis())
-        .unwrap_or(0)
-        .max(previous_epoch + 1)
+    read_system_unix_ms().max(previous_epoch + 1)
 }
 
 /// An absent replica gets a voter ID that nobody holds, so a majority stays a majority of all.

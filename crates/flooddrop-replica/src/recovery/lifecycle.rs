@@ -166,7 +166,8 @@ impl Supervisor {
         let server = self.context.config.node.identity.server;
         match log {
             Some(log)
-                if log.identity.node_id.server == server && self.context.mark.vouches_for(&log) =>
+                if log.identity.node_id.server == server
+                    && self.context.mark.validates_log(&log) =>
             {
                 self.start_member(log).await
             }
@@ -184,7 +185,7 @@ impl Supervisor {
         let is_first_start = log.is_none() && node.data_directory.join(FIRST_START_FILE).exists();
         tracing::info!(
             %node_id, has_log = log.is_some(), is_first_start,
-            "no high-water mark vouches for the disk; waiting for a leader or for all replicas"
+            "no high-water mark validates the disk; waiting for a leader or for all replicas"
         );
         let log = log.map(Arc::new);
         self.state.send_replace(ReplicaState::Waiting {

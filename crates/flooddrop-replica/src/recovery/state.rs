@@ -14,7 +14,7 @@ use crate::types::NodeId;
 pub(crate) enum ReplicaState {
     /// The replica runs Raft, as a voter or a learner.
     Member(Arc<Member>),
-    /// The replica cannot vouch for `log`, but keeps it: it may hold the last copy of a saved rule.
+    /// The replica cannot validate `log`, but keeps it: it may hold the last copy of a saved rule.
     Waiting {
         node_id: NodeId,
         log: Option<Arc<StoredLog>>,

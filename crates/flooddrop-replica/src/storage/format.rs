@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::image::{LogImage, Record};
-use crate::types::{NodeId, encode_value};
+use crate::types::NodeId;
 
 const FORMAT_VERSION: u32 = 1;
+const FRAME_HEADER_BYTES: usize = 8;
 
 /// Whose log a file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,13 +59,16 @@ fn compute_checksum(length: [u8; 4], body: &[u8]) -> [u8; 4] {
 
 /// Appends `value` to `output` as one checksummed frame.
 pub(crate) fn append_frame(output: &mut Vec<u8>, value: &impl Serialize) -> io::Result<()> {
-    let body = encode_value(value);
-    let length = u32::try_from(body.len())
-        .map_err(|_| io::Error::other(format!("a frame of {} bytes exceeds 4 GiB", body.len())))?
+    // A snapshot is megabytes, so it is encoded directly into `output`.
+    let body_bytes = postcard::serialized_size(value).map_err(io::Error::other)?;
+    let length = u32::try_from(body_bytes)
+        .map_err(|_| io::Error::other(format!("a frame of {body_bytes} bytes exceeds 4 GiB")))?
         .to_le_bytes();
-    output.extend(length);
-    output.extend(compute_checksum(length, &body));
-    output.extend(body);
+    let start = output.len();
+    output.resize(start + FRAME_HEADER_BYTES + body_bytes, 0);
+    let (header, body) = output[start..].split_at_mut(FRAME_HEADER_BYTES);
+    postcard::to_slice(value, body).map_err(io::Error::other)?;
+    header.copy_from_slice([length, compute_checksum(length, body)].as_flattened());
     Ok(())
 }
 

@@ -56,14 +56,18 @@ impl LogImage {
             .unwrap_or_default()
     }
 
-    /// Skips entries of an older leader than the snapshot's. They conflict with it, and no crash
-    /// may leave them after it.
+    /// Skips a tail that conflicts with the snapshot, so that no crash can leave it on disk: one from an
+    /// older leader than the snapshot's, or one that follows another entry at the snapshot's index.
     pub(crate) fn iter_entries_after_snapshot(&self) -> impl Iterator<Item = &Entry> {
         let snapshot_log_id = self.snapshot_log_id();
+        let has_conflict = snapshot_log_id.is_some_and(|log_id| {
+            let entry = self.entries.get(&log_id.index);
+            entry.is_some_and(|entry| entry.log_id != log_id)
+        });
         self.entries
             .range(snapshot_log_id.next_index()..)
             .map(|(_, entry)| entry)
-            .take_while(move |entry| Some(entry.log_id) > snapshot_log_id)
+            .take_while(move |entry| !has_conflict && Some(entry.log_id) > snapshot_log_id)
     }
 
     pub(super) fn snapshot_log_id(&self) -> Option<LogId> {

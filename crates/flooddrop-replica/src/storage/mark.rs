@@ -1,6 +1,6 @@
 //! The high-water mark: how far this replica had written when it last acknowledged anything.
 //!
-//! A restored backup is a valid log file, so the disk cannot vouch for itself. The mark lies in the
+//! A restored backup is a valid log file, so the disk cannot validate itself. The mark lies in the
 //! runtime directory, which survives a process restart and is in no backup.
 
 use std::fs::{self, File};
@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use flooddrop_net::host::read_boot_id;
 use serde::{Deserialize, Serialize};
 
 use super::format::{FilePosition, Identity, StoredLog, append_frame, split_frame};
@@ -15,13 +16,10 @@ use super::format::{FilePosition, Identity, StoredLog, append_frame, split_frame
 const MARK_FILE_NAME: &str = "replica.mark";
 const MARK_FILE_BYTES: usize = 256;
 const MARK_VERSION: u32 = 1;
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Serialize, Deserialize)]
 struct MarkRecord<'a> {
     version: u32,
-    /// The mark is never synced. If the runtime directory is on a disk, a power loss can leave an
-    /// old mark, which must not count.
     boot_id: &'a str,
     identity: Identity,
     position: FilePosition,
@@ -34,9 +32,7 @@ pub(crate) struct HighWaterMark {
 
 impl HighWaterMark {
     pub(crate) fn open(runtime_directory: &Path) -> io::Result<Self> {
-        // Without procfs, safety rests on the runtime directory being cleared at boot.
-        let boot_id = fs::read_to_string(BOOT_ID_PATH).unwrap_or_default();
-        Self::open_with_boot_id(runtime_directory, boot_id)
+        Self::open_with_boot_id(runtime_directory, read_boot_id())
     }
 
     pub(super) fn open_with_boot_id(runtime_directory: &Path, boot_id: String) -> io::Result<Self> {
@@ -51,7 +47,7 @@ impl HighWaterMark {
     }
 
     /// Whether `log` holds every write that its node ID has acknowledged.
-    pub(crate) fn vouches_for(&self, log: &StoredLog) -> bool {
+    pub(crate) fn validates_log(&self, log: &StoredLog) -> bool {
         let mut bytes = [0; MARK_FILE_BYTES];
         self.file.read_exact_at(&mut bytes, 0).is_ok()
             && split_frame(&bytes)

@@ -1,4 +1,4 @@
-//! Durable storage: one append-only file, and a high-water mark that vouches for it.
+//! Durable storage: one append-only file, and a high-water mark that validates it.
 //!
 //! `journal/replica-storage.md` explains why this is not an embedded database.
 

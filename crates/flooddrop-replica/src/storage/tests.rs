@@ -279,6 +279,22 @@ async fn entries_read_at_startup_are_durable() {
 }
 
 #[tokio::test]
+async fn snapshot_discards_a_conflicting_tail_of_a_later_term() {
+    let steps = [
+        Step::Append {
+            term: 3,
+            indexes: 0..=6,
+        },
+        Step::Snapshot { term: 2, index: 5 },
+    ];
+    let fixture = Fixture::from_steps(&steps).await;
+    assert_eq!(
+        read_stored_log(&fixture.disk).image.last_log_id(),
+        Some(create_log_id(2, 5))
+    );
+}
+
+#[tokio::test]
 async fn slow_snapshot_build_does_not_replace_a_newer_snapshot() {
     let steps = [
         Step::Snapshot { term: 2, index: 50 },
@@ -299,22 +315,25 @@ async fn mark_rejects_every_bit_flip_and_truncation_but_accepts_a_torn_tail() {
         .collect();
     let fixture = Fixture::from_steps(&steps).await;
     let bytes = fixture.disk.read_log_file().unwrap();
-    let is_vouched = |bytes: &[u8]| {
+    let is_validated = |bytes: &[u8]| {
         let log = parse_log(bytes, IDENTITY.fleet_id).unwrap();
-        log.is_some_and(|log| fixture.mark.vouches_for(&log))
+        log.is_some_and(|log| fixture.mark.validates_log(&log))
     };
-    assert!(is_vouched(&bytes));
-    assert!(is_vouched(&[&bytes[..], &[9, 0, 0, 0, 1]].concat()));
-    assert!(is_vouched(&[&bytes[..], &[0; 4096]].concat()));
+    assert!(is_validated(&bytes));
+    assert!(is_validated(&[&bytes[..], &[9, 0, 0, 0, 1]].concat()));
+    assert!(is_validated(&[&bytes[..], &[0; 4096]].concat()));
     for offset in 0..bytes.len() {
         assert!(
-            !is_vouched(&bytes[..offset]),
+            !is_validated(&bytes[..offset]),
             "truncated at offset {offset}"
         );
         for bit in 0..8 {
             let mut corrupt_bytes = bytes.clone();
             corrupt_bytes[offset] ^= 1 << bit;
-            assert!(!is_vouched(&corrupt_bytes), "bit {bit} at offset {offset}");
+            assert!(
+                !is_validated(&corrupt_bytes),
+                "bit {bit} at offset {offset}"
+            );
         }
     }
 }
@@ -333,19 +352,19 @@ async fn mark_rejects_a_longer_backup_from_before_compaction() {
         .unwrap();
     fixture.run_step(Step::Vote { term: 2 }).await.unwrap();
     assert!(backup.end.offset > read_stored_log(&fixture.disk).end.offset);
-    assert!(!fixture.mark.vouches_for(&backup));
+    assert!(!fixture.mark.validates_log(&backup));
 }
 
 #[test]
-fn mark_is_void_after_a_reboot_or_once_cleared() {
+fn mark_is_invalid_after_a_reboot_or_once_cleared() {
     let fixture = Fixture::new();
     let log = read_stored_log(&fixture.disk);
     let directory = fixture.runtime_directory.path();
-    assert!(HighWaterMark::open(directory).unwrap().vouches_for(&log));
+    assert!(HighWaterMark::open(directory).unwrap().validates_log(&log));
     let rebooted = HighWaterMark::open_with_boot_id(directory, "next boot".to_owned()).unwrap();
-    assert!(!rebooted.vouches_for(&log));
+    assert!(!rebooted.validates_log(&log));
     fixture.mark.clear().unwrap();
-    assert!(!fixture.mark.vouches_for(&log));
+    assert!(!fixture.mark.validates_log(&log));
 }
 
 #[tokio::test]
@@ -356,7 +375,7 @@ async fn failed_write_is_never_followed_by_an_acknowledgement() {
     assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     fixture.disk.set_full(false);
     fixture.run_step(Step::Vote { term: 2 }).await.unwrap_err();
-    assert!(fixture.mark.vouches_for(&read_stored_log(&fixture.disk)));
+    assert!(fixture.mark.validates_log(&read_stored_log(&fixture.disk)));
 }
 
 #[test]

@@ -108,7 +108,7 @@ async fn operator_recovers_after_the_loss_of_a_majority() {
     check_refusal(&cluster, &["restore", file, flag], "holds a newer log").await;
     run_command(&cluster, &["recover", flag]).await.unwrap();
     cluster.save_rules(10).await;
-    // These two still vouch for their disks, in the old epoch.
+    // These two still validate their disks, in the old epoch.
     cluster.start_replicas(3..5).await;
     cluster.check_replicas().await;
 }

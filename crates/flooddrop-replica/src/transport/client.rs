@@ -9,6 +9,7 @@ use flooddrop_config::NodeConfig;
 use flooddrop_core::{Endpoint, ServerId};
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
+use futures_util::stream;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -126,7 +127,7 @@ impl Session {
 async fn run_session(
     network: &Network,
     endpoint: Endpoint,
-    queued_messages: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut queued_messages: mpsc::UnboundedReceiver<Vec<u8>>,
     pending_calls: &PendingCalls,
 ) -> anyhow::Result<()> {
     let mut connection = network.connect(endpoint, Service::Raft).await?;
@@ -144,8 +145,9 @@ async fn run_session(
             );
         }
     };
+    let requests = stream::poll_fn(|context| queued_messages.poll_recv(context));
     tokio::select! {
-        result = send_messages(connection.sender, queued_messages) => Ok(result?),
+        result = send_messages(connection.sender, requests) => Ok(result?),
         result = deliver_replies => result,
     }
 }

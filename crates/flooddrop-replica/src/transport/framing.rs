@@ -4,30 +4,33 @@
 //! The connection's ALPN name carries the format version.
 
 use std::io;
+use std::pin::pin;
 
 use anyhow::ensure;
 use flooddrop_net::{FrameReceiver, FrameSender};
+use futures_util::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
-use tokio::sync::mpsc;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Far above the snapshot of a million rules.
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
+const MAX_MESSAGES_PER_FLUSH: usize = 256;
 
-/// Sends encoded messages until `queue` ends. Messages that are queued together share a flush.
+/// Sends encoded `messages` until they end. Messages that are ready together share a flush.
 pub(super) async fn send_messages(
     mut sender: FrameSender,
-    mut queue: mpsc::UnboundedReceiver<Vec<u8>>,
+    messages: impl Stream<Item = Vec<u8>>,
 ) -> io::Result<()> {
-    while let Some(message) = queue.recv().await {
-        let (chunks, remainder) = message.as_chunks::<CHUNK_BYTES>();
-        for chunk in chunks {
-            sender.feed(chunk).await?;
+    let mut batches = pin!(messages.ready_chunks(MAX_MESSAGES_PER_FLUSH));
+    while let Some(batch) = batches.next().await {
+        for message in batch {
+            let (chunks, remainder) = message.as_chunks::<CHUNK_BYTES>();
+            for chunk in chunks {
+                sender.feed(chunk).await?;
+            }
+            sender.feed(remainder).await?;
         }
-        sender.feed(remainder).await?;
-        if queue.is_empty() {
-            sender.flush().await?;
-        }
+        sender.flush().await?;
     }
     Ok(())
 }

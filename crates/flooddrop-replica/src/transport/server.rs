@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use flooddrop_core::ServerId;
 use flooddrop_net::Connection;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future, poll, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, poll, stream};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
@@ -15,6 +15,8 @@ use crate::types::encode_value;
 
 /// Past this many unanswered requests, the connection is not read.
 const MAX_CONCURRENT_REQUESTS: usize = 4096;
+/// Past this many unsent replies, the connection is not read.
+const MAX_QUEUED_REPLIES: usize = 4096;
 
 /// Serves requests concurrently until the connection fails or sends a malformed message.
 pub(crate) async fn serve_connection(
@@ -39,13 +41,14 @@ pub(crate) async fn serve_connection(
         }
         anyhow::Ok(Some((call, receiver)))
     });
-    let (queue, queued_messages) = mpsc::unbounded_channel();
+    let (queue, mut queued_messages) = mpsc::channel(MAX_QUEUED_REPLIES);
+    let replies = stream::poll_fn(|context| queued_messages.poll_recv(context));
     let queue_replies = calls
         .boxed()
         .try_buffer_unordered(MAX_CONCURRENT_REQUESTS)
-        .try_for_each(|reply| future::ready(queue.send(reply).map_err(Into::into)));
+        .try_for_each(|reply| queue.send(reply).err_into());
     tokio::select! {
-        result = send_messages(sender, queued_messages) => Ok(result?),
+        result = send_messages(sender, replies) => Ok(result?),
         result = queue_replies => result,
     }
 }

@@ -23,7 +23,7 @@ enum PlantedBug {
     /// The same, but only after it has copied a leader's log.
     RejoinUnderSameIdAfterCatchUp,
     AcknowledgeBeforeMajority,
-    /// A replica discards its unvouched log before a leader has admitted it.
+    /// A replica discards its unvalidated log before a leader has admitted it.
     DiscardLogBeforeAdmission,
     /// Recovery compares a majority of the logs instead of all.
     RecoverFromMajority,

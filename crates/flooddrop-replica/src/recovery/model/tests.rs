@@ -16,7 +16,7 @@ const REJOIN_MODEL: RejoinModel = RejoinModel {
     bug: None,
 };
 
-/// One disk is lost and another replica reboots, so that no majority can vouch.
+/// One disk is lost and another replica reboots, so that no majority has a validated disk.
 const RECOVERY_MODEL: RejoinModel = RejoinModel {
     max_reboots: 1,
     max_recoveries: 1,
