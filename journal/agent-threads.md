@@ -8,7 +8,7 @@ on a 32-core VM with 1,000 agents each thread wake-up cost 40 to 60 µs, because
 
 ## The order "record, mark, filter" on a slow disk
 
-The starting design writes the record, then the high-water mark, then the filter. Taken literally, a stalled disk stops every change. These
+The first design writes the record, then the high-water mark, then the filter. Taken literally, a stalled disk stops every change. These
 options were compared by argument, not built:
 
 | option | stalled disk | killed at a random time under churn |

@@ -8,12 +8,12 @@ use std::thread::JoinHandle;
 use flooddrop_config::{AgentConfig, ConfigError};
 use flooddrop_filter::Filter;
 use flooddrop_net::Network;
+use flooddrop_net::host::{read_system_unix_ms, register_termination_signals};
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::api::ApiServer;
-use crate::context::{AgentContext, read_system_unix_ms};
+use crate::context::AgentContext;
 use crate::control::{ControlClient, ControlLoop, ControlOutputs, TrafficSeries};
 use crate::counters::AtomicCounters;
 use crate::enforcer::Enforcer;
@@ -259,18 +259,14 @@ impl Drop for AgentHandle {
 /// Runs an agent until SIGINT or SIGTERM.
 pub fn run_agent(config: AgentConfig) -> Result<(), AgentError> {
     let runtime = build_runtime()?;
-    let (mut interrupt, mut terminate) = {
+    let termination = {
         let _guard = runtime.enter();
-        (
-            signal(SignalKind::interrupt())?,
-            signal(SignalKind::terminate())?,
-        )
+        register_termination_signals()?
     };
     let agent = Agent::start(config)?;
     runtime.block_on(async {
         tokio::select! {
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = termination => Ok(()),
             () = agent.wait_until_stopped() => Err(AgentError::Stopped),
         }
     })

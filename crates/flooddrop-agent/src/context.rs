@@ -29,16 +29,6 @@ pub(crate) struct AgentContext {
     pub(crate) counters: AtomicCounters,
 }
 
-/// Reads the system clock. Unlike the node's wall clock it has no emulated skew, so the event
-/// times of a test fleet are comparable.
-pub(crate) fn read_system_unix_ms() -> u64 {
-    flooddrop_config::Emulation::default().read_unix_ms()
-}
-
-pub(crate) fn convert_to_millis(duration: std::time::Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
-}
-
 /// Runs `work` on the blocking pool, so that the calling thread goes on serving other tasks.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,

@@ -9,10 +9,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{Event, EventKind};
 use parking_lot::{Condvar, Mutex};
 
-use crate::context::{AgentContext, read_system_unix_ms};
+use crate::context::AgentContext;
 use crate::storage::{MarkFile, WriteTicket};
 
 /// Past this the control thread blocks, so it stops reading the log.

@@ -61,11 +61,21 @@ pub struct EventsLost {
     pub oldest_sequence: u64,
 }
 
-#[derive(Default)]
 struct Ring {
     events: VecDeque<Event>,
     last_sequence: u64,
     weight: usize,
+}
+
+impl Default for Ring {
+    fn default() -> Self {
+        Self {
+            // Untouched pages are not resident, whereas the allocator retains each outgrown buffer.
+            events: VecDeque::with_capacity(MAX_RETAINED_WEIGHT),
+            last_sequence: 0,
+            weight: 0,
+        }
+    }
 }
 
 #[derive(Default)]

@@ -19,6 +19,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A notification that is this old gets no further attempt.
 const DELIVERY_TIMEOUT: Duration = Duration::from_mins(15);
+/// Statuses that refuse the body itself. A retry cannot succeed, and would block later notifications.
+const PERMANENT_FAILURE_STATUSES: [u16; 3] = [400, 413, 422];
 
 #[derive(Clone)]
 struct Notification {
@@ -74,6 +76,10 @@ impl Notification {
             counters.webhook_failed_attempts.add_count(1);
             // The URL is left out because it usually contains a secret.
             tracing::warn!(%error, notification = self.idempotency_key, "a webhook request failed");
+            if matches!(error, ureq::Error::StatusCode(status) if PERMANENT_FAILURE_STATUSES.contains(&status))
+            {
+                break;
+            }
             tokio::time::sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(2 * delay);
         }
@@ -125,25 +131,23 @@ impl Webhook {
 
 #[cfg(test)]
 mod tests {
-    use axum::http::{HeaderMap, StatusCode};
+    use axum::http::{HeaderMap, HeaderValue, StatusCode};
     use parking_lot::Mutex;
 
     use super::*;
+    use crate::Counters;
     use crate::fixtures::build_attack_report;
 
-    #[tokio::test]
-    async fn failed_request_is_repeated_with_the_same_key_and_body() {
-        const STATUSES: [StatusCode; 3] = [
-            StatusCode::BAD_GATEWAY,
-            StatusCode::FOUND,
-            StatusCode::NO_CONTENT,
-        ];
+    /// Returns each request's key and body, and the counters, for a receiver that answers `statuses`.
+    async fn deliver_notification(
+        statuses: &'static [StatusCode],
+    ) -> (Vec<(HeaderValue, String)>, Counters) {
         let requests = Arc::new(Mutex::new(Vec::new()));
         let received = Arc::clone(&requests);
         let receive_request = async move |headers: HeaderMap, body: String| {
             let mut received = received.lock();
             received.push((headers["idempotency-key"].clone(), body));
-            (STATUSES[received.len() - 1], [("location", "/")])
+            (statuses[received.len() - 1], [("location", "/")])
         };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/", listener.local_addr().unwrap());
@@ -160,15 +164,34 @@ mod tests {
             .deliver_with_retries(&url, &counters)
             .await;
 
-        let requests = requests.lock();
-        assert_eq!(*requests, vec![requests[0].clone(); 3]);
+        (requests.lock().clone(), counters.get_snapshot())
+    }
+
+    #[tokio::test]
+    async fn refused_body_is_not_sent_again() {
+        let (requests, counters) =
+            deliver_notification(&[StatusCode::BAD_REQUEST, StatusCode::OK]).await;
+        assert_eq!(
+            (requests.len(), counters.webhook_lost_notifications),
+            (1, 1)
+        );
+    }
+
+    #[tokio::test]
+    async fn failed_request_is_repeated_with_the_same_key_and_body() {
+        let (requests, counters) = deliver_notification(&[
+            StatusCode::BAD_GATEWAY,
+            StatusCode::FOUND,
+            StatusCode::NO_CONTENT,
+        ])
+        .await;
+        assert_eq!(requests, vec![requests[0].clone(); 3]);
         assert_eq!(requests[0].0, "3-00000000000000ab-attack_started");
         assert!(
             requests[0]
                 .1
                 .contains("attack started at ams: 2.50Mpps to 192.0.2.1")
         );
-        let counters = counters.get_snapshot();
         assert_eq!(
             (
                 counters.webhook_failed_attempts,

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Request, State};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use flooddrop_config::Access;
 use flooddrop_core::Author;
 use flooddrop_log::{Operation, Outcome, REQUEST_TIMEOUT, Refusal, RefusalKind};
+use flooddrop_net::find_bearer_token;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,17 +23,6 @@ const MAX_REASON_BYTES: usize = 256;
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 /// The node answers at [`REQUEST_TIMEOUT`]. This margin keeps the 10 s limit if it is stalled.
 const REPLY_MARGIN: Duration = Duration::from_millis(500);
-
-fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers
-        .get(header::AUTHORIZATION)?
-        .to_str()
-        .ok()?
-        .split_once(' ')?;
-    scheme
-        .eq_ignore_ascii_case("bearer")
-        .then_some(token.trim())
-}
 
 /// Returns the request's token if it grants `required_access`.
 fn check_token<'a>(

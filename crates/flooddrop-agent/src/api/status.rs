@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use flooddrop_core::convert_to_millis;
 use flooddrop_core::{Role, ServerId};
+use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -14,7 +16,6 @@ use super::Api;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, Parameters, PathSegments};
 use crate::Status;
-use crate::context::{convert_to_millis, read_system_unix_ms};
 use crate::control::TRAFFIC_INTERVAL;
 use crate::fleet::{FleetSummary, ServerReport};
 

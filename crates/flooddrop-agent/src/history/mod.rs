@@ -8,12 +8,13 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use flooddrop_net::host::read_system_unix_ms;
 use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::entry::{Category, Entry, EntryView, Note, Search, Subject, names_address};
 use self::store::HistoryStore;
 use crate::EventSubscription;
-use crate::context::{AgentContext, read_system_unix_ms, run_blocking};
+use crate::context::{AgentContext, run_blocking};
 
 /// A lone change is written at once. While changes keep arriving, the interval doubles.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);

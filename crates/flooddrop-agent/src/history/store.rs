@@ -51,8 +51,10 @@ impl HistoryStore {
             .append_record(entry.id, &self.encode_buffer)
     }
 
+    /// Flushes every category, even if one fails.
     pub(super) fn flush_files(&mut self) -> io::Result<()> {
-        self.logs.iter_mut().try_for_each(SegmentLog::flush_file)
+        let results = self.logs.each_mut().map(SegmentLog::flush_file);
+        results.into_iter().collect()
     }
 
     /// Returns a function that reads the matching entries, newest first, without borrowing the store.

@@ -5,13 +5,17 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::MARK_FILE;
+use bytes::Bytes;
+use flooddrop_net::host::read_boot_id;
+
 use super::record_file::{RecordWriter, create_parent_directory};
+use super::{MARK_FILE, read_valid_records};
 
 /// The mark is overwritten in place by one system call, which a killed process cannot leave half
 /// done. That costs a fraction of a rename, and the mark is written with every batch.
 pub(crate) struct MarkFile {
     path: PathBuf,
+    boot_id: String,
     /// The open file, and its length if this process has written it.
     file: Option<(File, usize)>,
     is_failing: bool,
@@ -21,12 +25,19 @@ impl MarkFile {
     pub(crate) fn new(runtime_directory: &Path) -> Self {
         Self {
             path: runtime_directory.join(MARK_FILE),
+            boot_id: read_boot_id(),
             file: None,
             is_failing: false,
         }
     }
 
-    /// Replaces the mark. On an error it deletes the old one, which would vouch for an old disk.
+    /// Returns the stored mark, if it was written since the last boot.
+    pub(super) fn read_mark(&self) -> Option<Bytes> {
+        let [boot_id, mark] = read_valid_records(&self.path).try_into().ok()?;
+        (boot_id == self.boot_id).then_some(mark)
+    }
+
+    /// Replaces the mark. On an error it deletes the old one, which would validate an old disk.
     pub(crate) fn write_mark(&mut self, mark: &[u8]) -> io::Result<()> {
         let result = self.overwrite_file(mark);
         if let Err(error) = &result {
@@ -40,8 +51,10 @@ impl MarkFile {
     }
 
     fn overwrite_file(&mut self, mark: &[u8]) -> io::Result<()> {
-        let mut data = Vec::with_capacity(64);
-        RecordWriter::new(&mut data)?.append_record(mark)?;
+        let mut data = Vec::with_capacity(128);
+        let mut writer = RecordWriter::new(&mut data)?;
+        writer.append_record(self.boot_id.as_bytes())?;
+        writer.append_record(mark)?;
         let (file, length) = if let Some(open_file) = self.file.take() {
             open_file
         } else {
@@ -68,6 +81,21 @@ impl MarkFile {
 mod tests {
     use super::*;
     use crate::storage::load_stored_state;
+
+    #[test]
+    fn mark_of_an_earlier_boot_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut mark_file = MarkFile {
+            boot_id: "an earlier boot".to_owned(),
+            ..MarkFile::new(directory.path())
+        };
+        mark_file.write_mark(b"mark").unwrap();
+        assert_eq!(mark_file.read_mark().unwrap(), "mark");
+        assert_eq!(
+            load_stored_state(directory.path(), directory.path()).mark,
+            None
+        );
+    }
 
     #[test]
     fn mark_is_replaced_or_deleted() {

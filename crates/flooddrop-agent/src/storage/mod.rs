@@ -1,4 +1,4 @@
-//! The agent's files. All of them can be recomputed, so no failure here stops filtering.
+//! The agent's files. None is synced, and no failure here stops filtering.
 
 mod mark;
 pub(crate) mod record_file;
@@ -21,7 +21,7 @@ const MARK_FILE: &str = "high-water-mark";
 pub(crate) fn load_stored_state(data_directory: &Path, runtime_directory: &Path) -> StoredState {
     StoredState {
         records: read_valid_records(&data_directory.join(RULES_FILE)),
-        mark: read_valid_records(&runtime_directory.join(MARK_FILE)).pop(),
+        mark: MarkFile::new(runtime_directory).read_mark(),
         local_state: read_valid_records(&data_directory.join(LOCAL_STATE_FILE)).pop(),
         baseline: read_valid_records(&data_directory.join(BASELINE_FILE)).pop(),
     }
