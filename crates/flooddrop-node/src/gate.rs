@@ -37,7 +37,7 @@ impl Gate {
     }
 
     /// Returns whether the stored state at `cursor` includes all that this host has enforced.
-    pub(crate) fn vouches_for(&self, cursor: Cursor) -> bool {
+    pub(crate) fn validates_cursor(&self, cursor: Cursor) -> bool {
         !cursor.is_empty() && self.mark.is_some_and(|mark| cursor.has_reached(&mark))
     }
 

@@ -62,7 +62,7 @@ pub enum PlantedBug {
     SkippedFsync,
     /// An agent leaves some revisions out of its filter.
     SkippedRevision,
-    /// The high-water mark is in the data directory, so a restored backup vouches for itself.
+    /// The high-water mark is in the data directory, so a restored backup validates itself.
     ResurrectedRule,
     /// An agent enforces no local rule, so it waits for the log.
     IgnoredLocalRules,

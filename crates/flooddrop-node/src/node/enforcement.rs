@@ -52,7 +52,7 @@ impl Node {
         }
     }
 
-    /// The mark vouches for the disk at the next start, so only a fully enforcing server writes it.
+    /// The mark validates the disk at the next start, so only a fully enforcing server writes it.
     pub(super) fn write_mark(&mut self, cursor: Cursor) {
         if self.gate.level() == EnforcementLevel::Full {
             self.queue_write(StorageCommand::WriteMark(encode_value(&cursor).into()));

@@ -56,6 +56,9 @@ impl Node {
     fn apply_batch(&mut self, changes: Vec<AppliedChange>) {
         let is_full = self.gate.level() == EnforcementLevel::Full;
         let (mut changes_policy, mut changes_allowlist) = (false, false);
+        if is_full {
+            self.events.reserve(changes.len());
+        }
         for applied in changes {
             match &applied.change {
                 Change::Withdraw {

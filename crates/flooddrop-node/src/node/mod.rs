@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use flooddrop_core::{Endpoint, LinkEvent, MonotonicTime, PeerIdentity, RuleId, Sample, ServerId};
 use flooddrop_detect::{Detector, DetectorConfig};
 use flooddrop_log::{ClientConfig, LogClient, LogState, RequestId};
-use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent, SiteKey};
+use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent};
 
 use crate::format::{decode_value, encode_value, hash_value};
 use crate::gate::Gate;
@@ -185,7 +185,7 @@ impl Node {
             node.import_baseline(baseline);
         }
         node.update_revocations();
-        if node.gate.vouches_for(node.log.state().cursor()) {
+        if node.gate.validates_cursor(node.log.state().cursor()) {
             node.raise_enforcement_level(EnforcementLevel::Full);
         } else {
             node.log.request_barrier(now);
@@ -211,18 +211,6 @@ impl Node {
     /// Sets this server's part of the site's totals.
     pub const fn set_traffic_rates(&mut self, rates: TrafficRates) {
         self.traffic_rates = rates;
-    }
-
-    /// Replaces the site keys. The first signs and all verify.
-    pub fn set_site_keys(&mut self, keys: &[SiteKey]) -> Result<(), SiteError> {
-        self.site.set_keys(keys)
-    }
-
-    /// Replaces the list of the log's replicas.
-    pub fn set_replicas(&mut self, now: MonotonicTime, replicas: Vec<Endpoint>) {
-        self.begin_input(now);
-        self.log.set_replicas(now, replicas);
-        self.finish_input();
     }
 
     /// Adds samples from the filter. This causes no output.
