@@ -211,12 +211,6 @@ impl LogClient {
         }
     }
 
-    /// Replaces the list of replicas.
-    pub fn set_replicas(&mut self, now: MonotonicTime, replicas: Vec<Endpoint>) {
-        self.upstreams.topology.set_replicas(replicas);
-        self.update_links(now);
-    }
-
     /// Sends a request to the leader, again after each failover, and applies it at most once.
     /// Exactly one [`ClientEvent::Reply`] follows within [`REQUEST_TIMEOUT`].
     pub fn submit(&mut self, now: MonotonicTime, request: Request) -> RequestId {

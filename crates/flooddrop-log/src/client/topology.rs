@@ -86,10 +86,6 @@ impl Topology {
         self.candidates = members.take(MAX_CANDIDATE_PEERS).collect();
     }
 
-    pub(super) fn set_replicas(&mut self, replicas: Vec<Endpoint>) {
-        self.replicas = replicas;
-    }
-
     pub(super) const fn own_rank(&self) -> usize {
         self.own_rank
     }
