@@ -208,6 +208,7 @@ Attack:
   properties:
     id: { $ref: "#/components/schemas/AttackId" }
     site: { $ref: "#/components/schemas/Count" }
+    site_name: { type: string }
     victim: { $ref: "#/components/schemas/Prefix" }
     active: { type: boolean }
     status: { enum: [mitigated, unmitigated, rate_limited, rule_held] }

@@ -42,6 +42,7 @@ pub(super) async fn list_attacks(
     State(api): State<Arc<Api>>,
     Parameters(parameters): Parameters<AttackParameters>,
 ) -> ApiResult {
+    let directory = api.fleet.get_directory().await?;
     let (mut list, mut records) = (AttackList::default(), Vec::new());
     let site = if let Some(name) = &parameters.site {
         api.fleet.find_site(name).await?.id
@@ -81,7 +82,7 @@ pub(super) async fn list_attacks(
             DEFAULT_PAGE_LENGTH,
             MAX_PAGE_LENGTH,
         ))
-        .map(AttackView::from)
+        .map(|record| AttackView::with_site_name(record, &directory))
         .collect();
     Ok(Json(list).into_response())
 }

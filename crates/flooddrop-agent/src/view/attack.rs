@@ -1,5 +1,6 @@
 //! The API's `ATTACK`.
 
+use flooddrop_config::FleetDirectory;
 use flooddrop_core::{Evidence, Match, Prefix, SiteId};
 use flooddrop_detect::AttackStatus;
 use serde::Serialize;
@@ -10,6 +11,8 @@ use crate::attacks::AttackRecord;
 pub(crate) struct AttackView<'a> {
     id: String,
     site: SiteId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    site_name: Option<&'a str>,
     victim: Prefix,
     active: bool,
     status: AttackStatus,
@@ -28,12 +31,26 @@ pub(crate) fn format_attack_id(record: &AttackRecord) -> String {
     format!("{}-{:016x}", record.report.site, record.report.attack.id)
 }
 
+impl<'a> AttackView<'a> {
+    pub(crate) fn with_site_name(record: &'a AttackRecord, directory: &'a FleetDirectory) -> Self {
+        let site = directory
+            .sites
+            .iter()
+            .find(|site| site.id == record.report.site);
+        Self {
+            site_name: site.map(|site| site.name.as_str()),
+            ..Self::from(record)
+        }
+    }
+}
+
 impl<'a> From<&'a AttackRecord> for AttackView<'a> {
     fn from(record: &'a AttackRecord) -> Self {
         let (report, attack) = (&record.report, &record.report.attack);
         Self {
             id: format_attack_id(record),
             site: report.site,
+            site_name: None,
             victim: attack.victim,
             active: record.is_active,
             status: attack.status,
