@@ -10,7 +10,9 @@ use flooddrop_core::{Family, PacketHeader};
 
 use crate::simd::{GROUP_LENGTH, Kernel};
 use crate::store::{Rank, Rules, Slot};
-use crate::tree::{Block, NodeKind, NodeRef, Nodes, Partition, Table, Tree, count_lines};
+use crate::tree::{
+    BitmapLeaf, Block, ChildList, NodeKind, NodeRef, Nodes, Partition, Table, Tree, count_lines,
+};
 
 /// The number of packets that an 8-bit packet index can address.
 pub(crate) const CHUNK_LENGTH: usize = 256;
@@ -76,11 +78,26 @@ impl<T: Copy + Default> Stack<T> {
     }
 }
 
-/// The children of a block that a packet has yet to visit.
+/// The children of one node that a packet has yet to visit.
 #[derive(Clone, Copy, Default)]
-struct DeferredVisit {
-    visit: NodeRef,
-    child_set: u8,
+struct Candidates {
+    child_set: u64,
+    children: ChildList,
+    packet_index: u8,
+}
+
+impl Candidates {
+    /// Removes the first child, and returns the visit to it: an empty one if there is none.
+    #[inline(always)]
+    fn pop_first(&mut self, nodes: Nodes<'_>) -> NodeRef {
+        let first = nodes.get_word(
+            self.children
+                .locate_child(self.child_set.trailing_zeros() % u64::BITS),
+        );
+        let first = select_unpredictable(self.child_set == 0, NodeRef::EMPTY, first);
+        self.child_set &= self.child_set.wrapping_sub(1);
+        first.with_packet_index(self.packet_index)
+    }
 }
 
 /// The working memory of a search. Every stack is empty between searches.
@@ -88,12 +105,17 @@ struct DeferredVisit {
 pub(crate) struct Queues {
     /// Visits of any kind, and empty references.
     unsorted: Stack<NodeRef>,
-    tables: Stack<NodeRef>,
-    partitions: Stack<NodeRef>,
-    leaves: Stack<NodeRef>,
-    rules: Stack<NodeRef>,
-    deferred: Stack<DeferredVisit>,
+    /// The visits of each [`NodeKind`].
+    sorted: [Stack<NodeRef>; NodeKind::ALL.len()],
+    deferred: Stack<Candidates>,
     bucket_positions: Stack<u32>,
+}
+
+impl Queues {
+    #[inline]
+    fn has_visits(&self, kind: NodeKind) -> bool {
+        self.sorted[kind as usize].length > 0
+    }
 }
 
 /// Some packets of a chunk: the index and the header of each.
@@ -126,12 +148,14 @@ impl<K: Kernel> Search<'_, K> {
         loop {
             self.prefetch_headers();
             self.sort_visits(tree);
-            if self.queues.tables.length > 0 {
+            if self.queues.has_visits(NodeKind::Table) {
                 self.visit_tables(nodes);
-            } else if self.queues.partitions.length > 0 {
-                self.visit_blocks::<true>(nodes);
-            } else if self.queues.leaves.length > 0 {
-                self.visit_blocks::<false>(nodes);
+            } else if self.queues.has_visits(NodeKind::Partition) {
+                self.visit_partitions(nodes);
+            } else if self.queues.has_visits(NodeKind::Leaf)
+                || self.queues.has_visits(NodeKind::BitmapLeaf)
+            {
+                self.visit_leaves(nodes);
             } else {
                 self.visit_rules();
                 if self.queues.deferred.length == 0 {
@@ -160,7 +184,7 @@ impl<K: Kernel> Search<'_, K> {
         while node != NodeRef::EMPTY {
             let output = self.queues.unsorted.push_elements(packets.len());
             if node.has_kind(NodeKind::Table) {
-                let table: Table = *nodes.get_node(node.get_index());
+                let table: Table = *nodes.get_node(node.get_index(NodeKind::Table));
                 let buckets = nodes.get_buckets(&table);
                 // The assertion and the mask replace the bounds check, which lets the loop be unrolled.
                 assert!(!buckets.is_empty());
@@ -186,12 +210,15 @@ impl<K: Kernel> Search<'_, K> {
             .push_elements(GROUP_LENGTH)
             .fill(NodeRef::EMPTY);
         let (groups, _) = queues.unsorted.pop_all()[..padded_count].as_chunks();
-        for (kind, queue) in [
-            (NodeKind::Table, &mut queues.tables),
-            (NodeKind::Partition, &mut queues.partitions),
-            (NodeKind::Leaf, &mut queues.leaves),
-            (NodeKind::Rule, &mut queues.rules),
-        ] {
+        let highest = groups
+            .as_flattened()
+            .iter()
+            .copied()
+            .fold(NodeRef::EMPTY, NodeRef::select_higher);
+        for (kind, queue) in NodeKind::ALL.into_iter().zip(&mut queues.sorted) {
+            if highest.precedes_kind(kind) {
+                break;
+            }
             let (output, mut count) = (queue.get_spare(padded_count), 0);
             for group in groups {
                 let output = output[count..]
@@ -215,7 +242,10 @@ impl<K: Kernel> Search<'_, K> {
 
     #[inline(always)]
     fn visit_tables(&mut self, nodes: Nodes<'_>) {
-        let (headers, visits) = (self.headers, self.queues.tables.pop_all());
+        let (headers, visits) = (
+            self.headers,
+            self.queues.sorted[NodeKind::Table as usize].pop_all(),
+        );
         let (children, remainders) = self
             .queues
             .unsorted
@@ -223,43 +253,88 @@ impl<K: Kernel> Search<'_, K> {
             .split_at_mut(visits.len());
         let positions = self.queues.bucket_positions.get_spare(visits.len());
         for ((visit, position), remainder) in visits.iter().zip(&mut *positions).zip(remainders) {
-            let table: &Table = nodes.get_node(visit.get_index());
+            let table: &Table = nodes.get_node(visit.get_index(NodeKind::Table));
             *position = table.locate_bucket(&headers[usize::from(visit.get_packet_index())]);
             *remainder = table.remainder.with_packet_index(visit.get_packet_index());
         }
         // This loop is short, so many of its cache misses are in flight at once.
         for ((visit, position), child) in visits.iter().zip(positions).zip(children) {
             *child = nodes
-                .get_bucket(*position)
+                .get_word::<NodeRef>(*position)
                 .with_packet_index(visit.get_packet_index());
         }
     }
 
-    /// Continues with the first child that contains the packet, and defers the others: if rules
-    /// overlap, a match below the first child makes them unnecessary.
     #[inline(always)]
-    fn visit_blocks<const IS_PARTITION: bool>(&mut self, nodes: Nodes<'_>) {
+    fn visit_partitions(&mut self, nodes: Nodes<'_>) {
+        let kernel = self.kernel;
+        self.select_children(
+            nodes,
+            NodeKind::Partition,
+            #[inline(always)]
+            |index, header| {
+                let Partition { block, hull, .. } = nodes.get_node(index);
+                let child_set = select_unpredictable(
+                    kernel.match_pattern(hull, header),
+                    kernel.match_block(block, header),
+                    0,
+                );
+                (Block::locate_children(index), child_set.into())
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn visit_leaves(&mut self, nodes: Nodes<'_>) {
+        let kernel = self.kernel;
+        self.select_children(
+            nodes,
+            NodeKind::Leaf,
+            #[inline(always)]
+            |index, header| {
+                (
+                    Block::locate_children(index),
+                    kernel.match_block(nodes.get_node(index), header).into(),
+                )
+            },
+        );
+        self.select_children(
+            nodes,
+            NodeKind::BitmapLeaf,
+            #[inline(always)]
+            |index, header| {
+                let leaf: &BitmapLeaf = nodes.get_node(index);
+                (leaf.children, leaf.match_header(nodes, index, header))
+            },
+        );
+    }
+
+    /// Processes the queue of `kind`. `match_node` returns the children of the node at an index, and
+    /// which of them may match a header. The search continues with the first and defers the others:
+    /// if rules overlap, a match below the first child makes them unnecessary.
+    #[inline(always)]
+    fn select_children(
+        &mut self,
+        nodes: Nodes<'_>,
+        kind: NodeKind,
+        match_node: impl Fn(usize, &PacketHeader) -> (ChildList, u64),
+    ) {
         let (headers, queues) = (self.headers, &mut *self.queues);
-        let visits = if IS_PARTITION {
-            queues.partitions.pop_all()
-        } else {
-            queues.leaves.pop_all()
-        };
+        let visits = queues.sorted[kind as usize].pop_all();
         let outputs = queues.unsorted.push_elements(visits.len());
         let (deferred, mut deferred_count) = (queues.deferred.get_spare(visits.len()), 0);
-        for (&visit, output) in visits.iter().zip(outputs) {
-            let header = &headers[usize::from(visit.get_packet_index())];
-            let block: &Block = nodes.get_node(visit.get_index());
-            let mut child_set = self.kernel.match_block(block, header);
-            if IS_PARTITION {
-                let hull = &nodes.get_node::<Partition>(visit.get_index()).hull;
-                child_set =
-                    select_unpredictable(self.kernel.match_pattern(hull, header), child_set, 0);
-            }
-            let remaining;
-            (*output, remaining) = split_first_child(block, DeferredVisit { visit, child_set });
-            deferred[deferred_count] = remaining;
-            deferred_count += usize::from(remaining.child_set != 0);
+        for (visit, output) in visits.iter().zip(outputs) {
+            let packet_index = visit.get_packet_index();
+            let (children, child_set) =
+                match_node(visit.get_index(kind), &headers[usize::from(packet_index)]);
+            let mut candidates = Candidates {
+                child_set,
+                children,
+                packet_index,
+            };
+            *output = candidates.pop_first(nodes);
+            deferred[deferred_count] = candidates;
+            deferred_count += usize::from(candidates.child_set != 0);
         }
         queues.deferred.length += deferred_count;
     }
@@ -267,7 +342,7 @@ impl<K: Kernel> Search<'_, K> {
     #[inline(always)]
     fn visit_rules(&mut self) {
         let (headers, rules, matches) = (self.headers, self.rules, &mut *self.matches);
-        for visit in self.queues.rules.pop_all() {
+        for visit in self.queues.sorted[NodeKind::Rule as usize].pop_all() {
             let packet_index = usize::from(visit.get_packet_index());
             let rule = rules.get_rule(visit.get_slot());
             let is_match = self
@@ -279,8 +354,8 @@ impl<K: Kernel> Search<'_, K> {
         }
     }
 
-    /// Takes one more child of the most recently deferred blocks, which makes the search depth-first.
-    /// Discards the blocks that cannot improve on their packet's match.
+    /// Takes one more child of the most recently deferred nodes, which makes the search depth-first.
+    /// Discards those that cannot improve on their packet's match.
     #[inline(always)]
     fn resume_deferred_visits(&mut self, nodes: Nodes<'_>) {
         let (stack, matches) = (&mut self.queues.deferred, &*self.matches);
@@ -288,33 +363,16 @@ impl<K: Kernel> Search<'_, K> {
         let (deferred, mut retained_count) = (&mut stack.elements[start..stack.length], 0);
         let outputs = self.queues.unsorted.push_elements(deferred.len());
         for (index, output) in outputs.iter_mut().enumerate() {
-            let mut entry = deferred[index];
-            let block: &Block = nodes.get_node(entry.visit.get_index());
-            let best = matches[usize::from(entry.visit.get_packet_index())];
-            entry.child_set =
-                select_unpredictable(block.min_rank < best.get_rank(), entry.child_set, 0);
-            (*output, entry) = split_first_child(block, entry);
-            deferred[retained_count] = entry;
-            retained_count += usize::from(entry.child_set != 0);
+            let mut candidates = deferred[index];
+            let min_rank: Rank = nodes.get_word(candidates.children.locate_min_rank());
+            let can_improve = min_rank < matches[usize::from(candidates.packet_index)].get_rank();
+            candidates.child_set = select_unpredictable(can_improve, candidates.child_set, 0);
+            *output = candidates.pop_first(nodes);
+            deferred[retained_count] = candidates;
+            retained_count += usize::from(candidates.child_set != 0);
         }
         stack.length = start + retained_count;
     }
-}
-
-/// Returns the visit to the first child in `entry`, and `entry` without that child.
-#[inline(always)]
-fn split_first_child(block: &Block, entry: DeferredVisit) -> (NodeRef, DeferredVisit) {
-    let DeferredVisit { visit, child_set } = entry;
-    let first = block
-        .get_first_child(child_set)
-        .with_packet_index(visit.get_packet_index());
-    (
-        first,
-        DeferredVisit {
-            visit,
-            child_set: child_set & child_set.wrapping_sub(1),
-        },
-    )
 }
 
 /// Prefetches the nodes of `visits`, which are all of `kind`.
@@ -338,17 +396,18 @@ fn prefetch_nodes(
                 }
             }
         }
-        NodeKind::Leaf => prefetch_lines::<Block>(kernel, nodes, visits),
-        NodeKind::Table => prefetch_lines::<Table>(kernel, nodes, visits),
-        NodeKind::Partition => prefetch_lines::<Partition>(kernel, nodes, visits),
+        NodeKind::BitmapLeaf => prefetch_lines::<BitmapLeaf>(kernel, nodes, kind, visits),
+        NodeKind::Leaf => prefetch_lines::<Block>(kernel, nodes, kind, visits),
+        NodeKind::Table => prefetch_lines::<Table>(kernel, nodes, kind, visits),
+        NodeKind::Partition => prefetch_lines::<Partition>(kernel, nodes, kind, visits),
     }
 }
 
 #[inline(always)]
-fn prefetch_lines<T>(kernel: impl Kernel, nodes: Nodes<'_>, visits: &[NodeRef]) {
+fn prefetch_lines<T>(kernel: impl Kernel, nodes: Nodes<'_>, kind: NodeKind, visits: &[NodeRef]) {
     for visit in visits {
         for offset in (0..count_lines::<T>()).rev() {
-            kernel.prefetch_line(nodes.get_line(visit.get_index() + offset));
+            kernel.prefetch_line(nodes.get_line(visit.get_index(kind) + offset));
         }
     }
 }

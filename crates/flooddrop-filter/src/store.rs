@@ -96,6 +96,10 @@ impl RuleStore {
         self.get_rules().get_rule(slot)
     }
 
+    pub(crate) fn get_pattern(&self, slot: Slot) -> Pattern {
+        self.get_rule(slot).pattern.unpack()
+    }
+
     /// Writes `rule` to `slot`, which is at most one above the highest slot written so far.
     pub(crate) fn set_rule(&mut self, slot: Slot, rule: &CompiledRule) {
         let chunk_index = slot as usize / CHUNK_LENGTH;

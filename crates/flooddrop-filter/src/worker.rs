@@ -65,8 +65,8 @@ impl Worker {
         self.classifier.instruction_set = instruction_set;
     }
 
-    /// Writes the verdict of each header, and appends a random selection of them to `samples`. The
-    /// whole batch sees one state of the rules. Longer batches are faster.
+    /// Writes the verdict of each header, and appends a random selection of them to `samples`. Each
+    /// chunk of 256 headers sees one state of the rules. Longer batches are faster.
     ///
     /// # Panics
     ///
@@ -91,7 +91,8 @@ impl Worker {
     }
 
     /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
-    /// after its headers. One that holds no IP packet, such as ARP, passes and is not counted.
+    /// after 4 bytes of payload.
+    /// One that holds no IP packet, such as ARP, passes and is not counted.
     ///
     /// # Panics
     ///
@@ -145,12 +146,14 @@ impl KernelTask for Batch<'_> {
             samples,
         } = self;
         let shared = &*worker.filter.0;
-        let snapshot = shared.published.load();
+
         let mut next_chunks = headers.chunks(CHUNK_LENGTH).skip(1);
         for (headers, verdicts) in headers
             .chunks(CHUNK_LENGTH)
             .zip(verdicts.chunks_mut(CHUNK_LENGTH))
         {
+            // Loaded for each chunk, so that the writer can soon reuse the previous snapshot.
+            let snapshot = shared.published.load();
             let matches = worker.classifier.find_matches(
                 &snapshot,
                 headers,

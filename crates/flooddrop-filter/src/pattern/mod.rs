@@ -37,6 +37,9 @@ static PROTOCOL_CLASSES: [u8; 256] = {
     classes
 };
 
+/// A lower and an upper bound for each 16-bit word of a header.
+pub(crate) type WordBounds = [[u16; 24]; 2];
+
 /// One bound of every field that is matched by range, laid out as the last 16 bytes of a header.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -183,9 +186,9 @@ impl Pattern {
         }
     }
 
-    /// Returns a lower and an upper bound for each 16-bit word of a matching header, and for each
-    /// of its 8-bit fields. The bounds of the TCP flags and the attributes hold for each bit.
-    pub(crate) fn compute_word_bounds(&self) -> [[u16; 24]; 2] {
+    /// Returns bounds for the words of a matching header, and for each of its 8-bit fields.
+    /// The bounds of the TCP flags and the attributes hold for each bit.
+    pub(crate) fn compute_word_bounds(&self) -> WordBounds {
         let (mut min, mut max) = (self.min, self.max);
         if (min.payload_prefix ^ max.payload_prefix) > 0xffff {
             min.payload_prefix &= !0xffff;
@@ -222,7 +225,7 @@ impl Pattern {
 /// The bits that a pattern fixes, for each 64-bit word of a header.
 pub(crate) struct FixedBits {
     pub(crate) masks: [u64; 6],
-    values: [u64; 6],
+    pub(crate) values: [u64; 6],
 }
 
 impl FixedBits {

@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::node::{NodeRef, Table};
 
-const LINE_BYTES: usize = 64;
+pub(super) const LINE_BYTES: usize = 64;
 pub(super) const BUCKETS_PER_LINE: usize = LINE_BYTES / size_of::<NodeRef>();
 /// Allocations are 3 lines, 6 lines or a power of two; see [`get_size_class`].
 const SIZE_CLASS_COUNT: usize = 32;
@@ -40,10 +40,15 @@ impl<'a> Nodes<'a> {
         &self.0[index]
     }
 
-    /// Returns the bucket at `position`, which counts from the start of the arena.
+    /// Returns the 32-bit word at `position`.
     #[inline]
-    pub(crate) fn get_bucket(self, position: u32) -> NodeRef {
+    pub(crate) fn get_word<T: Pod>(self, position: u32) -> T {
         bytemuck::cast_slice(self.0)[position as usize]
+    }
+
+    #[inline]
+    pub(super) fn get_bytes_from(self, index: usize) -> &'a [u8] {
+        bytemuck::cast_slice(&self.0[index..])
     }
 
     #[inline]
@@ -74,14 +79,25 @@ impl Arena {
     }
 
     pub(super) fn get_node_mut<T: Pod>(&mut self, index: usize) -> &mut T {
-        let lines = self.get_lines_mut(index, count_lines::<T>());
-        bytemuck::from_bytes_mut(bytemuck::cast_slice_mut(lines))
+        bytemuck::from_bytes_mut(self.get_bytes_mut(index, count_lines::<T>()))
     }
 
+    pub(super) fn get_bytes_mut(&mut self, index: usize, line_count: usize) -> &mut [u8] {
+        bytemuck::cast_slice_mut(self.get_lines_mut(index, line_count))
+    }
+
+    /// Returns the 32-bit word at `position`.
+    pub(super) fn get_word_mut<T: Pod>(&mut self, position: u32) -> &mut T {
+        let line = &mut self.get_lines_mut(position as usize / BUCKETS_PER_LINE, 1)[0];
+        bytemuck::cast_mut(&mut line.0[position as usize % BUCKETS_PER_LINE])
+    }
+
+    #[expect(
+        clippy::cast_possible_truncation,
+        reason = "a table has fewer than 2^32 buckets"
+    )]
     pub(super) fn set_bucket(&mut self, table: &Table, bucket_index: usize, child: NodeRef) {
-        let index = table.first_bucket as usize + bucket_index;
-        self.get_node_mut::<[NodeRef; BUCKETS_PER_LINE]>(index / BUCKETS_PER_LINE)
-            [index % BUCKETS_PER_LINE] = child;
+        *self.get_word_mut(table.first_bucket + bucket_index as u32) = child;
     }
 
     fn get_lines_mut(&mut self, index: usize, line_count: usize) -> &mut [Line] {

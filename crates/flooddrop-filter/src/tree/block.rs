@@ -5,8 +5,8 @@ use std::array;
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{PacketHeader, tcp_flags};
 
-use super::node::NodeRef;
-use crate::pattern::{ATTRIBUTE_MASK, Pattern};
+use super::node::{ChildList, NodeRef};
+use crate::pattern::{ATTRIBUTE_MASK, Pattern, WordBounds};
 use crate::store::Rank;
 
 pub(crate) const BLOCK_WIDTH: usize = 8;
@@ -42,14 +42,14 @@ impl Column {
     }
 
     /// Returns the column's minimum and maximum, given [`Pattern::compute_word_bounds`].
-    pub(super) fn get_range(self, [min, max]: &[[u16; 24]; 2]) -> (u16, u16) {
+    pub(super) fn get_range(self, [min, max]: &WordBounds) -> (u16, u16) {
         let index = usize::from(self.word_index);
         (min[index] & self.mask, max[index] & self.mask)
     }
 
     /// Estimates the share of packets that pass this column, for each child. Returns `None` if no
     /// child has a condition on the column.
-    fn estimate_pass_rates(self, bounds: &[[[u16; 24]; 2]]) -> Option<[f32; BLOCK_WIDTH]> {
+    fn estimate_pass_rates(self, bounds: &[WordBounds]) -> Option<[f32; BLOCK_WIDTH]> {
         if bounds
             .iter()
             .all(|child| self.get_range(child) == (0, self.mask))
@@ -79,7 +79,7 @@ impl Column {
 }
 
 /// Greedily selects the columns that minimize the expected number of children that a packet visits.
-fn select_columns(bounds: &[[[u16; 24]; 2]]) -> [Column; COLUMN_COUNT] {
+fn select_columns(bounds: &[WordBounds]) -> [Column; COLUMN_COUNT] {
     let mut candidates = Vec::with_capacity(Column::iter_all().count());
     candidates.extend(
         Column::iter_all().filter_map(|column| Some((column, column.estimate_pass_rates(bounds)?))),
@@ -121,11 +121,10 @@ pub(crate) struct Block {
     pub(crate) spans: [[u16; COLUMN_COUNT]; BLOCK_WIDTH],
     pub(crate) word_indices: [u16; COLUMN_COUNT],
     pub(crate) masks: [u16; COLUMN_COUNT],
-    /// The last is always empty: it is the first child of an empty set.
-    pub(super) children: [NodeRef; BLOCK_WIDTH + 1],
-    /// No rule below has a lower rank.
-    pub(crate) min_rank: Rank,
-    padding: [u32; 2],
+    /// No rule below has a lower rank. With `children`, this is a [`ChildList`].
+    pub(super) min_rank: Rank,
+    pub(super) children: [NodeRef; BLOCK_WIDTH],
+    padding: [u32; 3],
 }
 
 impl Block {
@@ -187,10 +186,10 @@ impl Block {
             .filter(|child| *child != NodeRef::EMPTY)
     }
 
-    /// Returns the child at the lowest set bit of `child_set`, or no node if it is zero.
+    /// Returns the children of the block at `index` in the arena.
     #[inline]
-    pub(crate) fn get_first_child(&self, child_set: u8) -> NodeRef {
-        self.children[child_set.trailing_zeros() as usize]
+    pub(crate) fn locate_children(index: usize) -> ChildList {
+        ChildList::new(index, std::mem::offset_of!(Self, min_rank))
     }
 
     /// Returns the value of each column in `header`.

@@ -20,7 +20,7 @@ const MAX_SPARSE_BUCKET_COUNT: usize = 4096;
 const MULTIPLIER_ATTEMPTS: usize = 4;
 
 /// Describes `node`, the subtree of the rules in `slots`.
-fn describe_child(rules: &RuleStore, node: NodeRef, slots: &[Slot]) -> Child {
+pub(super) fn describe_child(rules: &RuleStore, node: NodeRef, slots: &[Slot]) -> Child {
     let first = rules.get_rule(slots[0]);
     let mut child = Child {
         node,
@@ -47,33 +47,34 @@ impl Editor<'_> {
         if level == Level::Root && (1..=BLOCK_WIDTH).contains(&slots.len()) {
             let fixed_bits: Vec<_> = slots
                 .iter()
-                .map(|&slot| rules.get_rule(slot).pattern.unpack().compute_fixed_bits())
+                .map(|&slot| rules.get_pattern(slot).compute_fixed_bits())
                 .collect();
             if let Some((word_index, mask)) = select_common_key(&fixed_bits) {
                 return self.build_table(slots, level, word_index, mask);
             }
         }
-        let refer_to_rule = |slot: Slot| NodeRef::new(NodeKind::Rule, slot as usize);
+
         match slots.len() {
             0 => NodeRef::EMPTY,
-            1 => refer_to_rule(slots[0]),
+            1 => NodeRef::from_slot(slots[0]),
             2..=BLOCK_WIDTH => {
                 let children = slots
                     .iter()
-                    .map(|&slot| describe_child(rules, refer_to_rule(slot), &[slot]));
+                    .map(|&slot| describe_child(rules, NodeRef::from_slot(slot), &[slot]));
                 self.store_node(NodeKind::Leaf, &Block::new(children))
             }
             rule_count => {
                 let sample: Vec<_> = (0..rule_count.min(8 + 4 * rule_count.isqrt()))
                     .map(|index| {
                         slots.swap(index, self.rng.random_range(index..rule_count));
-                        rules.get_rule(slots[index]).pattern.unpack()
+                        rules.get_pattern(slots[index])
                     })
                     .collect();
                 match select_split(&sample, rule_count, level) {
                     Split::Table { word_index, mask } => {
                         self.build_table(slots, level, word_index, mask)
                     }
+                    Split::BitmapLeaf => self.build_bitmap_leaf(slots),
                     Split::Partition(column) => self.build_partition(slots, column),
                 }
             }
@@ -166,9 +167,8 @@ impl Editor<'_> {
 
     fn build_partition(&mut self, slots: &mut [Slot], sort_column: Column) -> NodeRef {
         let rules = self.rules;
-        let compute_key = |slot: Slot| {
-            Partition::compute_sort_key(sort_column, &rules.get_rule(slot).pattern.unpack(), slot)
-        };
+        let compute_key =
+            |slot: Slot| Partition::compute_sort_key(sort_column, &rules.get_pattern(slot), slot);
         slots.sort_by_cached_key(|&slot| compute_key(slot));
         let mut pivots = [u64::MAX; BLOCK_WIDTH - 1];
         let child_size = get_partition_child_size(slots.len());

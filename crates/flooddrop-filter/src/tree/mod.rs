@@ -4,8 +4,11 @@
 //! rules on the field that separates them best: a [`Table`] on exact values and prefixes, a
 //! [`Partition`] on ranges. A change edits one path. As in a scapegoat tree, a subtree is rebuilt
 //! after a number of changes proportional to its size.
+//!
+//! A leaf is a single rule, a [`Block`] of up to 8, or a [`BitmapLeaf`] of up to 63.
 
 mod arena;
+mod bitmap;
 mod block;
 mod build;
 mod node;
@@ -17,8 +20,9 @@ use crate::pattern::PackedPattern;
 use crate::store::{RuleStore, Slot};
 use arena::{Arena, BUCKETS_PER_LINE};
 pub(crate) use arena::{Nodes, count_lines};
+pub(crate) use bitmap::BitmapLeaf;
 pub(crate) use block::Block;
-pub(crate) use node::{NodeKind, NodeRef, Partition, Table};
+pub(crate) use node::{ChildList, NodeKind, NodeRef, Partition, Table};
 
 #[derive(Clone, Default)]
 pub(crate) struct Tree {
@@ -93,13 +97,14 @@ impl Editor<'_> {
 
     /// Edits the subtree at `node`, and returns the node that replaces it.
     fn edit_node(&mut self, node: NodeRef, level: Level, edit: Edit, slot: Slot) -> NodeRef {
-        let is_edited = match (node.get_kind(), edit) {
-            (Some(NodeKind::Table), _) => self.try_edit_table(node.get_index(), level, edit, slot),
-            (Some(NodeKind::Partition), _) => self.try_edit_partition(node.get_index(), edit, slot),
-            (Some(NodeKind::Leaf), Edit::Remove) => {
-                self.try_remove_from_leaf(node.get_index(), slot)
+        let is_edited = match node.decode() {
+            Some((NodeKind::Table, index)) => self.try_edit_table(index, level, edit, slot),
+            Some((NodeKind::Partition, index)) => self.try_edit_partition(index, edit, slot),
+            Some((NodeKind::BitmapLeaf, index)) => self.try_edit_bitmap_leaf(index, edit, slot),
+            Some((NodeKind::Leaf, index)) => {
+                edit == Edit::Remove && self.try_remove_from_leaf(index, slot)
             }
-            _ => false,
+            Some((NodeKind::Rule, _)) | None => false,
         };
         if is_edited {
             return node;
@@ -119,8 +124,7 @@ impl Editor<'_> {
     /// Returns false, with nothing changed, if the table is due for a rebuild.
     fn try_edit_table(&mut self, index: usize, level: Level, edit: Edit, slot: Slot) -> bool {
         let mut table: Table = *self.tree.get_nodes().get_node(index);
-        if let Some(bucket_index) = table.hash_pattern(&self.rules.get_rule(slot).pattern.unpack())
-        {
+        if let Some(bucket_index) = table.hash_pattern(&self.rules.get_pattern(slot)) {
             match edit {
                 Edit::Insert => table.rule_count += 1,
                 Edit::Remove => table.rule_count -= 1,
@@ -178,7 +182,7 @@ impl Editor<'_> {
         let child_index = leaf
             .children
             .iter()
-            .position(|child| child.get_slot() == slot);
+            .position(|child| *child == NodeRef::from_slot(slot));
         leaf.clear_child(
             child_index.expect("a rule should be in the leaf that its pattern selects"),
         );
@@ -187,11 +191,21 @@ impl Editor<'_> {
 
     /// Frees the nodes of the subtree at `node`, and appends its rules to `slots`.
     fn free_subtree(&mut self, node: NodeRef, slots: &mut Vec<Slot>) {
-        let index = node.get_index();
-        let line_count = match node.get_kind() {
-            None => return,
-            Some(NodeKind::Rule) => return slots.push(node.get_slot()),
-            Some(NodeKind::Table) => {
+        let Some((kind, index)) = node.decode() else {
+            return;
+        };
+        let line_count = match kind {
+            NodeKind::Rule => return slots.push(node.get_slot()),
+            NodeKind::BitmapLeaf => {
+                let nodes = self.tree.get_nodes();
+                let leaf: &BitmapLeaf = nodes.get_node(index);
+                let children = leaf
+                    .iter_child_indices()
+                    .map(|index| nodes.get_word(leaf.children.locate_child(index)));
+                slots.extend(children.map(NodeRef::get_slot));
+                leaf.get_line_count()
+            }
+            NodeKind::Table => {
                 let table: Table = *self.tree.get_nodes().get_node(index);
                 for bucket_index in 0..table.get_bucket_count() {
                     self.free_subtree(
@@ -206,7 +220,7 @@ impl Editor<'_> {
                 );
                 count_lines::<Table>()
             }
-            Some(kind) => {
+            NodeKind::Leaf | NodeKind::Partition => {
                 for child in self
                     .tree
                     .get_nodes()

@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
 
+use super::arena::LINE_BYTES;
 use super::block::{BLOCK_WIDTH, Block, Column};
 use crate::pattern::{PackedPattern, Pattern};
 use crate::store::Slot;
@@ -13,34 +14,51 @@ pub(crate) enum NodeKind {
     Rule,
     /// A [`Block`] whose children are rules.
     Leaf,
+    BitmapLeaf,
     Table,
     Partition,
 }
 
-/// A kind (2 bits), an index (22 bits), and 8 bits in which a search stores a packet index.
-/// Index 0 means no node.
+impl NodeKind {
+    /// Every kind, in discriminant order.
+    pub(crate) const ALL: [Self; 5] = [
+        Self::Rule,
+        Self::Leaf,
+        Self::BitmapLeaf,
+        Self::Table,
+        Self::Partition,
+    ];
+}
+
+/// A kind and an index in 24 bits, and 8 bits in which a search stores a packet index. Index 0
+/// means no node.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct NodeRef(u32);
 
 impl NodeRef {
     pub(crate) const EMPTY: Self = Self(0);
-    const MAX_INDEX: u32 = (1 << 22) - 1;
+    /// Three times the highest rule limit.
+    const INDICES_PER_KIND: u32 = 3 << 20;
     /// The number of consecutive values that refer to nodes of one kind.
-    pub(crate) const VALUES_PER_KIND: u32 = Self::MAX_INDEX << 8;
+    pub(crate) const VALUES_PER_KIND: u32 = (Self::INDICES_PER_KIND - 1) << 8;
 
     pub(super) fn new(kind: NodeKind, index: usize) -> Self {
         let index = u32::try_from(index)
             .ok()
-            .filter(|index| *index <= Self::MAX_INDEX)
-            .expect("the rule limit should keep node indices within 22 bits");
-        Self((kind as u32) << 30 | index << 8)
+            .filter(|index| *index < Self::INDICES_PER_KIND)
+            .expect("the rule limit should keep node indices below INDICES_PER_KIND");
+        Self((kind as u32 * Self::INDICES_PER_KIND + index) << 8)
+    }
+
+    pub(super) fn from_slot(slot: Slot) -> Self {
+        Self::new(NodeKind::Rule, slot as usize)
     }
 
     /// Returns the lowest value that refers to a node of `kind`.
     #[inline]
     pub(crate) const fn get_first_value(kind: NodeKind) -> u32 {
-        (kind as u32) << 30 | 1 << 8
+        (kind as u32 * Self::INDICES_PER_KIND + 1) << 8
     }
 
     #[inline]
@@ -48,24 +66,32 @@ impl NodeRef {
         self.0.wrapping_sub(Self::get_first_value(kind)) < Self::VALUES_PER_KIND
     }
 
-    pub(super) fn get_kind(self) -> Option<NodeKind> {
-        let kinds = [
-            NodeKind::Rule,
-            NodeKind::Leaf,
-            NodeKind::Table,
-            NodeKind::Partition,
-        ];
-        (self != Self::EMPTY).then_some(kinds[self.0 as usize >> 30])
+    #[inline]
+    pub(crate) fn select_higher(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
     }
 
+    #[inline]
+    pub(crate) fn precedes_kind(self, kind: NodeKind) -> bool {
+        self.0 < Self::get_first_value(kind)
+    }
+
+    /// Returns the kind and the index, or `None` for no node.
+    pub(super) fn decode(self) -> Option<(NodeKind, usize)> {
+        let kind = NodeKind::ALL[((self.0 >> 8) / Self::INDICES_PER_KIND) as usize];
+        (self != Self::EMPTY).then(|| (kind, self.get_index(kind)))
+    }
+
+    /// Returns the slot, given that the kind is [`NodeKind::Rule`].
     #[inline]
     pub(crate) fn get_slot(self) -> Slot {
-        self.0 >> 8 & Self::MAX_INDEX
+        self.0 >> 8
     }
 
+    /// Returns the index, given that the kind is `kind`.
     #[inline]
-    pub(crate) fn get_index(self) -> usize {
-        self.get_slot() as usize
+    pub(crate) fn get_index(self, kind: NodeKind) -> usize {
+        ((self.0 >> 8) - kind as u32 * Self::INDICES_PER_KIND) as usize
     }
 
     #[inline]
@@ -76,6 +102,33 @@ impl NodeRef {
     #[inline]
     pub(crate) fn get_packet_index(self) -> u8 {
         self.0.to_le_bytes()[0]
+    }
+}
+
+/// The position in the arena of the lowest rank of a node's rules, which its children follow.
+/// Positions count 32-bit words.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct ChildList(u32);
+
+impl ChildList {
+    #[inline]
+    #[expect(
+        clippy::cast_possible_truncation,
+        reason = "NodeRef::new limits indices to 22 bits"
+    )]
+    pub(super) fn new(node_index: usize, offset_bytes: usize) -> Self {
+        Self(((node_index * LINE_BYTES + offset_bytes) / size_of::<u32>()) as u32)
+    }
+
+    #[inline]
+    pub(crate) fn locate_min_rank(self) -> u32 {
+        self.0
+    }
+
+    #[inline]
+    pub(crate) fn locate_child(self, child_index: u32) -> u32 {
+        self.0 + 1 + child_index
     }
 }
 

@@ -6,6 +6,7 @@
 use flooddrop_core::PacketHeader;
 
 use super::Level;
+use super::bitmap::MAX_INITIAL_RULE_COUNT;
 use super::block::{BLOCK_WIDTH, Column};
 use crate::pattern::{FixedBits, Pattern};
 
@@ -19,6 +20,7 @@ const MAX_DISCOUNTED_RULE_COUNT: usize = 3000;
 pub(super) enum Split {
     Table { word_index: u32, mask: u64 },
     Partition(Column),
+    BitmapLeaf,
 }
 
 fn estimate_search_cost(rule_count: f32) -> f32 {
@@ -27,11 +29,18 @@ fn estimate_search_cost(rule_count: f32) -> f32 {
 
 /// Returns the number of rules in each child of a partition of `rule_count` rules.
 pub(super) fn get_partition_child_size(rule_count: usize) -> usize {
-    rule_count.div_ceil(rule_count.div_ceil(BLOCK_WIDTH - 1).min(BLOCK_WIDTH))
+    rule_count.div_ceil(rule_count.div_ceil(MAX_INITIAL_RULE_COUNT).min(BLOCK_WIDTH))
 }
 
 /// Returns the cheapest split for `rule_count` rules, of which `sample` is a uniform sample.
 pub(super) fn select_split(sample: &[Pattern], rule_count: usize, level: Level) -> Split {
+    if rule_count <= MAX_INITIAL_RULE_COUNT {
+        // Only a table that leaves about one rule is faster; more at the root, where it is cheap.
+        let max_table_cost = if level == Level::Root { 3.0 } else { 1.5 };
+        return select_table(sample, rule_count, level)
+            .filter(|(cost, _)| *cost <= max_table_cost)
+            .map_or(Split::BitmapLeaf, |(_, table)| table);
+    }
     let child_size = get_partition_child_size(rule_count);
     let child_cost = PARTITION_PENALTY * estimate_search_cost(child_size as f32);
     match select_table(sample, rule_count, level) {

@@ -11,7 +11,7 @@ use crate::reference::{ReferenceFilter, create_workers, generate_changes};
 use crate::{build_header, classify_headers, count_passed, parse_upsert};
 
 #[test]
-fn each_batch_sees_one_whole_revision_that_was_current_during_the_call() {
+fn each_chunk_sees_one_whole_revision_that_was_current_during_the_call() {
     const REVISION_COUNT: usize = 300;
     for seed in 0..4 {
         let (mut generator, mut reference) = (Generator::new(seed), ReferenceFilter::default());
@@ -39,10 +39,15 @@ fn each_batch_sees_one_whole_revision_that_was_current_during_the_call() {
             let first = applied_count.load(SeqCst);
             let verdicts = classify_headers(&mut worker, &headers);
             let last = REVISION_COUNT.min(applied_count.load(SeqCst) + 1);
-            assert!(
-                expected[first..=last].contains(&verdicts),
-                "seed {seed}: revisions {first} to {last}"
-            );
+            for (index, chunk) in verdicts.chunks(256).enumerate() {
+                let is_expected = expected[first..=last]
+                    .iter()
+                    .any(|revision| revision[256 * index..].starts_with(chunk));
+                assert!(
+                    is_expected,
+                    "seed {seed}: chunk {index}, revisions {first} to {last}"
+                );
+            }
             if first == REVISION_COUNT {
                 break;
             }

@@ -9,8 +9,8 @@ use flooddrop_core::{
 use flooddrop_filter::{Filter, InstructionSet, RuleMatch, Worker, WorkerConfig};
 use rand::RngExt;
 
-use crate::build_upsert;
 use crate::generator::Generator;
+use crate::{build_header, build_upsert, parse_upsert};
 
 #[derive(Default)]
 pub(crate) struct ReferenceFilter {
@@ -225,4 +225,26 @@ fn every_instruction_set_equals_the_reference_after_each_batch_of_changes() {
         (header_count / 5..header_count * 4 / 5).contains(&match_count),
         "{match_count} of {header_count} headers matched: the generator should give both outcomes"
     );
+}
+
+#[test]
+fn inserted_rule_matches_although_it_lacks_what_all_other_rules_share() {
+    for rule_count in [1, 5, 12, 20, 50, 500] {
+        for outlier in ["dst_addr=192.0.2.1 dst_port=53", "dst_port=53", "any"] {
+            let filter = Filter::new();
+            filter.apply((1..=rule_count).map(|id| {
+                let matcher = format!(
+                    "dst_addr=0.0.0.0/1 protocol=tcp dst_port=80 length={id}-{}",
+                    40_000 + id
+                );
+                parse_upsert(id, &matcher, Action::Drop)
+            }));
+            filter.apply([parse_upsert(0, outlier, Action::Drop)]);
+            assert_eq!(
+                filter.classify(&[build_header(53)]),
+                [Verdict::Drop],
+                "{outlier} after {rule_count} rules"
+            );
+        }
+    }
 }
