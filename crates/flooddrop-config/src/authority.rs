@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use flooddrop_core::{RequestKey, Role, ServerId, SiteId};
+use flooddrop_core::{Mode, RequestKey, Role, ServerId, SiteId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -124,6 +124,8 @@ pub(crate) struct Authority {
     site_ids: BTreeMap<String, SiteId>,
     /// Every node ever provisioned. Numbers are never reused.
     server_ids: BTreeMap<String, ServerId>,
+    /// The latest `init --mode`.
+    pub(crate) initial_mode: Option<Mode>,
     pub(crate) active: KeyGeneration,
     /// The keys that are accepted, but not used, during a rotation.
     accepted: Option<KeyGeneration>,
@@ -143,6 +145,7 @@ impl Authority {
             fleet_id: rand::random::<u64>() >> 11,
             site_ids: BTreeMap::new(),
             server_ids: BTreeMap::new(),
+            initial_mode: None,
             active: KeyGeneration::generate(1)?,
             accepted: None,
         })

@@ -112,9 +112,9 @@ impl Inventory {
             .map(|site| self.build_site(site))
             .collect::<Result<_, _>>()?;
         self.allow.extend(build_control_allowlist(&sites));
-        self.policy.mode = options.mode.unwrap_or(self.policy.mode);
         let plan = FleetPlan {
             policy: self.policy,
+            initial_mode: options.mode,
             allowlist: self.allow,
             sites,
             is_local: false,

@@ -5,7 +5,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use flooddrop_core::{Endpoint, Match, Policy, Role, get_rendezvous_score};
+use flooddrop_core::{Endpoint, Match, Mode, Policy, Role, get_rendezvous_score};
 use serde::Serialize;
 
 use crate::authority::Authority;
@@ -29,6 +29,8 @@ const SEED_COUNT: usize = 8;
 pub struct FleetPlan {
     /// The policy of a new log.
     pub policy: Policy,
+    /// Replaces the mode of `policy`, also in later calls that have `None` here.
+    pub initial_mode: Option<Mode>,
     /// The allowlist of a new log.
     pub allowlist: Vec<Match>,
     /// The sites. New sites and hosts are numbered in the order listed, from 0.
@@ -128,6 +130,9 @@ pub fn provision(
     if plan.advance_rotation {
         authority.advance_rotation().map_err(build_key_error)?;
     }
+    authority.initial_mode = plan.initial_mode.or(authority.initial_mode);
+    let mut policy = plan.policy.clone();
+    policy.mode = authority.initial_mode.unwrap_or(policy.mode);
     let directory = build_directory(plan, &mut authority)
         .ok_or_else(|| ConfigError::new(&authority_file, "all site or server numbers are taken"))?;
     let nodes = build_nodes(plan, &directory, authority.fleet_id);
@@ -159,7 +164,7 @@ pub fn provision(
         } else {
             write_toml_file(
                 &config_file,
-                &ReplicaConfig::new(node, plan.policy.clone(), plan.allowlist.clone()),
+                &ReplicaConfig::new(node, policy.clone(), plan.allowlist.clone()),
                 0o644,
             )?;
             if is_new && plan.is_local {

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use flooddrop_config::{
     AgentConfig, ConfigError, InitOptions, ProvisionedFleet, ReplicaConfig, provision_inventory,
 };
-use flooddrop_core::{Match, PacketHeader, Role};
+use flooddrop_core::{Match, Mode, PacketHeader, Role};
 use tempfile::TempDir;
 
 const INVENTORY: &str = include_str!("../../../deploy/inventory.toml");
@@ -54,6 +54,26 @@ fn a_second_run_adds_hosts_and_keeps_keys_and_numbers() {
             fs::metadata(secret).unwrap().permissions().mode() & 0o077,
             0
         );
+    }
+}
+
+#[test]
+fn a_run_without_a_mode_keeps_the_previous_mode() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("inventory.toml");
+    fs::write(&path, INVENTORY).unwrap();
+    for (mode, expected) in [
+        (Some(Mode::Observe), Mode::Observe),
+        (None, Mode::Observe),
+        (Some(Mode::Enforce), Mode::Enforce),
+    ] {
+        let options = InitOptions {
+            mode,
+            ..InitOptions::default()
+        };
+        provision_inventory(&path, directory.path(), options).unwrap();
+        let config = ReplicaConfig::load(&directory.path().join("hosts/ams-log/replica.toml"));
+        assert_eq!(config.unwrap().initial_policy.mode, expected);
     }
 }
 

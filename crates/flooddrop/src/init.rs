@@ -15,7 +15,7 @@ pub(crate) struct InitCommand {
     /// Where to write. It holds the fleet's secret keys: keep it private, and back it up
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// The mode in which a new fleet starts [default: that of the inventory's policy]
+    /// The mode in which a new fleet starts [default: the previous --mode, or the inventory's]
     #[arg(long, value_parser = ["enforce", "observe"])]
     mode: Option<String>,
     /// Take the next of three steps that replace all keys and tokens. Deploy to every host after each
@@ -51,10 +51,10 @@ impl InitCommand {
             .count();
         let next_step = match fleet.rotation_stage {
             RotationStage::Introduced => {
-                "Key rotation, step 1 of 3: hosts accept the new keys.\nOnce every host runs this, repeat with --rotate-keys."
+                "Key rotation, step 1 of 3: hosts accept the new keys.\nOnce every host runs this and API clients have the new ca.pem, repeat with --rotate-keys."
             }
             RotationStage::Activated => {
-                "Key rotation, step 2 of 3: hosts use the new keys.\nOnce every host runs this and API clients have the new tokens and ca.pem, repeat with --rotate-keys."
+                "Key rotation, step 2 of 3: hosts use the new keys.\nOnce every host runs this and API clients have the new tokens, repeat with --rotate-keys."
             }
             RotationStage::Complete if self.rotate_keys => {
                 "Key rotation, step 3 of 3: hosts refuse the old keys and tokens."
@@ -63,7 +63,7 @@ impl InitCommand {
                 "On the replicas, this first time only, run `install --bootstrap`."
             }
             RotationStage::Complete => {
-                "Existing keys were kept. A running log keeps its policy and allowlist, whatever the inventory says.\nChange them with `flooddrop policy set`, and for new sites `flooddrop allow import --skip-existing control-allowlist.txt`."
+                "Existing keys were kept. A running log keeps its policy and allowlist, whatever the inventory says.\nChange them with `flooddrop policy set`, and for new hosts `flooddrop allow import --skip-existing control-allowlist.txt`."
             }
         };
         format!(

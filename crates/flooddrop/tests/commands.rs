@@ -102,6 +102,13 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
     assert_eq!(fleet.get_json(add), saved);
     let id = saved["id"].as_str().unwrap();
     assert_eq!(get_reason(), "drop_rule");
+    let get_candidates =
+        |terms: &str| fleet.get_json(&format!("explain {terms}"))["candidate_rules"].take();
+    assert_eq!(get_candidates("dst_addr=198.18.0.1")[0]["id"], id);
+    assert_eq!(
+        get_candidates("dst_addr=198.18.0.1 protocol=tcp"),
+        json!([])
+    );
     assert!(
         fleet
             .get_text(&format!("rule show {id}"))
@@ -115,6 +122,12 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
         ("allow remove 192.0.2.0/24", "drop_rule"),
         ("policy set mode=observe --prefix 198.18.0.0/24", "observed"),
         ("policy set mode= --prefix 198.18.0.0/24", "drop_rule"),
+        ("policy set mode=observe", "observed"),
+        ("policy set mode=enforce --site site0", "drop_rule"),
+        ("policy set mode=enforce --prefix 198.18.0.1", "drop_rule"),
+        ("policy set rule_ttl_s=90", "drop_rule"),
+        ("policy set mode=observe", "observed"),
+        ("policy set mode=", "drop_rule"),
         (&format!("rule update {id} --pps 2k"), "rate_limited"),
     ] {
         fleet.get_text(arguments);

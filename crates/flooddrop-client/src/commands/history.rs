@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use flooddrop_core::{Prefix, RuleId};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::Session;
 use crate::arguments::parse_time;
@@ -63,10 +63,14 @@ impl HistoryCommand {
             .print_result(&page, |page| match get_items(&page["entries"]) {
                 [] => "No entries.".to_owned(),
                 entries => {
-                    let table = format_table(
-                        ["TIME", "TYPE", "DETAILS"],
-                        entries.iter().map(build_entry_row),
-                    );
+                    let mut formatter = EntryFormatter::default();
+                    let mut rows: Vec<_> = entries
+                        .iter()
+                        .rev()
+                        .map(|entry| formatter.build_row(entry))
+                        .collect();
+                    rows.reverse();
+                    let table = format_table(["TIME", "TYPE", "DETAILS"], rows);
                     table
                         + if page["next_cursor"].is_null() {
                             ""
@@ -78,8 +82,29 @@ impl HistoryCommand {
     }
 }
 
-/// Returns the time, type and details of a history entry or an event.
-pub(super) fn build_entry_row(entry: &Value) -> [String; 3] {
+/// Formats consecutive history entries or events, oldest first.
+#[derive(Default)]
+pub(super) struct EntryFormatter {
+    previous_policy: Option<Map<String, Value>>,
+}
+
+impl EntryFormatter {
+    /// Returns the time, type and details. Of a policy that follows another, it lists the changed keys.
+    pub(super) fn build_row(&mut self, entry: &Value) -> [String; 3] {
+        let mut entry = entry.clone();
+        if entry["type"] == "snapshot" {
+            self.previous_policy = None;
+        } else if let Some(Value::Object(policy)) = entry.get_mut("policy")
+            && let Some(previous) = self.previous_policy.replace(policy.clone())
+            && previous != *policy
+        {
+            policy.retain(|key, value| previous.get(key) != Some(value));
+        }
+        build_entry_row(&entry)
+    }
+}
+
+fn build_entry_row(entry: &Value) -> [String; 3] {
     let describe_key = |key: &str, format: fn(&Value) -> String| {
         entry.get(key).filter(|value| !value.is_null()).map(format)
     };
@@ -106,4 +131,25 @@ pub(super) fn build_entry_row(entry: &Value) -> [String; 3] {
         format_text(&entry["type"]),
         parts.into_iter().flatten().collect::<Vec<_>>().join(" "),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_policy_lists_its_changed_keys_unless_changes_were_missed() {
+        let build_entry = |mode| json!({"policy": {"rule_limit": 5, "mode": mode}});
+        let mut formatter = EntryFormatter::default();
+        for (entry, expected) in [
+            (build_entry("enforce"), "rule_limit=5 mode=enforce"),
+            (build_entry("observe"), "mode=observe"),
+            (json!({"type": "snapshot"}), ""),
+            (build_entry("enforce"), "rule_limit=5 mode=enforce"),
+        ] {
+            assert_eq!(formatter.build_row(&entry)[2], expected);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! `override`: emergency switches of one server or site.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::Value;
 
 use super::Session;
@@ -49,11 +49,19 @@ pub(super) enum OverrideCommand {
 
 impl OverrideCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
-        let reply = match self {
-            Self::Set(selection) => selection.send_write(session, Write::PutEmpty),
-            Self::List => session.client.get_json("/v1/overrides"),
-            Self::Clear(selection) => selection.send_write(session, Write::Delete),
-        }?;
+        let reply =
+            match self {
+                Self::Set(selection) => selection.send_write(session, Write::PutEmpty),
+                Self::List => session.client.get_json("/v1/overrides"),
+                Self::Clear(selection) => selection
+                    .send_write(session, Write::Delete)
+                    .with_context(|| {
+                        format!(
+                            "cannot clear {} with --scope {}",
+                            selection.target, selection.scope
+                        )
+                    }),
+            }?;
         session.output.print_result(&reply, format_overrides)
     }
 }

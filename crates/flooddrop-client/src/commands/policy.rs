@@ -22,6 +22,7 @@ const SET_HELP: &str = "Keys:
   protected_prefixes    the whole list, separated by commas; += adds and -= removes
   rule_limit, rule_ttl_s, suppress_s
 An empty value restores the default, or with --site or --prefix, the inherited value.
+mode=observe for the fleet also removes mode=enforce from every site and prefix.
 
 Examples:
   flooddrop policy set threshold_pps=2M rule_ttl_s=10m
@@ -107,7 +108,13 @@ impl SetCommand {
             (None, prefix) => prefix.map(|prefix| ("prefix", json!(prefix))),
         };
         let Some((key, value)) = selector else {
+            let previous_mode = policy["mode"].take();
             self.apply_settings(&mut policy)?;
+            match policy.get("mode") {
+                Some(Value::Null) => policy["mode"] = previous_mode,
+                Some(mode) if mode == "observe" => remove_enforce_overrides(&mut policy),
+                _ => {}
+            }
             return Ok(policy);
         };
         let entries = policy[format!("{key}_overrides")]
@@ -129,6 +136,20 @@ impl SetCommand {
         self.settings.iter().try_for_each(|setting| {
             apply_setting(target, setting).with_context(|| format!("invalid setting {setting:?}"))
         })
+    }
+}
+
+/// A fleet-wide `mode=observe` must stop all dropping, but a site's or prefix's mode takes precedence.
+fn remove_enforce_overrides(policy: &mut Value) {
+    for key in ["site", "prefix"] {
+        if let Some(Value::Array(entries)) = policy.get_mut(format!("{key}_overrides")) {
+            entries.retain_mut(|entry| {
+                if entry["mode"] == "enforce" {
+                    entry["mode"] = Value::Null;
+                }
+                remove_nulls(entry) != json!({key: entry[key]})
+            });
+        }
     }
 }
 

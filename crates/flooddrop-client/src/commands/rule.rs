@@ -272,6 +272,7 @@ pub(super) fn withdraw_rules(
     ids: &[RuleId],
     write: &WriteOptions,
 ) -> Result<()> {
+    const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at one site.";
     ensure!(
         ids.len() == 1 || write.idempotency_key.is_none(),
         "--idempotency-key applies to one rule only"
@@ -281,11 +282,14 @@ pub(super) fn withdraw_rules(
             .save_change(&build_rule_path(id), Write::Delete, write, "Withdrew")
             .with_context(|| format!("cannot withdraw {id}"))
     };
-    let errors: Vec<_> = ids
+    let mut errors: Vec<_> = ids
         .iter()
         .filter_map(|id| withdraw_rule(*id).err())
         .map(|error| format!("{error:#}"))
         .collect();
+    if errors.iter().any(|error| error.contains("(unavailable)")) {
+        errors.push(OVERRIDE_HINT.to_owned());
+    }
     ensure!(errors.is_empty(), errors.join("\n"));
     Ok(())
 }

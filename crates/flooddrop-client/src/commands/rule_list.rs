@@ -10,8 +10,8 @@ use super::Session;
 use super::rule::ActionName;
 use crate::client::Query;
 use crate::format::{
-    format_action, format_author, format_expiry, format_fields, format_quantity, format_text,
-    format_time, get_items, list_evidence_properties,
+    format_action, format_expiry, format_fields, format_quantity, format_text, format_time,
+    get_items, list_evidence_properties,
 };
 use crate::output::{format_properties, format_table, run_with_spinner};
 
@@ -124,7 +124,8 @@ pub(super) fn format_rule_details(rule: &Value) -> String {
         ),
         ("Created", format_time(&rule["created_at_unix_ms"])),
         ("Expires", format_expiry(rule)),
-        ("Author", format_author(author)),
+        ("User", format_text(&author["user"])),
+        ("Reason", format_text(&author["reason"])),
         (
             "Written at",
             format!("site {}, server {}", author["site"], author["server"]),

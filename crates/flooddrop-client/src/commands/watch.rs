@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::Session;
-use super::history::build_entry_row;
+use super::history::EntryFormatter;
 use crate::client::Query;
 use crate::format::get_items;
 
@@ -13,6 +13,7 @@ const POLL_WAIT_MS: u32 = 10_000;
 pub(super) fn watch_events(session: &Session) -> Result<()> {
     let mut sequence = session.client.get_json("/v1/status")?["last_event_sequence"].take();
     let mut start_time = None;
+    let mut formatter = EntryFormatter::default();
     if !session.output.json {
         eprintln!("Waiting for changes. Press Ctrl-C to stop.");
     }
@@ -31,7 +32,7 @@ pub(super) fn watch_events(session: &Session) -> Result<()> {
         for event in get_items(&page["events"]) {
             sequence = event["sequence"].clone();
             session.output.print_result(event, |event| {
-                let [time, kind, details] = build_entry_row(event);
+                let [time, kind, details] = formatter.build_row(event);
                 format!("{time}  {kind:<8}  {details}")
             })?;
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Action, Author, Match, Origin, Rule, RuleId};
-use flooddrop_detect::{Attack, AttackEventKind, Decision, Hold, NewRule};
+use flooddrop_core::{Action, Author, Match, Mode, Origin, Prefix, Rule, RuleId};
+use flooddrop_detect::{Attack, AttackEventKind, AttackStatus, Decision, Hold, NewRule};
 use flooddrop_log::{EncodedRule, RefusalKind};
 
 use super::Node;
@@ -70,7 +70,11 @@ impl Node {
         }
     }
 
-    pub(super) fn build_attack_report(&self, attack: Attack) -> AttackReport {
+    pub(super) fn build_attack_report(&self, mut attack: Attack) -> AttackReport {
+        // The detector knows that rules match the flood, but not whether they drop it.
+        if attack.status == AttackStatus::Mitigated && self.is_dropping_disabled(&attack.victim) {
+            attack.status = AttackStatus::Unmitigated;
+        }
         let started_at_unix_ms = self
             .attack_start_times
             .get(&attack.id)
@@ -84,6 +88,19 @@ impl Node {
             started_at_unix_ms,
             attack,
         }
+    }
+
+    /// Returns whether the mode or an override keeps a local rule for `victim` from dropping.
+    fn is_dropping_disabled(&self, victim: &Prefix) -> bool {
+        let policy = self.log.state().policy();
+        let destination = Match::from_destination(*victim);
+        self.overrides.disables_all()
+            || policy.resolve_destination(self.identity.site, victim).mode == Mode::Observe
+            || self
+                .observed_rules
+                .iter()
+                .filter_map(|id| self.local_rules.get(*id))
+                .any(|entry| entry.rule.matcher.overlaps(&destination))
     }
 
     /// Returns a local rule that makes a new one with `matcher` and `action` redundant. Global rules

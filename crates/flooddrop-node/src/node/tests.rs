@@ -7,7 +7,7 @@ use flooddrop_core::{
     Action, Author, Evidence, Family, Match, MergeableSummary, PacketHeader, Policy, Prefix, Role,
     SiteId,
 };
-use flooddrop_detect::{Decision, Hold, NewRule};
+use flooddrop_detect::{Attack, AttackStatus, Decision, Hold, NewRule};
 use flooddrop_log::{Command, Genesis, Operation, Proposal, StateMachine, Submission};
 use flooddrop_site::{ExchangeKind, MAX_MESSAGE_BYTES};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -252,6 +252,36 @@ fn held_rule_is_observed_and_gets_no_local_twin() {
         );
         assert_eq!(node.get_rule(node.now, rule).unwrap().is_observed, is_held);
         assert_eq!(node.local_rules.len(), usize::from(!is_held));
+    }
+}
+
+#[test]
+fn attack_is_unmitigated_while_an_override_disables_its_rule() {
+    for disables_all in [false, true] {
+        let mut node = create_node(0);
+        let matcher = build_match(1, 128);
+        decide_rules(&mut node, 1, [matcher.clone()]);
+        let attack = Attack {
+            id: 1,
+            victim: matcher.dst_addr.unwrap(),
+            status: AttackStatus::Mitigated,
+            duration_ms: 0,
+            excess_pps: 0,
+            peak_pps: 0,
+            peak_bps: 0,
+            evidence: Evidence::default(),
+            matches: vec![matcher],
+        };
+        let get_status = |node: &Node| node.build_attack_report(attack.clone()).attack.status;
+        assert_eq!(get_status(&node), AttackStatus::Mitigated);
+        let target = if disables_all {
+            OverrideTarget::DisableAll
+        } else {
+            OverrideTarget::DisableRule(node.local_rules.iter().next().unwrap().rule.id)
+        };
+        node.set_override(node.now, OverrideScope::Site, target, Author::default())
+            .unwrap();
+        assert_eq!(get_status(&node), AttackStatus::Unmitigated);
     }
 }
 
