@@ -112,35 +112,6 @@ impl Client {
         self.query_json(path, &Query::default())
     }
 
-    /// Follows `next_cursor` until `limit` items, and returns the last page with all of them in `key`.
-    pub(crate) fn get_pages(
-        &self,
-        path: &str,
-        query: &Query,
-        key: &str,
-        limit: usize,
-    ) -> Result<Value> {
-        const PAGE_LENGTH: usize = 10_000;
-        let (mut items, mut cursor) = (Vec::new(), None);
-        loop {
-            let page_query = query
-                .clone()
-                .with("limit", PAGE_LENGTH.min(limit - items.len()))
-                .with_optional("cursor", cursor);
-            let mut page = self.query_json(path, &page_query)?;
-            items.append(
-                page.get_mut(key)
-                    .and_then(Value::as_array_mut)
-                    .with_context(|| format!("the reply has no `{key}`"))?,
-            );
-            if page["next_cursor"].is_null() || items.len() >= limit {
-                page[key] = items.into();
-                return Ok(page);
-            }
-            cursor = Some(format_text(&page["next_cursor"]));
-        }
-    }
-
     /// Sends a `POST` that changes nothing.
     pub(crate) fn post_query(&self, path: &str, body: &Value) -> Result<Value> {
         let request =

@@ -6,6 +6,7 @@ mod client;
 mod commands;
 mod connection;
 mod format;
+mod listing;
 mod output;
 mod rule_file;
 

@@ -24,10 +24,19 @@ impl Output {
         value: &T,
         format: impl FnOnce(&T) -> String,
     ) -> Result<()> {
+        self.try_print_result(value, |value| Ok(format(value)))
+    }
+
+    /// [`Self::print_result`] for a `format` that can fail.
+    pub(crate) fn try_print_result<T: Serialize>(
+        self,
+        value: &T,
+        format: impl FnOnce(&T) -> Result<String>,
+    ) -> Result<()> {
         let text = if self.json {
             serde_json::to_string(value)?
         } else {
-            format(value)
+            format(value)?
         };
         Ok(writeln!(io::stdout().lock(), "{text}")?)
     }

@@ -6,6 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::format::get_remaining_time;
+use crate::listing::Listing;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -25,11 +26,8 @@ pub(crate) fn build_specification(rule: &Value) -> Result<Value> {
 }
 
 /// Formats one rule per line, so that exports diff well.
-pub(crate) fn format_rule_file(rules: &[Value]) -> Result<String> {
-    let lines: Vec<_> = rules
-        .iter()
-        .map(|rule| Ok(format!("\n  {}", build_specification(rule)?)))
-        .collect::<Result<_>>()?;
+pub(crate) fn format_rule_file(rules: &Listing) -> Result<String> {
+    let lines = rules.map_items(|rule| Ok(format!("\n  {}", build_specification(&rule)?)))?;
     Ok(format!(
         "{{\"format_version\": {FORMAT_VERSION}, \"rules\": [{}\n]}}\n",
         lines.join(",")

@@ -78,8 +78,13 @@ pub(crate) fn check_format_version(path: &Path, version: u32) -> Result<(), Conf
 }
 
 /// Replaces a file by renaming a new one with the permission bits `mode` over it. Creates the
-/// parent directories. Does not sync.
+/// parent directories. Does not sync. Skips a file that already has `content` and `mode`.
 pub fn write_file_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), ConfigError> {
+    let has_mode = fs::symlink_metadata(path)
+        .is_ok_and(|metadata| metadata.is_file() && metadata.permissions().mode() & 0o7777 == mode);
+    if has_mode && fs::read(path).is_ok_and(|existing| existing == content) {
+        return Ok(());
+    }
     replace_file(path, mode, |file| file.write_all(content))
 }
 

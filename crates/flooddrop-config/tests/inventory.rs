@@ -24,6 +24,9 @@ fn a_second_run_adds_hosts_and_keeps_keys_and_numbers() {
     let credentials_file = directory.path().join("hosts/sjc-1/credentials.toml");
     let credentials = fs::read(&credentials_file).unwrap();
 
+    // An unchanged file is skipped only if its permissions are right.
+    fs::set_permissions(&credentials_file, fs::Permissions::from_mode(0o644)).unwrap();
+
     let extended = INVENTORY.replacen(
         "servers = [",
         "servers = [{ name = \"new\", address = \"198.18.1.9\" },",

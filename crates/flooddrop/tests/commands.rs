@@ -173,6 +173,8 @@ fn an_import_is_all_or_nothing_and_an_export_reads_back() {
     assert_eq!(fleet.get_json("rule import rules.json")["rule_count"], 2);
 
     fleet.get_text("policy set rule_limit=5 threshold_pps=2.5M suppress_s=1h");
+    fleet.write_file("empty.toml", "");
+    fleet.assert_error("policy set --file empty.toml", "protected_prefixes");
     let policy = fleet.get_json("policy show");
     assert!(
         policy["threshold_pps"] == 2_500_000 && policy["suppress_s"] == 3600,
@@ -181,6 +183,20 @@ fn an_import_is_all_or_nothing_and_an_export_reads_back() {
     assert_ne!(policy["protected_prefixes"], json!([]));
     fleet.assert_error("rule import list.txt", "rule_limit");
     assert_eq!(fleet.get_text("rule list").lines().count(), 1 + 4);
+}
+
+#[test]
+fn a_listing_spans_pages() {
+    let fleet = Fleet::start();
+    let lines: Vec<_> = (1..=10_002)
+        .map(|index| format!("2001:db8::{index:x}\n"))
+        .collect();
+    fleet.write_file("list.txt", &lines.concat());
+    fleet.get_text("rule import list.txt");
+    assert_eq!(fleet.get_text("rule export --format list"), lines.concat());
+    let page = fleet.get_json("rule list --limit 10001");
+    assert_eq!(page["rules"].as_array().unwrap().len(), 10_001);
+    assert!(page["revision"].is_u64() && !page["next_cursor"].is_null());
 }
 
 #[test]

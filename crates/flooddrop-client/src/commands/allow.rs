@@ -10,7 +10,6 @@ use super::rule::{ActionName, ActionOptions, AddCommand, build_rule_path, withdr
 use super::rule_list::{RuleFilter, RuleSearch, list_rules};
 use super::rule_transfer::ImportCommand;
 use crate::arguments::{WriteOptions, parse_match_terms};
-use crate::format::get_items;
 
 const ALLOW: ActionOptions = ActionOptions {
     action: Some(ActionName::Allow),
@@ -87,11 +86,11 @@ fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<RuleId>> {
         address: matcher.src_addr.or(matcher.dst_addr),
         ..RuleSearch::default()
     };
-    let (page, expected) = (build_filter(search).fetch_rules(session)?, json!(matcher));
-    let entries = get_items(&page["rules"])
+    let (listing, expected) = (build_filter(search).fetch_rules(session)?, json!(matcher));
+    let ids: Vec<_> = listing
+        .map_items(Ok)?
         .iter()
-        .filter(|rule| rule["match"] == expected);
-    let ids: Vec<_> = entries
+        .filter(|rule| rule["match"] == expected)
         .map(|rule| RuleId::deserialize(&rule["id"]))
         .collect::<Result<_, _>>()?;
     ensure!(

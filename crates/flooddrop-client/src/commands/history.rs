@@ -13,6 +13,7 @@ use crate::format::{
     format_author, format_fields, format_quantity, format_rule_line, format_text, format_time,
     get_items,
 };
+use crate::listing::Listing;
 use crate::output::{format_table, run_with_spinner};
 
 #[derive(Debug, clap::Args)]
@@ -53,33 +54,33 @@ impl HistoryCommand {
             .with_optional("rule", self.rule)
             .with_optional("attack", self.attack)
             .with_optional("site", self.site);
-        let page = run_with_spinner("Searching", || {
-            session
-                .client
-                .get_pages("/v1/history", &query, "entries", self.limit.get())
+        let listing = run_with_spinner("Searching", || {
+            Listing::fetch(
+                &session.client,
+                "/v1/history",
+                &query,
+                "entries",
+                self.limit.get(),
+            )
         })?;
-        session
-            .output
-            .print_result(&page, |page| match get_items(&page["entries"]) {
-                [] => "No entries.".to_owned(),
-                entries => {
-                    let mut formatter = EntryFormatter::default();
-                    let mut rows: Vec<_> = entries
-                        .iter()
-                        .rev()
-                        .map(|entry| formatter.build_row(entry))
-                        .collect();
-                    rows.reverse();
-                    let table = format_table(["TIME", "TYPE", "DETAILS"], rows);
-                    table
-                        + if page["next_cursor"].is_null() {
-                            ""
-                        } else {
-                            "\nOlder entries follow: raise --limit."
-                        }
-                }
-            })
+        session.output.try_print_result(&listing, format_entries)
     }
+}
+
+fn format_entries(listing: &Listing) -> Result<String> {
+    if listing.is_empty() {
+        return Ok("No entries.".to_owned());
+    }
+    let mut formatter = EntryFormatter::default();
+    let oldest_first = listing.map_items(Ok)?.into_iter().rev();
+    let rows: Vec<_> = oldest_first
+        .map(|entry| formatter.build_row(&entry))
+        .collect();
+    let table = format_table(["TIME", "TYPE", "DETAILS"], rows.into_iter().rev());
+    Ok(table
+        + listing
+            .get_next_cursor()
+            .map_or("", |_| "\nOlder entries follow: raise --limit."))
 }
 
 /// Formats consecutive history entries or events, oldest first.

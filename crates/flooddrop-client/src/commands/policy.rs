@@ -88,11 +88,18 @@ fn read_policy_file(path: &Path) -> Result<Policy> {
     let is_toml = path
         .extension()
         .is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
-    Ok(if is_toml {
+    let policy: Policy = if is_toml {
         read_toml_file(path)
     } else {
         read_json_file(path)
-    }?)
+    }?;
+    // Every key has a default, so an empty or partial file parses.
+    anyhow::ensure!(
+        !policy.protected_prefixes.is_empty(),
+        "{}: protected_prefixes is missing or empty, and --file replaces the whole policy, so no flood would be dropped",
+        path.display()
+    );
+    Ok(policy)
 }
 
 impl SetCommand {

@@ -11,9 +11,12 @@ use super::rule::ActionName;
 use crate::client::Query;
 use crate::format::{
     format_action, format_expiry, format_fields, format_quantity, format_text, format_time,
-    get_items, list_evidence_properties,
+    list_evidence_properties,
 };
+use crate::listing::Listing;
 use crate::output::{format_properties, format_table, run_with_spinner};
+
+const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS", "EXPIRES", "MATCH"];
 
 /// The criteria that rules and allowlist entries share.
 #[derive(Debug, Default, clap::Args)]
@@ -46,7 +49,7 @@ pub(super) struct RuleFilter {
 }
 
 impl RuleFilter {
-    pub(super) fn fetch_rules(&self, session: &Session) -> Result<Value> {
+    pub(super) fn fetch_rules(&self, session: &Session) -> Result<Listing> {
         let query = Query::default()
             .with_optional(
                 "action",
@@ -58,40 +61,38 @@ impl RuleFilter {
             .with_optional("search", self.search.search.as_ref());
         let limit = self.search.limit.map_or(usize::MAX, NonZeroUsize::get);
         run_with_spinner("Reading rules", || {
-            session
-                .client
-                .get_pages("/v1/rules", &query, "rules", limit)
+            Listing::fetch(&session.client, "/v1/rules", &query, "rules", limit)
         })
     }
 }
 
 pub(super) fn list_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
-    session
-        .output
-        .print_result(&filter.fetch_rules(session)?, |page| {
-            match get_items(&page["rules"]) {
-                [] => "No rules.".to_owned(),
-                rules if page["next_cursor"].is_null() => format_rule_table(rules),
-                rules => format_rule_table(rules) + "\nMore rules follow: raise --limit.",
-            }
-        })
+    let listing = filter.fetch_rules(session)?;
+    session.output.try_print_result(&listing, |listing| {
+        if listing.is_empty() {
+            return Ok("No rules.".to_owned());
+        }
+        let rows = listing.map_items(|rule| Ok(build_rule_row(&rule)))?;
+        Ok(format_table(RULE_COLUMNS, rows)
+            + listing
+                .get_next_cursor()
+                .map_or("", |_| "\nMore rules follow: raise --limit."))
+    })
 }
 
 pub(super) fn format_rule_table(rules: &[Value]) -> String {
-    let rows = rules.iter().map(|rule| {
-        [
-            format_text(&rule["id"]),
-            format_text(&rule["origin"]),
-            format_action_with_mode(rule),
-            format_quantity(&rule["counters"]["packets"]),
-            format_expiry(rule),
-            format_fields(&rule["match"]),
-        ]
-    });
-    format_table(
-        ["ID", "ORIGIN", "ACTION", "PACKETS", "EXPIRES", "MATCH"],
-        rows,
-    )
+    format_table(RULE_COLUMNS, rules.iter().map(build_rule_row))
+}
+
+fn build_rule_row(rule: &Value) -> [String; 6] {
+    [
+        format_text(&rule["id"]),
+        format_text(&rule["origin"]),
+        format_action_with_mode(rule),
+        format_quantity(&rule["counters"]["packets"]),
+        format_expiry(rule),
+        format_fields(&rule["match"]),
+    ]
 }
 
 fn format_action_with_mode(rule: &Value) -> String {

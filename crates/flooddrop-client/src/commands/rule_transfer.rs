@@ -16,7 +16,7 @@ use super::rule_list::RuleFilter;
 use crate::address_list::{AddressField, format_list_entry, parse_address_list};
 use crate::arguments::WriteOptions;
 use crate::client::{Query, Write};
-use crate::format::get_items;
+use crate::listing::Listing;
 use crate::rule_file::{build_specification, format_rule_file, parse_rule_file};
 
 #[derive(Debug, clap::Args)]
@@ -47,14 +47,20 @@ impl ImportCommand {
             .parse_specifications(&text, action)
             .with_context(context)?;
         if self.skip_existing {
-            let page =
-                session
-                    .client
-                    .get_pages("/v1/rules", &Query::default(), "rules", usize::MAX)?;
-            let permanent = get_items(&page["rules"])
-                .iter()
-                .filter(|rule| rule["expires_at_unix_ms"].is_null());
-            let existing: HashSet<_> = permanent.map(build_specification).collect::<Result<_>>()?;
+            let listing = Listing::fetch(
+                &session.client,
+                "/v1/rules",
+                &Query::default(),
+                "rules",
+                usize::MAX,
+            )?;
+            let permanent = listing.map_items(|rule| {
+                rule["expires_at_unix_ms"]
+                    .is_null()
+                    .then(|| build_specification(&rule))
+                    .transpose()
+            })?;
+            let existing: HashSet<_> = permanent.into_iter().flatten().collect();
             specifications.retain(|specification| !existing.contains(specification));
         }
         if specifications.is_empty() {
@@ -128,10 +134,10 @@ impl ExportCommand {
     pub(super) fn execute(mut self, session: &Session) -> Result<()> {
         // A local rule has a global twin, and importing both would duplicate it.
         self.filter.scope.get_or_insert_with(|| "global".to_owned());
-        let page = self.filter.fetch_rules(session)?;
+        let listing = self.filter.fetch_rules(session)?;
         let text = match self.format {
-            ExportFormat::Json => format_rule_file(get_items(&page["rules"])),
-            ExportFormat::List => format_address_list(get_items(&page["rules"])),
+            ExportFormat::Json => format_rule_file(&listing),
+            ExportFormat::List => format_address_list(&listing),
         }?;
         match self.file.filter(|path| path != Path::new("-")) {
             Some(path) => std::fs::write(&path, text).with_context(|| path.display().to_string()),
@@ -140,15 +146,14 @@ impl ExportCommand {
     }
 }
 
-fn format_address_list(rules: &[Value]) -> Result<String> {
-    ensure!(
-        rules
-            .iter()
-            .all(|rule| rule["action"] == rules[0]["action"]),
-        "a list does not record actions, and these rules have several; select one with --action"
-    );
-    rules
-        .iter()
-        .map(|rule| Ok(format_list_entry(&Match::deserialize(&rule["match"])?) + "\n"))
-        .collect()
+fn format_address_list(rules: &Listing) -> Result<String> {
+    let mut first_action = None;
+    let lines = rules.map_items(|rule| {
+        ensure!(
+            *first_action.get_or_insert_with(|| rule["action"].clone()) == rule["action"],
+            "a list does not record actions, and these rules have several; select one with --action"
+        );
+        Ok(format_list_entry(&Match::deserialize(&rule["match"])?) + "\n")
+    })?;
+    Ok(lines.concat())
 }
