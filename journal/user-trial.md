@@ -1,0 +1,56 @@
+# The first trial as an operator
+
+The commands had tests, but nobody had followed the manual from start to end. This trial used README.md and docs/ on real
+processes: 2 sites of 3 agents, fed synthetic sFlow with 600k pps of web traffic and then a 3M pps NTP reflection at one site.
+The 8-core machine had a load average of 35 to 130, so compare CPU time and memory, not wall time.
+
+## Fixed
+
+| finding | change | rejected option |
+| --- | --- | --- |
+| The manual's rollout enforces at one site first. After that, its remedy for "stop all dropping", `policy set mode=observe`, succeeded while that site kept dropping 2.99M pps | The command also removes `mode=enforce` from every site and prefix; now 0 pps. `mode=enforce` keeps the `observe` exceptions | A warning: the site would still drop. A different precedence: it would break the rollout |
+| An attack was `mitigated` in observe mode and under an override, with all of it passing | The node reports `unmitigated`, which the `unmitigated_attacks` metric counts | A new status: every client and the dashboard would need it |
+| `policy set --file` with an empty `policy.toml` removed every protected prefix, since each key has a default | A file without `protected_prefixes` is refused | |
+| After `init --mode observe`, a second `init` wrote `enforce` into the replicas' files. A fleet that had not started yet would have enforced | `authority.json` keeps the last `--mode` | |
+| `explain dst_addr=VICTIM protocol=udp src_port=123` said "no rule matches" during that very flood, because the rule also fixes length, TTL and payload | It lists the rules that agree with the given fields | Treating an omitted field as a wildcard: the verdict would differ from `/v1/classify` |
+| `history` and `watch` printed the whole policy for each change | They print the keys that differ from the previous listed policy | |
+| A failed `rule withdraw` without the log did not mention overrides; `override clear` did not name its default scope; `rule show` printed a reason as the author; `init` asked for the new `ca.pem` one rotation step too late | Messages changed | |
+
+## Speed
+
+The agent served 10,000 rules in 55 ms, but the client held every rule as a JSON tree of 4 KB. It now keeps the text and parses one
+rule at a time. With 100,000 rules, three alternating runs; before is a release build, after an optimized test build:
+
+| command | CPU s before | after | peak MB before | after |
+| --- | --- | --- | --- | --- |
+| `rule list` | 1.8-2.5 | 1.4-1.9 | 628 | 261 |
+| `rule list --json` | 1.1-1.6 | 0.3-0.4 | 454 | 84 |
+| `rule export` | 1.0-1.6 | 0.6-1.0 | 439 | 68 |
+| `rule import --skip-existing` | 1.8-2.8 | 1.4-2.6 | 574 | 223 |
+
+The table and `--skip-existing` gained memory, but no time beyond the noise.
+
+A repeated `init` of 18,000 hosts took 100 s, against 18 s for the first, with 85% of its CPU time in the kernel: it replaced 72,000
+unchanged files. It now skips them, and takes 4.7 s (one run before, two after). A rotation step took 131 and 156 s before that
+change, and was not timed again.
+
+## Not fixed
+
+- A change of mode or override during an attack changes its listed status, but sends no webhook and adds no `attack_updated` entry.
+- After a withdrawal, the attack is listed as `ended, mitigated` while the suppressed flood continues.
+- An agent that is killed during a flood lists it under a new attack ID.
+- In observe mode `rule list` shows the action `drop`; `status` and `explain` show the mode.
+- Attacks and site overrides show a site's number, not its name. A new host gives "3 of 2 current" until `directory.json` is updated.
+- The evidence capture had 4 packets.
+- `analyze` with a baseline gave several rules that add 0.00% coverage on three of the eight flood captures (detector as of this trial).
+
+## Worked as documented
+
+- `demo`, `run`, `fleet up`; each other remedy for a false positive; overrides with all replicas down (a write fails after 9.0 s); history after `kill -9`.
+- tshark decodes the evidence capture. `analyze` reads all 32 captures, and finds no rule in the 8 benign ones.
+- A fleet from `init`, started by hand in a network namespace, over HTTP and HTTPS: adding a host, revoking one, and the three
+  rotation steps with a write after every restart. The old token and authority are then refused.
+- `systemd-analyze security` rates both units 1.6. `verify` reports only that the binary was not installed. `install` was read, not run.
+- About 80 HTTP requests from an independent client, with the statuses 400, 401, 404, 405, 409, 410, 412 and 413.
+- 123 variants of an address list, inventory, policy and scenario (line endings, byte order marks, typing errors). Only the empty
+  policy file was a silent misread. The scenario variants were parsed, not run.
