@@ -20,3 +20,17 @@ rules in 30 s. The changes below were made in batches, so the effect of each alo
 A wrong guess: we first kept the source condition for many headers from one /28, to catch single-host
 floods. The anomaly score selects exactly a crowd's busiest client, so that dropped 4.5% of a flash
 crowd. A single host whose packets are otherwise ordinary now gets an alert only.
+
+## Second pass
+
+At 90ec7a5, on seeds that had not been run before, in virtual time: 984 of 1,000 floods met every target
+and 5 missed the 3 s deadline (seeds from 2000); 8 of 128 two-minute surge cases created a rule; 59 of 64
+capture cases passed. We traced these:
+
+| seeds | cause | change |
+| --- | --- | --- |
+| floods 2035, 2623 | At start-up, one address's SYN flood made the handshake ratio of its whole prefix abnormal, and the hull of SYNs and RSTs held every ACK. 30% of all traffic was dropped. | Leave busy addresses out of their prefix's ratio. Mine each handshake flag combination separately. |
+| flood 2564, and probably 2307 | Large PA packets from 15 sources passed as a bulk transfer, and got no drop rule. | A transfer fills the MTU, and its payload differs between sources. |
+| surges 53, 113 | The anomalous headers of a transfer were too few for its sources to repeat. | Repeated source ports count too. |
+| capture 36 | A benign capture's large DNS replies, from very few servers, counted as reflection at start-up. | Require 8 sources. |
+| our own flash crowd test | Narrow ranges of a crowd got rules while a flood ran at its address. | A candidate that is no flood by itself must match 8 times its share of the other excess. |
