@@ -61,7 +61,7 @@ struct Thinner {
 }
 
 impl Thinner {
-    /// With 256 hashes, rare samples are at most a third of a tier.
+    /// With 256 hashes, rare samples are at most about a third of a tier.
     const RARE_INTERVAL: u32 = 512;
 
     fn admit_entry(&mut self, entry: &mut HistoryEntry, thinning: u32, rng: &mut SmallRng) -> bool {
@@ -74,7 +74,10 @@ impl Thinner {
         } else {
             return false;
         }
-        *rare_from_count = self.admitted_count.wrapping_add(Self::RARE_INTERVAL);
+        // At a fixed interval all servers would keep a service at once, which looks like an episode.
+        *rare_from_count = self
+            .admitted_count
+            .wrapping_add(rng.random_range(1..2 * Self::RARE_INTERVAL));
         true
     }
 }

@@ -56,7 +56,8 @@ impl Collateral {
             && discount(self.destination_ppm) <= get_share(DESTINATION_LIMIT_PPM)
             && self.destination_ppm <= DESTINATION_LIMIT_PPM
             && (self.sample_count <= 1
-                || self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
+                // The thinned samples of a rare service usually understate its rate.
+|| self.sample_count <= 2 && self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
                 || self.reference_count >= MIN_REFERENCE_RATIO * self.sample_count)
     }
 
