@@ -14,14 +14,15 @@ pub(crate) struct Statistics {
 }
 
 impl Statistics {
-    /// `times_ms` must not be empty.
+    /// Every statistic of an empty `times_ms` is infinity.
     pub(crate) fn from_times(times_ms: impl IntoIterator<Item = Option<f64>>) -> Self {
         let mut sorted: Vec<_> = times_ms
             .into_iter()
             .map(|time_ms| time_ms.unwrap_or(f64::INFINITY))
             .collect();
         sorted.sort_by(f64::total_cmp);
-        let count = sorted.len();
+        let count = sorted.len().max(1);
+        sorted.resize(count, f64::INFINITY);
         Self {
             min: sorted[0],
             median: sorted[(count - 1) / 2].midpoint(sorted[count / 2]),

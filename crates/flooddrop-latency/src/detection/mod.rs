@@ -199,8 +199,14 @@ fn draw_checked_headers(flow: &Flow) -> impl Iterator<Item = PacketHeader> {
 }
 
 fn report_case(threshold_multiple: f64, times_ms: &[[Option<f64>; 2]]) -> Value {
-    let [own, peer] =
-        [0, 1].map(|index| Statistics::from_times(times_ms.iter().map(|pair| pair[index])));
+    let own = Statistics::from_times(times_ms.iter().map(|&[drop_ms, _]| drop_ms));
+    // Version 1.2.4 never bans a flood of later fragments. Such misses do not count against it.
+    let peer = Statistics::from_times(
+        times_ms
+            .iter()
+            .map(|&[_, ban_ms]| ban_ms)
+            .filter(Option::is_some),
+    );
     println!(
         "{threshold_multiple}x, median (range): flooddrop drops in {own} ms, fastnetmon detects in {peer} ms"
     );
