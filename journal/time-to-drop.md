@@ -29,7 +29,7 @@ The benchmark splits each flood by the slowest server's round log. Means of 100 
 | Forward and commit (fleet median - site median - fan-out) | 294 | 287 | 300, or 200 from the leader's site |
 | Fan-out (median, measured at 5x) | 103 | 103 | 100 |
 
-The WAN stages are at their floor. The site stages take about 3.5 times theirs at 5x.
+The WAN stages are at their floor. The site stages take nearly 4 times theirs at 5x.
 
 The wait was the largest stage, and halving the round interval gave the gain above. It cannot be halved again: at two datagrams per round, 25 ms is 80/s per server against a
 limit of 60. What remains, largest first, and not done:

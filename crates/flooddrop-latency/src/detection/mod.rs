@@ -201,12 +201,7 @@ fn draw_checked_headers(flow: &Flow) -> impl Iterator<Item = PacketHeader> {
 fn report_case(threshold_multiple: f64, times_ms: &[[Option<f64>; 2]]) -> Value {
     let own = Statistics::from_times(times_ms.iter().map(|&[drop_ms, _]| drop_ms));
     // Version 1.2.4 never bans a flood of later fragments. Such misses do not count against it.
-    let peer = Statistics::from_times(
-        times_ms
-            .iter()
-            .map(|&[_, ban_ms]| ban_ms)
-            .filter(Option::is_some),
-    );
+    let peer = Statistics::from_times(times_ms.iter().filter_map(|&[_, ban_ms]| ban_ms).map(Some));
     println!(
         "{threshold_multiple}x, median (range): flooddrop drops in {own} ms, fastnetmon detects in {peer} ms"
     );
