@@ -34,4 +34,5 @@ capture cases passed. We traced these:
 | surges 53, 113 | The anomalous headers of a transfer were too few for its sources to repeat. | Repeated source ports count too. |
 | capture 36 | A benign capture's large DNS replies, from very few servers, counted as reflection at start-up. | Require 8 sources. |
 | our own flash crowd test | Narrow ranges of a crowd got rules while a flood ran at its address. | A candidate that is no flood by itself must match 8 times its share of the other excess. |
-| surge 20 | Probably our own fix above: the samples kept for a rare service have low weights, so its rate seemed negligible, and every server kept them at the same moments. | Judge small flows by sample count. Randomize the interval. |
+| surge 20, first guess | The samples kept for a rare service have low weights, and every server kept them at the same moments. | Judge small flows by sample count, and randomize the interval. The case still failed. |
+| surges 20, 24 | A slice of a surge looked like a small part of a large flow, because the samples around it included the surge itself. | Count only the established samples around a candidate. |

@@ -197,11 +197,7 @@ impl CountedCandidate<'_> {
         Collateral {
             baseline_sample_count: total.sample_count.into(),
             sample_count: matched.sample_count.into(),
-            reference_count: scale_count(
-                baseline.reference_count.into(),
-                total.sample_count.into(),
-                totals.count_oldest(SEGMENT_COUNT),
-            ),
+            reference_count: baseline.reference.count_segments(segments),
             site_ppm: scale_count(matched.packets, PPM, total.packets).min(PPM),
             destination_ppm: scale_count(
                 matched.packets,

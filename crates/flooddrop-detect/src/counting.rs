@@ -125,7 +125,7 @@ fn count_reference_sample(
         } else {
             &mut counts.elsewhere
         };
-        baseline.reference_count += 1;
+        baseline.reference.add_sample(segment, 0);
         return;
     };
     baseline.matched.add_sample(segment, entry.weight);

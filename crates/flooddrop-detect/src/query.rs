@@ -161,13 +161,17 @@ pub(crate) struct CandidateTally {
 pub(crate) struct BaselineTally {
     pub(crate) matched: SegmentCounts,
     /// Samples that only the candidate's reference matches.
-    pub(crate) reference_count: u32,
+    pub(crate) reference: SegmentCounts,
 }
 
 impl BaselineTally {
     fn merge(&mut self, other: &Self) {
         self.matched.merge(&other.matched);
-        self.reference_count = self.reference_count.saturating_add(other.reference_count);
+        self.reference.merge(&other.reference);
+    }
+
+    fn is_valid(&self) -> bool {
+        self.matched.is_valid() && self.reference.is_valid()
     }
 }
 
@@ -237,8 +241,8 @@ impl Tally {
 
     pub(crate) fn is_valid(&self) -> bool {
         let is_candidate_valid = |tally: &CandidateTally| {
-            tally.at_destination.matched.is_valid()
-                && tally.elsewhere.matched.is_valid()
+            tally.at_destination.is_valid()
+                && tally.elsewhere.is_valid()
                 && tally.counterexamples.len() <= get_counterexample_limit(self.candidates.len())
                 && tally
                     .counterexamples

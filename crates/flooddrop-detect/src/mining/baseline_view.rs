@@ -144,12 +144,14 @@ impl<'a> BaselineView<'a> {
         samples.iter().filter(is_established).copied().collect()
     }
 
-    /// Returns the number of the miner's own samples whose header satisfies `predicate`.
+    /// Returns the number of the miner's own established samples whose header satisfies `predicate`.
     pub(super) fn count_local(&self, predicate: impl Fn(&PacketHeader) -> bool) -> f64 {
-        self.samples
+        let local = self
+            .samples
             .iter()
-            .filter(|sample| sample.remote_weight.is_none() && predicate(sample.header))
-            .count() as f64
+            .filter(|sample| sample.remote_weight.is_none() && predicate(sample.header));
+        self.select_established(&local.copied().collect::<Vec<_>>())
+            .len() as f64
     }
 
     /// Returns whether the site would certainly reject `region`, given the `established` samples in

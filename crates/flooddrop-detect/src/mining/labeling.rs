@@ -123,7 +123,9 @@ impl<'a> Tree<'a, '_> {
         })
         .into_iter()
         .partition(|sample| hull.contains_shape(sample.header));
-        let neighbor_count = outside
+        let neighbor_count = self
+            .baseline
+            .select_established(&outside)
             .iter()
             .filter(|sample| sample.remote_weight.is_none())
             .count();
