@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flooddrop_core::frame::LinkType;
 use flooddrop_core::{PacketHeader, Sample, Verdict};
 use flooddrop_filter::{Worker, WorkerConfig};
 use parking_lot::Mutex;
@@ -89,6 +90,30 @@ impl AgentWorker {
     pub fn classify(&mut self, headers: &[PacketHeader], verdicts: &mut [Verdict]) {
         let retained_count = self.samples.len();
         self.worker.classify(headers, verdicts, &mut self.samples);
+        self.submit_samples(retained_count);
+    }
+
+    /// Parses raw `frames` and classifies them as [`AgentWorker::classify`] does. A frame may be cut
+    /// off after 4 bytes of payload.
+    /// One that holds no IP packet, such as ARP, passes and is not counted.
+    ///
+    /// # Panics
+    ///
+    /// If `frames` and `verdicts` differ in length.
+    pub fn classify_frames(
+        &mut self,
+        link_type: LinkType,
+        frames: &[impl AsRef<[u8]>],
+        verdicts: &mut [Verdict],
+    ) {
+        let retained_count = self.samples.len();
+        self.worker
+            .classify_frames(link_type, frames, verdicts, &mut self.samples);
+        self.submit_samples(retained_count);
+    }
+
+    /// Offers the samples to the node. The first `retained_count` of them were counted earlier.
+    fn submit_samples(&mut self, retained_count: usize) {
         if self.samples.is_empty() {
             return;
         }
