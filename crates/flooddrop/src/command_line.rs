@@ -90,6 +90,10 @@ impl CommandLine {
     }
 
     pub(crate) fn execute(self) -> Result<ExitCode> {
+        if let Command::Agent { .. } | Command::Replica { .. } | Command::Testbed(_) = self.command
+        {
+            crate::allocator::set_mmap_threshold();
+        }
         match self.command {
             Command::Client(command) => command.execute(&self.connection, self.output)?,
             Command::Analyze(command) => command.execute(self.output)?,

@@ -1,5 +1,6 @@
 //! The `flooddrop` command.
 
+mod allocator;
 mod analyze;
 mod command_line;
 mod init;
