@@ -67,5 +67,4 @@ With the current filter, one run each on a busy 8-core machine, range over 6 age
 | glibc's default | 91-101 MB | 91-101 MB | 5.9-7.6% |
 | `MALLOC_MMAP_THRESHOLD_=262144` | 84-85 MB | 80-81 MB | 6.5-8.6% |
 
-So 10 to 20 MB is large buffers that were freed, but that glibc keeps once it has raised its mapping threshold. The setting is not built in: `mallopt` is an unsafe call that would also
-change the allocator of an embedding packet processor, and these runs do not rule out a cost in CPU.
+So 10 to 20 MB is large buffers that were freed, but that glibc keeps once it has raised its mapping threshold. The executable now fixes the threshold; see the [code review](code-review.md#memory).

@@ -1,0 +1,70 @@
+# Code review
+
+A reading of the agent, the replica, `net`, most of `core`, and the capture and sFlow code of `traffic`, by a reviewer who had not written them.
+The other crates were only searched for the patterns in the last section. Each defect was found by reading, except the memory peak. The new tests
+were written with their fixes, and were not run against the earlier code.
+
+## Assumptions checked
+
+| code | checked against | result |
+| --- | --- | --- |
+| sFlow decoder | The version 5 XDR definitions | The layouts of the datagram, the compact flow sample and the three flow records agree, as do the header protocol numbers. `sampled_ipv6.length` is that of the whole IP packet, as assumed |
+| pcap and pcapng | pcap-file 3.0.0's source, and the pcapng draft on strings | Byte order, timestamp resolution and offset, the reset of interfaces at each section, and simple packets are handled. One defect, below |
+| Raft storage | openraft 0.10.2's `RaftLogStorage` and `RaftLogReader` contracts | Votes and entries are written in one order, a vote is durable on return, and entries are readable on return. The commit index is not saved, so a replica serves agents only after it has caught up |
+| Known openraft pitfalls | Its source | Pre-vote, leader restore, a leader without a quorum, an empty response stream, durability at start-up and a slow snapshot build were all handled. The conflicting tail was handled in part |
+
+## Defects fixed
+
+| defect | fix | test |
+| --- | --- | --- |
+| The agent's high-water mark had no boot ID, unlike the replica's. With `runtime_directory` on a disk, a power loss could leave an old mark and an old rules file, and a withdrawn rule was then enforced again | The mark stores the boot ID | `mark_of_an_earlier_boot_is_ignored` |
+| 512 idle sockets, which need no token, blocked the API and the probes for 2 minutes at a time | At the limit, the connection that has been idle longest is closed | `new_connection_at_the_limit_evicts_an_idle_one_and_not_a_busy_one` |
+| A webhook body that the receiver refused was retried for 15 minutes, while later notifications waited and expired | 400, 413 and 422 are final | `refused_body_is_not_sent_again` |
+| A snapshot discarded a conflicting log tail only if that had an older term. openraft queues a truncation first, so this is a second guard | The entry at the snapshot's index is compared too | `snapshot_discards_a_conflicting_tail_of_a_later_term` |
+| One host name that is not UTF-8 made a whole pcapng file unreadable. The format forbids readers to assume valid strings | Unused blocks are skipped without decoding | `invalid_string_in_an_unused_pcapng_block_is_ignored` |
+| A malformed raw header discarded an sFlow sample that also had decoded fields | The decoded fields are used | `sflow_uses_decoded_fields_if_the_raw_header_is_malformed` |
+| A replica queued Raft replies without a bound for a peer that did not read | 4,096 replies, then the connection is not read | none |
+| An accepted Raft connection whose peer closed it during a partition was never released | TCP keepalive, with the kernel's timers | none |
+| A failed flush of one history category skipped the others | All are flushed | none |
+
+## Memory
+
+With 100,000 rules and churn the agent peaked above its target of 96 MB. A trace of every allocation over 400 kB put the large buffers in the import:
+a copy of the batch (4.2 MB), the decoded changes (8.4 MB) beside the applied ones (8.8 MB), and four vectors that grew by doubling to between 6 and 8 MB.
+The batch is now borrowed and applied in one vector, and the event list and event buffer are allocated once. The replica no longer copies a snapshot to frame it.
+
+I expected that to be enough, and it was not. Once glibc has freed one large buffer it serves all smaller ones from its heaps, and keeps them.
+`benchmarks/run agent cost`, range over 6 agents, one run per row, on a shared 8-core machine:
+
+| version | changes/s achieved | peak resident memory | CPU |
+| --- | --- | --- | --- |
+| Before, with the trace | 2,993 | 96-109 MB | 4.7-5.6% |
+| Fewer large buffers | 659 | 85-103 MB | 1.9-2.3% |
+| The same, again | 599 | 77-96 MB | 1.9-2.2% |
+| The same with `MALLOC_MMAP_THRESHOLD_=1048576`, at the same time as the row above | 680 | 72-83 MB | 2.0-2.2% |
+
+The machine was overloaded for the last three rows, so they fell short of 3,000 changes/s and are comparable only with each other.
+
+Agents and replicas now always run with that threshold: the `flooddrop` executable sets the variable and executes itself again. Setting it in the systemd unit would miss
+every other way to start a node, and `mallopt` would be the only unsafe call outside the filter. Other allocators were not tried. A packet processor that embeds the agent
+keeps its own allocator settings. The effect on the replica's slow growth was not measured.
+
+## Clean-ups
+
+- Written once now: signal handling in the agent and the replica, bearer token parsing, the boot ID, the system clock, and milliseconds from a `Duration`.
+- Removed, as nothing called them: `Node::set_site_keys`, and `set_replicas` in the node and the log client.
+- A mark *validates* a disk. The earlier term was a metaphor.
+
+## Left
+
+- pcap-file still refuses a string that is not UTF-8 in a section, interface or packet option, and a resolution finer than 1 ns. The error names the offset.
+- An sFlow sample's weight ignores the exporter's `drops` counter, so an overloaded exporter's rates are underestimated.
+- The agent syncs no file, so a power loss can lose an override that was set seconds earlier.
+- `LinkDriver` bounds unread events by count, not by bytes. Only authenticated peers can fill that queue.
+- An agent that is killed during a flood lists the attack under a new ID, and its history never ends the old one.
+- Still repeated: signal handling and the system clock in the testbed, `convert_to_millis` in the detector, and readers of `/proc/PID` in the testbed and three benchmarks.
+- The agent's and the replica's record formats and atomic file replacements stay separate, because only the replica's must be durable.
+
+## Searches of the whole workspace
+
+No Rust file exceeds 500 lines. `unsafe` occurs only in the filter's x86 SIMD module. Of 175 repeated runs of 6 or more lines, 168 match by shape alone.
