@@ -39,11 +39,11 @@ I expected that to be enough, and it was not. Once glibc has freed one large buf
 | version | changes/s achieved | peak resident memory | CPU |
 | --- | --- | --- | --- |
 | Before, with the trace | 2,993 | 96-109 MB | 4.7-5.6% |
-| Fewer large buffers | 659 | 85-103 MB | 1.9-2.3% |
-| The same, again | 599 | 77-96 MB | 1.9-2.2% |
-| The same with `MALLOC_MMAP_THRESHOLD_=1048576`, at the same time as the row above | 680 | 72-83 MB | 2.0-2.2% |
+| Fewer large buffers | 2,907 | 86-96 MB | 3.5-4.1% |
+| The same with `MALLOC_MMAP_THRESHOLD_=1048576`, at the same time as the row above | 2,887 | 82-85 MB | 3.7-4.6% |
 
-The machine was overloaded for the last three rows, so they fell short of 3,000 changes/s and are comparable only with each other.
+The threshold costs about 0.3% of a core. The first row is an earlier build under another machine load, so its CPU is not comparable. Three runs on an
+overloaded machine reached only 600 to 680 changes/s: two without the threshold peaked at 85-103 and 77-96 MB, and one with it at 72-83 MB.
 
 Agents and replicas now always run with that threshold: the `flooddrop` executable sets the variable and executes itself again. Setting it in the systemd unit would miss
 every other way to start a node, and `mallopt` would be the only unsafe call outside the filter. Other allocators were not tried. A packet processor that embeds the agent
