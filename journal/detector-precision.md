@@ -36,3 +36,25 @@ capture cases passed. We traced these:
 | our own flash crowd test | Narrow ranges of a crowd got rules while a flood ran at its address. | A candidate that is no flood by itself must match 8 times its share of the other excess. |
 | surge 20, first guess | The samples kept for a rare service have low weights, and every server kept them at the same moments. | Judge small flows by sample count, and randomize the interval. The case still failed. |
 | surges 20, 24 | A slice of a surge looked like a small part of a large flow, because the samples around it included the surge itself. | Count only the established samples around a candidate. |
+
+## Fresh seeds
+
+At 34df432, on seeds from 1,000,000, run once: 987 of 1,000 floods met every target, against a goal of
+990, and 4 missed the 3 s deadline, against a goal of none. These misses were not traced, so each cause
+below is an inference from the case's family and figures.
+
+| seeds, less 1,000,000 | miss | probable cause |
+| --- | --- | --- |
+| 823 | A copy of a bulk transfer with another window, at 9.3x: no rule | The bulk transfer exemption, which ignores the window on purpose |
+| 369, 729, 971 | Coverage stopped at 91.0%, 97.3% and 98.6% | A remainder that is too small for its share of the collateral limit, or for significance |
+| 103, 145, 733, 754, 922 | During a surge at the victim, 0.25% to 0.70% of all traffic was dropped | Parts of the surge still pass on the real flood's excess |
+| 153, 280, 612, 698 | 256 to 538 ms at over 5x | Several refinements were needed |
+
+The 24 site-hour surge run was not completed. A run of 32 ten-minute cases (5.3 site-hours) hit its
+100 s timeout, and by then two flash crowds had created rules: seeds 1,000,004 (99.8% of a voice
+service dropped) and 1,000,028 (22%). Tuning seed 24 fails on the same kind of service, which has a range
+of ports on both sides. We suspect labeling's tolerance of 12 baseline samples for headers with random
+ports, followed by the exclusion of single ports around the few samples that remain.
+
+On real processes, one of 100 vectors that started ten at a time (UDP with random ports, at 2x) never
+reached 99%, at 15f64d2. It was not traced either.
