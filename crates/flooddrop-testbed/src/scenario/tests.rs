@@ -161,3 +161,27 @@ fn mutated_files_parse_or_name_the_file() {
         }
     }
 }
+
+#[test]
+fn the_manuals_example_and_the_shipped_scenarios_are_valid() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let manual = std::fs::read_to_string(root.join("docs/scenarios.md")).unwrap();
+    let example = manual
+        .split("```")
+        .find_map(|block| block.strip_prefix("toml"));
+    Scenario::parse_text(example.unwrap()).unwrap();
+
+    let mut file_count = 0;
+    for entry in walkdir::WalkDir::new(root.join("scenarios")) {
+        let path = entry.unwrap().into_path();
+        let needs_captures = path.parent().unwrap().ends_with("captures");
+        if path.extension() == Some("toml".as_ref()) && !needs_captures {
+            Scenario::parse(
+                &ScenarioSource::read_file(&path, ScenarioOverrides::default()).unwrap(),
+            )
+            .unwrap();
+            file_count += 1;
+        }
+    }
+    assert!(file_count > 0);
+}
