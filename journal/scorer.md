@@ -23,7 +23,7 @@ revision. For that it needs one server that saw every revision, so rules are pre
 
 Each header counts the allow and drop rules that match it. A change touches only the headers of the changed rule, and
 each distinct match is evaluated once for the fleet, on the headers in its destination range. A renewal, a global twin of a local
-rule and a churn rule cost nothing. Scoring 1,000 servers takes about 2 s on 32 cores. The worst case seen, a collapsed run with 12,705
+rule and a churn rule cost nothing. Stopping and scoring 1,000 servers takes about 3 s on 32 cores. The worst case seen, a collapsed run with 12,705
 distinct matches, took about 20 s.
 
 The cross-check compares two binomial proportions: the filter's real drops, and the scorer's estimate from 20,000 headers. The usual
@@ -37,7 +37,8 @@ variance everywhere; at 7 deviations it catches a filter that is 0.5% wrong on 1
 - **No grace after a partition heals.** With `rule_ttl_s = 3`, the global rule of a cut-off site expires, as it should. At the instant of
   healing, the other sites could reach an attacked site without dropping its flood, and the fleet figure became 15 s. No system can
   meet that, so the rule now has the 5 s of P3 to return.
-- **Trusting times from a busy machine.** At a load average of 300, 6 of 12 small fault scenarios broke a deadline. The report now records
+- **Trusting times from a busy machine.** At a load average of 300, 6 of 12 small fault scenarios broke a deadline. On a 32-core VM,
+  with a later build and the two corrections above, all passed. The report now records
   the load of all cores and warns when they are saturated. The verdict is not softened.
 
 ## The launcher
