@@ -82,7 +82,7 @@ They stay, because they raise the slowest cases, which an attacker chooses. They
 | 10,000 | 91 | 56 | 146 | 94 | 122 to 262 |
 | 100,000 | 187 | 96 | 450 | 210 | 475 to 1,294 |
 
-That is 6 to 58 times the roofline, and 8 of the 16 cells miss their target. On the busy AVX-512 VM the ratios at 100 and 1,000 rules were 0.62x to 1.97x.
+That is 6 to 58 times the roofline, and 8 of the 16 cells miss their target. On the busy AVX-512 VM the ratios at 100 and 1,000 rules were 0.59x to 1.97x, and uniform at 100,000 rules was 1.48x.
 
 - Small rule sets are bound by instructions: when last counted, 13 per root table, 40 per inner table, 43 per leaf, 62 per candidate and 56 to count a match. The vectors span one packet's fields, so each packet pays for
   its own addressing. The next design to try spans packets instead: root tables as bitmaps in registers, over transposed headers.

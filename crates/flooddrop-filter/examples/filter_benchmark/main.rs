@@ -50,11 +50,12 @@ struct Options {
     /// The numbers of rules.
     #[arg(long, value_delimiter = ',', default_value = "100,1000,10000,100000", value_parser = build_count_parser(1, 1_000_000))]
     rule_counts: Vec<usize>,
-    /// The length of each trace. The default, 100 MB, exceeds the processor's caches.
+    /// The length of each trace in the peer suite; the default, 100 MB, exceeds the caches. The
+    /// interfaces, shapes and churn suites use a quarter of it.
     #[arg(long, default_value_t = 1 << 21, value_parser = build_count_parser(256, 1 << 26))]
     header_count: usize,
     /// The number of timed runs of each case.
-    #[arg(long, default_value_t = 5, value_parser = build_count_parser(1, 1000))]
+    #[arg(long, default_value_t = 3, value_parser = build_count_parser(1, 1000))]
     repeat_count: usize,
     /// The seed of the rules and traces.
     #[arg(long, default_value_t = 1)]
@@ -62,6 +63,10 @@ struct Options {
 }
 
 impl Options {
+    fn get_short_header_count(&self) -> usize {
+        self.header_count / 4
+    }
+
     fn get_max_rule_count(&self) -> usize {
         self.rule_counts.iter().copied().fold(1, usize::max)
     }

@@ -84,7 +84,7 @@ pub(crate) fn measure_churn(options: &Options, report: &mut Report) {
                 RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
             let filter = rule_set.build_filter();
             let losses = (0..options.repeat_count).map(|_| {
-                let headers = rule_set.generate_trace(*trace, options.header_count);
+                let headers = rule_set.generate_trace(*trace, options.get_short_header_count());
                 let changes = rule_set.generate_changes(CHANGES_PER_RUN);
                 let static_rate = run_workers(&filter, &headers, 1);
                 let churn_rate = thread::scope(|scope| {
@@ -120,7 +120,7 @@ pub(crate) fn measure_scaling(options: &Options, report: &mut Report) {
     let mut rule_set = RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
     let (filter, mut headers) = (rule_set.build_filter(), Vec::new());
     for trace in Trace::value_variants() {
-        headers = rule_set.generate_trace(*trace, 4 * options.header_count);
+        headers = rule_set.generate_trace(*trace, options.header_count);
         for worker_count in worker_counts.clone() {
             let rates =
                 (0..options.repeat_count).map(|_| run_workers(&filter, &headers, worker_count));

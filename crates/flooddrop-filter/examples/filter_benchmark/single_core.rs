@@ -54,11 +54,11 @@ pub(crate) fn measure_shape(options: &Options, shape: Shape, report: &mut Report
         let (name, headers) = match trace {
             Some(trace) => (
                 get_name(trace),
-                rule_set.generate_trace(*trace, options.header_count),
+                rule_set.generate_trace(*trace, options.get_short_header_count()),
             ),
             None => (
                 "searched".to_owned(),
-                rule_set.search_worst_trace(&filter, options.header_count / 8),
+                rule_set.search_worst_trace(&filter, options.get_short_header_count() / 8),
             ),
         };
         check_first_verdicts(&rule_set, &headers, &measure_pass(&mut worker, &headers).1)?;
@@ -94,7 +94,7 @@ pub(crate) fn measure_interfaces(
         .build_filter()
         .create_worker(WorkerConfig::default());
     for trace in Trace::value_variants() {
-        let headers = rule_set.generate_trace(*trace, options.header_count);
+        let headers = rule_set.generate_trace(*trace, options.get_short_header_count());
         let (_, expected) = measure_pass(&mut worker, &headers);
         check_first_verdicts(&rule_set, &headers, &expected)?;
         let mut measure_case = |name: &str, run_pass: &mut dyn FnMut() -> (f64, Vec<Verdict>)| {
