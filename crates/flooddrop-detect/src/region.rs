@@ -441,6 +441,17 @@ impl Region {
         neighborhood
     }
 
+    /// Returns whether the region is wide enough to hold samples of unrelated services by chance.
+    /// Samples within a narrow range of destination ports or payloads are of one service, such as voice.
+    pub(crate) fn is_unspecific(&self) -> bool {
+        get_width(self.get_range(RangeField::DstPort)) > 3 << 13 && self.has_wide_payload_range()
+    }
+
+    /// Returns whether the region admits over half of all payload prefixes.
+    pub(crate) fn has_wide_payload_range(&self) -> bool {
+        get_width(self.get_range(RangeField::Payload)) > 1 << 31
+    }
+
     /// Removes every condition but those on the destination, the protocol and single ports.
     pub(crate) fn build_service(&self) -> Self {
         let mut service = self

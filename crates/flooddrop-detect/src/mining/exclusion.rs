@@ -237,8 +237,10 @@ impl Part<'_> {
             Some(self.split_range(field, ValueRange::exact(value)).0)
         };
         let unacceptable = if is_acceptable { &[] } else { established };
-        let is_sparse =
-            unacceptable.len() <= 8 && unacceptable.iter().any(|sample| sample.segment < 8);
+        // Excluding the port of each sample of one service would leave the rest of that service.
+        let is_sparse = unacceptable.len() <= 8
+            && unacceptable.iter().any(|sample| sample.segment < 8)
+            && self.region.has_wide_payload_range();
         exclude_value(established, &SERVICE_FIELDS, false)
             .or_else(|| self.exclude_interval(established, 0))
             // New samples are mostly the flood's own, unless they are a cluster within it.

@@ -66,15 +66,13 @@ impl<'a> Tree<'a, '_> {
         }
         let established = self.baseline.select_established(&inside);
         // A flood with random ports overlaps one sample each of many small services.
-        let has_random_ports = hull.is_some_and(|hull| {
-            RangeField::PORTS
-                .iter()
-                .all(|field| get_width(hull.get_range(*field)) > 4096)
+        let is_unspecific = hull.is_some_and(|hull| {
+            hull.is_unspecific() && get_width(hull.get_range(RangeField::SrcPort)) > 4096
         }) && super::count_distinct(headers, |header| {
             header.dst_port.min(header.src_port)
         }) * 10
             > headers.len() * 9;
-        if established.len() <= if has_random_ports { 12 } else { 2 } {
+        if established.len() <= if is_unspecific { 12 } else { 2 } {
             return self.labels.unusual.extend(headers);
         }
         self.split_count += 1;
@@ -166,7 +164,7 @@ fn remove_other_services(
         .last()
         .zip(ports.first())
         .map_or(1, |(last, first)| (last - first) as usize + 1);
-    let min_count = 2 + 8 * ports.len() / spread;
+    let min_count = 3 + 8 * ports.len() / spread;
     let service_ports: Vec<_> = ports
         .chunk_by(PartialEq::eq)
         .filter(|run| run.len() >= min_count)
