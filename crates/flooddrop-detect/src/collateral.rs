@@ -24,6 +24,8 @@ const MIN_REFERENCE_RATIO: u64 = 12;
 /// A candidate that matches over 1 in this many of the samples in its reference, at other
 /// destinations, has the shape of an ordinary service.
 const MIN_REFERENCE_RATIO_ELSEWHERE: u64 = 2;
+/// Mining can fit a match between the baseline samples that holds about this share of a surge.
+const UNSAMPLED_SHARE_PPM: u64 = 1500;
 
 /// The established baseline samples that a candidate matches.
 #[derive(Clone, Copy, Debug, Default)]
@@ -166,7 +168,7 @@ impl CountedCandidate<'_> {
             .subtract_baseline(self.get_baseline_rate());
         scale_count(
             surge.packets,
-            own.destination_ppm.max(own.site_ppm + elsewhere.site_ppm),
+            own.destination_ppm.max(own.site_ppm + elsewhere.site_ppm) + UNSAMPLED_SHARE_PPM,
             PPM,
         )
     }
