@@ -210,21 +210,22 @@ fn lose_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     });
 }
 
-/// Two replicas miss writes, and then two of the other three lose their disks: one copy remains.
+/// Two replicas miss writes, two others lose them, and the fifth, with the only copy, is paused. A
+/// damaged replica that voted would let the first two elect a leader without those writes.
 fn damage_two_disks(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     record_log_outage(fleet, || {
         cut_nodes(fleet, &replicas[3..], "both", || {
             sleep_ms(1500);
-            let disk = draw_disk_fault(random);
-            restart_nodes(
-                fleet,
-                &replicas[..2],
-                Signal::KILL,
-                disk,
-                random.random(),
-                || (),
-            );
+            fleet.send_signal(replicas[2], Signal::STOP);
+            for (&node, disk) in replicas
+                .iter()
+                .zip([Disk::Restored, draw_disk_fault(random)])
+            {
+                restart_nodes(fleet, &[node], Signal::KILL, disk, random.random(), || ());
+            }
         });
+        sleep_ms(4000);
+        fleet.send_signal(replicas[2], Signal::CONT);
     });
 }
 
