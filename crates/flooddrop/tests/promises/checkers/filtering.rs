@@ -65,16 +65,16 @@ pub(crate) fn check_rule_limit(record: &Record, report: &mut Report) {
         .filter(|write| write.acknowledgement.is_none())
     {
         let is_refusal = write.status == 409 && matches!(write.operation, Operation::Drop { .. });
-        // An automatic rule may be merged into a wider one before its withdrawal arrives.
-        let is_merged = |id: &str| {
+        // An automatic rule may expire or be merged before its withdrawal arrives.
+        let has_end_event = |id: &str| {
             record.list_events().any(|(_, event)| {
-                event.kind == "merge"
+                event.kind != "withdraw"
                     && event.time_unix_ms <= write.time.end
                     && event.get_ended_rule().is_some_and(|rule| rule.id == id)
             })
         };
         let has_ended = write.status == 404
-            && matches!(&write.operation, Operation::Suppress { id } if is_merged(id));
+            && matches!(&write.operation, Operation::Suppress { id } if has_end_event(id));
         report.check_condition(is_refusal || has_ended, || {
             format!("unexpected status of {write:?}")
         });
