@@ -214,16 +214,24 @@ fn lose_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
 /// damaged replica that voted would let the first two elect a leader without those writes.
 fn damage_two_disks(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     record_log_outage(fleet, || {
-        cut_nodes(fleet, &replicas[3..], "both", || {
-            sleep_ms(1500);
-            fleet.send_signal(replicas[2], Signal::STOP);
-            for (&node, disk) in replicas
-                .iter()
-                .zip([Disk::Restored, draw_disk_fault(random)])
-            {
-                restart_nodes(fleet, &[node], Signal::KILL, disk, random.random(), || ());
-            }
-        });
+        // A cut would not do: it delivers the stalled entries when it ends.
+        restart_nodes(
+            fleet,
+            &replicas[3..],
+            Signal::KILL,
+            Disk::Intact,
+            random.random(),
+            || {
+                sleep_ms(1500);
+                fleet.send_signal(replicas[2], Signal::STOP);
+                for (&node, disk) in replicas
+                    .iter()
+                    .zip([Disk::Restored, draw_disk_fault(random)])
+                {
+                    restart_nodes(fleet, &[node], Signal::KILL, disk, random.random(), || ());
+                }
+            },
+        );
         sleep_ms(4000);
         fleet.send_signal(replicas[2], Signal::CONT);
     });
