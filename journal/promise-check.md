@@ -1,0 +1,128 @@
+# An independent check of the promises
+
+The simulator and the testbed share code and assumptions with the product. `crates/flooddrop/tests/promises/` was written
+from the design and the manual. It uses only the binary, `fleet.json`, HTTP, sFlow, signals, the nodes' directories and
+the conditions file. The only product code that it links is the sFlow encoder.
+
+```sh
+FLOODDROP_PROMISES_SEED=4 FLOODDROP_PROMISES_SECONDS=200 cargo test -p flooddrop --test promises -- --nocapture
+```
+
+## Workload
+
+Three sites of three agents, five replicas, a 40 ms round trip and `rule_limit = 24`. Three writers keep the log at its
+limit, and retry through random agents with the same `Idempotency-Key`. Every 100 ms or so, each agent is asked for its
+rules, the verdicts on about 65 packets, and its events. A phase lasts about 6 s and has all of these at once:
+
+| where | what |
+| --- | --- |
+| One site | A SYN or NTP flood of 2.4 Mpps as sFlow, with an allowlist edit. One of: a rolling restart; an agent killed, paused or cut off; a disk fault in the cut-off site; a cut-off agent restarted with an intact and then an old disk |
+| The next site | An agent is killed, and returns rebooted, wiped, corrupted or restored |
+| The third site | A flood whose local or global rule the operator withdraws |
+| The log | One of: the leader killed, paused or cut off; three followers killed; three to five rebooted; a rolling restart; two disks damaged while two other replicas are stale and the fifth is paused |
+
+Cuts are two-way or one-way. A seed selects the faults, but does not reproduce thread timing.
+
+## Promises
+
+| promise | checker |
+| --- | --- |
+| P1: no acknowledgement, and no enforcement, without a majority | `check_majority` |
+| P1: a saved write survives crashes, reboots and a minority's disks. No rule expires early. The agent that acknowledged has applied it | `check_durability` |
+| One revision orders all changes, and means the same everywhere | `check_agreement` |
+| A repeated write has the first outcome, through any agent | `check_idempotency` |
+| P2: versions apply in order, across restarts | `check_version_order` |
+| P2: an ended rule or its ID never returns, with any disk | `check_no_resurrection` |
+| Withdrawing an automatic rule ends its twins, and holds for `suppress_s` | `check_suppression` |
+| P3: events have no gaps, except by a snapshot | `check_no_gaps` |
+| P3: a cut-off server keeps its rules. An intact disk is enforced at once | `check_rules_kept` |
+| P3: a connected server reflects the log within 5 s | `check_convergence` |
+| P4: a flood is dropped within 3 s and stays dropped: with a third crashed, cut off, with a full log, in a rolling restart | `check_time_to_drop` |
+| P5: allowlisted traffic is never dropped, at start-up or after an edit during a flood | `check_allowlist` |
+| P5: the limit holds; a 409 saved nothing; edits and the allowlist work at the limit | `check_rule_limit` |
+| P5: no rule vanishes without an event | `check_no_silent_loss` |
+| P5: an automatic rule is published or visibly refused. Judged on one flood per run, without faults | `check_published_or_refused` |
+| The filter drops what the listing says, and passes the victim's normal traffic | `check_verdicts` |
+| A missing, wrong or read-only token, or an unknown key, changes nothing | `check_invalid_input` |
+| Nodes recover with no operator. None exits, also after random bytes on its peer and sFlow ports | `check_recovery`, and the harness |
+
+Promises that this check does **not** cover:
+
+| subject | promises |
+| --- | --- |
+| Disks | fsync and power loss: SIGKILL keeps the page cache, and a "reboot" only empties the runtime directory. Full disks. An unreadable or foreign `replica.log` |
+| Recovery | Three or more disks that lose data, `log_diverged` and adoption; `log backup`, `restore`, `recover` and `bootstrap`; replacing a replica |
+| Log | That rules do expire on time; clock jumps; compaction; merging at the limit; the 1% reserve and a site's quota; one rule for a flood at many sites; longer TTLs for pulses; slow subscribers; that a 409 comes only when the log is full |
+| Sites | Datagram loss; floods near the threshold, or hard to separate; IPv6; the limit of local rules; how soon a server with a damaged disk in a cut-off site gets a peer's allowlist, and how new that is |
+| Security | Forged or replayed datagrams, mutual TLS, the API's TLS, an agent's credential used as another role, revocation, key rotation, bounds on memory, false sampling rates |
+| API | Import, batch, dry run, paging, `If-Match`, overrides, observe mode, rate limits, history, attacks, metrics, and the 503 within 10 s: the clients give up on an attempt after 2 s |
+| Scale | More than 9 agents. A wrong verdict that lasts less than a polling interval |
+
+## Findings
+
+| what the record showed | cause | fix |
+| --- | --- | --- |
+| A write got 409, "nothing was saved", and was enforced 8.5 s later: a permanent drop rule whose ID no client knew. Two repeats also turned a 409 into a 201. First run | The log cached only successes by `Idempotency-Key`. A first attempt that timed out, evidently in the cut-off agent, arrived after the refused retry | Refusals are cached too |
+| Repeating the `DELETE` of a local rule got 400, "already used for a different request", 7 of 7 times | An agent turns the first attempt into a suppression. Once the rule has ended it cannot, so the fingerprints differed | Both forms have one fingerprint |
+
+Three faults were in the check. It took the withdrawal of an automatic rule for a creation, and reported that rule as lost.
+It missed one planted bug, below. And it rejected a 404 for the withdrawal of a rule whose 6 s had run out during a log
+outage, although the record had the `expire` event 54 ms before the reply. That 404 is now accepted only after such an
+event, or a `merge`. Nobody else has reviewed these corrections.
+
+## Planted bugs
+
+`planted_bugs.rs` plants a bug in a small correct record for every checker but `check_recovery`. Five were also planted
+in a temporary build of the product, and run with seed 1:
+
+| bug in the product | failed assertions |
+| --- | --- |
+| An agent trusts any disk | `check_no_resurrection` 3,543, `check_version_order` 63, and two other checkers |
+| A restarted agent enforces local rules without the allowlist | `check_allowlist` 211 |
+| An agent skips every 100th revision | `check_no_gaps` 36, `check_no_silent_loss` 1,106, and two others |
+| The full log acknowledges a rule and discards it | `check_durability` 21,664, and two others |
+| A replica votes with any disk | **None at first**; now `check_recovery` and two others |
+
+The last bug took three versions of its scenario. In the first, the disk fault was random, and the replica with the only
+copy could win the election. The second always restored a disk and paused that replica, and still passed: an emulated cut
+stalls connections and delivers their data when it ends, so the replicas behind it were not stale. They are now killed.
+The bug then shows as writes that time out, not as a missing rule, presumably because agents that are ahead of the log
+keep their rules.
+
+An acknowledgement without a majority was planted only in a record, and a skipped fsync not at all.
+
+## Runs
+
+These are all runs without a planted bug: a development build on a shared 8-core machine, at load averages of 4 to 110.
+The two delays are the longest times after which an agent was still seen to lack a write (limit 5,000 ms) or to pass a
+flood (3,000 ms), so they are low by up to one polling interval.
+
+| commit | seed | s | faults | floods | writes | listings | P3 delay, ms | P4 delay, ms | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ae84fa8 | 1 | 48 | 33 | 7 | 488 | 3808 | 1458 | 563 | First finding |
+| 63c93bc, first fix | 1 | 47 | 33 | 8 | 554 | 4280 | 1122 | 536 | Pass |
+| same | 2 | 163 | 134 | 30 | 1761 | 14009 | 2045 | 541 | Pass |
+| same | 3 | 165 | 135 | 30 | 1669 | 13987 | 1376 | 548 | Pass |
+| same | 1 | 50 | 33 | 15 | 505 | 3696 | 952 | 605 | Withdrawals added. Second finding |
+| 072efde, second fix | 1 | 50 | 33 | 15 | 518 | 3836 | 1009 | 532 | Pass |
+| same | 4 | 238 | 165 | 71 | 1864 | 13592 | 1903 | 1496 | Pass |
+| same | 5 | 216 | 172 | 75 | 2004 | 15752 | 2148 | 714 | Pass |
+| bb32d48 | 6 | 282 | 243 | 103 | 3248 | 24588 | 1838 | 546 | Pass |
+| same | 1 | 50 | 34 | 15 | 556 | 4744 | 931 | 487 | The check rejected a correct 404 |
+| 56deba2 | 1 | 52 | 34 | 15 | 519 | 4802 | 1933 | 553 | Pass |
+| same | 7 | 182 | 148 | 61 | 2123 | 17827 | 1760 | 526 | Pass, with the final scenarios |
+| same | 1 | 50 | 34 | 15 | 610 | 4845 | 804 | 516 | Pass |
+
+## Review of tests that were changed after they failed
+
+By reading the code and the journals; none of these was run again.
+
+| change | verdict |
+| --- | --- |
+| Simulator, P3: a leader failure restarts the 5 s for a server that is still catching up | **Less strict: it narrows P3.** The condition is tight, since the server must have applied nothing newer than its last disruption, and the manual states it. The 5.05 to 7 s remain a miss of the unconditional 5 s. `check_convergence` has no such exception, at a 40 ms round trip; but after the loss of a majority its 5 s start only once a majority is ready |
+| Simulator, P4: a server whose peers are behind its mark drops nothing | Accepted. Anything else could break P5, and the server reports that it is not ready |
+| Simulator, P4: a withdrawal restarts the 3 s | Accepted. The operator asked for the traffic to pass |
+| Simulator: under a one-way cut, TCP stalls after 10 segments | Accepted: TCP without acknowledgements stops at its congestion window. A busy connection's window is larger, so a longer one-way flow is no longer simulated. It was changed together with another fix, so it may hide a failure |
+| `large_results_survive_10_percent_loss`: 77 results in 10 s, not 95 | **Less strict, but the first bound was wrong for this budget.** 12 fragments with retransmissions, about 14.4 datagrams at 111 a second, take 130 ms, so 77 has no slack, and no round may be missed. Rounds of 130 ms under loss are a miss of the nominal 100 ms, and no threat to P4 |
+| Scorer: a pulse is timed once, also if its site restarts | Accepted, from `scorer.md` alone. P4 covers only healthy servers |
+| Scorer: after a partition heals, other sites have 5 s to drop the flood again | Accepted, from `scorer.md` alone. It is less strict, but equals P3, and no system can meet 0 s |
