@@ -45,6 +45,17 @@ impl Gate {
         self.level
     }
 
+    /// Returns whether the enforced position must be written as the mark. A mark validates the disk
+    /// at the next start, so only a fully enforcing server creates one. An existing mark must also
+    /// follow a peer's allowlist, or it would validate a disk with an older allowlist.
+    pub(crate) const fn needs_mark(&self) -> bool {
+        match self.level {
+            EnforcementLevel::None => false,
+            EnforcementLevel::Local => self.mark.is_some(),
+            EnforcementLevel::Full => true,
+        }
+    }
+
     /// Raises the level to `level`, and returns whether it changed.
     pub(crate) fn raise_level(&mut self, level: EnforcementLevel) -> bool {
         let is_higher = level > self.level;

@@ -52,9 +52,8 @@ impl Node {
         }
     }
 
-    /// The mark validates the disk at the next start, so only a fully enforcing server writes it.
     pub(super) fn write_mark(&mut self, cursor: Cursor) {
-        if self.gate.level() == EnforcementLevel::Full {
+        if self.gate.needs_mark() {
             self.queue_write(StorageCommand::WriteMark(encode_value(&cursor).into()));
         }
     }

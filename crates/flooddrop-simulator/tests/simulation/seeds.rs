@@ -22,7 +22,8 @@ fn assert_bug_is_caught(bug: PlantedBug, promise: Promise) {
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    for seed in 0..50 {
+    // Seed 94,890 rolls back the disk of a server that has enforced a peer's allowlist.
+    for seed in (0..50).chain([94_890]) {
         assert_eq!(
             check_promises(&run_seed(seed, None, false)),
             [],
