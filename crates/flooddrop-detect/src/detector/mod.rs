@@ -5,6 +5,7 @@ mod rule_changes;
 mod verdicts;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use flooddrop_core::{
     Action, Match, MonotonicTime, Policy, Prefix, RuleId, Sample, ServerId, SiteId,
@@ -25,6 +26,12 @@ use crate::segments::MAX_RAMP_MS;
 use crate::summary::{Inquiry, MinerClaim, QueryId, Summary};
 use crate::thresholds::Thresholds;
 use crate::volume::Volume;
+
+/// After this long without a round, the process was probably paused, and its socket may hold
+/// tallies of a flood that has since ended.
+const MAX_ROUND_GAP: Duration = Duration::from_secs(2);
+/// The time that a resumed process takes to read those tallies. Repair supplies any rule that it skips.
+const BACKLOG_DURATION: Duration = Duration::from_millis(50);
 
 /// Identifies a detector and seeds its random choices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +77,8 @@ pub struct Detector {
     server_count: usize,
     has_full_history: bool,
     last_round_time: MonotonicTime,
+    /// Tallies that arrive before this time may be stale, and are not judged.
+    backlog_end_time: MonotonicTime,
     last_survey_time: MonotonicTime,
     last_local_mining_time: MonotonicTime,
     /// This server's queries for the next round.
@@ -101,6 +110,7 @@ impl Detector {
             server_count: 1,
             has_full_history: false,
             last_round_time: MonotonicTime::ZERO,
+            backlog_end_time: MonotonicTime::ZERO,
             last_survey_time: MonotonicTime::ZERO,
             last_local_mining_time: MonotonicTime::ZERO,
             proposals: Vec::new(),
@@ -219,6 +229,7 @@ impl Detector {
                 query.as_ref().or(answered.map(|answered| &answered.query)),
                 tally,
             ) {
+                (_, Some(_)) if now < self.backlog_end_time => {}
                 (Some(query), Some(tally)) => {
                     self.judge_query(round, id.kind, query, tally, &mut decision);
                 }
@@ -239,6 +250,9 @@ impl Detector {
         self.site_rate = merged.site_rate;
         self.site_rate
             .add_observation(merged.passed_pps, now - self.last_round_time);
+        if now - self.last_round_time > MAX_ROUND_GAP {
+            self.backlog_end_time = now + BACKLOG_DURATION;
+        }
         self.last_round_time = now;
         let history = &self.samples.history;
         self.has_full_history = history.len() >= merged.max_history_length as usize / 4

@@ -23,7 +23,8 @@ fn assert_bug_is_caught(bug: PlantedBug, promise: Promise) {
 #[test]
 fn fixed_seeds_keep_every_promise() {
     // Seed 94,890 rolls back the disk of a server that has enforced a peer's allowlist.
-    for seed in (0..50).chain([94_890]) {
+    // Seed 95,413 resumes a server that has the tally of an ended flood in its socket.
+    for seed in (0..50).chain([94_890, 95_413]) {
         assert_eq!(
             check_promises(&run_seed(seed, None, false)),
             [],
