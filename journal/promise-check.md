@@ -112,6 +112,7 @@ flood (3,000 ms), so they are low by up to one polling interval.
 | 56deba2 | 1 | 52 | 34 | 15 | 519 | 4802 | 1933 | 553 | Pass |
 | same | 7 | 182 | 148 | 61 | 2123 | 17827 | 1760 | 526 | Pass, with the final scenarios |
 | same | 1 | 50 | 34 | 15 | 610 | 4845 | 804 | 516 | Pass |
+| 1e3740c | 1 | 48 | 34 | 15 | 581 | 4583 | 767 | 518 | Pass |
 
 ## Review of tests that were changed after they failed
 
