@@ -58,3 +58,17 @@ ports, followed by the exclusion of single ports around the few samples that rem
 
 On real processes, one of 100 vectors that started ten at a time (UDP with random ports, at 2x) never
 reached 99%, at 15f64d2. It was not traced either.
+
+## The voice surges and the slices beside a flood
+
+The traces showed rules that tile the voice service and skip single ports: those of its few baseline samples. Each row adds to the one before.
+
+| change | result |
+| --- | --- |
+| Labeling tolerates 12 baseline samples only in a hull with wide destination ports and payloads | Surge 24 passes. 1,000,004 still fails, 6 s later, so the suspicion above was half right |
+| The port of a single sample is excluded only from a region with a wide payload range | 1,000,004 had no rule in its first 226 s, where the run was stopped |
+| A port is a service's after 3 repeats, not 2 | No gain was shown by itself. With all three, the floods from seed 1,000,000 fell from 987 to 984 (three more slow, one more with collateral), and P4 misses from 4 to 3 |
+| A candidate that is no flood by itself is assumed to match 0.15% of the other excess, even if no baseline sample says so | The during-surge cases of those seeds rose from 41 to 47 of 47 |
+
+That made those seeds tuning data. On seeds from 2,000,000, 989 of 1,000 floods met every target and 6 broke P4. Four of the six
+are copies of a bulk transfer, which the exemption spares on purpose.

@@ -19,9 +19,11 @@ Seeds change meaning with the code, so they are not listed.
 | P4 | A site relied on a global rule. A leader failure delayed its renewal, it expired, and the flood passed for a round | An attacked site always holds a local copy (`local-rules.md`) |
 | P3 | A request's old copy, delayed by TCP's backoff, reached the leader after the copy on the live route and replaced its reply address. A start-up barrier took 9.4 s, and a saved write would have got 503 | The leader answers on every route that a request came by |
 | P4 | A rebooted server in a cut-off site had no way to get an allowlist, so it dropped nothing | The log client catches up from a peer that the summary names |
-| P4 | A burst of about 1 s, in the first 2 s of uptime, got no rule and entered the baseline. The same flood later got no rule, or the collateral guard held the global rule at an attacked site. 19 of 100,000 seeds | Open, in the detector |
-| P4 | After a withdrawal's suppression ended, the flood got no rule in 3 s, in one case with 101 narrow rules. 7 of 100,000 | Open, in the detector |
-| none | During a flood, dozens of rules were made from legitimate traffic to neighboring addresses. The check for stale publications caught it by accident. 7 of 100,000 | Open, in the detector |
+| P4 | A burst of about 1 s, in the first 2 s of uptime, got no rule and entered the baseline. The same flood later got no rule, or the collateral guard held the global rule at an attacked site. 19 of 100,000 seeds | In the detector (`detector-precision.md`) |
+| P4 | After a withdrawal's suppression ended, the flood got no rule in 3 s, in one case with 101 narrow rules. 7 of 100,000 | In the detector (`detector-precision.md`) |
+| none | During a flood, dozens of rules were made from legitimate traffic to neighboring addresses. The check for stale publications caught it by accident. 7 of 100,000 | In the detector (`detector-precision.md`) |
+| P5 | A server enforced a peer's newer allowlist without advancing its mark, since only a fully enforcing server wrote one. Its disk was then rolled back to the mark, looked valid, and lacked an entry that it had honored. Found by a second sweep, which was stopped about three quarters through | An existing mark also follows a peer's allowlist |
+| P2 | A server resumed after a long pause, judged the tally in its socket, and its site published a rule 12 s after the flood had ended. Found by the same sweep | After a gap of 2 s between rounds, tallies are ignored for 50 ms |
 
 ## Counterexamples that changed a promise's conditions
 
