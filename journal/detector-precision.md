@@ -72,3 +72,17 @@ The traces showed rules that tile the voice service and skip single ports: those
 
 That made those seeds tuning data. On seeds from 2,000,000, 989 of 1,000 floods met every target and 6 broke P4. Four of the six
 are copies of a bulk transfer, which the exemption spares on purpose.
+
+## Long surge runs: open
+
+Tuning used two-minute surge cases. Ten-minute cases fail far more often. Of 144 from seed 2,000,000 at 4b10bdb, 10 had failed when the run was
+stopped after five minutes; the number that had finished was not recorded. Less 2,000,000, they are 4, 6, 8, 16, 20, 24, 32, 33, 64 and 96.
+We replayed six on 34df432, before the changes above: 8, 16 and 33 fail there too, and 4, 6 and 20 pass. Any change moves which cases fail, so this
+shows that the fault is older, and does not show whether those changes made it more or less frequent.
+
+| seeds | seen in the trace | hypothesis, not tested |
+| --- | --- | --- |
+| 4, 6, 8, 20 | The first rule is an ordinary service from a source prefix of /1 to /4 | A surge is mined several times a second for minutes, so a split that needs only 12 nats eventually occurs by chance |
+| 33 | A steady service of 1.5 Mpps got a rule while a bulk transfer ran | Episodes are found by share of the site's samples, not by rate. A large surge changes every other service's share, and its baseline is then discounted |
+
+Both would call for a check that does not depend on the miner: for example, a candidate whose absolute rate has not grown cannot be a flood.

@@ -25,6 +25,10 @@ Seeds change meaning with the code, so they are not listed.
 | P5 | A server enforced a peer's newer allowlist without advancing its mark, since only a fully enforcing server wrote one. Its disk was then rolled back to the mark, looked valid, and lacked an entry that it had honored. Found by a second sweep, which was stopped about three quarters through | An existing mark also follows a peer's allowlist |
 | P2 | A server resumed after a long pause, judged the tally in its socket, and its site published a rule 12 s after the flood had ended. Found by the same sweep | After a gap of 2 s between rounds, tallies are ignored for 50 ms |
 
+A third sweep, at f7e0dc2, passed 99,998 of 100,000 seeds. Both failures are open. Seed 96,216: one of two sites derived no rule for a flood
+that returned to an earlier victim; the cause is not known. Seed 86,746: a rule was committed 12.2 s after its flood, just after the log's partition healed,
+presumably from a delayed proposal. The log accepts those for 20 s, so either that limit or the checker's must change; we changed neither.
+
 ## Counterexamples that changed a promise's conditions
 
 | promise | what happened | condition |
