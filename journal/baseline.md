@@ -20,3 +20,19 @@ An agent took 1.2 to 2.2% of a core and 20 to 25 MB. The 53 rules for one captur
 
 A 50-server site sent 24,400 datagrams/s with no traffic at all. On a 32-core VM, 1,000 such idle agents took 14.8
 cores, and under attack the fleet collapsed; see [test-fleet.md](test-fleet.md).
+
+## The three failures at scale
+
+[site-exchange.md](site-exchange.md) has the mesh's chatter from 15 to 120 servers, and [fan-out.md](fan-out.md) the churn at which this log falls behind.
+
+The third is a top list of 5-tuples under a randomized flood. No version of the product keeps one, so these figures are from a separate simulation: 40 rounds of
+60 servers, each with 100 legitimate samples from 500,000 flows (Zipf 0.8) to 4,096 addresses (Zipf 1.0), and a flood with random sources and ports at the busiest address.
+Each server counts exactly, which is the best that any sketch could do, and lists its top 10.
+
+| flood samples per server and round | entries that two servers share, mean of 10 | pairs with equal lists, of 70,800 | pairs that share a flood entry | share of its flood samples that a server lists |
+| --- | --- | --- | --- | --- |
+| 8 (about 5x the threshold) | 0.39 | 0 | 0 | 8.3% |
+| 400 (240x) | 0.33 | 0 | 0 | 1.7% |
+
+The only entries that servers agree on are legitimate flows, so merging the lists would name the wrong traffic. The detector therefore
+merges sampled headers, and chooses the fields afterwards ([detector-design.md](detector-design.md)).
