@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Evidence, Match, MonotonicTime, Prefix, SiteId};
+use flooddrop_core::{Evidence, Match, MonotonicTime, Prefix, SiteId, convert_to_millis};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::decision::{Attack, AttackEvent, AttackEventKind, AttackStatus};
 use crate::region::join_prefixes;
-use crate::volume::{Volume, convert_to_millis};
+use crate::volume::Volume;
 
 /// An attack ends when it has not been observed for this long.
 const END_TIMEOUT: Duration = Duration::from_secs(3);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, PacketHeader};
+use flooddrop_core::{MonotonicTime, PacketHeader, convert_to_millis};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::anomaly::hash_service;
 use crate::region::Region;
 use crate::segments::{MAX_RAMP_MS, list_segment_ages};
-use crate::volume::{convert_to_millis, scale_count};
+use crate::volume::scale_count;
 
 /// The capacity of each tier, and the `n` for which it keeps 1 in `n` of the samples that the
 /// previous tier evicts. At 1,000 samples/s the tiers span 16 s, 33 s, 4 min and 35 min, in 2.4 MB.

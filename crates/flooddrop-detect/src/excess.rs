@@ -2,7 +2,7 @@
 //!
 //! Such excess raises an alert, directs header sampling, and is rate-limited at overload.
 
-use flooddrop_core::{Action, Evidence, Match, MonotonicTime, Prefix};
+use flooddrop_core::{Action, Evidence, Match, MonotonicTime, Prefix, convert_to_millis};
 
 use crate::attacks::Observation;
 use crate::baseline::{History, SiteRate};
@@ -16,7 +16,7 @@ use crate::segments::{OLD_SEGMENT_COUNT, list_segment_ages};
 use crate::summary::Summary;
 use crate::thresholds::{Thresholds, get_host_prefix, get_load_percent};
 use crate::verdict::{MIN_ATTACK_SAMPLE_COUNT, NO_RULE_LOAD_PERCENT};
-use crate::volume::{Volume, convert_to_millis};
+use crate::volume::Volume;
 
 pub(crate) const MAX_SUSPECT_COUNT: usize = 8;
 const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flooddrop_core::{Match, MonotonicTime, PacketHeader};
+use flooddrop_core::{Match, MonotonicTime, PacketHeader, convert_to_millis};
 
 use crate::decision::MatchEstimate;
 use crate::region::Region;
-use crate::volume::{Volume, convert_to_millis};
+use crate::volume::Volume;
 
 /// The intervals over which rates are measured. A large flood is significant in the shortest, and
 /// one at the threshold, or with few samples, in a longer one.

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::MonotonicTime;
+use flooddrop_core::{MonotonicTime, convert_to_millis};
 
 use crate::header_sample::{IDLE_SAMPLE_BYTES, Interest, MAX_SAMPLE_BYTES};
 use crate::pool::{HEADER_RETENTION, HeaderPool, PooledHeader};
 use crate::thresholds::Thresholds;
-use crate::volume::{Volume, convert_to_millis, scale_count};
+use crate::volume::{Volume, scale_count};
 
 /// The interval over which the load of anomalous headers is measured.
 const LOAD_WINDOW: Duration = Duration::from_millis(250);

@@ -1,6 +1,6 @@
 //! Decides which candidates become rules: a pure integer function of a merged tally and the policy.
 
-use flooddrop_core::{Action, Evidence, Field, Prefix};
+use flooddrop_core::{Action, Evidence, Field, Prefix, convert_to_millis};
 
 use crate::collateral::{Collateral, CountedCandidate};
 use crate::counting::UNMATCHED_WINDOW_INDEX;
@@ -11,7 +11,7 @@ use crate::region::join_prefixes;
 use crate::samples::START_UP_MS;
 use crate::segments::{FRACTION_BITS, compute_log2};
 use crate::thresholds::Thresholds;
-use crate::volume::{Volume, convert_to_millis, scale_count};
+use crate::volume::{Volume, scale_count};
 
 /// Excess at the threshold must get a rule, and excess below this percentage of it must not.
 pub(crate) const NO_RULE_LOAD_PERCENT: u64 = 50;

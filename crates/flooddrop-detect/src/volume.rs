@@ -16,11 +16,6 @@ pub(crate) fn scale_count(value: u64, numerator: u64, denominator: u64) -> u64 {
         .map_or(0, |scaled| u64::try_from(scaled).unwrap_or(u64::MAX))
 }
 
-/// Returns the whole milliseconds of `duration`, saturating.
-pub(crate) fn convert_to_millis(duration: Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
-}
-
 /// Packets and bits, in total or per second, and the number of samples behind the estimate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Volume {
