@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flooddrop_core::{Action, Match, Origin, Prefix, Rule};
 
-use super::{MAX_SUBMISSION_AGE_MS, StateMachine};
+use super::StateMachine;
 use crate::{
     Change, Effect, EncodedRule, Outcome, Proposal, Refusal, RefusalKind, Reply, Submission,
 };
@@ -13,6 +13,8 @@ use crate::{
 const MAX_RULES_PER_DESTINATION: usize = 1024;
 /// A proposal older than its TTL is refused, but a short TTL must still allow for the WAN.
 const MIN_PROPOSAL_AGE_LIMIT_MS: u64 = 2000;
+/// Spans a change of leader. A site whose flood goes on proposes again after a refusal.
+const MAX_PROPOSAL_AGE_MS: u64 = 5000;
 
 impl StateMachine {
     pub(super) fn apply_proposal(&mut self, proposal: &Proposal, submission: &Submission) -> Reply {
@@ -25,7 +27,7 @@ impl StateMachine {
         );
         let expiry_ms = self.compute_expiry_ms(ttl);
         let ttl_ms = expiry_ms - self.state.time_ms();
-        let max_age_ms = ttl_ms.clamp(MIN_PROPOSAL_AGE_LIMIT_MS, MAX_SUBMISSION_AGE_MS);
+        let max_age_ms = ttl_ms.clamp(MIN_PROPOSAL_AGE_LIMIT_MS, MAX_PROPOSAL_AGE_MS);
         if !self.is_recent(submission, max_age_ms) {
             return Err(RefusalKind::Stale.with_message(format!(
                 "the proposal is over {max_age_ms} ms old, or from another epoch of the rule log"
