@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Author, Match, Policy, Revision, Rule, RuleId, ServerId};
+use flooddrop_core::{Author, Endpoint, Match, Policy, Revision, Rule, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::EncodedRule;
@@ -66,6 +66,8 @@ pub enum Change {
         /// The wall-clock time of the request.
         unix_ms: u64,
     },
+    /// The list of replicas was replaced.
+    Replicas(Vec<Endpoint>),
 }
 
 /// A change as one server applied it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{Author, Policy};
+use flooddrop_core::{Author, Endpoint, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{decode, encode};
@@ -73,6 +73,8 @@ pub struct Command {
     pub epoch: u64,
     /// Initializes an empty log, and is otherwise ignored.
     pub genesis: Option<Genesis>,
+    /// The leader's list of replicas, if the state's differs.
+    pub replicas: Option<Vec<Endpoint>>,
     /// The operations, applied in order. Each succeeds or is refused by itself.
     pub submissions: Vec<Submission>,
 }

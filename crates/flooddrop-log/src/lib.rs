@@ -5,6 +5,7 @@
 //! keeps a [`LogState`] current, relays the stream inside its site and forwards requests.
 //! `docs/rule-log.md` describes the protocol, its limits and its formats.
 
+mod barrier;
 mod change;
 mod client;
 mod command;

@@ -28,6 +28,8 @@ pub(crate) struct Advertisement {
     pub(crate) is_current: bool,
     /// Changes whenever requests that were sent to this upstream may have been lost.
     pub(crate) route_generation: u64,
+    /// With [`Access::Leaderless`], the position to which a subscriber can catch up here.
+    pub(crate) catch_up_cursor: Option<Cursor>,
 }
 
 /// A frame from a subscriber.
@@ -41,6 +43,11 @@ pub(crate) enum SubscriberMessage {
     },
     Unsubscribe,
     Request(RequestMessage),
+    /// Asks for a position that includes every change committed until `age_ms` ago.
+    Barrier {
+        id: u64,
+        age_ms: u64,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,6 +79,8 @@ pub(crate) enum UpstreamMessage {
         relay_connection: Option<u64>,
         message: ReplyMessage,
     },
+    /// Answers the barrier `id`.
+    Barrier { id: u64, cursor: Cursor },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -76,11 +76,9 @@ impl Proposal {
     pub const MAX_EXAMPLE_HEADERS: usize = 16;
 }
 
-/// One atomic request. All but `Propose` and `Barrier` need the operator's token.
+/// One atomic request. All but `Propose` need the operator's token.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
-    /// Changes nothing. The outcome's revision is at least that of every write saved before.
-    Barrier,
     /// Creates or renews an automatic rule.
     Propose(Proposal),
     /// Creates an operator's rule.
@@ -115,12 +113,12 @@ pub enum Operation {
 impl Operation {
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
-        !matches!(self, Self::Barrier | Self::Propose(_))
+        !matches!(self, Self::Propose(_))
     }
 
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Barrier | Self::Propose(_) => Priority::Automatic,
+            Self::Propose(_) => Priority::Automatic,
             Self::Create(spec) if spec.action == Action::Allow => Priority::Urgent,
             Self::Create(_) | Self::Update(..) | Self::Import(_) => Priority::Routine,
             _ => Priority::Urgent,
@@ -133,7 +131,7 @@ impl Operation {
 pub(crate) enum Priority {
     /// An operator's request that can stop a drop: a withdrawal, an allowlist entry, the policy.
     Urgent,
-    /// Proposals and read barriers.
+    /// Proposals.
     Automatic,
     /// An operator's other rules.
     Routine,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{Match, Policy, Revision, RuleId, ServerId};
+use flooddrop_core::{Endpoint, Match, Policy, Revision, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -89,6 +89,7 @@ pub struct LogState {
     policy_revision: Revision,
     suppressions: BTreeMap<RuleId, Suppression>,
     revoked_servers: BTreeSet<ServerId>,
+    replicas: Vec<Endpoint>,
     rules: RuleTable,
     #[serde(skip)]
     omits_rules: bool,
@@ -144,6 +145,11 @@ impl LogState {
     /// Returns the servers whose credentials are revoked.
     pub const fn revoked_servers(&self) -> &BTreeSet<ServerId> {
         &self.revoked_servers
+    }
+
+    /// Returns the replicas, as the last leader's configuration lists them.
+    pub fn replicas(&self) -> &[Endpoint] {
+        &self.replicas
     }
 
     /// Returns a suppression that covers `matcher` or that `matcher` covers.
@@ -241,6 +247,7 @@ impl LogState {
                 }
                 (self.cursor.log_id, self.cursor.epoch) = (*log_id, *epoch);
             }
+            Change::Replicas(replicas) => self.replicas.clone_from(replicas),
             Change::Adopt { unix_ms } => self.lineage.adopted_at_unix_ms = *unix_ms,
         }
         self.cursor.revision = revision;

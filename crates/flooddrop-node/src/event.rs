@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Author, FilterChange, Mode, Policy, Prefix, Revision, RuleId, ServerId};
+use flooddrop_core::{
+    Author, Endpoint, FilterChange, Mode, Policy, Prefix, Revision, RuleId, ServerId,
+};
 use flooddrop_log::{EncodedRule, Refusal, Suppression};
 
 /// A rule as this server's filter holds it.
@@ -49,6 +51,8 @@ pub enum PolicyChange {
     Epoch(u64),
     /// An operator told diverged agents to adopt the log.
     Adoption,
+    /// The log recorded the addresses of its replicas.
+    Replicas(Vec<Endpoint>),
 }
 
 /// What changed. A rule that ends is shown with one more version.

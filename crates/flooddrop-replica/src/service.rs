@@ -102,6 +102,7 @@ impl LogService {
         let mut server = LogServer::new(build_server_config(context), now);
         server.install_snapshot(now, machine);
         server.set_epoch(epoch);
+        server.set_replicas(context.config.node.replicas.clone());
         server.set_serving(now, false);
         let (job_sender, jobs) = mpsc::channel(MAX_QUEUED_JOBS);
         let (connection_sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);

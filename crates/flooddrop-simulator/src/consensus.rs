@@ -21,6 +21,8 @@ const WRITEBACK_ENTRIES: usize = 64;
 pub(crate) struct Entry {
     term: u64,
     pub(crate) command: Bytes,
+    /// The simulation's time at which the leader appended the entry.
+    pub(crate) append_time: MonotonicTime,
 }
 
 /// A state machine, and the number of entries applied to it.
@@ -88,12 +90,17 @@ struct FollowerProgress {
 pub(crate) struct Replica {
     host: HostIndex,
     config: FleetConfig,
+    /// The simulation's time at the origin of the process's clock.
+    start_time: MonotonicTime,
     pub(crate) server: LogServer,
     pub(crate) applied_length: usize,
     /// Present on the leader.
     followers: Option<BTreeMap<HostIndex, FollowerProgress>>,
     /// The leader, and the length to acknowledge after the next fsync.
     pending_acknowledgement: Option<(HostIndex, usize)>,
+    /// The time of each unconfirmed poll of the replicas, and the log rank that a majority of the
+    /// responses did not exceed.
+    quorum_reads: Vec<(MonotonicTime, (u64, usize))>,
     pub(crate) needs_sync: bool,
     pub(crate) outbox: Vec<(HostIndex, ConsensusMessage)>,
 }
@@ -104,20 +111,22 @@ impl Replica {
         config: FleetConfig,
         server: LogServer,
         disk: &ReplicaDisk,
-        now: MonotonicTime,
+        start_time: MonotonicTime,
     ) -> Self {
         let mut replica = Self {
             host,
             config,
+            start_time,
             server,
             applied_length: 0,
             followers: None,
             pending_acknowledgement: None,
+            quorum_reads: Vec::new(),
             needs_sync: false,
             outbox: Vec::new(),
         };
         if let Some(snapshot) = &disk.snapshot {
-            replica.install_snapshot(now, snapshot);
+            replica.install_snapshot(MonotonicTime::ZERO, snapshot);
         }
         replica
     }
@@ -152,6 +161,27 @@ impl Replica {
         self.server.set_leader(now, true);
     }
 
+    /// Records the poll that reaches the other replicas now, if a majority answers with at most
+    /// `quorum_rank`. Then confirms the latest poll whose responses have arrived and are applied.
+    pub(crate) fn confirm_reads(
+        &mut self,
+        now: MonotonicTime,
+        disk: &ReplicaDisk,
+        quorum_rank: Option<(u64, usize)>,
+    ) {
+        let round_trip = self.config.wan_rtt;
+        self.quorum_reads
+            .extend(quorum_rank.map(|rank| (now - round_trip / 2, rank)));
+        let applied_length = self.applied_length.min(disk.entries.len());
+        let applied_rank = (disk.get_term_at(applied_length), applied_length);
+        let confirmed = self.quorum_reads.extract_if(.., |(time, rank)| {
+            *time + round_trip <= now && *rank <= applied_rank
+        });
+        if let Some((read_time, _)) = confirmed.last() {
+            self.server.confirm_read(now, read_time);
+        }
+    }
+
     pub(crate) fn handle_input(
         &mut self,
         now: MonotonicTime,
@@ -169,6 +199,7 @@ impl Replica {
             disk.entries.push(Entry {
                 term: disk.term,
                 command,
+                append_time: self.start_time + (now - MonotonicTime::ZERO),
             });
             self.needs_sync = true;
             self.replicate_entries(disk);

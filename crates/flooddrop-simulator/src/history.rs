@@ -65,8 +65,6 @@ pub struct Tick {
     pub time: MonotonicTime,
     /// The highest revision that any replica has applied.
     pub committed_revision: Revision,
-    /// Whether a leader reaches a majority.
-    pub has_leader: bool,
     /// The floods that are running.
     pub active_mask: u64,
     /// Each agent.
@@ -88,4 +86,6 @@ pub struct History {
     pub flood_probes: Vec<Vec<PacketHeader>>,
     /// The changes in the last leader's log, from revision 1.
     pub final_log: Vec<AppliedChange>,
+    /// For each change of `final_log`, when a leader appended it.
+    pub append_times: Vec<MonotonicTime>,
 }

@@ -139,6 +139,10 @@ impl Subject {
             PolicyChange::Epoch(epoch) => {
                 Note::new("log", format!("the log started epoch {epoch}"))
             }
+            PolicyChange::Replicas(replicas) => {
+                let addresses: Vec<_> = replicas.iter().map(|replica| replica.address).collect();
+                Note::new("log", format!("the log's replicas are {addresses:?}"))
+            }
             PolicyChange::Adoption => Note::new(
                 "log",
                 "diverged servers were told to adopt the log".to_owned(),

@@ -149,6 +149,7 @@ fn serialize_policy_change<M: SerializeMap>(
             serialize_change(map, "server_reinstated", "server", server)
         }
         PolicyChange::Epoch(epoch) => serialize_change(map, "epoch", "epoch", epoch),
+        PolicyChange::Replicas(replicas) => serialize_change(map, "replicas", "replicas", replicas),
         PolicyChange::Adoption => map.serialize_entry("change", "log_adopted"),
     }
 }

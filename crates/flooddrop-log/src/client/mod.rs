@@ -19,12 +19,11 @@ use self::topology::Topology;
 pub use self::topology::{RELAY_COUNT, RELAY_DUTY};
 use self::upstream::Upstream;
 use self::upstream_set::{Route, UpstreamSet};
+use crate::barrier::PendingBarrier;
 use crate::feed::Feed;
 use crate::format::decode;
-use crate::message::{Advertisement, UpstreamMessage};
-use crate::{
-    AppliedChange, AppliedRecord, Cursor, FeedStatistics, LogState, Operation, RecordError, Reply,
-};
+use crate::message::{Access, Advertisement, UpstreamMessage};
+use crate::{AppliedChange, AppliedRecord, Cursor, FeedStatistics, LogState, RecordError, Reply};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval while the last tick's age is in [`FAILOVER_TICK_AGES`].
@@ -98,7 +97,7 @@ pub struct ClientStatus {
     /// The time since this server was last known to be level with the log.
     pub tick_age_ms: Option<u64>,
     /// The log's position, if this server has changes that the log lost or never had. It keeps its
-    /// state until [`Operation::AdoptLog`].
+    /// state until [`crate::Operation::AdoptLog`].
     pub diverged_from: Option<Cursor>,
     /// This server's unanswered requests.
     pub pending_request_count: usize,
@@ -106,13 +105,6 @@ pub struct ClientStatus {
     pub refused_frame_count: u64,
     /// What this server relays.
     pub feed: FeedStatistics,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Barrier {
-    NotRequired,
-    Unsent,
-    Sent(RequestId),
 }
 
 /// The rule log on one agent, without I/O.
@@ -124,7 +116,7 @@ pub struct LogClient {
     upstreams: UpstreamSet,
     feed: Feed,
     requests: PendingRequests,
-    barrier: Barrier,
+    barrier: Option<PendingBarrier>,
     /// The route of the requests that this server relays.
     relay_route: Option<Route>,
     relay_route_generation: u64,
@@ -144,7 +136,7 @@ impl LogClient {
             upstreams: UpstreamSet::new(Topology::new(config.identity.server, config.replicas)),
             feed: Feed::new(Some(config.identity.site), config.history_bytes),
             requests: PendingRequests::new(config.identity, config.seed),
-            barrier: Barrier::NotRequired,
+            barrier: None,
             relay_route: None,
             relay_route_generation: 0,
             last_tick_at: None,
@@ -215,22 +207,16 @@ impl LogClient {
     /// Exactly one [`ClientEvent::Reply`] follows within [`REQUEST_TIMEOUT`].
     pub fn submit(&mut self, now: MonotonicTime, request: Request) -> RequestId {
         let id = self.requests.allocate_id();
-        self.submit_with_id(now, id, request);
+        match self.requests.insert_request(now, &self.state, id, request) {
+            Ok(()) => self.send_requests(now),
+            Err(refusal) => self.report_reply(id, Err(refusal)),
+        }
         id
     }
 
-    fn submit_with_id(&mut self, now: MonotonicTime, id: RequestId, request: Request) {
-        match self.requests.insert_request(now, &self.state, id, request) {
-            Ok(()) => self.send_requests(now),
-            Err(refusal) => self.report_reply(id, Err(refusal), false),
-        }
-    }
-
     /// Asks for one [`ClientEvent::BarrierReached`], and retries for as long as that takes.
-    pub fn request_barrier(&mut self, now: MonotonicTime) {
-        let id = self.requests.allocate_id();
-        self.barrier = Barrier::Sent(id);
-        self.submit_with_id(now, id, Operation::Barrier.into());
+    pub const fn request_barrier(&mut self, now: MonotonicTime) {
+        self.barrier = Some(PendingBarrier::new(now, self.requests.allocate_wire_id()));
     }
 
     /// Returns the next event.
@@ -280,8 +266,8 @@ impl LogClient {
                     };
                 self.upstreams.detect_failures(now, &self.state);
                 self.update_links(now);
-                if self.barrier == Barrier::Unsent {
-                    self.request_barrier(now);
+                if let Some(barrier) = self.barrier.as_mut().and_then(|own| own.poll_send(now)) {
+                    self.upstreams.send_barrier(now, barrier, |_| true);
                 }
             }
         }
@@ -293,9 +279,7 @@ impl LogClient {
     pub fn handle_link_event(&mut self, now: MonotonicTime, event: LinkEvent) {
         match event {
             LinkEvent::Connected(connection @ ConnectionId::Outbound(_), _) => {
-                if let Some(upstream) = self.upstreams.get_mut(connection) {
-                    upstream.handle_connected(now);
-                }
+                self.handle_upstream_connected(now, connection);
             }
             LinkEvent::Closed(connection @ ConnectionId::Outbound(_)) => {
                 self.upstreams.close_connection(now, connection);
@@ -307,9 +291,25 @@ impl LogClient {
                     self.refused_frame_count += 1;
                     self.handle_link_event(now, LinkEvent::Closed(connection));
                 }
+                let cursor = self.state.cursor();
+                let reached = self.barrier.take_if(|own| own.is_reached(&cursor));
+                self.events
+                    .extend(reached.map(|_| ClientEvent::BarrierReached));
                 self.report_due_replies(now);
             }
             inbound_event => self.handle_downstream_event(now, inbound_event),
+        }
+    }
+
+    fn handle_upstream_connected(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        if let Some(upstream) = self.upstreams.get_mut(connection) {
+            upstream.handle_connected(now);
+            let is_replica = upstream.is_replica();
+            let relayed = self.feed.iter_barriers().filter(|_| is_replica);
+            for barrier in relayed.chain(self.barrier.as_ref().map(|own| own.barrier)) {
+                self.upstreams
+                    .send_barrier(now, barrier, |other| other.connection == connection);
+            }
         }
     }
 
@@ -326,6 +326,10 @@ impl LogClient {
             // A standby that gains a subscriber starts to stream from the leader.
             _ if !self.is_relay() => self.update_links(now),
             _ => {}
+        }
+        if let Some(barrier) = self.feed.take_new_barrier() {
+            self.upstreams
+                .send_barrier(now, barrier, Upstream::is_replica);
         }
     }
 
@@ -369,6 +373,13 @@ impl LogClient {
                 }
             }
             UpstreamMessage::Tick { .. } => {}
+            UpstreamMessage::Barrier { id, cursor } => {
+                self.feed
+                    .answer_barriers(now, cursor, |barrier| barrier.id == id);
+                if let Some(own) = &mut self.barrier {
+                    own.record_answer(id, cursor);
+                }
+            }
             UpstreamMessage::Reply {
                 relay_connection: Some(number),
                 message,
@@ -381,7 +392,7 @@ impl LogClient {
                 message,
             } => {
                 if let Some((id, refusal)) = self.requests.handle_reply(message) {
-                    self.report_reply(id, Err(refusal), false);
+                    self.report_reply(id, Err(refusal));
                 }
             }
         }
@@ -437,10 +448,12 @@ impl LogClient {
             .upstreams
             .get_selected()
             .and_then(|upstream| upstream.diverged_from);
+        let access = self.upstreams.get_direct_access();
         let advertisement = Advertisement {
-            access: self.upstreams.get_direct_access(),
+            access,
             is_current,
             route_generation: self.relay_route_generation,
+            catch_up_cursor: (access == Access::Leaderless).then(|| self.state.cursor()),
         };
         self.feed.set_advertisement(now, &self.state, advertisement);
         self.send_requests(now);
@@ -454,21 +467,14 @@ impl LogClient {
 
     fn report_due_replies(&mut self, now: MonotonicTime) {
         while let Some((id, outcome)) = self.requests.poll_applied(&self.state) {
-            self.report_reply(id, Ok(outcome), true);
+            self.report_reply(id, Ok(outcome));
         }
         while let Some((id, reply)) = self.requests.poll_expired(now) {
-            self.report_reply(id, reply, false);
+            self.report_reply(id, reply);
         }
     }
 
-    fn report_reply(&mut self, id: RequestId, reply: Reply, is_applied: bool) {
-        if self.barrier != Barrier::Sent(id) {
-            self.events.push_back(ClientEvent::Reply { id, reply });
-        } else if is_applied {
-            self.barrier = Barrier::NotRequired;
-            self.events.push_back(ClientEvent::BarrierReached);
-        } else {
-            self.barrier = Barrier::Unsent;
-        }
+    fn report_reply(&mut self, id: RequestId, reply: Reply) {
+        self.events.push_back(ClientEvent::Reply { id, reply });
     }
 }

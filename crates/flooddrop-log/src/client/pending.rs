@@ -112,6 +112,11 @@ impl PendingRequests {
         self.last_id
     }
 
+    /// Returns an ID that is unique in the fleet.
+    pub(super) const fn allocate_wire_id(&mut self) -> u64 {
+        self.allocate_id().0.wrapping_add(self.wire_id_offset)
+    }
+
     pub(super) fn insert_request(
         &mut self,
         now: MonotonicTime,

@@ -28,7 +28,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Topology {
     server: ServerId,
+    /// The configured replicas, then those that only the log lists.
     replicas: Vec<Endpoint>,
+    configured_replica_count: usize,
     /// In rank order. This server's own entry is `None`.
     members: Vec<Option<Endpoint>>,
     exclusion_deadlines: BTreeMap<ServerId, MonotonicTime>,
@@ -41,11 +43,27 @@ impl Topology {
     pub(super) fn new(server: ServerId, replicas: Vec<Endpoint>) -> Self {
         Self {
             server,
+            configured_replica_count: replicas.len(),
             replicas,
             members: vec![None],
             exclusion_deadlines: BTreeMap::new(),
             candidates: vec![None],
             own_rank: 0,
+        }
+    }
+
+    /// Adds the replicas that have replaced configured ones. A configured address takes precedence,
+    /// since it may be that of a proxy.
+    pub(super) fn set_logged_replicas(&mut self, logged_replicas: &[Endpoint]) {
+        self.replicas.truncate(self.configured_replica_count);
+        for logged in logged_replicas {
+            if self
+                .replicas
+                .iter()
+                .all(|known| known.identity != logged.identity)
+            {
+                self.replicas.push(*logged);
+            }
         }
     }
 
@@ -91,7 +109,7 @@ impl Topology {
     }
 
     pub(super) const fn is_majority(&self, replica_count: usize) -> bool {
-        replica_count * 2 > self.replicas.len()
+        replica_count * 2 > self.configured_replica_count
     }
 
     /// Returns whether other servers may choose this one as their upstream.

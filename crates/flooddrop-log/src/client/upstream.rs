@@ -184,7 +184,7 @@ impl Upstream {
         self.build_send(&SubscriberMessage::Unsubscribe)
     }
 
-    fn build_send(&self, message: &SubscriberMessage) -> LinkCommand {
+    pub(super) fn build_send(&self, message: &SubscriberMessage) -> LinkCommand {
         LinkCommand::Send(self.connection, encode(message))
     }
 

@@ -9,6 +9,8 @@ use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, MonotonicTime};
 use super::topology::{RELAY_COUNT, Topology};
 use super::upstream::Upstream;
 use crate::LogState;
+use crate::barrier::Barrier;
+use crate::cursor::Relation;
 use crate::format::encode;
 use crate::message::{Access, RequestMessage, SubscriberMessage};
 
@@ -118,6 +120,21 @@ impl UpstreamSet {
         ));
     }
 
+    /// Sends `barrier` on each open connection for which `is_target` holds.
+    pub(super) fn send_barrier(
+        &mut self,
+        now: MonotonicTime,
+        barrier: Barrier,
+        is_target: impl Fn(&Upstream) -> bool,
+    ) {
+        for upstream in &self.upstreams {
+            if upstream.handshake_duration.is_some() && is_target(upstream) {
+                self.commands
+                    .push_back(upstream.build_send(&barrier.to_message(now)));
+            }
+        }
+    }
+
     /// Notes that `connection` delivered part of the stream. Earlier subscriptions end only once
     /// the selected upstream has done so, so that a switch leaves no pause.
     pub(super) fn record_progress(&mut self, now: MonotonicTime, connection: ConnectionId) {
@@ -176,17 +193,41 @@ impl UpstreamSet {
         })
     }
 
-    /// Subscribes to the catch-up peer, and leaves every other peer that has lost the replicas: a
-    /// subscription would make it fetch the backlog over the WAN when the outage ends.
+    /// Returns an upstream that is ahead of `state` while the log has no leader: a peer, which
+    /// spares the WAN, or else the furthest replica. Whatever a replica has applied is committed.
+    fn find_leaderless_source(&self, state: &LogState) -> Option<Endpoint> {
+        // The furthest of a minority may be in an epoch that a recovery has ended.
+        let has_majority = self.get_direct_access() == Access::Leaderless;
+        let get_preference = |upstream: &Upstream| {
+            let cursor = upstream.advertisement.catch_up_cursor?;
+            let is_usable = upstream.get_access() == Access::Leaderless
+                && (has_majority || !upstream.is_replica())
+                && state.compare_cursor(&cursor) == Relation::Ahead;
+            let position = (cursor.epoch, cursor.revision);
+            is_usable.then_some((!upstream.is_replica(), position, upstream.is_subscribed))
+        };
+        let sources = self
+            .upstreams
+            .iter()
+            .filter_map(|upstream| Some((get_preference(upstream)?, upstream.endpoint)));
+        sources.max().map(|(_, endpoint)| endpoint)
+    }
+
+    /// While no upstream offers the stream, subscribes to one that is ahead. Leaves every other
+    /// peer that has lost the replicas: a subscription would make it fetch the backlog over the
+    /// WAN when the outage ends.
     fn update_isolated_subscriptions(&mut self, now: MonotonicTime, state: &LogState) {
         let is_unserved = self
             .upstreams
             .iter()
             .all(|upstream| upstream.get_access() < Access::Follower);
         self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
-        let catch_up_peer = self.get_active_catch_up_peer(now);
+        let source = is_unserved
+            .then(|| self.find_leaderless_source(state))
+            .flatten()
+            .or_else(|| self.get_active_catch_up_peer(now));
         for upstream in &mut self.upstreams {
-            if Some(upstream.endpoint) == catch_up_peer {
+            if Some(upstream.endpoint) == source {
                 if !upstream.is_subscribed {
                     self.commands.push_back(upstream.subscribe(now, state));
                 }
@@ -272,6 +313,7 @@ impl UpstreamSet {
 
     /// Opens the connections that the topology requires, and closes those that it no longer does.
     pub(super) fn update_connections(&mut self, now: MonotonicTime, state: &LogState) {
+        self.topology.set_logged_replicas(state.replicas());
         let mut peers = self
             .upstreams
             .iter()

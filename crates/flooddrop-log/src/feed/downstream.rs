@@ -7,11 +7,13 @@ use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, MonotonicTime, PeerIdentity};
 
 use super::history::{Continuation, FramedRecord, History};
+use crate::barrier::Barrier;
 use crate::{Cursor, LogState};
 
 const FLUSH_INTERVAL_BYTES: usize = 256 << 10;
 /// The stream pauses with this many flushes outstanding: 4 MiB, or 20 MB/s over a 200 ms path.
 const MAX_PENDING_FLUSHES: usize = 16;
+const MAX_BARRIERS: usize = 1024;
 
 pub(super) struct Subscription {
     /// The subscriber's position once it has applied `transfer`.
@@ -37,6 +39,8 @@ pub(super) struct Downstream {
     connection: ConnectionId,
     pub(super) peer: PeerIdentity,
     pub(super) subscription: Option<Subscription>,
+    /// The unanswered barriers of the peer and, if it is a relay, of its site. Oldest first.
+    pub(super) barriers: Vec<Barrier>,
     pub(super) last_heard_at: MonotonicTime,
     pub(super) last_sent_at: MonotonicTime,
     bytes_since_flush: usize,
@@ -53,6 +57,7 @@ impl Downstream {
             connection,
             peer,
             subscription: None,
+            barriers: Vec::new(),
             last_heard_at: now,
             last_sent_at: now,
             bytes_since_flush: 0,
@@ -75,6 +80,14 @@ impl Downstream {
         self.subscription
             .as_ref()
             .is_some_and(|subscription| subscription.is_diverged)
+    }
+
+    pub(super) fn insert_barrier(&mut self, barrier: Barrier) {
+        self.barriers.retain(|other| other.id != barrier.id);
+        if self.barriers.len() == MAX_BARRIERS {
+            self.barriers.remove(0);
+        }
+        self.barriers.push(barrier);
     }
 
     pub(super) const fn handle_flushed(&mut self) {

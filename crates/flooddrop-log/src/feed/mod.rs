@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use self::downstream::{Downstream, Subscription};
 use self::history::History;
+use crate::barrier::Barrier;
 use crate::format::{decode, encode};
 use crate::message::{
     Advertisement, ReplyMessage, RequestMessage, SubscriberMessage, UpstreamMessage,
@@ -50,6 +51,7 @@ pub(crate) struct Feed {
     advertisement: Advertisement,
     /// Set on a relay that has diverged. Subscribers that are level with it have diverged too.
     pub(crate) diverged_from: Option<Cursor>,
+    new_barrier: Option<Barrier>,
     next_timer_at: MonotonicTime,
     statistics: FeedStatistics,
     commands: VecDeque<LinkCommand>,
@@ -63,6 +65,7 @@ impl Feed {
             history: History::new(history_bytes),
             advertisement: Advertisement::default(),
             diverged_from: None,
+            new_barrier: None,
             next_timer_at: MonotonicTime::ZERO,
             statistics: FeedStatistics::default(),
             commands: VecDeque::new(),
@@ -130,6 +133,12 @@ impl Feed {
                         self.resume_stream(now, state, connection);
                     }
                     Ok(SubscriberMessage::Unsubscribe) => downstream.subscription = None,
+                    Ok(SubscriberMessage::Barrier { id, age_ms }) => {
+                        let requested_at = now - Duration::from_millis(age_ms);
+                        let barrier = Barrier { id, requested_at };
+                        downstream.insert_barrier(barrier);
+                        self.new_barrier = Some(barrier);
+                    }
                     Ok(SubscriberMessage::Request(request)) => {
                         return Some((connection, downstream.peer, request));
                     }
@@ -240,6 +249,32 @@ impl Feed {
                 message,
             };
             downstream.send_frame(now, encode(&message), &mut self.commands);
+        }
+    }
+
+    /// Returns the barrier that the last link event delivered.
+    pub(crate) const fn take_new_barrier(&mut self) -> Option<Barrier> {
+        self.new_barrier.take()
+    }
+
+    pub(crate) fn iter_barriers(&self) -> impl Iterator<Item = Barrier> {
+        let downstreams = self.downstreams.values();
+        downstreams.flat_map(|downstream| downstream.barriers.iter().copied())
+    }
+
+    /// Sends `cursor` as the answer to each barrier for which `is_satisfied` holds.
+    pub(crate) fn answer_barriers(
+        &mut self,
+        now: MonotonicTime,
+        cursor: Cursor,
+        is_satisfied: impl Fn(&Barrier) -> bool,
+    ) {
+        for downstream in self.downstreams.values_mut() {
+            while let Some(index) = downstream.barriers.iter().rposition(&is_satisfied) {
+                let id = downstream.barriers.remove(index).id;
+                let frame = encode(&UpstreamMessage::Barrier { id, cursor });
+                downstream.send_frame(now, frame, &mut self.commands);
+            }
         }
     }
 

@@ -120,6 +120,12 @@ impl StateMachine {
         } else if command.epoch > previous.epoch {
             self.start_epoch(command.epoch);
         }
+        if let Some(replicas) = &command.replicas
+            && replicas != self.state.replicas()
+            && !self.state.cursor().is_empty()
+        {
+            self.commit_change(Change::Replicas(replicas.clone()));
+        }
         self.expire_rules();
         self.expire_suppressions();
         let replies = command
@@ -182,7 +188,7 @@ impl StateMachine {
         self.check_author(&submission.author)?;
         let operation: Operation = decode(&submission.operation)?;
         if !operation.needs_operator_token() {
-            // Idempotent by themselves, so they take no space in the reply cache.
+            // Proposals are idempotent by themselves, so they take no space in the reply cache.
             return self.execute_operation(&operation, submission);
         }
         let time_ms = self.state.time_ms();
@@ -241,7 +247,6 @@ impl StateMachine {
     fn execute_operation(&mut self, operation: &Operation, submission: &Submission) -> Reply {
         let author = &submission.author;
         match operation {
-            Operation::Barrier => Ok(self.build_outcome(None)),
             Operation::Propose(proposal) => self.apply_proposal(proposal, submission),
             Operation::Create(spec) => self.create_rule(spec, author),
             Operation::Update(id, spec) => self.update_rule(*id, spec, author),

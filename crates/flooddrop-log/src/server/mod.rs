@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey};
+use flooddrop_core::{Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey};
 use serde::Serialize;
 
 use self::admission::{Admission, ReplyAddress};
@@ -70,7 +70,10 @@ pub struct LogServer {
     admission: Admission,
     pacer: Pacer,
     epoch: u64,
+    replicas: Vec<Endpoint>,
     is_serving: bool,
+    /// The state includes every entry that was committed before this time.
+    read_time: Option<MonotonicTime>,
     leader_since: Option<MonotonicTime>,
     leadership_count: u64,
     /// A log time, and a local time at which it had been reached.
@@ -90,7 +93,9 @@ impl LogServer {
             admission: Admission::default(),
             pacer: Pacer::default(),
             epoch: 0,
+            replicas: Vec::new(),
             is_serving: true,
+            read_time: None,
             leader_since: None,
             leadership_count: 0,
             clock_anchor: (config.start_unix_ms, now),
@@ -139,12 +144,39 @@ impl LogServer {
         self.epoch = epoch;
     }
 
+    /// Sets the replicas that this one, as the leader, records in the log for agents to connect to.
+    pub fn set_replicas(&mut self, mut replicas: Vec<Endpoint>) {
+        replicas.sort_unstable();
+        self.replicas = replicas;
+    }
+
+    /// Says that every entry committed before `read_time` has been applied, which answers the read
+    /// barriers requested until then. Call it several times a second, on followers too.
+    pub fn confirm_read(&mut self, now: MonotonicTime, read_time: MonotonicTime) {
+        // An agent that is ahead of an empty log, or of a new epoch's base, would count as current.
+        let cursor = self.state().cursor();
+        if !cursor.is_empty() && cursor.epoch >= self.epoch {
+            self.read_time = self.read_time.max(Some(read_time));
+            self.answer_barriers(now);
+        }
+    }
+
+    fn answer_barriers(&mut self, now: MonotonicTime) {
+        self.feed
+            .answer_barriers(now, self.state().cursor(), |barrier| {
+                Some(barrier.requested_at) <= self.read_time
+            });
+    }
+
     /// Handles an event of an inbound connection of the Log service.
     pub fn handle_link_event(&mut self, now: MonotonicTime, event: LinkEvent) {
         let Some((connection, peer, request)) =
             self.feed
                 .handle_link_event(now, self.machine.state(), event)
         else {
+            if self.feed.take_new_barrier().is_some() {
+                self.answer_barriers(now);
+            }
             return;
         };
         // A follower does not answer: its advertisement makes the sender repeat the request elsewhere.
@@ -275,6 +307,7 @@ impl LogServer {
                 .cursor()
                 .is_empty()
                 .then(|| self.config.genesis.clone()),
+            replicas: (self.replicas != self.state().replicas()).then(|| self.replicas.clone()),
             submissions: self.admission.take_submissions(),
         };
         self.pacer.record_command(now, command.submissions.len());
@@ -347,6 +380,7 @@ impl LogServer {
             access,
             is_current,
             route_generation: self.leadership_count,
+            catch_up_cursor: (access == Access::Leaderless).then(|| self.state().cursor()),
         };
         self.feed
             .set_advertisement(now, self.machine.state(), advertisement);

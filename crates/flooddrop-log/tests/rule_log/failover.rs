@@ -170,7 +170,7 @@ fn run_random_step(fleet: &mut Fleet, random: &mut SmallRng) {
             let oldest_rule = fleet.leader_state().rules().iter().next().cloned();
             fleet.submit_operation(
                 index,
-                oldest_rule.map_or(Operation::Barrier, |rule| {
+                oldest_rule.map_or(Operation::ClearSuppression(None), |rule| {
                     Operation::Withdraw(rule.decode_id())
                 }),
             );

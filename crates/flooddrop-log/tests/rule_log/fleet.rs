@@ -348,10 +348,11 @@ impl Fleet {
                 ));
             }
         }
-        while let Some((_, entry)) =
+        while let Some((arrival_time, entry)) =
             self.unapplied_entries[index].pop_front_if(|(time, _)| *time <= now)
         {
             replica.apply(now, &entry).unwrap();
+            replica.confirm_read(now, arrival_time - WAN_DELAY * 3);
         }
         if replica.poll_timeout() <= now {
             replica.handle_timeout(now);

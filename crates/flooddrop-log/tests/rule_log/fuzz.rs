@@ -34,7 +34,6 @@ fn mutate_bytes(random: &mut SmallRng, original: &[u8]) -> Bytes {
 
 fn build_every_operation() -> Vec<Operation> {
     vec![
-        Operation::Barrier,
         build_proposal(NARROW_MATCH),
         build_proposal(WIDE_MATCH),
         build_proposal("dst_addr=2001:db8::1 tcp_flags=S/SA length=40-60"),

@@ -121,6 +121,7 @@ impl Node {
             Change::Revocation(server, is_revoked) => PolicyChange::Revocation(server, is_revoked),
             Change::Epoch { epoch, .. } => PolicyChange::Epoch(epoch),
             Change::Adopt { .. } => PolicyChange::Adoption,
+            Change::Replicas(replicas) => PolicyChange::Replicas(replicas),
         };
         Some(EventKind::Policy(Box::new(change)))
     }

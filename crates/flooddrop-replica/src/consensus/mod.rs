@@ -2,8 +2,10 @@
 //!
 //! `journal/replica-consensus.md` explains the settings.
 
+mod election;
 mod membership;
 mod network;
+mod quorum_read;
 mod state_machine;
 
 use std::sync::Arc;
@@ -29,8 +31,9 @@ pub(crate) type RaftMetrics = openraft::RaftMetrics<TypeConfig>;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_ELECTION_TIMEOUT_MS: u64 = 600;
-/// Also the leader's lease. A follower campaigns after the lease and then its election timeout.
 const MAX_ELECTION_TIMEOUT_MS: u64 = 1000;
+/// A follower grants no vote for this long after the leader's last message. openraft derives it.
+const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
 const COMPACTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 fn build_raft_config() -> anyhow::Result<Config> {
@@ -66,7 +69,7 @@ pub(crate) fn has_live_leader(metrics: &RaftMetrics) -> bool {
     } else {
         metrics.last_leader_contact
     };
-    last_contact.is_some_and(|time| time.elapsed() < Duration::from_millis(MAX_ELECTION_TIMEOUT_MS))
+    last_contact.is_some_and(|time| time.elapsed() < LEADER_LEASE)
 }
 
 /// Whether this node has applied everything that a leader has reported as committed.
@@ -202,6 +205,8 @@ impl Member {
     async fn run_maintenance(self: Arc<Self>, context: Arc<ReplicaContext>) -> anyhow::Result<()> {
         tokio::select! {
             result = self.send_heartbeats() => result,
+            result = self.campaign_after_leases() => result,
+            result = self.confirm_reads(&context.peers) => result,
             result = self.compact_log(context.min_compaction_bytes) => result,
             () = self.promote_learners(&context.peers) => Ok(()),
         }

@@ -151,6 +151,17 @@ async fn new_host_replaces_a_replica_by_a_rolling_restart() {
     })
     .await;
     assert_eq!(cluster.get_status(3).await.epoch, epoch);
+
+    // The agent's configuration does not list the new host.
+    while let [leader] = cluster.list_from_leader().await
+        && leader != 3
+    {
+        cluster.kill_replicas([leader]).await;
+        cluster.list_from_leader::<1>().await;
+        cluster.start_replicas([leader]).await;
+        cluster.check_replicas().await;
+    }
+    cluster.save_rules(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

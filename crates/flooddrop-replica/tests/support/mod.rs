@@ -123,8 +123,13 @@ impl Fleet {
         saved_ids: impl IntoIterator<Item = RuleId>,
     ) -> usize {
         let agent = self.start_agent();
-        let barrier = async || agent.submit_operation(Operation::Barrier).await.ok();
-        let revision = wait_until("a read barrier passes", barrier).await.revision;
+        let write = async || {
+            agent
+                .submit_operation(Operation::ClearSuppression(None))
+                .await
+                .ok()
+        };
+        let revision = wait_until("an empty write is saved", write).await.revision;
         let state = wait_until("a new agent has caught up", async || {
             let state = agent
                 .inspect_client(|client, _| client.state().clone())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, Revision};
+use flooddrop_core::Revision;
 use flooddrop_node::EventKind;
 
 use super::{CheckResult, FinalLog, RuleSet, describe_moment, iter_sustained_ticks};
@@ -66,7 +66,7 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
             .partition_point(|earlier| earlier.time + DEADLINE <= tick.time);
         let expected = history.ticks[earlier_tick_count - 1].committed_revision;
         let actual = tick.agents[host].enforced_revision.unwrap_or_default();
-        if actual < expected && !was_recovery_interrupted(history, host, tick.time) {
+        if actual < expected {
             return Err(format!(
                 "{} enforced revision {actual}, but was connected since revision {expected} was saved 5 s earlier",
                 describe_moment(host, tick.time)
@@ -74,28 +74,4 @@ fn check_deadline(history: &History, host: usize) -> CheckResult {
         }
     }
     Ok(())
-}
-
-/// Returns whether, in the 5 s up to `time`, the leader failed while `host` was still catching up
-/// after an earlier leader failure or its own reconnection. That restarts the deadline, because two
-/// elections alone can exceed it.
-fn was_recovery_interrupted(history: &History, host: usize, time: MonotonicTime) -> bool {
-    let get_window = |end_time| {
-        let start = history
-            .ticks
-            .partition_point(|tick| tick.time + DEADLINE < end_time);
-        &history.ticks[start..history.ticks.partition_point(|tick| tick.time <= end_time)]
-    };
-    let mut leader_failures = get_window(time)
-        .array_windows()
-        .filter(|[before, after]| before.has_leader && !after.has_leader);
-    leader_failures.any(|[before, _]| {
-        let mut earlier_ticks = get_window(before.time).iter();
-        let disruption = earlier_ticks.rfind(|tick| {
-            !tick.has_leader || !tick.agents[host].is_connected || tick.time == MonotonicTime::ZERO
-        });
-        disruption.is_some_and(|tick| {
-            before.agents[host].enforced_revision <= Some(tick.committed_revision)
-        })
-    })
 }

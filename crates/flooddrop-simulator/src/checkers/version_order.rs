@@ -10,7 +10,7 @@ use flooddrop_node::{EnforcementLevel, Event, EventKind};
 use super::{CheckResult, FinalLog, describe_moment};
 use crate::{AppliedBatch, History, ReferenceFilter};
 
-/// The longest time from a flood's last packet to the commit of a rule for it: the detector's
+/// The longest time from a flood's last packet to the append of a rule for it: the detector's
 /// window, a publisher's retries, and the age at which the log refuses a proposal.
 const MAX_PUBLICATION_DELAY: Duration = Duration::from_secs(12);
 
@@ -153,18 +153,18 @@ fn list_installed_rules(event: &Event) -> Vec<Rule> {
     }
 }
 
-/// No retry and no reconnecting site creates a rule for a flood that is long over.
+/// No retry and no reconnecting site creates or renews a rule for a flood that is long over.
+///
+/// The time is that of the append. An entry that a majority may hold must be committed after an
+/// outage of any length, because the old leader may have acknowledged it (P1).
 fn check_no_stale_publication(history: &History) -> CheckResult {
-    for applied in &history.final_log {
-        let Change::Create(rule) = &applied.change else {
+    for (applied, &append_time) in history.final_log.iter().zip(&history.append_times) {
+        let (Change::Create(rule) | Change::Update(rule)) = &applied.change else {
             continue;
         };
         let rule = rule.decode();
-        let commit_tick = history
-            .ticks
-            .iter()
-            .find(|tick| tick.committed_revision >= applied.revision);
-        let (Origin::Automatic, Some(commit_tick)) = (rule.origin, commit_tick) else {
+        let append_tick = history.ticks.iter().find(|tick| tick.time >= append_time);
+        let (Origin::Automatic, Some(append_tick)) = (rule.origin, append_tick) else {
             continue;
         };
         let flood_mask: u64 = history
@@ -182,13 +182,13 @@ fn check_no_stale_publication(history: &History) -> CheckResult {
         let last_flood_tick = history
             .ticks
             .iter()
-            .rfind(|tick| tick.time <= commit_tick.time && tick.active_mask & flood_mask != 0);
-        if last_flood_tick.is_none_or(|tick| commit_tick.time - tick.time > MAX_PUBLICATION_DELAY) {
+            .rfind(|tick| tick.time <= append_tick.time && tick.active_mask & flood_mask != 0);
+        if last_flood_tick.is_none_or(|tick| append_tick.time - tick.time > MAX_PUBLICATION_DELAY) {
             let flood_end = last_flood_tick.map_or(MonotonicTime::ZERO, |tick| tick.time);
             return Err(format!(
-                "rule {} was created at {} ms, but its victim has had no flood since {} ms",
+                "rule {} was published at {} ms, but its victim has had no flood since {} ms",
                 rule.id,
-                commit_tick.time.as_millis(),
+                append_time.as_millis(),
                 flood_end.as_millis()
             ));
         }

@@ -185,8 +185,10 @@ impl Simulation {
 
     /// Ends the simulation.
     pub fn into_history(self) -> History {
+        let (final_log, append_times) = self.replay_final_log().into_iter().unzip();
         History {
-            final_log: self.replay_final_log(),
+            final_log,
+            append_times,
             ..self.history
         }
     }

@@ -154,7 +154,6 @@ impl Simulation {
         let tick = Tick {
             time: self.now(),
             committed_revision: revisions.chain(previous).max().unwrap_or_default(),
-            has_leader: self.find_leader().is_some(),
             active_mask: self.active_mask,
             agents: self
                 .config

@@ -41,7 +41,7 @@ impl Simulation {
             self.config.clone(),
             server,
             &self.get_host(host).replica_disk,
-            MonotonicTime::ZERO,
+            self.now(),
         )
     }
 
@@ -97,7 +97,26 @@ impl Simulation {
         })
     }
 
+    fn poll_replica_logs(&mut self, host: HostIndex) {
+        let voters = self.iter_reachable_voters(host);
+        let mut ranks: Vec<_> = voters
+            .map(|voter| self.get_host(voter).replica_disk.get_log_rank())
+            .collect();
+        ranks.sort_unstable();
+        let state = &mut self.hosts[usize::from(host)];
+        let now = state.read_monotonic_clock(self.scheduler.now);
+        if let Process::Replica(replica) = &mut state.process {
+            replica.confirm_reads(now, &state.replica_disk, ranks.get(MAJORITY - 1).copied());
+        }
+        self.drain_outputs(host);
+    }
+
     pub(super) fn maintain_consensus(&mut self) {
+        for host in self.config.replicas() {
+            if self.is_running(host) {
+                self.poll_replica_logs(host);
+            }
+        }
         if let Some(leader) = self.find_leader() {
             self.election_time = None;
             self.promote_learners(leader);
@@ -157,8 +176,9 @@ impl Simulation {
         }
     }
 
-    /// Returns the changes in the most up-to-date log, which is that of the last leader.
-    pub(super) fn replay_final_log(&self) -> Vec<AppliedChange> {
+    /// Returns the changes in the most up-to-date log, which is that of the last leader, each
+    /// with the time at which a leader appended it.
+    pub(super) fn replay_final_log(&self) -> Vec<(AppliedChange, MonotonicTime)> {
         let newest_disk = self
             .hosts
             .iter()
@@ -171,7 +191,7 @@ impl Simulation {
             if let Some(record) = machine.apply(&command).record
                 && let Ok(AppliedRecord::Batch(batch)) = subscriber.apply_record(&record)
             {
-                changes.extend(batch);
+                changes.extend(batch.into_iter().map(|change| (change, entry.append_time)));
             }
         }
         changes

@@ -1,0 +1,134 @@
+//! P3 and late proposals while the log has no leader.
+
+use std::time::Duration;
+
+use flooddrop_core::{Action, Match};
+use flooddrop_log::{Operation, RuleSpec};
+use flooddrop_node::EnforcementLevel;
+use flooddrop_simulator::traffic::build_victim;
+use flooddrop_simulator::{Cut, DiskFault, Fault, Simulation};
+
+use crate::fixture::{SECOND, Script, start_fleet};
+
+/// Restarts each new leader before it can commit anything.
+fn run_without_leader(fleet: &mut Simulation, duration: Duration) {
+    let end_time = fleet.now() + duration;
+    while fleet.now() < end_time {
+        if let Some(leader) = fleet.find_leader() {
+            fleet.inject_fault(Fault::Kill(leader));
+            fleet.inject_fault(Fault::Restart(leader));
+        }
+        fleet.run_for(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn reconnected_site_catches_up_while_every_leader_fails() {
+    let mut fleet = start_fleet();
+    let cut = fleet.cut_off_site();
+    let id = fleet.save_idle_rule();
+    fleet.run_for(4 * SECOND);
+    fleet.inject_fault(Fault::Heal(cut));
+    run_without_leader(&mut fleet, 3 * SECOND);
+    assert!((0..6).all(|host| fleet.enforces_rule(host, id)));
+    fleet.assert_promises();
+}
+
+#[test]
+fn wiped_site_passes_its_barrier_while_every_leader_fails() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    for host in 0..6 {
+        fleet.inject_fault(Fault::DamageDisk(host, DiskFault::Wipe));
+        fleet.inject_fault(Fault::Restart(host));
+    }
+    // No connection to a replica is open yet.
+    fleet.run_for(SECOND / 2);
+    run_without_leader(&mut fleet, 2 * SECOND);
+    assert!((0..6).all(|host| fleet.enforces_rule(host, id)));
+    fleet.assert_promises();
+}
+
+#[test]
+fn rebooted_server_passes_its_barrier_through_followers_alone() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    fleet.inject_fault(Fault::Partition(Cut::between(0..6, fleet.find_leader())));
+    fleet.inject_fault(Fault::Reboot(0));
+    fleet.inject_fault(Fault::Restart(0));
+    fleet.run_for(3 * SECOND);
+    assert!(fleet.enforces_rule(0, id));
+    fleet.assert_promises();
+}
+
+#[test]
+fn minority_of_replicas_answers_no_barrier() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    fleet.inject_fault(Fault::BackUpDisk(0));
+    let leader = fleet.find_leader();
+    let minority: Vec<_> = fleet
+        .config()
+        .replicas()
+        .filter(|host| Some(*host) != leader)
+        .take(2)
+        .collect();
+    let replica_cut = Cut::around(minority.clone());
+    fleet.inject_fault(Fault::Partition(replica_cut));
+    fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+    fleet.inject_fault(Fault::Partition(Cut::around((0..6).chain(minority))));
+    fleet.inject_fault(Fault::Heal(replica_cut));
+    fleet.inject_fault(Fault::Reboot(0));
+    fleet.inject_fault(Fault::DamageDisk(0, DiskFault::RestoreBackup));
+    fleet.inject_fault(Fault::Restart(0));
+    fleet.run_for(10 * SECOND);
+    assert_eq!(fleet.get_status(0).enforcement, EnforcementLevel::Local);
+    fleet.assert_promises();
+}
+
+#[test]
+fn proposal_that_a_partition_delays_by_7_s_creates_no_rule() {
+    let mut fleet = start_fleet();
+    let flood = fleet.start_syn_flood();
+    fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+    fleet.stop_flood(flood);
+    let cut = fleet.cut_off_site();
+    fleet.run_for(7 * SECOND);
+    fleet.inject_fault(Fault::Heal(cut));
+    assert_eq!(
+        fleet.run_until(10 * SECOND, |fleet| fleet.drops_flood(17, flood)),
+        None
+    );
+    fleet.assert_promises();
+}
+
+#[test]
+fn rule_that_is_committed_after_its_ttl_expires_with_the_next_entry() {
+    let mut fleet = start_fleet();
+    let spec = RuleSpec {
+        ttl: Some(10 * SECOND),
+        ..RuleSpec::new(Action::Drop, Match::from_destination(build_victim(100)))
+    };
+    let revision = fleet.get_status(0).revision;
+    fleet.submit_operation(0, Operation::Create(spec));
+    // The leader has appended the entry, and no follower has received it.
+    fleet.run_for(Duration::from_millis(150));
+    let cuts: Vec<_> = fleet
+        .config()
+        .replicas()
+        .map(|host| Cut::around([host]))
+        .collect();
+    for cut in &cuts {
+        fleet.inject_fault(Fault::Partition(*cut));
+    }
+    fleet.run_for(15 * SECOND);
+    for cut in cuts {
+        fleet.inject_fault(Fault::Heal(cut));
+    }
+    fleet
+        .run_until(5 * SECOND, |fleet| fleet.get_status(0).revision > revision)
+        .unwrap();
+    fleet.run_for(SECOND / 5);
+    assert_eq!(fleet.get_status(0).revision, revision.next().next());
+    fleet.assert_promises();
+}
