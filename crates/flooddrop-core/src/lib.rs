@@ -15,6 +15,7 @@
 //! # Ok::<(), serde_json::Error>(())
 //! ```
 
+mod address_range;
 mod error;
 mod field;
 mod filter_change;
@@ -37,6 +38,7 @@ mod summary;
 pub mod tcp_flags;
 mod time;
 
+pub use address_range::AddressRange;
 pub use error::ValueError;
 pub use field::{Field, ValueRange, protocol};
 pub use filter_change::FilterChange;

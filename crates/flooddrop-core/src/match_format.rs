@@ -9,21 +9,26 @@ use std::str::FromStr;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Field, Match, Prefix, Scalar, TcpFlagsMatch, ValueError, ValueRange};
+use crate::{AddressRange, Field, Match, Prefix, Scalar, TcpFlagsMatch, ValueError, ValueRange};
 
 /// The tag that stands for an unknown field when a match is encoded again.
 const UNKNOWN_FIELD_TAG: u8 = u8::MAX;
+/// The first of 8 tags for the 32-bit words of a destination and a source range, high word first.
+const ADDRESS_WORD_TAG: u8 = 128;
 
 impl Match {
     /// Adds the condition on the field called `name` from its text, such as `1024-65535`.
     pub fn parse_field(&mut self, name: &str, text: &str) -> Result<(), ValueError> {
-        let parse_prefix = || {
-            text.parse()
-                .map_err(|error| ValueError::new(format!("{name}: {error}")))
-        };
         let is_duplicate = match name {
-            "dst_addr" => self.dst_addr.replace(parse_prefix()?).is_some(),
-            "src_addr" => self.src_addr.replace(parse_prefix()?).is_some(),
+            "dst_addr" | "src_addr" => {
+                let range = text
+                    .parse()
+                    .map_err(|error| ValueError::new(format!("{name}: {error}")))?;
+                let mut ranges = self.get_address_ranges();
+                let previous = ranges[usize::from(name == "src_addr")].replace(range);
+                self.set_address_ranges(ranges);
+                previous.is_some()
+            }
             "tcp_flags" => self.tcp_flags.replace(text.parse()?).is_some(),
             _ => {
                 let field = Field::from_name(name).ok_or_else(|| {
@@ -45,10 +50,8 @@ impl Match {
 
     /// Returns the name and text of each condition.
     pub fn format_fields(&self) -> Vec<(&'static str, String)> {
-        let addresses = [("dst_addr", self.dst_addr), ("src_addr", self.src_addr)];
-        addresses
-            .into_iter()
-            .filter_map(|(name, prefix)| Some((name, prefix?.to_string())))
+        std::iter::zip(["dst_addr", "src_addr"], self.get_address_ranges())
+            .filter_map(|(name, range)| Some((name, range?.to_string())))
             .chain(
                 self.iter_ranges()
                     .map(|(field, range)| (field.name(), field.format_range(range))),
@@ -122,6 +125,7 @@ impl Serialize for Match {
             ranges: self
                 .iter_ranges()
                 .map(|(field, range)| (field as u8, range.min, range.max.wrapping_sub(range.min)))
+                .chain(encode_address_words(self))
                 .chain(self.has_unknown_field.then_some((UNKNOWN_FIELD_TAG, 0, 0)))
                 .collect(),
         }
@@ -142,6 +146,36 @@ impl<'de> Deserialize<'de> for Match {
     }
 }
 
+#[expect(clippy::cast_possible_truncation, reason = "the cast selects one word")]
+fn encode_address_words(matcher: &Match) -> Vec<(u8, u32, u32)> {
+    if !matcher.has_partial_prefix() {
+        return Vec::new();
+    }
+    let ranges = matcher.get_address_ranges();
+    let encode_word = |index: u8| {
+        let bounds = ranges[usize::from(index / 4)]?.bounds();
+        let [first, last] = bounds.map(|bits| (bits >> (96 - index % 4 * 32)) as u32);
+        Some((ADDRESS_WORD_TAG + index, first, last.wrapping_sub(first)))
+    };
+    (0..8).filter_map(encode_word).collect()
+}
+
+fn decode_address_range(
+    prefix: Option<Prefix>,
+    [first, last]: [u128; 2],
+) -> Result<Option<AddressRange>, ValueError> {
+    let check_range = |prefix: Prefix| {
+        AddressRange::new(prefix.family(), first, last)
+            .filter(|range| range.to_covering_prefix() == prefix)
+            .ok_or_else(|| {
+                ValueError::new(format!(
+                    "an address range does not span its prefix {prefix}"
+                ))
+            })
+    };
+    prefix.map(check_range).transpose()
+}
+
 fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
     let mut decoded = Match::default();
     (decoded.dst_addr, decoded.src_addr) = (binary.dst_addr, binary.src_addr);
@@ -149,14 +183,26 @@ fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
         value: value & mask,
         mask,
     });
+    let mut address_bounds: Option<[[u128; 2]; 2]> = None;
     for (tag, min, width) in binary.ranges {
         let range = ValueRange::new(min, min.wrapping_add(width));
         if let Some(&field) = Field::ALL.get(usize::from(tag)) {
             field.validate_range(range)?;
             decoded.set_range(field, Some(range));
+        } else if let Some(index @ 0..8) = tag.checked_sub(ADDRESS_WORD_TAG) {
+            let bounds = &mut address_bounds.get_or_insert_default()[usize::from(index / 4)];
+            for (bits, word) in bounds.iter_mut().zip([range.min, range.max]) {
+                *bits |= u128::from(word) << (96 - index % 4 * 32);
+            }
         } else {
             decoded.has_unknown_field = true;
         }
+    }
+    if let Some([destination, source]) = address_bounds {
+        decoded.set_address_ranges([
+            decode_address_range(binary.dst_addr, destination)?,
+            decode_address_range(binary.src_addr, source)?,
+        ]);
     }
     Ok(decoded)
 }

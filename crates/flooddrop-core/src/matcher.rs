@@ -1,22 +1,25 @@
 //! A conjunction of conditions on header fields, and the reference matcher.
 
 use crate::{
-    Family, Field, Fragment, PacketHeader, Prefix, TcpFlagsMatch, ValueError, ValueRange, protocol,
+    AddressRange, Family, Field, Fragment, PacketHeader, Prefix, TcpFlagsMatch, ValueError,
+    ValueRange, protocol,
 };
 
 /// The packets that a rule applies to. An omitted field matches anything, and a transport field
 /// never matches a packet that lacks it. The default matches every packet.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Match {
-    /// The destination prefix.
+    /// The destination prefix. For a range, this is the longest prefix that covers it.
     pub dst_addr: Option<Prefix>,
-    /// The source prefix.
+    /// The source prefix. For a range, this is the longest prefix that covers it.
     pub src_addr: Option<Prefix>,
     /// The TCP flags.
     pub tcp_flags: Option<TcpFlagsMatch>,
     /// Bit `field` is set if `ranges[field]` applies. The other ranges are zero.
     field_mask: u16,
     ranges: [ValueRange; Field::COUNT],
+    /// The destination and source ranges that are not prefixes. Boxed, because few matches have one.
+    partial_prefixes: Option<Box<[Option<AddressRange>; 2]>>,
     pub(crate) has_unknown_field: bool,
 }
 
@@ -69,6 +72,58 @@ impl Match {
             .filter_map(|field| Some((field, self.get_range(field)?)))
     }
 
+    /// Returns the exact conditions on the destination and the source.
+    pub fn get_address_ranges(&self) -> [Option<AddressRange>; 2] {
+        let [destination, source] = self
+            .partial_prefixes
+            .as_deref()
+            .copied()
+            .unwrap_or_default();
+        [
+            destination.or(self.dst_addr.map(AddressRange::from)),
+            source.or(self.src_addr.map(AddressRange::from)),
+        ]
+    }
+
+    /// Replaces the conditions on the destination and the source.
+    pub fn set_address_ranges(&mut self, ranges: [Option<AddressRange>; 2]) {
+        [self.dst_addr, self.src_addr] =
+            ranges.map(|range| range.map(AddressRange::to_covering_prefix));
+        let partial = ranges.map(|range| range.filter(|range| !range.is_prefix()));
+        self.partial_prefixes = (partial != [None; 2]).then(|| Box::new(partial));
+    }
+
+    /// Returns whether `dst_addr` or `src_addr` is wider than [`Self::get_address_ranges`].
+    pub const fn has_partial_prefix(&self) -> bool {
+        self.partial_prefixes.is_some()
+    }
+
+    #[cold]
+    fn matches_address_ranges(&self, header: &PacketHeader) -> bool {
+        std::iter::zip(
+            self.get_address_ranges(),
+            [header.dst_addr, header.src_addr],
+        )
+        .all(|(range, bits)| range.is_none_or(|range| range.contains(bits)))
+    }
+
+    /// Returns whether `compare` holds for each address that both matches have. Compare the
+    /// prefixes first: without a partial prefix, this skips the comparison.
+    #[inline]
+    fn compare_address_ranges(
+        &self,
+        other: &Self,
+        compare: fn(AddressRange, AddressRange) -> bool,
+    ) -> bool {
+        !(self.has_partial_prefix() || other.has_partial_prefix())
+            || std::iter::zip(self.get_address_ranges(), other.get_address_ranges()).all(
+                |(left, right)| {
+                    left.zip(right)
+                        .is_none_or(|(left, right)| compare(left, right))
+                },
+            )
+    }
+
     /// Returns the address family that the match is confined to.
     pub fn get_family(&self) -> Option<Family> {
         self.dst_addr
@@ -102,6 +157,7 @@ impl Match {
                     .is_some_and(|value| range.contains(value))
             })
             && !self.has_unknown_field
+            && (!self.has_partial_prefix() || self.matches_address_ranges(header))
     }
 
     /// Returns true only if every packet that `other` matches also matches this. The comparison
@@ -127,6 +183,7 @@ impl Match {
                 )
             })
             && !self.has_unknown_field
+            && self.compare_address_ranges(other, AddressRange::covers)
     }
 
     /// Returns false only if no packet matches both. The comparison is by field.
@@ -155,17 +212,23 @@ impl Match {
                     ValueRange::overlaps,
                 )
             })
+            && self.compare_address_ranges(other, AddressRange::overlaps)
     }
 
-    /// Returns whether the match has no prefix of at least /8 (IPv6: /16). An operator must
-    /// confirm such a rule.
+    /// Returns whether the match has no prefix of at least /8 (IPv6: /16), and no range of at most
+    /// that size. An operator must confirm such a rule.
     pub fn is_broad(&self) -> bool {
-        [self.dst_addr, self.src_addr]
+        let min_length = if self.get_family() == Some(Family::V4) {
+            8
+        } else {
+            16
+        };
+        self.get_address_ranges()
             .into_iter()
             .flatten()
-            .all(|prefix| match prefix.family() {
-                Family::V4 => prefix.length() < 8,
-                Family::V6 => prefix.length() < 16,
+            .all(|range| {
+                let [first, last] = range.bounds();
+                (last - first).leading_zeros() < min_length
             })
     }
 
@@ -174,6 +237,11 @@ impl Match {
         if self.has_unknown_field {
             return Err(ValueError::new(
                 "the match has a field that this release does not know",
+            ));
+        }
+        if self.has_partial_prefix() {
+            return Err(ValueError::new(
+                "the filter needs each address range to be one prefix",
             ));
         }
         self.validate_families()?;

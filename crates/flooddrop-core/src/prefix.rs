@@ -7,11 +7,10 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 
-use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Scalar, ValueError};
+use crate::{AddressRange, Scalar, ValueError};
 
 /// An IP version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -117,13 +116,6 @@ impl Prefix {
     pub fn truncate(&self, length: u8) -> Self {
         Self::new(self.family, self.bits(), length.min(self.length))
     }
-
-    fn from_range(first: IpAddr, last: IpAddr) -> Option<Self> {
-        (0..=128)
-            .filter_map(|length| IpNet::new(first, length).ok())
-            .find(|network| network.network() == first && network.broadcast() == last)
-            .map(|network| Self::from(first).truncate(network.prefix_len()))
-    }
 }
 
 #[inline]
@@ -148,14 +140,16 @@ impl FromStr for Prefix {
                 ValueError::new(format!("{text:?} is not an IPv4 or IPv6 address or prefix"))
             })
         };
-        if let Some((first, last)) = text.split_once('-') {
-            return Self::from_range(parse_address(first)?, parse_address(last)?).ok_or_else(
-                || {
+        if text.contains('-') {
+            let range: AddressRange = text.parse()?;
+            return range
+                .is_prefix()
+                .then(|| range.to_covering_prefix())
+                .ok_or_else(|| {
                     ValueError::new(format!(
                         "the address range {text:?} is not one prefix; split it into prefixes"
                     ))
-                },
-            );
+                });
         }
         let Some((address, length)) = text.split_once('/') else {
             return parse_address(text).map(Self::from);

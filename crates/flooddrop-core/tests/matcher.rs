@@ -20,6 +20,9 @@ fn each_kind_of_condition_matches_as_documented() {
         ("dst_addr=192.0.2.0/25", "dst_addr=192.0.2.127", true),
         ("dst_addr=192.0.2.0/25", "dst_addr=192.0.2.128", false),
         ("dst_addr=192.0.2.0-192.0.2.3", "dst_addr=192.0.2.3", true),
+        ("src_addr=192.0.2.5-192.0.2.9", "src_addr=192.0.2.4", false),
+        ("src_addr=192.0.2.5-192.0.2.9", "src_addr=192.0.2.9", true),
+        ("src_addr=::5-::9", "src_addr=::a", false),
         ("dst_addr=0.0.0.0/0", "dst_addr=::1", false),
         ("src_addr=32.1.13.184", "src_addr=2001:db8::", false),
         ("length=40-60", "length=60", true),
@@ -53,7 +56,11 @@ fn invalid_matches_name_their_cause() {
     for (value, cause) in [
         (json!({"dest": "192.0.2.1"}), "unknown field `dest`"),
         (json!({"dst_addr": "192.0.2.1/33"}), "from 0 to 32"),
-        (json!({"dst_addr": "192.0.2.1-192.0.2.2"}), "not one prefix"),
+        (json!({"dst_addr": "192.0.2.2-192.0.2.1"}), "must ascend"),
+        (
+            json!({"src_addr": "192.0.2.2-ffff::"}),
+            "one address family",
+        ),
         (json!({"dst_port": 65536}), "dst_port \"65536\""),
         (json!({"ttl": -1}), "ttl \"-1\""),
         (json!({"length": "90-80"}), "start is above"),
@@ -94,6 +101,7 @@ fn a_match_is_broad_without_one_long_prefix() {
     let narrow = [
         "dst_addr=10.0.0.0/8",
         "src_addr=2001::/16",
+        "src_addr=127.255.255.0-128.0.0.9",
         "dst_addr=0.0.0.0/0 src_addr=192.0.2.1",
     ];
     assert!(broad.into_iter().all(|text| parse_match(text).is_broad()));
@@ -215,4 +223,35 @@ fn mutated_text_is_refused_or_formats_to_an_equal_match() {
         }
     }
     assert!(accepted_count > 100);
+}
+
+#[test]
+fn address_ranges_compare_exactly_and_round_trip() {
+    for (field, network) in [("dst_addr", "192.0.2."), ("src_addr", "2001:db8::")] {
+        let ranges = (0..10).flat_map(|first| (first..10).map(move |last| (first, last)));
+        let matches: Vec<_> = ranges
+            .map(|(first, last)| {
+                (
+                    first,
+                    last,
+                    parse_match(&format!("{field}={network}{first}-{network}{last}")),
+                )
+            })
+            .collect();
+        for (first, last, matcher) in &matches {
+            assert_eq!(parse_match(&matcher.to_string()), *matcher);
+            let encoded = postcard::to_vec(matcher).unwrap();
+            assert_eq!(postcard::from_bytes::<Match>(&encoded).unwrap(), *matcher);
+            for (other_first, other_last, other) in &matches {
+                assert_eq!(
+                    matcher.covers(other),
+                    first <= other_first && other_last <= last
+                );
+                assert_eq!(
+                    matcher.overlaps(other),
+                    first <= other_last && other_first <= last
+                );
+            }
+        }
+    }
 }
