@@ -1,5 +1,7 @@
 //! The recent changes that this process applied, numbered from 1.
 
+mod block;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +11,12 @@ use flooddrop_node::EventKind;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
+use self::block::EventBlock;
+
 /// The retained weight: 40 s of 3,000 changes a second, or a whole import of 100,000 rules.
 const MAX_RETAINED_WEIGHT: usize = 120_000;
+/// The newest events are compressed together once they have this weight.
+const BLOCK_WEIGHT: usize = 256;
 const SUBSCRIPTION_PAGE_LENGTH: usize = 10_000;
 
 /// A change that the filter has started to enforce. It serializes as the API's `EVENT`.
@@ -61,19 +67,32 @@ pub struct EventsLost {
     pub oldest_sequence: u64,
 }
 
+#[derive(Default)]
 struct Ring {
-    events: VecDeque<Event>,
+    blocks: VecDeque<Arc<EventBlock>>,
+    block_weight: usize,
+    /// The events after the last block.
+    tail: Vec<Event>,
+    tail_weight: usize,
     last_sequence: u64,
-    weight: usize,
 }
 
-impl Default for Ring {
-    fn default() -> Self {
-        Self {
-            // Untouched pages are not resident, whereas the allocator retains each outgrown buffer.
-            events: VecDeque::with_capacity(MAX_RETAINED_WEIGHT),
-            last_sequence: 0,
-            weight: 0,
+impl Ring {
+    fn append_event(&mut self, time_unix_ms: u64, event: flooddrop_node::Event) {
+        self.last_sequence += 1;
+        let event = Event {
+            sequence: self.last_sequence,
+            time_unix_ms,
+            revision: event.revision,
+            kind: event.kind,
+        };
+        self.tail_weight += event.get_weight();
+        self.tail.push(event);
+        if self.tail_weight >= BLOCK_WEIGHT {
+            self.block_weight += std::mem::take(&mut self.tail_weight);
+            let events = std::mem::take(&mut self.tail);
+            self.blocks
+                .push_back(Arc::new(EventBlock::compress_events(events)));
         }
     }
 }
@@ -89,23 +108,14 @@ impl EventBuffer {
     /// Numbers and appends one atomic batch. The latest batch is retained whatever its size.
     pub(crate) fn append_events(&self, time_unix_ms: u64, events: Vec<flooddrop_node::Event>) {
         let mut ring = self.ring.lock();
-        // Evicting first keeps the allocation from doubling.
-        while ring.weight + events.len() > MAX_RETAINED_WEIGHT
-            && let Some(oldest) = ring.events.pop_front()
+        while let Some(weight) = ring.blocks.front().map(|oldest| oldest.weight)
+            && ring.block_weight - weight + events.len() >= MAX_RETAINED_WEIGHT
         {
-            ring.weight -= oldest.get_weight();
+            ring.blocks.pop_front();
+            ring.block_weight -= weight;
         }
-        ring.events.shrink_to(MAX_RETAINED_WEIGHT);
-        for flooddrop_node::Event { revision, kind } in events {
-            ring.last_sequence += 1;
-            let event = Event {
-                sequence: ring.last_sequence,
-                time_unix_ms,
-                revision,
-                kind,
-            };
-            ring.weight += event.get_weight();
-            ring.events.push_back(event);
+        for event in events {
+            ring.append_event(time_unix_ms, event);
         }
         self.last_sequence.send_replace(ring.last_sequence);
         self.appended.notify_all();
@@ -118,21 +128,42 @@ impl EventBuffer {
         item_limit: usize,
     ) -> Result<Vec<Event>, EventsLost> {
         let ring = self.ring.lock();
-        let evicted_count = ring.last_sequence - ring.events.len() as u64;
-        let start = after.checked_sub(evicted_count).ok_or(EventsLost {
-            after,
-            oldest_sequence: evicted_count + 1,
-        })?;
-        let start = usize::try_from(start)
-            .unwrap_or(usize::MAX)
-            .min(ring.events.len());
+        let before_tail = ring.last_sequence - ring.tail.len() as u64;
+        let oldest_sequence = ring
+            .blocks
+            .front()
+            .map_or(before_tail + 1, |block| block.first_sequence);
+        if after < oldest_sequence - 1 {
+            return Err(EventsLost {
+                after,
+                oldest_sequence,
+            });
+        }
+        let mut blocks = Vec::new();
+        if after < before_tail {
+            let start = ring
+                .blocks
+                .partition_point(|block| block.first_sequence <= after + 1)
+                - 1;
+            blocks.extend(ring.blocks.range(start..).cloned());
+        }
+        let is_new = |event: &Event| event.sequence > after;
+        let tail: Vec<_> = ring
+            .tail
+            .iter()
+            .filter(|event| is_new(event))
+            .cloned()
+            .collect();
+        // The enforcer must not wait for a reader's decompression.
+        drop(ring);
+        let events = blocks.iter().flat_map(|block| block.decompress_events());
         let mut item_count = 0;
-        let page = ring.events.range(start..).take_while(|event| {
+        let page = events.filter(is_new).chain(tail).take_while(|event| {
             let has_capacity = item_count < item_limit;
             item_count += event.count_items();
             has_capacity
         });
-        Ok(page.cloned().collect())
+        Ok(page.collect())
     }
 
     pub(crate) fn get_last_sequence(&self) -> u64 {
@@ -191,9 +222,11 @@ impl EventSubscription {
 
 #[cfg(test)]
 mod tests {
-    use flooddrop_node::PolicyChange;
+    use flooddrop_core::RuleId;
+    use flooddrop_node::{EnforcedRule, PolicyChange};
 
     use super::*;
+    use crate::fixtures::build_rule;
 
     fn append_batch(buffer: &EventBuffer, length: usize) {
         let event = flooddrop_node::Event {
@@ -224,26 +257,72 @@ mod tests {
     #[test]
     fn oversized_batch_is_retained_until_the_next() {
         let buffer = Arc::new(EventBuffer::default());
-        append_batch(&buffer, MAX_RETAINED_WEIGHT + 5);
+        append_batch(
+            &buffer,
+            MAX_RETAINED_WEIGHT.next_multiple_of(BLOCK_WEIGHT) + BLOCK_WEIGHT,
+        );
         assert_eq!(read_sequences(&buffer, 0), Ok(vec![1, 2, 3]));
         append_batch(&buffer, 1);
-        assert_eq!(
-            read_sequences(&buffer, 5),
-            Err(EventsLost {
-                after: 5,
-                oldest_sequence: 7
-            })
-        );
-        assert_eq!(read_sequences(&buffer, 6), Ok(vec![7, 8, 9]));
+        let build_error = |after| EventsLost {
+            after,
+            oldest_sequence: 257,
+        };
+        assert_eq!(read_sequences(&buffer, 255), Err(build_error(255)));
+        assert_eq!(read_sequences(&buffer, 256), Ok(vec![257, 258, 259]));
 
         let mut subscription = EventSubscription::new(buffer);
+        assert_eq!(subscription.receive(Duration::ZERO), Err(build_error(0)));
         assert_eq!(
-            subscription.receive(Duration::ZERO),
-            Err(EventsLost {
-                after: 0,
-                oldest_sequence: 7
-            })
+            subscription.receive(Duration::ZERO).unwrap()[0].sequence,
+            257
         );
-        assert_eq!(subscription.receive(Duration::ZERO).unwrap()[0].sequence, 7);
+    }
+
+    #[test]
+    fn compressed_events_read_back_unchanged_from_every_offset() {
+        let build_event = |sequence: u64| {
+            let rule = flooddrop_log::EncodedRule::from(&build_rule(
+                RuleId::Global(sequence),
+                "dst_addr=192.0.2.1",
+            ));
+            let is_observed = sequence.is_multiple_of(5);
+            let kind = match sequence % 6 {
+                0 => EventKind::Create(EnforcedRule { rule, is_observed }),
+                1 => EventKind::Update(EnforcedRule { rule, is_observed }),
+                2 => EventKind::Withdraw(rule),
+                3 => EventKind::Expire(rule),
+                4 => EventKind::Merge {
+                    rule,
+                    merged_into: RuleId::Local(sequence),
+                },
+                _ => EventKind::Policy(Box::new(PolicyChange::Epoch(sequence))),
+            };
+            // An adopted log can lower the revision.
+            let revision = (!sequence.is_multiple_of(7)).then_some(Revision(sequence % 400));
+            Event {
+                sequence,
+                time_unix_ms: sequence / 3,
+                revision,
+                kind,
+            }
+        };
+        let (buffer, expected): (_, Vec<_>) =
+            (EventBuffer::default(), (1..600).map(build_event).collect());
+        for Event {
+            time_unix_ms,
+            revision,
+            kind,
+            ..
+        } in expected.clone()
+        {
+            buffer.append_events(time_unix_ms, vec![flooddrop_node::Event { revision, kind }]);
+        }
+        for after in 0..expected.len() {
+            let end = expected.len().min(after + 300);
+            assert_eq!(
+                buffer.read_page(after as u64, 300).unwrap(),
+                expected[after..end]
+            );
+        }
     }
 }
