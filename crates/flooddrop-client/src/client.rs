@@ -84,16 +84,14 @@ impl Client {
         })
     }
 
-    pub(crate) fn is_ready(&self) -> bool {
+    pub(crate) fn check_probe(&self, path: &str) -> Result<()> {
         let request = self
             .agent
-            .get(self.build_url("/readyz"))
+            .get(self.build_url(path))
             .config()
             .timeout_global(Some(PROBE_TIMEOUT))
             .build();
-        request
-            .call()
-            .is_ok_and(|response| response.status().is_success())
+        self.read_response(request.call(), "").map(drop)
     }
 
     pub(crate) fn get_response(&self, path: &str, query: &Query) -> Result<Response<Vec<u8>>> {

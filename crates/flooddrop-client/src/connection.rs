@@ -94,7 +94,7 @@ impl ConnectionOptions {
                 anyhow::bail!("a local fleet does not use HTTPS")
             })?;
             // The last candidate is not probed: the request itself reports why it fails.
-            if agents.peek().is_none() || client.is_ready() {
+            if agents.peek().is_none() || client.check_probe("/readyz").is_ok() {
                 return Ok(client);
             }
         }

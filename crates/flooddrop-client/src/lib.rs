@@ -9,7 +9,9 @@ mod format;
 mod listing;
 mod output;
 mod rule_file;
+mod wait;
 
 pub use commands::ClientCommand;
 pub use connection::ConnectionOptions;
 pub use output::{Output, format_table, run_with_spinner};
+pub use wait::WaitCommand;

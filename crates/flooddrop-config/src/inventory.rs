@@ -151,6 +151,10 @@ impl Inventory {
                 host.name,
                 path.display()
             )),
+            Some(path) if path.to_string_lossy().contains(char::is_control) => Err(format!(
+                "host {:?}: {key} contains a control character",
+                host.name
+            )),
             Some(path) => Ok(path.clone()),
             None => Ok(format!("{parent}/flooddrop-{}", role.name()).into()),
         };

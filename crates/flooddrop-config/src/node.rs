@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use flooddrop_core::{Endpoint, PeerIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, Credentials};
+use crate::{ConfigError, Credentials, read_toml_file};
 
 /// Emulated network and clock conditions, for test fleets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,17 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Reads the `[node]` table of the agent's or replica's file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        #[derive(Deserialize)]
+        struct File {
+            node: NodeConfig,
+        }
+        let File { mut node } = read_toml_file(path)?;
+        node.resolve_and_validate(path, node.identity.role)?;
+        Ok(node)
+    }
+
     /// Returns the node's own endpoint.
     pub fn get_endpoint(&self) -> Endpoint {
         Endpoint {

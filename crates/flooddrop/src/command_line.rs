@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Subcommand};
-use flooddrop_client::{ClientCommand, ConnectionOptions, Output};
+use flooddrop_client::{ClientCommand, ConnectionOptions, Output, WaitCommand};
 use flooddrop_config::{AgentConfig, ReplicaConfig};
 use flooddrop_replica::LogCommand;
 use flooddrop_testbed::TestbedCommand;
@@ -62,6 +62,9 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Wait until this host's agent or replica is ready
+    #[command(after_help = "Example:\n  flooddrop wait --config /etc/flooddrop/agent/agent.toml")]
+    Wait(WaitCommand),
     /// Start, back up and restore the rule log, on a replica's host
     #[command(subcommand, after_help = "Example:\n  flooddrop log status")]
     Log(LogCommand),
@@ -84,7 +87,7 @@ impl CommandLine {
     /// Returns the exit code for an error: 1 for a failed request, and otherwise 2 for bad input.
     pub(crate) fn get_failure_code(&self) -> ExitCode {
         match self.command {
-            Command::Client(_) | Command::Log(_) => ExitCode::FAILURE,
+            Command::Client(_) | Command::Log(_) | Command::Wait(_) => ExitCode::FAILURE,
             _ => BAD_INPUT_EXIT_CODE.into(),
         }
     }
@@ -102,6 +105,7 @@ impl CommandLine {
             Command::Replica { config } => {
                 flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?;
             }
+            Command::Wait(command) => command.execute()?,
             Command::Log(command) => return command.execute(),
             Command::Testbed(command) => return command.execute(),
             Command::Completions { shell } => {
