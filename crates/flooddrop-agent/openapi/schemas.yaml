@@ -5,12 +5,13 @@ Rate: { type: [number, string], description: "A number, with an optional k, M, G
 OptionalRate: { anyOf: [{ $ref: "#/components/schemas/Rate" }, { type: "null" }] }
 RuleId: { type: string, pattern: "^(g[0-9]+|l[0-9a-f]{16})$", examples: [g42] }
 AttackId: { type: string, pattern: "^[0-9]+-[0-9a-f]{16}$" }
+Addresses: { type: string, description: "An address, prefix or range", examples: [198.18.0.0/24, 192.0.2.5-192.0.2.9] }
 Prefix: { type: string, description: An address or prefix, examples: [198.18.0.1, "2001:db8::/32"] }
 Range: { type: [integer, string], description: A constant or an inclusive range, examples: [443, 1024-65535] }
 Action: { enum: [drop, allow, rate_limit] }
 Mode: { enum: [enforce, observe] }
 Verdict: { enum: [pass, drop] }
-Category: { enum: [attack, automatic, operator, policy] }
+Category: { enum: [attack, automatic, operator, policy, evidence] }
 Error:
   type: object
   required: [error, message]
@@ -22,8 +23,8 @@ Match:
   additionalProperties: false
   description: In a rule an omitted field matches anything. In a header each value is a constant, by default zero
   properties:
-    dst_addr: { $ref: "#/components/schemas/Prefix" }
-    src_addr: { $ref: "#/components/schemas/Prefix" }
+    dst_addr: { $ref: "#/components/schemas/Addresses" }
+    src_addr: { $ref: "#/components/schemas/Addresses" }
     protocol: { type: [integer, string], examples: [tcp, udp, icmp, icmpv6, gre, esp, 132] }
     src_port: { $ref: "#/components/schemas/Range" }
     dst_port: { $ref: "#/components/schemas/Range" }
@@ -82,7 +83,7 @@ Rule:
     action: { $ref: "#/components/schemas/Action" }
     pps: { $ref: "#/components/schemas/Count" }
     match: { $ref: "#/components/schemas/Match" }
-    mode: { $ref: "#/components/schemas/Mode" }
+    mode: { enum: [enforce, observe, mixed] }
     created_at_unix_ms: { $ref: "#/components/schemas/Count" }
     expires_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
     counters: { type: object, properties: { packets: { type: integer }, bytes: { type: integer } } }
@@ -211,7 +212,7 @@ Attack:
     site_name: { type: string }
     victim: { $ref: "#/components/schemas/Prefix" }
     active: { type: boolean }
-    status: { enum: [mitigated, unmitigated, rate_limited, rule_held] }
+    status: { enum: [mitigated, unmitigated, rate_limited, rule_held, observed, suppressed] }
     started_at_unix_ms: { $ref: "#/components/schemas/Count" }
     ended_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
     duration_ms: { $ref: "#/components/schemas/Count" }
@@ -238,6 +239,7 @@ HistoryEntry:
     message: { type: string }
     rule: { $ref: "#/components/schemas/Rule" }
     attack: { $ref: "#/components/schemas/Attack" }
+    headers: { type: array, items: { type: object } }
     policy: { $ref: "#/components/schemas/Policy" }
     author: { anyOf: [{ $ref: "#/components/schemas/Author" }, { type: "null" }] }
 HistoryPage:

@@ -48,7 +48,7 @@ pub struct Hold {
     pub is_held: bool,
 }
 
-/// What is being done about an aggregate's excess. Every status but `Mitigated` is an alert.
+/// What is being done about an aggregate's excess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttackStatus {
@@ -60,6 +60,10 @@ pub enum AttackStatus {
     RateLimited,
     /// Another site's rule would drop legitimate traffic here, and is held in observe mode.
     RuleHeld,
+    /// Rules match the excess, but the mode or an override lets it pass. Only the node sets this.
+    Observed,
+    /// An operator withdrew a rule, so its traffic passes and is not measured. Only the node sets this.
+    Suppressed,
 }
 
 /// An episode of excess traffic to one address or prefix. Rates are totals of one site.

@@ -22,6 +22,8 @@ const CAPACITY: usize = 16_384;
 /// A longer pause is an interruption of the traffic, not an exporter's batch interval.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(1200);
 pub(crate) const EXAMPLE_HEADER_COUNT: usize = 4;
+/// Enough for the evidence capture of an attack.
+const ESTIMATE_HEADER_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecentSample {
@@ -145,7 +147,7 @@ impl RecentSamples {
                 .to_rate(window)
                 .packets,
             example_headers: matching
-                .take(EXAMPLE_HEADER_COUNT)
+                .take(ESTIMATE_HEADER_COUNT)
                 .map(|sample| sample.header)
                 .collect(),
         }

@@ -39,6 +39,19 @@ impl EncodedRule {
         self.decode_header().0
     }
 
+    /// Decodes only the origin.
+    pub fn decode_origin(&self) -> Origin {
+        self.decode_header().2
+    }
+
+    /// Decodes only the action and the match.
+    pub fn decode_match(&self) -> (Action, Match) {
+        self.decode_leading_fields().map_or_else(
+            || (Action::Drop, Match::unknown()),
+            |(_, action, matcher): (Header, _, _)| (action, matcher),
+        )
+    }
+
     /// Decodes only the match, and only that of an automatic rule.
     pub(crate) fn decode_automatic_match(&self) -> Option<Match> {
         if self.decode_header().2 != Origin::Automatic {

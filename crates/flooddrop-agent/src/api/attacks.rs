@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use flooddrop_core::SiteId;
+use flooddrop_core::{PacketHeader, SiteId};
 use flooddrop_traffic::capture::write_pcap;
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +17,13 @@ use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length};
 use crate::attacks::{AttackRecord, sort_attacks};
 use crate::fleet::Query;
+use crate::history::{Category, Entry, Search, Subject};
 use crate::view::{AttackView, format_attack_id};
 
 const DEFAULT_PAGE_LENGTH: usize = 200;
 const MAX_PAGE_LENGTH: usize = 2500;
+/// One entry for each match of an attack, before and after a restart.
+const MAX_EVIDENCE_ENTRIES: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -112,7 +115,49 @@ pub(super) async fn get_attack(
     _: NoParameters,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult {
-    Ok(Json(AttackView::from(&find_attack(&api, &id).await?)).into_response())
+    let (record, directory) = (
+        find_attack(&api, &id).await?,
+        api.fleet.get_directory().await?,
+    );
+    Ok(Json(AttackView::with_site_name(&record, &directory)).into_response())
+}
+
+/// Returns the headers from which the attack was detected, then those that one server stored.
+async fn collect_headers(
+    api: &Api,
+    record: &AttackRecord,
+) -> ApiResult<Vec<(Duration, PacketHeader)>> {
+    let report = &record.report;
+    let search = Search {
+        category: Some(Category::Evidence),
+        attack_id: Some(report.attack.id),
+        limit: MAX_EVIDENCE_ENTRIES,
+        ..Search::default()
+    };
+    let entries: Vec<Entry> = api
+        .fleet
+        .query_site(report.site, Query::History(Box::new(search)))
+        .await?;
+    let stored = entries
+        .iter()
+        .rev()
+        .filter_map(|entry| match &entry.subject {
+            Subject::Evidence(_, headers) => Some((entry.time_unix_ms, headers)),
+            _ => None,
+        });
+    let mut packets = Vec::new();
+    let examples = (
+        report.started_at_unix_ms,
+        &report.attack.evidence.example_headers,
+    );
+    for (unix_ms, headers) in std::iter::once(examples).chain(stored) {
+        packets.extend(
+            headers
+                .iter()
+                .map(|header| (Duration::from_millis(unix_ms), *header)),
+        );
+    }
+    Ok(packets)
 }
 
 pub(super) async fn export_evidence(
@@ -121,19 +166,8 @@ pub(super) async fn export_evidence(
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult {
     let record = find_attack(&api, &id).await?;
-    let timestamp = Duration::from_millis(record.report.started_at_unix_ms);
     let mut capture = Vec::new();
-    write_pcap(
-        &mut capture,
-        record
-            .report
-            .attack
-            .evidence
-            .example_headers
-            .iter()
-            .map(|header| (timestamp, *header)),
-    )
-    .map_err(|error| {
+    write_pcap(&mut capture, collect_headers(&api, &record).await?).map_err(|error| {
         ErrorCode::Unavailable.with_message(format!(
             "cannot encode the evidence of attack {id}: {error}"
         ))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use flooddrop_detect::AttackStatus;
 use flooddrop_filter::Totals;
 use flooddrop_node::NodeCounters;
 use flooddrop_site::{RefusalCause, SiteCounters};
@@ -29,7 +30,12 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
         let attacks = node.list_attacks();
         let unmitigated_count = attacks
             .iter()
-            .filter(|report| report.attack.status != flooddrop_detect::AttackStatus::Mitigated)
+            .filter(|report| {
+                matches!(
+                    report.attack.status,
+                    AttackStatus::Unmitigated | AttackStatus::RateLimited
+                )
+            })
             .count();
         (
             node.counters(),
@@ -51,7 +57,7 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
     );
     metrics.add_gauge(
         "unmitigated_attacks",
-        "Ongoing attacks at this site that no drop rule stops",
+        "Ongoing attacks at this site for which the detector has no drop rule",
         unmitigated_count as u64,
     );
     metrics.add_traffic(&context.filter.get_totals());

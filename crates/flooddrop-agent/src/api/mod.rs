@@ -31,11 +31,10 @@ use tokio::sync::{Semaphore, mpsc};
 use self::error::{ApiError, ErrorCode};
 use crate::AgentError;
 use crate::agent::bind_address;
-use crate::attacks::AttackTracker;
+use crate::attacks::{AttackRecorder, AttackTracker};
 use crate::context::AgentContext;
 use crate::fleet::{Fleet, Responder};
 use crate::history::History;
-use crate::webhook::Webhook;
 
 /// The state of every handler.
 struct Api {
@@ -103,9 +102,7 @@ impl ApiServer {
                 build_router(Arc::clone(&self.api))
             ),
             responder.serve_connections(queries),
-            responder
-                .attacks
-                .handle_notifications(attacks, Webhook::start_if_configured(context)),
+            AttackRecorder::record_attacks(&responder.attacks, attacks),
             responder.history.record_events(),
         );
     }

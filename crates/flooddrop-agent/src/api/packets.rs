@@ -22,6 +22,7 @@ use crate::view::RuleView;
 const MAX_PACKET_COUNT: usize = 2_000_000;
 /// More packets than this are classified on the blocking pool.
 const MAX_INLINE_PACKET_COUNT: usize = 2000;
+const MAX_EXAMPLE_HEADERS: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,10 +108,10 @@ pub(super) async fn estimate_rule(
     _: NoParameters,
     JsonBody(RuleBody(spec)): JsonBody<RuleBody>,
 ) -> ApiResult<Json<MatchEstimate>> {
-    Ok(Json(
-        api.context
-            .control
-            .call_node(move |node, now| node.estimate_match(now, &spec.matcher))
-            .await?,
-    ))
+    let control = &api.context.control;
+    let mut estimate = control
+        .call_node(move |node, now| node.estimate_match(now, &spec.matcher))
+        .await?;
+    estimate.example_headers.truncate(MAX_EXAMPLE_HEADERS);
+    Ok(Json(estimate))
 }

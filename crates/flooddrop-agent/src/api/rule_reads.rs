@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use flooddrop_core::{Action, Origin, Prefix, Revision, Rule, RuleId};
+use flooddrop_core::{Action, Origin, Prefix, Revision, RuleId};
+use flooddrop_log::EncodedRule;
 use flooddrop_node::EnforcedRule;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length,
 use super::response::build_json_response;
 use crate::history::names_address;
 use crate::status::get_enforced_revision;
-use crate::view::RuleView;
+use crate::view::{ModeIndex, RuleView};
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
 const MAX_PAGE_LENGTH: usize = 10_000;
@@ -59,21 +60,24 @@ impl ListParameters {
     }
 
     /// `self.search` must be in lower case.
-    fn matches_rule(&self, rule: &Rule) -> bool {
-        let action = match rule.action {
+    /// Each condition decodes only the part of `rule` that it needs.
+    fn matches_rule(&self, rule: &EncodedRule) -> bool {
+        let get_action = || match rule.decode_match().0 {
             Action::Allow => ActionName::Allow,
             Action::Drop => ActionName::Drop,
             Action::RateLimit { .. } => ActionName::RateLimit,
         };
-        self.action.is_none_or(|expected| expected == action)
-            && self.origin.is_none_or(|expected| expected == rule.origin)
+        self.origin
+            .is_none_or(|expected| expected == rule.decode_origin())
             && self
                 .scope
-                .is_none_or(|expected| (expected == Scope::Local) == rule.id.is_local())
+                .is_none_or(|expected| (expected == Scope::Local) == rule.decode_id().is_local())
+            && self.action.is_none_or(|expected| expected == get_action())
             && self
                 .address
-                .is_none_or(|address| names_address(&rule.matcher, &address))
+                .is_none_or(|address| names_address(&rule.decode_match().1, &address))
             && self.search.as_ref().is_none_or(|terms| {
+                let rule = rule.decode();
                 let [user, reason] = [&rule.author.user, &rule.author.reason]
                     .map(|text| text.as_deref().unwrap_or_default());
                 let text = format!(
@@ -131,20 +135,28 @@ pub(super) async fn list_rules(
         after = scanned
             .get(scan_length - 1)
             .map(|entry| entry.rule.decode_id());
-        rules.extend(scanned.into_iter().filter(|entry| {
-            !parameters.has_conditions() || parameters.matches_rule(&entry.rule.decode())
-        }));
+        rules.extend(
+            scanned
+                .into_iter()
+                .filter(|entry| parameters.matches_rule(&entry.rule)),
+        );
         if after.is_none() || rules.len() > page_length {
             break revision;
         }
         // The next scan may be ready at once, and other requests must not wait for all of them.
         tokio::task::yield_now().await;
     };
+    let modes = ModeIndex::new(
+        api.context
+            .control
+            .call_node(|node, _| node.destination_modes().clone())
+            .await?,
+    );
     let next_cursor = (rules.len() > page_length).then(|| rules[page_length - 1].rule.decode_id());
     let rules: Vec<_> = rules
         .into_iter()
         .take(page_length)
-        .map(|rule| RuleView::with_counters(rule, &api.context.filter))
+        .map(|rule| RuleView::with_counters(rule, &api.context.filter, &modes))
         .collect();
     Ok(build_json_response(
         rules.len(),
@@ -169,10 +181,10 @@ pub(super) async fn get_rule(
 }
 
 pub(super) async fn find_rule(api: &Api, id: RuleId) -> ApiResult<Option<RuleView>> {
-    let rule = api
+    let (rule, modes) = api
         .context
         .control
-        .call_node(move |node, now| node.get_rule(now, id))
+        .call_node(move |node, now| (node.get_rule(now, id), node.destination_modes().clone()))
         .await?;
-    Ok(rule.map(|rule| RuleView::with_counters(rule, &api.context.filter)))
+    Ok(rule.map(|rule| RuleView::with_counters(rule, &api.context.filter, &ModeIndex::new(modes))))
 }

@@ -246,6 +246,20 @@ impl Fleet {
     }
 }
 
+/// Asks any one of `endpoints`, without reading the directory.
+pub(crate) async fn query_any_server<T: DeserializeOwned>(
+    network: &flooddrop_net::Network,
+    endpoints: Vec<Endpoint>,
+    query: &Query,
+) -> io::Result<T> {
+    send_query(
+        QueryClient::new(network.clone(), endpoints),
+        query,
+        QUERY_TIMEOUT,
+    )
+    .await
+}
+
 async fn send_query<T: DeserializeOwned>(
     mut client: QueryClient,
     query: &Query,

@@ -94,11 +94,15 @@ impl<'a> FleetSummary<'a> {
             ..Self::default()
         };
         for (site, result) in reports.iter_sites() {
-            let server_count = iter_hosts(site, Role::Agent).count();
             let measurements = result
                 .as_ref()
                 .ok()
                 .map(|report| SiteMeasurements::new(site, report, summary.revision));
+            // A new host is a member before this server's directory lists it.
+            let server_count = measurements.as_ref().map_or_else(
+                || iter_hosts(site, Role::Agent).count(),
+                |measured| measured.member_count + measured.missing_servers.len(),
+            );
             summary.add_site(SiteSummary {
                 site: site.id,
                 name: &site.name,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Author, Match, Origin, Policy, Prefix, Revision, RuleId};
+use flooddrop_core::{Author, Match, Origin, PacketHeader, Policy, Prefix, Revision, RuleId};
 use flooddrop_detect::AttackEventKind;
 use flooddrop_node::{EventKind, PolicyChange};
 use serde::ser::SerializeMap;
@@ -20,10 +20,18 @@ pub(crate) enum Category {
     Automatic,
     Operator,
     Policy,
+    /// Sampled headers. A search includes them only if it names this category.
+    Evidence,
 }
 
 impl Category {
-    pub(super) const ALL: [Self; 4] = [Self::Attack, Self::Automatic, Self::Operator, Self::Policy];
+    pub(super) const ALL: [Self; 5] = [
+        Self::Attack,
+        Self::Automatic,
+        Self::Operator,
+        Self::Policy,
+        Self::Evidence,
+    ];
 
     pub(super) const fn name(self) -> &'static str {
         match self {
@@ -31,6 +39,7 @@ impl Category {
             Self::Automatic => "automatic",
             Self::Operator => "operator",
             Self::Policy => "policy",
+            Self::Evidence => "evidence",
         }
     }
 }
@@ -42,6 +51,8 @@ pub(crate) enum Subject {
     Attack(AttackEventKind, Box<AttackRecord>),
     Policy(Arc<Policy>, Author),
     Note(Box<Note>),
+    /// An attack's ID, and headers of it that this server sampled.
+    Evidence(u64, Vec<PacketHeader>),
 }
 
 /// A change of something other than a rule or the policy, such as an override.
@@ -79,7 +90,7 @@ impl Subject {
             kind => RuleChange::from_event_kind(kind)
                 .filter(|change| {
                     change.event_type != EventType::Update
-                        || change.rule.decode().origin == Origin::Operator
+                        || change.rule.decode_origin() == Origin::Operator
                 })
                 .map(Self::Rule),
         }
@@ -155,20 +166,21 @@ impl Subject {
             Self::Attack(..) => Category::Attack,
             Self::Rule(change)
                 if change.event_type != EventType::Withdraw
-                    && change.rule.decode().origin == Origin::Automatic =>
+                    && change.rule.decode_origin() == Origin::Automatic =>
             {
                 Category::Automatic
             }
             Self::Rule(_) => Category::Operator,
             Self::Policy(..) | Self::Note(_) => Category::Policy,
+            Self::Evidence(..) => Category::Evidence,
         }
     }
 
     fn concerns_address(&self, address: &Prefix) -> bool {
         match self {
-            Self::Rule(change) => names_address(&change.rule.decode().matcher, address),
+            Self::Rule(change) => names_address(&change.rule.decode_match().1, address),
             Self::Attack(_, record) => record.report.attack.victim.overlaps(address),
-            Self::Policy(..) => false,
+            Self::Policy(..) | Self::Evidence(..) => false,
             Self::Note(note) => note
                 .matcher
                 .as_ref()
@@ -180,7 +192,14 @@ impl Subject {
         match self {
             Self::Rule(change) => Some(change.rule.decode_id()),
             Self::Note(note) => note.rule_id,
-            Self::Attack(..) | Self::Policy(..) => None,
+            Self::Attack(..) | Self::Policy(..) | Self::Evidence(..) => None,
+        }
+    }
+
+    fn get_attack_id(&self) -> Option<u64> {
+        match self {
+            Self::Evidence(id, _) => Some(*id),
+            _ => Some(self.get_attack()?.report.attack.id),
         }
     }
 
@@ -193,10 +212,14 @@ impl Subject {
     }
 }
 
-/// Returns whether a prefix of `matcher` overlaps `address`, or `matcher` has no prefix at all.
+/// Returns whether an address condition of `matcher` overlaps `address`, or `matcher` has none.
 pub(crate) fn names_address(matcher: &Match, address: &Prefix) -> bool {
-    let mut prefixes = matcher.dst_addr.iter().chain(&matcher.src_addr).peekable();
-    prefixes.peek().is_none() || prefixes.any(|prefix| prefix.overlaps(address))
+    let mut ranges = matcher
+        .get_address_ranges()
+        .into_iter()
+        .flatten()
+        .peekable();
+    ranges.peek().is_none() || ranges.any(|range| range.overlaps((*address).into()))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -233,6 +256,10 @@ impl Serialize for EntryView {
                 map.serialize_entry("message", &note.message)?;
                 map.serialize_entry("author", &note.author)?;
             }
+            Subject::Evidence(_, headers) => {
+                map.serialize_entry("type", "evidence")?;
+                map.serialize_entry("headers", headers)?;
+            }
         }
         map.end()
     }
@@ -266,11 +293,9 @@ impl Search {
             && self
                 .rule_id
                 .is_none_or(|id| subject.get_rule_id() == Some(id))
-            && self.attack_id.is_none_or(|id| {
-                subject
-                    .get_attack()
-                    .is_some_and(|record| record.report.attack.id == id)
-            })
+            && self
+                .attack_id
+                .is_none_or(|id| subject.get_attack_id() == Some(id))
             && self
                 .address
                 .is_none_or(|address| subject.concerns_address(&address))

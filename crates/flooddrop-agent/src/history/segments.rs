@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use super::Entry;
@@ -28,6 +29,17 @@ impl Segment {
             path: entry.path(),
             byte_count: entry.metadata().ok()?.len(),
         })
+    }
+
+    /// Returns true only if every entry is from before `unix_ms`.
+    pub(super) fn is_older_than(&self, unix_ms: u64) -> bool {
+        /// File systems round modification times down.
+        const TIME_RESOLUTION: Duration = Duration::from_secs(2);
+        let modified_at = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
+        let elapsed = modified_at
+            .ok()
+            .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        elapsed.is_some_and(|elapsed| elapsed + TIME_RESOLUTION < Duration::from_millis(unix_ms))
     }
 
     /// Returns the readable entries, newest first.

@@ -59,9 +59,13 @@ impl HistoryStore {
 
     /// Returns a function that reads the matching entries, newest first, without borrowing the store.
     pub(super) fn prepare_search(&self, search: Search) -> impl FnOnce() -> Vec<Entry> + use<> {
-        let categories = Category::ALL
-            .into_iter()
-            .filter(|category| search.category.is_none_or(|required| required == *category));
+        let categories = Category::ALL.into_iter().filter(|category| {
+            search
+                .category
+                .map_or(*category != Category::Evidence, |required| {
+                    required == *category
+                })
+        });
         let logs: Vec<_> = categories
             .map(|category| self.logs[category as usize].list_segments())
             .collect();
@@ -81,7 +85,12 @@ impl HistoryStore {
 fn search_segments(segments: &[Segment], search: &Search) -> impl Iterator<Item = Entry> {
     let segments = segments
         .iter()
-        .filter(|segment| search.before_id.is_none_or(|id| segment.first_id < id));
+        .filter(|segment| search.before_id.is_none_or(|id| segment.first_id < id))
+        .filter(|segment| {
+            search
+                .since_unix_ms
+                .is_none_or(|time| !segment.is_older_than(time))
+        });
     segments
         .flat_map(Segment::read_entries)
         .filter(|entry| search.matches_entry(entry))
@@ -203,7 +212,7 @@ mod tests {
             .map(|file| file.unwrap().metadata().unwrap().len())
             .sum();
         assert!(
-            (LIMIT_BYTES / 8..=LIMIT_BYTES / 4).contains(&total_bytes),
+            (LIMIT_BYTES / 10..=LIMIT_BYTES / 5).contains(&total_bytes),
             "total_bytes is {total_bytes}"
         );
         assert_eq!(

@@ -6,4 +6,4 @@ mod rule;
 
 pub(crate) use self::attack::{AttackView, format_attack_id};
 pub(crate) use self::event::{EventType, RuleChange};
-pub(crate) use self::rule::RuleView;
+pub(crate) use self::rule::{ModeIndex, RuleView};

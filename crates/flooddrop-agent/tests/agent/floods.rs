@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use flooddrop_config::WebhookUrl;
 use flooddrop_core::{PacketHeader, Verdict};
@@ -9,7 +10,7 @@ use flooddrop_traffic::capture::read_capture;
 use flooddrop_traffic::sflow::{FlowSample, encode_datagram};
 use serde_json::{Value, json};
 
-use crate::client::{build_drop_rule, collect_values, wait_until};
+use crate::client::{Client, build_drop_rule, collect_values, wait_until};
 use crate::fleet::TestFleet;
 
 /// Returns a packet of an NTP reflection flood, which needs no baseline.
@@ -179,5 +180,67 @@ fn sflow_flood_gets_a_rule_whose_withdrawal_is_a_suppression() {
     assert_eq!(
         client.get_json("/v1/suppressions")["suppressions"],
         json!([])
+    );
+}
+
+#[test]
+fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    let (peer, restarted) = (fleet.create_client(0), fleet.create_client(1));
+    let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");
+    worker.set_packet_weight(1000);
+    let (_flood_guard, stop_signal) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let mut headers = (0..).map(build_flood_header);
+        while stop_signal.recv_timeout(Duration::from_millis(20))
+            == Err(mpsc::RecvTimeoutError::Timeout)
+        {
+            let batch: Vec<_> = headers.by_ref().take(200).collect();
+            worker.classify(&batch, &mut [Verdict::Pass; 200]);
+        }
+    });
+    let wait_for_entry = |client: &Client, entry_type: Option<&str>, status: &str| {
+        let mut entry = Value::Null;
+        wait_until(
+            &format!("the latest history entry has the status {status}"),
+            || {
+                entry = client.get_json("/v1/history?category=attack")["entries"][0].clone();
+                entry["attack"]["status"] == status
+                    && entry_type.is_none_or(|expected| entry["type"] == expected)
+            },
+        );
+        entry["attack"]["id"].take()
+    };
+    let id = wait_for_entry(&peer, None, "mitigated");
+    let (pcap_path, capture_path) = (
+        format!("/v1/attacks/{}/pcap", id.as_str().unwrap()),
+        fleet.directory.path().join("evidence.pcap"),
+    );
+    wait_until("the capture has 256 packets", || {
+        std::fs::write(&capture_path, peer.send_request("GET", &pcap_path, "").body).unwrap();
+        read_capture(&capture_path).unwrap().packets.len() >= 256
+    });
+
+    fleet.stop_agent(1);
+    std::fs::remove_dir_all(&fleet.configs[1].node.data_directory).unwrap();
+    fleet.restart_agent(1);
+    assert_eq!(wait_for_entry(&restarted, None, "mitigated"), id);
+    assert_eq!(restarted.read_metric("flooddrop_attack_starts_total"), 0);
+
+    let mut policy = peer.get_json("/v1/policy");
+    policy["mode"] = "observe".into();
+    peer.send_request("PUT", "/v1/policy", &policy.to_string())
+        .expect_status(200);
+    assert_eq!(wait_for_entry(&peer, None, "observed"), id);
+    assert_eq!(peer.read_metric("flooddrop_unmitigated_attacks"), 0);
+    let rule = &peer.get_json("/v1/rules?scope=local")["rules"][0];
+    assert_eq!(rule["mode"], "observe");
+
+    let rule_path = format!("/v1/rules/{}", rule["id"].as_str().unwrap());
+    peer.send_request("DELETE", &rule_path, "")
+        .expect_status(200);
+    assert_eq!(
+        wait_for_entry(&restarted, Some("attack_ended"), "suppressed"),
+        id
     );
 }

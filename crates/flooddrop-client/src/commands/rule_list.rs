@@ -97,10 +97,10 @@ fn build_rule_row(rule: &Value) -> [String; 6] {
 
 fn format_action_with_mode(rule: &Value) -> String {
     format_action(rule)
-        + if rule["mode"] == "observe" {
-            " (observed)"
-        } else {
-            ""
+        + match rule["mode"].as_str() {
+            Some("observe") => " (observed)",
+            Some("mixed") => " (partly observed)",
+            _ => "",
         }
 }
 

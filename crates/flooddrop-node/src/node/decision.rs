@@ -72,8 +72,15 @@ impl Node {
 
     pub(super) fn build_attack_report(&self, mut attack: Attack) -> AttackReport {
         // The detector knows that rules match the flood, but not whether they drop it.
-        if attack.status == AttackStatus::Mitigated && self.is_dropping_disabled(&attack.victim) {
-            attack.status = AttackStatus::Unmitigated;
+        let has_rules = matches!(
+            attack.status,
+            AttackStatus::Mitigated | AttackStatus::RateLimited
+        );
+        let is_suppressed = |matcher| self.suppressions.suppresses_match(matcher);
+        if has_rules && attack.matches.iter().any(is_suppressed) {
+            attack.status = AttackStatus::Suppressed;
+        } else if has_rules && self.is_dropping_disabled(&attack.victim) {
+            attack.status = AttackStatus::Observed;
         }
         let started_at_unix_ms = self
             .attack_start_times

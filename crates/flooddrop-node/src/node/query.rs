@@ -9,7 +9,10 @@ use flooddrop_site::SiteCounters;
 
 use super::Node;
 use crate::local_rules::LocalRule;
-use crate::{AttackReport, EnforcedRule, EnforcementLevel, NodeCounters, NodeStatus, Override};
+use crate::{
+    AttackReport, DestinationModes, EnforcedRule, EnforcementLevel, NodeCounters, NodeStatus,
+    Override,
+};
 
 /// A server that can reach the log passes its barrier within this time. Until then one that
 /// enforces only local rules is not ready, so that `ready` normally implies every global rule.
@@ -101,6 +104,11 @@ impl Node {
     /// Returns the site's members, this server included, in ascending order of ID.
     pub fn members(&self) -> &[Endpoint] {
         &self.members
+    }
+
+    /// Returns the mode of every destination, after the policy and the overrides.
+    pub const fn destination_modes(&self) -> &DestinationModes {
+        &self.modes
     }
 
     /// Returns the overrides in force.

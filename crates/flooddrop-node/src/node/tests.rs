@@ -256,7 +256,7 @@ fn held_rule_is_observed_and_gets_no_local_twin() {
 }
 
 #[test]
-fn attack_is_unmitigated_while_an_override_disables_its_rule() {
+fn attack_is_observed_while_an_override_disables_its_rule() {
     for disables_all in [false, true] {
         let mut node = create_node(0);
         let matcher = build_match(1, 128);
@@ -281,7 +281,7 @@ fn attack_is_unmitigated_while_an_override_disables_its_rule() {
         };
         node.set_override(node.now, OverrideScope::Site, target, Author::default())
             .unwrap();
-        assert_eq!(get_status(&node), AttackStatus::Unmitigated);
+        assert_eq!(get_status(&node), AttackStatus::Observed);
     }
 }
 
