@@ -14,7 +14,7 @@ pub enum Output {
     Datagram(Transmit),
     /// Act on a connection of the rule log.
     Link(LinkCommand),
-    /// Write to storage, without fsync.
+    /// Write to storage.
     Storage(StorageCommand),
     /// Apply the [`Event::iter_filter_changes`] of all these events as one atomic batch, then
     /// publish the events.

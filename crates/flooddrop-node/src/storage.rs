@@ -17,8 +17,10 @@ pub struct StoredState {
     pub records: Vec<Bytes>,
     /// The last [`StorageCommand::WriteMark`].
     pub mark: Option<Bytes>,
-    /// The last [`StorageCommand::WriteLocalState`].
-    pub local_state: Option<Bytes>,
+    /// The last [`StorageCommand::WriteOverrides`].
+    pub overrides: Option<Bytes>,
+    /// The last [`StorageCommand::WriteTombstones`].
+    pub tombstones: Option<Bytes>,
     /// The last [`StorageCommand::WriteBaseline`].
     pub baseline: Option<Bytes>,
 }
@@ -34,8 +36,10 @@ pub enum StorageCommand {
     /// Replace the high-water mark in the runtime directory, even if the record was not written.
     /// On an error, delete the mark.
     WriteMark(Bytes),
-    /// Atomically replace the overrides and the IDs of ended local rules.
-    WriteLocalState(Bytes),
+    /// Atomically replace the overrides, and sync them: no other host may have a copy.
+    WriteOverrides(Bytes),
+    /// Atomically replace the IDs of ended local rules.
+    WriteTombstones(Bytes),
     /// Atomically replace the detector's baseline.
     WriteBaseline(Bytes),
 }

@@ -67,6 +67,13 @@ async fn build_override_list(api: &Api) -> ApiResult<Json<Value>> {
     ))
 }
 
+/// The change is in force even if the disk has failed, and `is_durable` is then false.
+async fn build_change_reply(api: &Api) -> ApiResult<Json<Value>> {
+    let mut reply = build_override_list(api).await?;
+    reply["is_durable"] = api.context.writes.wait_for_overrides().await.into();
+    Ok(reply)
+}
+
 pub(super) async fn list_overrides(
     State(api): State<Arc<Api>>,
     _: NoParameters,
@@ -85,7 +92,7 @@ pub(super) async fn set_override(
         .call_node(move |node, now| node.set_override(now, scope, target, author))
         .await??;
     record_change(&api, operator, "set", scope, target);
-    build_override_list(&api).await
+    build_change_reply(&api).await
 }
 
 pub(super) async fn clear_override(
@@ -99,7 +106,7 @@ pub(super) async fn clear_override(
         .call_node(move |node, now| node.clear_override(now, scope, target))
         .await??;
     record_change(&api, operator, "cleared", scope, target);
-    build_override_list(&api).await
+    build_change_reply(&api).await
 }
 
 /// The reply does not wait for the history, because an override must work with a stalled disk.

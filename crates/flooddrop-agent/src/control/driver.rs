@@ -241,9 +241,10 @@ impl NodeDriver {
             StorageCommand::ReplaceRecords(record) => {
                 Step::AwaitWrite(writes.replace_records(record))
             }
-            StorageCommand::WriteLocalState(state) => {
-                Step::AwaitWrite(writes.write_local_state(state))
+            StorageCommand::WriteTombstones(tombstones) => {
+                Step::AwaitWrite(writes.write_tombstones(tombstones))
             }
+            StorageCommand::WriteOverrides(overrides) => return writes.write_overrides(overrides),
             StorageCommand::WriteMark(mark) => Step::WriteMark(mark),
             StorageCommand::WriteBaseline(baseline) => return writes.write_baseline(baseline),
         });

@@ -1,4 +1,4 @@
-//! The agent's files. None is synced, and no failure here stops filtering.
+//! The agent's files. Only the overrides are synced, and no failure here stops filtering.
 
 mod mark;
 pub(crate) mod record_file;
@@ -13,7 +13,8 @@ pub(crate) use self::mark::MarkFile;
 pub(crate) use self::writer::{WriteQueue, WriteTicket, run_storage_writer};
 
 const RULES_FILE: &str = "rules";
-const LOCAL_STATE_FILE: &str = "local-state";
+const OVERRIDES_FILE: &str = "overrides";
+const TOMBSTONES_FILE: &str = "tombstones";
 const BASELINE_FILE: &str = "baseline";
 const MARK_FILE: &str = "high-water-mark";
 
@@ -22,7 +23,8 @@ pub(crate) fn load_stored_state(data_directory: &Path, runtime_directory: &Path)
     StoredState {
         records: read_valid_records(&data_directory.join(RULES_FILE)),
         mark: MarkFile::new(runtime_directory).read_mark(),
-        local_state: read_valid_records(&data_directory.join(LOCAL_STATE_FILE)).pop(),
+        overrides: read_valid_records(&data_directory.join(OVERRIDES_FILE)).pop(),
+        tombstones: read_valid_records(&data_directory.join(TOMBSTONES_FILE)).pop(),
         baseline: read_valid_records(&data_directory.join(BASELINE_FILE)).pop(),
     }
 }

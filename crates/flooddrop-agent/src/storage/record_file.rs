@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Each CRC-32 is seeded with the previous one, so a missing, repeated or reordered record
-//! invalidates all that follow it. Nothing is synced: readers keep the valid prefix.
+//! invalidates all that follow it. Readers keep the valid prefix.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -97,13 +97,25 @@ pub(crate) fn create_file(path: &Path) -> io::Result<RecordFile> {
     RecordWriter::new(io::BufWriter::new(File::create(path)?))
 }
 
-/// Atomically replaces the file at `path` with one whose only record is `payload`.
-pub(crate) fn replace_file(path: &Path, payload: &[u8]) -> io::Result<RecordFile> {
+/// Flushes the file or directory at `path` to its disk.
+pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Atomically replaces the file at `path` with one whose only record is `payload`. With
+/// [`sync_path`] as `sync`, a power loss leaves the old or the new file, and after success the new.
+pub(super) fn replace_file(
+    path: &Path,
+    payload: &[u8],
+    mut sync: impl FnMut(&Path) -> io::Result<()>,
+) -> io::Result<RecordFile> {
     let temporary_path = path.with_extension("new");
     let result = create_file(&temporary_path).and_then(|mut file| {
         file.append_record(payload)?;
         file.flush()?;
+        sync(&temporary_path)?;
         fs::rename(&temporary_path, path)?;
+        path.parent().map_or(Ok(()), sync)?;
         Ok(file)
     });
     if result.is_err() {
@@ -184,6 +196,26 @@ mod tests {
         let contents = decode_records(encode_payloads().into());
         assert_eq!(contents.records, PAYLOADS);
         assert_eq!(contents.corruption, None);
+    }
+
+    #[test]
+    fn replacement_syncs_the_content_before_the_rename_and_the_directory_after_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        replace_file(&path, b"old", sync_path).unwrap();
+        let read_payload = |path: &Path| read_file(path).ok()?.records.pop();
+        let mut syncs = Vec::new();
+        let record_sync = |synced_path: &Path| {
+            syncs.push((
+                synced_path == directory.path(),
+                read_payload(synced_path),
+                read_payload(&path),
+            ));
+            Ok(())
+        };
+        replace_file(&path, b"new", record_sync).unwrap();
+        let (old, new) = (Some(Bytes::from("old")), Some(Bytes::from("new")));
+        assert_eq!(syncs, [(false, new.clone(), old), (true, None, new)]);
     }
 
     #[test]

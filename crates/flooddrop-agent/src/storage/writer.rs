@@ -7,12 +7,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
 
-use super::record_file::{RecordFile, replace_file};
-use super::{BASELINE_FILE, LOCAL_STATE_FILE, RULES_FILE};
+use super::record_file::{RecordFile, replace_file, sync_path};
+use super::{BASELINE_FILE, OVERRIDES_FILE, RULES_FILE, TOMBSTONES_FILE};
 use crate::counters::AtomicCounters;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// An override's reply waits this long for a stalled disk.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Numbers the writes in the order in which they were queued.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +39,15 @@ struct QueueState {
     has_new_rules_failure: bool,
 }
 
+/// The state of a file's latest content.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum SyncState {
+    #[default]
+    Synced,
+    Pending,
+    Failed,
+}
+
 /// The writes that have not started. Queueing never blocks, and the queue is bounded even on a
 /// stalled disk: a replacement discards the earlier writes to its file, and the node replaces the
 /// rules file whenever the appended records outgrow a snapshot.
@@ -43,6 +55,7 @@ struct QueueState {
 pub(crate) struct WriteQueue {
     state: Mutex<QueueState>,
     changed: Condvar,
+    overrides_state: watch::Sender<SyncState>,
 }
 
 impl WriteQueue {
@@ -57,8 +70,23 @@ impl WriteQueue {
         })
     }
 
-    pub(crate) fn write_local_state(&self, state: Bytes) -> WriteTicket {
-        self.queue_write(|pending| drop(pending.replacements.insert(LOCAL_STATE_FILE, state)))
+    pub(crate) fn write_tombstones(&self, tombstones: Bytes) -> WriteTicket {
+        self.queue_write(|pending| drop(pending.replacements.insert(TOMBSTONES_FILE, tombstones)))
+    }
+
+    pub(crate) fn write_overrides(&self, overrides: Bytes) {
+        self.queue_write(|pending| {
+            pending.replacements.insert(OVERRIDES_FILE, overrides);
+            self.overrides_state.send_replace(SyncState::Pending);
+        });
+    }
+
+    /// Returns whether the latest overrides survive a power loss, after at most [`SYNC_TIMEOUT`].
+    pub(crate) async fn wait_for_overrides(&self) -> bool {
+        let mut receiver = self.overrides_state.subscribe();
+        let outcome = receiver.wait_for(|state| *state != SyncState::Pending);
+        let result = tokio::time::timeout(SYNC_TIMEOUT, outcome).await;
+        matches!(result, Ok(Ok(state)) if *state == SyncState::Synced)
     }
 
     pub(crate) fn write_baseline(&self, baseline: Bytes) {
@@ -170,7 +198,16 @@ impl Writer<'_> {
     }
 
     fn write_replacement(&mut self, name: &'static str, record: Bytes) {
-        let result = replace_file(&self.data_directory.join(name), &record);
+        let needs_sync = name == OVERRIDES_FILE;
+        let sync = |path: &Path| if needs_sync { sync_path(path) } else { Ok(()) };
+        let result = replace_file(&self.data_directory.join(name), &record, sync);
+        if needs_sync {
+            self.report_overrides(if result.is_ok() {
+                SyncState::Synced
+            } else {
+                SyncState::Failed
+            });
+        }
         if let Err(error) = &result {
             self.record_failure(name, error);
         } else if self.queue.state.lock().errors.remove(name).is_some() {
@@ -186,6 +223,14 @@ impl Writer<'_> {
         } else {
             self.retries
                 .insert(name, (Instant::now() + RETRY_INTERVAL, record));
+        }
+    }
+
+    /// Publishes `outcome`, unless newer overrides have been queued meanwhile.
+    fn report_overrides(&self, outcome: SyncState) {
+        let state = self.queue.state.lock();
+        if !state.pending.replacements.contains_key(OVERRIDES_FILE) {
+            self.queue.overrides_state.send_replace(outcome);
         }
     }
 
@@ -238,7 +283,7 @@ mod tests {
         let data_directory = directory.path().join("data");
         std::fs::write(&data_directory, "not a directory").unwrap();
         queue.replace_records("snapshot".into());
-        queue.write_local_state("overrides".into());
+        queue.write_overrides("overrides".into());
         queue.close_queue();
         run_storage_writer(&queue, &data_directory, &AtomicCounters::default(), |_| {
             std::fs::remove_file(&data_directory).unwrap();
@@ -248,7 +293,7 @@ mod tests {
         assert!(queue.get_error().unwrap().contains("data/rules"));
         assert_eq!(
             load_stored_state(&data_directory, directory.path())
-                .local_state
+                .overrides
                 .unwrap(),
             "overrides"
         );

@@ -65,6 +65,33 @@ fn unwritable_disk_does_not_stop_filtering_and_is_repaired() {
 }
 
 #[test]
+fn override_is_confirmed_as_durable_only_once_it_is_stored() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    let path = fleet.configs[0].node.data_directory.join("overrides");
+    let client = fleet.create_client(0);
+    client.create_rule(&build_drop_rule("198.18.0.1"));
+    let set_override = || {
+        client
+            .send_request("PUT", "/v1/overrides/server/all", "")
+            .expect_status(200)
+    };
+    fs::create_dir_all(&path).unwrap();
+    assert_eq!(set_override()["is_durable"], false);
+    assert!(!client.drops_destination("198.18.0.1"));
+
+    fs::remove_dir(&path).unwrap();
+    wait_until("the override is durable", || {
+        set_override()["is_durable"] == true
+    });
+    let confirmed_content = fs::read(&path).unwrap();
+    fleet.stop_agent(0);
+    fs::write(&path, confirmed_content).unwrap();
+    fleet.restart_agent(0);
+    let listing = fleet.create_client(0).get_json("/v1/overrides");
+    assert_eq!(listing["overrides"][0]["target"], "all");
+}
+
+#[test]
 fn stalled_disk_does_not_stop_filtering() {
     let fleet = TestFleet::provision_sites(&[1]);
     // Opening a FIFO for writing blocks until it has a reader.

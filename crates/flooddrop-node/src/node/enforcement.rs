@@ -256,7 +256,7 @@ impl Node {
                     EventKind::Create(self.register_rule(EncodedRule::from(&rule)))
                 }
                 LocalChange::Ended(mut entry, cause) => {
-                    self.is_local_state_dirty = true;
+                    self.has_unstored_tombstones = true;
                     self.unregister_rule(entry.rule.id);
                     entry.rule.version = entry.rule.version.saturating_add(1);
                     entry.rule.expires_at_unix_ms = Some(self.convert_to_unix_ms(entry.deadline));

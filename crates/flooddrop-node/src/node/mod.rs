@@ -13,10 +13,12 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use flooddrop_core::{Endpoint, LinkEvent, MonotonicTime, PeerIdentity, RuleId, Sample, ServerId};
 use flooddrop_detect::{Detector, DetectorConfig};
 use flooddrop_log::{ClientConfig, LogClient, LogState, RequestId};
 use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent};
+use serde::de::DeserializeOwned;
 
 use crate::format::{decode_value, encode_value, hash_value};
 use crate::gate::Gate;
@@ -44,8 +46,9 @@ pub struct NodeConfig {
     pub replicas: Vec<Endpoint>,
 }
 
-/// The content of [`StorageCommand::WriteLocalState`].
-type LocalState = (Vec<Register>, Vec<(u64, EndCause)>);
+fn decode_stored<T: DeserializeOwned>(bytes: Option<Bytes>) -> Option<T> {
+    decode_value(&bytes?)
+}
 
 /// One server's logic.
 ///
@@ -94,7 +97,7 @@ pub struct Node {
     attack_start_times: BTreeMap<u64, u64>,
 
     record_file: RecordFile,
-    is_local_state_dirty: bool,
+    has_unstored_tombstones: bool,
     next_baseline_write: MonotonicTime,
     next_local_refusal_event: MonotonicTime,
 
@@ -113,14 +116,10 @@ impl Node {
         unix_ms: u64,
     ) -> Result<Self, SiteError> {
         let NodeConfig { mut site, replicas } = config;
-        let local_state: LocalState = stored
-            .local_state
-            .as_deref()
-            .and_then(decode_value)
-            .unwrap_or_default();
+        let registers: Vec<Register> = decode_stored(stored.overrides).unwrap_or_default();
         // After a restart of the whole site, rounds must not repeat, because they enter the IDs of
         // local rules, and must be later than every stored override.
-        let stamp_rounds = local_state.0.iter().map(|register| register.stamp.0);
+        let stamp_rounds = registers.iter().map(|register| register.stamp.0);
         site.initial_round = stamp_rounds.fold(
             hash_value(&site.session_seed) % INITIAL_ROUND_LIMIT,
             u64::max,
@@ -151,7 +150,7 @@ impl Node {
                 server: identity.server,
                 seed,
             }),
-            gate: Gate::new(stored.mark.as_deref().and_then(decode_value)),
+            gate: Gate::new(decode_stored(stored.mark)),
             suppressions: SuppressionIndex::from_state(&state),
             log: LogClient::new(client_config, state, now),
             site_status: SiteStatus::default(),
@@ -170,7 +169,7 @@ impl Node {
             local_withdrawals: BTreeMap::new(),
             attack_start_times: BTreeMap::new(),
             record_file: RecordFile::default(),
-            is_local_state_dirty: false,
+            has_unstored_tombstones: false,
             next_baseline_write: now + round::BASELINE_WRITE_INTERVAL,
             next_local_refusal_event: now,
             counters: NodeCounters {
@@ -180,7 +179,10 @@ impl Node {
             events: Vec::new(),
             outputs: VecDeque::new(),
         };
-        node.restore_local_state(local_state);
+        node.restore_local_state(
+            registers,
+            decode_stored(stored.tombstones).unwrap_or_default(),
+        );
         if let Some(baseline) = &stored.baseline {
             node.import_baseline(baseline);
         }
@@ -194,7 +196,7 @@ impl Node {
         Ok(node)
     }
 
-    fn restore_local_state(&mut self, (registers, tombstones): LocalState) {
+    fn restore_local_state(&mut self, registers: Vec<Register>, tombstones: Vec<(u64, EndCause)>) {
         for register in registers {
             self.overrides.merge_register(register);
         }
@@ -322,12 +324,9 @@ impl Node {
 
     fn flush_events(&mut self) {
         self.collect_local_changes();
-        if std::mem::take(&mut self.is_local_state_dirty) {
-            let state: LocalState = (
-                self.overrides.iter_registers().cloned().collect(),
-                self.local_rules.list_tombstones(),
-            );
-            self.queue_write(StorageCommand::WriteLocalState(encode_value(&state).into()));
+        if std::mem::take(&mut self.has_unstored_tombstones) {
+            let tombstones = encode_value(&self.local_rules.list_tombstones());
+            self.queue_write(StorageCommand::WriteTombstones(tombstones.into()));
         }
         if !self.events.is_empty() {
             self.outputs

@@ -4,7 +4,10 @@ use flooddrop_core::{Author, MonotonicTime, Origin, ServerId};
 use flooddrop_log::{Operation, Request, RequestId};
 
 use super::Node;
-use crate::{EnforcementLevel, Override, OverrideError, OverrideScope, OverrideTarget};
+use crate::format::encode_value;
+use crate::{
+    EnforcementLevel, Override, OverrideError, OverrideScope, OverrideTarget, StorageCommand,
+};
 
 impl Node {
     /// Sends a request to the log. Exactly one [`crate::Output::Reply`] follows, within
@@ -92,7 +95,10 @@ impl Node {
 
     /// Stores and enforces the overrides after a change.
     pub(super) fn apply_overrides(&mut self) {
-        self.is_local_state_dirty = true;
+        let registers: Vec<_> = self.overrides.iter_registers().collect();
+        self.queue_write(StorageCommand::WriteOverrides(
+            encode_value(&registers).into(),
+        ));
         self.collect_local_changes();
         self.refresh_modes();
         if self

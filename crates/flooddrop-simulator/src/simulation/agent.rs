@@ -187,7 +187,8 @@ impl Simulation {
             _ if state.is_disk_full => {}
             StorageCommand::AppendRecord(record) => disk.records.push(record),
             StorageCommand::ReplaceRecords(record) => disk.records = vec![record],
-            StorageCommand::WriteLocalState(bytes) => disk.local_state = Some(bytes),
+            StorageCommand::WriteOverrides(bytes) => disk.overrides = Some(bytes),
+            StorageCommand::WriteTombstones(bytes) => disk.tombstones = Some(bytes),
             StorageCommand::WriteBaseline(bytes) => disk.baseline = Some(bytes),
         }
         state.remaining_write_count = state
