@@ -239,11 +239,6 @@ impl Match {
                 "the match has a field that this release does not know",
             ));
         }
-        if self.has_partial_prefix() {
-            return Err(ValueError::new(
-                "the filter needs each address range to be one prefix",
-            ));
-        }
         self.validate_families()?;
         self.iter_ranges()
             .try_for_each(|(field, range)| field.validate_range(range))?;

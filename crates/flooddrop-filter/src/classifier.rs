@@ -1,49 +1,62 @@
-//! Finds the deciding rule of each packet, in the hot rules and the two trees.
+//! Finds the deciding rule of each packet, in the hot rules and the index.
 
+use bytemuck::Zeroable;
 use flooddrop_core::PacketHeader;
 
+use crate::chunk::{Column, Matches, PacketList};
 use crate::hot_rules::HotRules;
-use crate::search::{BestMatch, CHUNK_LENGTH, Queues, Search, select_packets};
+use crate::search::{Buffers, HeaderPrefetcher, Search};
 use crate::simd::{InstructionSet, Kernel, KernelTask};
 use crate::snapshot::Snapshot;
+
+#[derive(Zeroable)]
+struct Memory {
+    buffers: Buffers,
+    matches: Matches,
+    /// The packets that no hot rule matches, their headers and their matches.
+    remaining_packets: PacketList,
+    remaining_headers: Column<PacketHeader>,
+    remaining_matches: Matches,
+}
 
 /// The working memory of one thread's searches.
 pub(crate) struct Classifier {
     pub(crate) instruction_set: InstructionSet,
-    queues: Queues,
     hot_rules: HotRules,
-    matches: Box<[BestMatch; CHUNK_LENGTH]>,
+    memory: Box<Memory>,
 }
 
 impl Default for Classifier {
     fn default() -> Self {
         Self {
             instruction_set: InstructionSet::default(),
-            queues: Queues::default(),
             hot_rules: HotRules::default(),
-            matches: Box::new([BestMatch::NONE; CHUNK_LENGTH]),
+            memory: bytemuck::zeroed_box(),
         }
     }
 }
 
 impl Classifier {
-    /// Returns the deciding rule of each of at most [`CHUNK_LENGTH`] `headers`, and prefetches
-    /// `next_headers` meanwhile.
+    /// Returns the deciding rule of each of the `headers` of a chunk, and prefetches `next_headers`
+    /// meanwhile.
     pub(crate) fn find_matches(
         &mut self,
         snapshot: &Snapshot,
         headers: &[PacketHeader],
         next_headers: &[PacketHeader],
-    ) -> &[BestMatch] {
+    ) -> &Matches {
         self.instruction_set.run_task(ClassifyTask {
             classifier: self,
             snapshot,
             headers,
             next_headers,
         });
-        let matches = &self.matches[..headers.len()];
-        self.hot_rules.record_matches(snapshot, matches);
-        matches
+        self.hot_rules.record_matches(
+            snapshot.rules.get_rules(),
+            &self.memory.matches,
+            headers.len(),
+        );
+        &self.memory.matches
     }
 }
 
@@ -72,36 +85,41 @@ impl ClassifyTask<'_> {
             headers,
             next_headers,
         } = self;
-        classifier.matches[..headers.len()].fill(BestMatch::NONE);
+        let (memory, rules) = (&mut *classifier.memory, snapshot.rules.get_rules());
+        let matches = &mut memory.matches;
+        matches.reset(headers.len());
         let mut search = Search {
             kernel,
-            rules: snapshot.rules.get_rules(),
+            rules,
+            should_prefetch: snapshot.is_large(),
             headers,
-            next_headers,
-            queues: &mut classifier.queues,
-            matches: &mut classifier.matches,
+            header_prefetcher: HeaderPrefetcher(next_headers.as_chunks().0),
+            buffers: &mut memory.buffers,
         };
-        let packets = headers
-            .iter()
-            .enumerate()
-            .map(|(index, header)| (index.to_le_bytes()[0], header));
+        search.set_headers(headers);
+        let packets = &mut memory.remaining_packets;
         if classifier
             .hot_rules
-            .match_headers(kernel, snapshot, headers, search.matches)
+            .match_headers(&mut search, matches, packets)
         {
-            let mut buffer = [0; CHUNK_LENGTH];
-            let indices = select_packets(
-                &search.matches[..headers.len()],
-                |best| best == BestMatch::NONE,
-                &mut buffer,
-            );
-            let undecided = indices
-                .iter()
-                .map(|&index| (index, &headers[usize::from(index)]));
-            search.search_tree(&snapshot.blocklist, &undecided);
+            for (header, index) in memory
+                .remaining_headers
+                .iter_mut()
+                .zip(packets.iter_indices())
+            {
+                *header = headers[index];
+            }
+            search.set_headers(&memory.remaining_headers[..packets.as_slice().len()]);
+            memory.remaining_matches.reset(search.headers.len());
+            search.search_tables(&snapshot.index.blocklist, &mut memory.remaining_matches);
+            for (lane, index) in packets.iter_indices().enumerate() {
+                matches.ranks[index] = memory.remaining_matches.ranks[lane];
+                matches.slots[index] = memory.remaining_matches.slots[lane];
+            }
+            search.set_headers(headers);
         } else {
-            search.search_tree(&snapshot.blocklist, &packets);
+            search.search_tables(&snapshot.index.blocklist, matches);
         }
-        search.search_tree(&snapshot.allowlist, &packets);
+        search.search_tables(&snapshot.index.allowlist, matches);
     }
 }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use flooddrop_core::{Action, Verdict};
+use flooddrop_core::Verdict;
 use parking_lot::RwLock;
 
-use crate::RuleMatch;
 use crate::simd::Kernel;
-use crate::slot_array::SlotArray;
+use crate::slot_array::{PageCache, SlotArray};
 use crate::store::Slot;
 
 /// A number of packets, and the sum of their IP lengths.
@@ -60,17 +59,18 @@ impl Totals {
     pub(crate) fn add_packets(
         &mut self,
         increment: Counter,
-        rule: Option<RuleMatch>,
+        is_allowed: bool,
+        is_observed: bool,
         verdict: Verdict,
     ) {
         match verdict {
             Verdict::Pass => self.passed += increment,
             Verdict::Drop => self.dropped += increment,
         }
-        match rule {
-            Some(rule) if rule.action == Action::Allow => self.allowed += increment,
-            Some(rule) if rule.is_observed => self.observed += increment,
-            _ => {}
+        if is_allowed {
+            self.allowed += increment;
+        } else if is_observed {
+            self.observed += increment;
         }
     }
 }
@@ -111,6 +111,28 @@ struct RuleCounter {
     counter: SharedCounter,
 }
 
+impl RuleCounter {
+    #[inline(always)]
+    fn add(&self, generation: u32, increment: Counter) {
+        if self.generation.load(Relaxed) != generation {
+            std::hint::cold_path();
+            self.counter.store(Counter::default());
+            self.generation.store(generation, Release);
+        }
+        self.counter.add(increment);
+    }
+}
+
+/// Packets to add to the counter of one rule.
+#[derive(Clone, Copy)]
+pub(crate) struct RuleIncrement {
+    pub(crate) slot: Slot,
+    pub(crate) generation: u32,
+    pub(crate) increment: Counter,
+    /// The slot of a later increment, to prefetch.
+    pub(crate) later_slot: Option<Slot>,
+}
+
 #[derive(Default)]
 #[repr(align(64))]
 struct Shard {
@@ -122,37 +144,56 @@ struct Shard {
 }
 
 /// The exclusive right to write one shard.
-pub(crate) struct ShardWriter(Arc<Shard>);
+pub(crate) struct ShardWriter {
+    shard: Arc<Shard>,
+    rule_pages: PageCache<RuleCounter>,
+}
 
 impl ShardWriter {
     pub(crate) fn add_totals(&mut self, totals: &Totals) {
-        self.0.passed.add(totals.passed);
-        self.0.dropped.add(totals.dropped);
-        self.0.allowed.add(totals.allowed);
-        self.0.observed.add(totals.observed);
+        self.shard.passed.add(totals.passed);
+        self.shard.dropped.add(totals.dropped);
+        self.shard.allowed.add(totals.allowed);
+        self.shard.observed.add(totals.observed);
     }
 
-    #[inline(always)]
-    pub(crate) fn prefetch_rule_counter(&self, kernel: impl Kernel, slot: Slot) {
-        if let Some(entry) = self.0.rules.get(slot) {
-            kernel.prefetch_line(entry);
-        }
+    pub(crate) fn add_to_rule(&mut self, slot: Slot, generation: u32, increment: Counter) {
+        self.shard
+            .rules
+            .get_or_default(slot)
+            .add(generation, increment);
     }
 
-    /// Adds each increment to the rule with its slot and generation, and returns their sum.
+    /// Adds each of `increments` to its rule, and returns their sum.
     #[inline(always)]
     pub(crate) fn add_to_rules(
         &mut self,
-        increments: impl IntoIterator<Item = (Slot, u32, Counter)>,
+        kernel: impl Kernel,
+        increments: impl Iterator<Item = RuleIncrement>,
     ) -> Counter {
-        let (rules, mut sum) = (&self.0.rules, Counter::default());
-        for (slot, generation, increment) in increments {
-            let entry = rules.get_or_default(slot);
-            if entry.generation.load(Relaxed) != generation {
-                entry.counter.store(Counter::default());
-                entry.generation.store(generation, Release);
+        let (mut find_counter, mut sum) = (self.rule_pages.create_lookup(), Counter::default());
+        for RuleIncrement {
+            slot,
+            generation,
+            increment,
+            later_slot,
+        } in increments
+        {
+            if let Some(counter) = later_slot.and_then(&find_counter) {
+                kernel.prefetch_line(counter);
+                kernel.prefetch_line(
+                    std::ptr::from_ref(counter)
+                        .wrapping_add(1)
+                        .wrapping_byte_sub(1),
+                );
             }
-            entry.counter.add(increment);
+            if let Some(counter) = find_counter(slot) {
+                counter.add(generation, increment);
+            } else {
+                self.rule_pages.load_page(&self.shard.rules, slot);
+                self.add_to_rule(slot, generation, increment);
+                find_counter = self.rule_pages.create_lookup();
+            }
             sum += increment;
         }
         sum
@@ -173,7 +214,10 @@ impl Counters {
             shards.push(Arc::default());
             shards.len() - 1
         });
-        ShardWriter(Arc::clone(&shards[index]))
+        ShardWriter {
+            shard: Arc::clone(&shards[index]),
+            rule_pages: PageCache::new(),
+        }
     }
 
     pub(crate) fn sum_totals(&self) -> Totals {

@@ -2,16 +2,17 @@
 
 use flooddrop_core::{Action, PacketHeader, Verdict};
 
-use crate::counters::{Counter, ShardWriter, Totals};
+use crate::chunk::{Matches, PacketList, count_lanes};
+use crate::counters::{Counter, RuleIncrement, ShardWriter, Totals};
 use crate::rate_limit::RateLimiters;
-use crate::search::{BestMatch, CHUNK_LENGTH, select_packets};
 use crate::simd::Kernel;
 use crate::snapshot::Snapshot;
-use crate::store::DROP_RANK;
+use crate::store::{ALLOW_RANK, DROP_RANK, decode_action};
 
 pub(crate) struct Enforcer {
     counters: ShardWriter,
     packet_weight: u32,
+    matched_packets: PacketList,
 }
 
 impl Enforcer {
@@ -19,6 +20,7 @@ impl Enforcer {
         Self {
             counters,
             packet_weight,
+            matched_packets: bytemuck::Zeroable::zeroed(),
         }
     }
 
@@ -29,52 +31,67 @@ impl Enforcer {
         snapshot: &Snapshot,
         rate_limiters: &RateLimiters,
         headers: &[PacketHeader],
-        matches: &[BestMatch],
+        matches: &Matches,
         verdicts: &mut [Verdict],
     ) {
-        let (weight, matches) = (self.packet_weight, &matches[..headers.len()]);
-        let mut buffer = [0; CHUNK_LENGTH];
-        let indices = select_packets(matches, |best| best != BestMatch::NONE, &mut buffer);
+        let weight = self.packet_weight;
+        self.matched_packets.select_packets(
+            kernel,
+            &matches.slots[..count_lanes(headers.len())],
+            Matches::NO_SLOT,
+        );
         let mut totals = Totals {
-            dropped: self.count_matches(kernel, snapshot, headers, matches, indices),
+            dropped: if snapshot.is_large() {
+                kernel.run_vectorized(
+                    #[inline(always)]
+                    || self.count_matches::<true>(kernel, snapshot, headers, matches),
+                )
+            } else {
+                kernel.run_vectorized(
+                    #[inline(always)]
+                    || self.count_matches::<false>(kernel, snapshot, headers, matches),
+                )
+            },
             ..Totals::default()
         };
         let mut drop_count = 0;
-        for (verdict, best) in verdicts.iter_mut().zip(matches) {
-            let is_drop = best.get_rank() == DROP_RANK;
+        for (verdict, &rank) in verdicts.iter_mut().zip(matches.ranks.iter()) {
+            let is_drop = rank == DROP_RANK;
             *verdict = if is_drop {
                 Verdict::Drop
             } else {
                 Verdict::Pass
             };
-            drop_count += usize::from(is_drop);
+            drop_count += u32::from(is_drop);
         }
         // That is final in the usual case, in which every match is an enforced drop.
-        if drop_count < indices.len() || !snapshot.modes.is_all_enforced() {
+        if (drop_count as usize) < self.matched_packets.as_slice().len()
+            || !snapshot.modes.is_all_enforced()
+        {
             totals.dropped = Counter::default();
             let mut cached_ticks = None;
-            for index in indices.iter().map(|&index| usize::from(index)) {
-                let (header, slot) = (&headers[index], matches[index].get_slot());
-                let rule = snapshot.describe_match(slot, header);
-                verdicts[index] = match rule.action {
-                    Action::RateLimit { pps }
-                        if !rule.is_observed
-                            && !rate_limiters.admit_packets(
-                                slot,
-                                pps,
-                                weight,
-                                &mut cached_ticks,
-                            ) =>
-                    {
-                        Verdict::Drop
-                    }
-                    _ => rule.get_verdict(),
+            for (index, later_index) in self.matched_packets.iter_with_lookahead() {
+                rate_limiters.prefetch_limiter(kernel, matches.slots[later_index]);
+                let (header, rank) = (&headers[index], matches.ranks[index]);
+                let is_observed = snapshot.is_observed(rank, header);
+                let is_passed = is_observed
+                    || match decode_action(rank) {
+                        Action::Allow => true,
+                        Action::Drop => false,
+                        Action::RateLimit { pps } => rate_limiters.admit_packets(
+                            matches.slots[index],
+                            pps,
+                            weight,
+                            &mut cached_ticks,
+                        ),
+                    };
+                verdicts[index] = if is_passed {
+                    Verdict::Pass
+                } else {
+                    Verdict::Drop
                 };
-                totals.add_packets(
-                    Counter::from_packets(weight, header.length),
-                    Some(rule),
-                    verdicts[index],
-                );
+                let increment = Counter::from_packets(weight, header.length);
+                totals.add_packets(increment, rank == ALLOW_RANK, is_observed, verdicts[index]);
             }
         }
         let byte_count: u32 = headers.iter().map(|header| u32::from(header.length)).sum();
@@ -85,32 +102,25 @@ impl Enforcer {
         self.counters.add_totals(&totals);
     }
 
-    /// Adds the packets at `indices` to the counters of their rules, and returns their sum.
+    /// Adds the matched packets to the counters of their rules, and returns their sum.
     #[inline(always)]
-    fn count_matches(
+    fn count_matches<const SHOULD_PREFETCH: bool>(
         &mut self,
         kernel: impl Kernel,
         snapshot: &Snapshot,
         headers: &[PacketHeader],
-        matches: &[BestMatch],
-        indices: &[u8],
+        matches: &Matches,
     ) -> Counter {
         let (weight, rules) = (self.packet_weight, snapshot.rules.get_rules());
-        let packets = indices
-            .iter()
-            .map(|&index| usize::from(index))
-            .map(|index| (matches[index].get_slot(), &headers[index]));
-        if snapshot.allowlist.is_large() || snapshot.blocklist.is_large() {
-            for (slot, _) in packets.clone() {
-                self.counters.prefetch_rule_counter(kernel, slot);
-            }
-        }
-        self.counters.add_to_rules(packets.map(|(slot, header)| {
-            (
-                slot,
-                rules.get_rule(slot).generation,
-                Counter::from_packets(weight, header.length),
-            )
-        }))
+        let increments = self.matched_packets.iter_with_lookahead().map(
+            #[inline(always)]
+            |(index, later_index)| RuleIncrement {
+                slot: matches.slots[index],
+                generation: rules.get_rule(matches.slots[index]).generation,
+                increment: Counter::from_packets(weight, headers[index].length),
+                later_slot: SHOULD_PREFETCH.then(|| matches.slots[later_index]),
+            },
+        );
+        self.counters.add_to_rules(kernel, increments)
     }
 }

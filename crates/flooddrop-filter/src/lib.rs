@@ -7,21 +7,29 @@
     clippy::inline_always,
     reason = "only inlined code is compiled for the instruction set selected at run time"
 )]
+#![expect(
+    clippy::needless_bitwise_bool,
+    reason = "a lazy operator on packet data compiles to an unpredictable branch"
+)]
 
+mod chunk;
 mod classifier;
 mod counters;
+mod cow_vec;
 mod enforcer;
 mod hot_rules;
+mod index;
 mod modes;
 mod pattern;
+mod publisher;
 mod rate_limit;
+mod rebuild;
 mod sampler;
 mod search;
 mod simd;
 mod slot_array;
 mod snapshot;
 mod store;
-mod tree;
 mod worker;
 mod writer;
 
@@ -45,7 +53,7 @@ use writer::Writer;
 pub struct RuleMatch {
     /// The rule. Among matching rules of equal precedence, it may be any.
     pub id: RuleId,
-    /// The rule's action.
+    /// The rule's action, as enforced: a rate limit is at most 2 Gpps.
     pub action: Action,
     /// Whether the rule or the destination is in observe mode.
     pub is_observed: bool,
@@ -86,12 +94,10 @@ impl Filter {
     /// Applies `changes` atomically. Every batch that a worker starts afterwards sees them. Each
     /// rule is compiled as it is read, and no reference to it is kept.
     pub fn apply(&self, changes: impl IntoIterator<Item = impl Borrow<FilterChange>>) {
-        let shared = &*self.0;
-        shared.writer.lock().apply_changes(
-            changes.into_iter(),
-            &shared.published,
-            &shared.rate_limiters,
-        );
+        self.0
+            .writer
+            .lock()
+            .apply_changes(changes.into_iter(), &self.0);
     }
 
     /// Returns the rule that decides `header`, without sampling or counting.
@@ -120,12 +126,14 @@ impl Filter {
         let snapshot = self.0.published.load();
         let increment = Counter::from_packets(weight, header.length);
         let rule = snapshot.find_slot(header).map(|slot| {
-            counters.add_to_rules([(slot, snapshot.rules.get_rule(slot).generation, increment)]);
+            counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
             snapshot.describe_match(slot, header)
         });
         let verdict = rule.map_or(Verdict::Pass, RuleMatch::get_verdict);
         let mut totals = Totals::default();
-        totals.add_packets(increment, rule, verdict);
+        let is_allowed = rule.is_some_and(|rule| rule.action == Action::Allow);
+        let is_observed = rule.is_some_and(|rule| rule.is_observed);
+        totals.add_packets(increment, is_allowed, is_observed, verdict);
         counters.add_totals(&totals);
         worker::build_sample(header, weight, rule, verdict)
     }

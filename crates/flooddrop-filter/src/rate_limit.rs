@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use crate::simd::Kernel;
 use crate::slot_array::SlotArray;
 use crate::store::Slot;
 
@@ -37,6 +38,13 @@ impl RateLimiters {
     /// Also allocates the limiter, so that no worker has to.
     pub(crate) fn reset_limiter(&self, slot: Slot) {
         self.next_admissions.get_or_default(slot).store(0, Relaxed);
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_limiter(&self, kernel: impl Kernel, slot: Slot) {
+        if let Some(limiter) = self.next_admissions.get(slot) {
+            kernel.prefetch_line(limiter);
+        }
     }
 
     /// Returns whether `packet_count` more packets fit the limit of `pps` of the rule in `slot`.

@@ -1,428 +1,342 @@
-//! Searches a tree for up to 256 packets at once.
+//! Searches tables for up to 256 packets at once.
 //!
-//! A visit is a [`NodeRef`] with a packet index. Visits are queued by the kind of their node, and
-//! each queue is processed by a loop with no data-dependent branch. The iterations are independent,
-//! so the processor overlaps their cache misses.
+//! Each step is one loop over the packets that are still concerned, with independent iterations and
+//! almost no data-dependent branch. The compiler vectorizes the loops over all packets.
 
-use std::hint::select_unpredictable;
+use std::hint::{cold_path, select_unpredictable};
 
+use bytemuck::Zeroable;
 use flooddrop_core::{Family, PacketHeader};
 
-use crate::simd::{GROUP_LENGTH, Kernel};
-use crate::store::{Rank, Rules, Slot};
-use crate::tree::{
-    BitmapLeaf, Block, ChildList, NodeKind, NodeRef, Nodes, Partition, Table, Tree, count_lines,
+use crate::chunk::{
+    CHUNK_LENGTH, Column, HeaderColumns, Matches, PREFETCH_DISTANCE, PacketList, count_lanes,
 };
+use crate::index::{Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
+use crate::simd::Kernel;
+use crate::store::{Rules, Slot};
 
-/// The number of packets that an 8-bit packet index can address.
-pub(crate) const CHUNK_LENGTH: usize = 256;
+/// A round takes one candidate of each packet. Few packets have more than this many.
+const PIPELINED_ROUND_COUNT: usize = 2;
+const LINE_BYTES: usize = 64;
+const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
+/// The processor's own prefetcher covers the rest of a longer bucket.
+const MAX_PREFETCHED_LINES: usize = 8;
 
-/// The rank and slot of the best rule found for a packet. A lower value takes precedence.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct BestMatch(u64);
-
-impl BestMatch {
-    pub(crate) const NONE: Self = Self(u64::MAX);
-
-    #[inline]
-    pub(crate) fn new(rank: Rank, slot: Slot) -> Self {
-        Self(u64::from(rank) << 32 | u64::from(slot))
-    }
-
-    #[inline]
-    pub(crate) fn get_rank(self) -> Rank {
-        (self.0 >> 32) as Rank
-    }
-
-    #[inline]
-    pub(crate) fn get_slot(self) -> Slot {
-        (self.0 & 0xffff_ffff) as Slot
-    }
+/// The working memory of a search.
+#[derive(Zeroable)]
+pub(crate) struct Buffers {
+    pub(crate) header_columns: HeaderColumns,
+    hashes: Column<u32>,
+    descriptors: Column<Descriptor>,
+    /// Not zero for a packet whose bucket may hold a better rule than its match.
+    hit_flags: Column<u32>,
+    segment_indices: Column<u32>,
+    /// The entries that each packet has yet to scan, as word offsets in its segment.
+    starts: Column<u32>,
+    ends: Column<u32>,
+    candidate_slots: Column<Slot>,
+    /// The packets that have entries to scan.
+    scanning: PacketList,
+    /// The packets that have a candidate rule to test.
+    testing: PacketList,
 }
 
-/// A stack whose spare capacity is initialized, so that a loop can write an element first and
-/// decide afterwards, without a branch, whether it counts.
-#[derive(Default)]
-struct Stack<T> {
-    elements: Vec<T>,
-    length: usize,
-}
+/// The headers of the next chunk that have not been prefetched yet.
+pub(crate) struct HeaderPrefetcher<'a>(pub(crate) &'a [[PacketHeader; 8]]);
 
-impl<T: Copy + Default> Stack<T> {
-    /// Returns the `count` elements above the top.
-    #[inline]
-    fn get_spare(&mut self, count: usize) -> &mut [T] {
-        let end = self.length + count;
-        if self.elements.len() < end {
-            self.grow_to(end);
-        }
-        &mut self.elements[self.length..end]
-    }
-
-    #[cold]
-    fn grow_to(&mut self, length: usize) {
-        self.elements.resize(length, T::default());
-    }
-
-    /// Pushes `count` elements, which the caller must overwrite.
-    #[inline]
-    fn push_elements(&mut self, count: usize) -> &mut [T] {
-        self.get_spare(count);
-        self.length += count;
-        &mut self.elements[self.length - count..self.length]
-    }
-
-    #[inline]
-    fn pop_all(&mut self) -> &[T] {
-        &self.elements[..std::mem::take(&mut self.length)]
-    }
-}
-
-/// The children of one node that a packet has yet to visit.
-#[derive(Clone, Copy, Default)]
-struct Candidates {
-    child_set: u64,
-    children: ChildList,
-    packet_index: u8,
-}
-
-impl Candidates {
-    /// Removes the first child, and returns the visit to it: an empty one if there is none.
+impl HeaderPrefetcher<'_> {
+    /// Prefetches only a few headers: more at once would fill the miss queue and stall.
     #[inline(always)]
-    fn pop_first(&mut self, nodes: Nodes<'_>) -> NodeRef {
-        let first = nodes.get_word(
-            self.children
-                .locate_child(self.child_set.trailing_zeros() % u64::BITS),
-        );
-        let first = select_unpredictable(self.child_set == 0, NodeRef::EMPTY, first);
-        self.child_set &= self.child_set.wrapping_sub(1);
-        first.with_packet_index(self.packet_index)
+    pub(crate) fn prefetch_group(&mut self, kernel: impl Kernel) {
+        if let Some(group) = self.0.split_off_first() {
+            for offset in (0..size_of_val(group)).step_by(LINE_BYTES) {
+                kernel.prefetch_line(group.as_ptr().wrapping_byte_add(offset));
+            }
+        }
     }
 }
-
-/// The working memory of a search. Every stack is empty between searches.
-#[derive(Default)]
-pub(crate) struct Queues {
-    /// Visits of any kind, and empty references.
-    unsorted: Stack<NodeRef>,
-    /// The visits of each [`NodeKind`].
-    sorted: [Stack<NodeRef>; NodeKind::ALL.len()],
-    deferred: Stack<Candidates>,
-    bucket_positions: Stack<u32>,
-}
-
-impl Queues {
-    #[inline]
-    fn has_visits(&self, kind: NodeKind) -> bool {
-        self.sorted[kind as usize].length > 0
-    }
-}
-
-/// Some packets of a chunk: the index and the header of each.
-pub(crate) trait Packets<'a>:
-    ExactSizeIterator<Item = (u8, &'a PacketHeader)> + Clone
-{
-}
-
-impl<'a, T: ExactSizeIterator<Item = (u8, &'a PacketHeader)> + Clone> Packets<'a> for T {}
 
 pub(crate) struct Search<'a, K> {
     pub(crate) kernel: K,
     pub(crate) rules: Rules<'a>,
+    /// Whether the rules and tables may exceed the L2 cache.
+    pub(crate) should_prefetch: bool,
     pub(crate) headers: &'a [PacketHeader],
-    /// The headers of the next chunk that have not been prefetched yet.
-    pub(crate) next_headers: &'a [PacketHeader],
-    pub(crate) queues: &'a mut Queues,
-    pub(crate) matches: &'a mut [BestMatch; CHUNK_LENGTH],
+    pub(crate) header_prefetcher: HeaderPrefetcher<'a>,
+    pub(crate) buffers: &'a mut Buffers,
 }
 
-impl<K: Kernel> Search<'_, K> {
-    /// Lowers `matches` to the best rule of `tree`, for each of `packets`.
+#[expect(
+    clippy::cast_possible_truncation,
+    reason = "a table has fewer than 2^32 buckets, and a segment fewer words"
+)]
+impl<'a, K: Kernel> Search<'a, K> {
     #[inline(always)]
-    pub(crate) fn search_tree<'a>(&mut self, tree: &Tree, packets: &impl Packets<'a>) {
-        if tree.get_root() == NodeRef::EMPTY {
+    pub(crate) fn set_headers(&mut self, headers: &'a [PacketHeader]) {
+        self.headers = headers;
+        self.buffers.header_columns.clear();
+    }
+
+    /// Lowers the `matches` of the headers to their best rule in `tables`.
+    pub(crate) fn search_tables(&mut self, tables: &[Table], matches: &mut Matches) {
+        for table in tables.iter().filter(|table| !table.buckets.is_empty()) {
+            self.kernel.run_vectorized(
+                #[inline(always)]
+                || {
+                    self.hash_headers(&table.hasher);
+                    self.read_descriptors(table.buckets.get_directory());
+                    self.select_hits(table, matches);
+                },
+            );
+            if self.should_prefetch {
+                self.search_buckets::<true>(table, matches);
+            } else {
+                self.search_buckets::<false>(table, matches);
+            }
+        }
+    }
+
+    fn search_buckets<const SHOULD_PREFETCH: bool>(
+        &mut self,
+        table: &Table,
+        matches: &mut Matches,
+    ) {
+        for _ in 0..PIPELINED_ROUND_COUNT {
+            if self.buffers.scanning.as_slice().is_empty() {
+                return;
+            }
+            self.kernel.run_vectorized(
+                #[inline(always)]
+                || self.scan_buckets::<SHOULD_PREFETCH>(table),
+            );
+            self.kernel.run_vectorized(
+                #[inline(always)]
+                || self.test_candidates(matches),
+            );
+        }
+        self.kernel.run_vectorized(
+            #[inline(always)]
+            || self.finish_scans(table, matches),
+        );
+    }
+
+    #[inline(always)]
+    fn hash_headers(&mut self, key_hasher: &KeyHasher) {
+        let buffers = &mut *self.buffers;
+        let hashes = &mut buffers.hashes[..count_lanes(self.headers.len())];
+        let mixer = key_hasher.mixer;
+        for (position, (word_index, mask)) in key_hasher.iter_masks().enumerate() {
+            let words = buffers
+                .header_columns
+                .get_words(self.kernel, self.headers, word_index);
+            for (hash, word) in hashes.iter_mut().zip(words.iter()) {
+                let state = if position == 0 {
+                    mixer.initial_state
+                } else {
+                    *hash
+                };
+                *hash = mixer.mix_word(state, word & mask);
+            }
+        }
+        for hash in hashes {
+            *hash = KeyHasher::finish_hash(*hash);
+        }
+    }
+
+    #[inline(always)]
+    fn read_descriptors(&mut self, directory: &[Descriptor]) {
+        let hashes = &self.buffers.hashes[..count_lanes(self.headers.len())];
+        read_descriptors(
+            self.kernel,
+            directory,
+            hashes,
+            &mut self.buffers.descriptors,
+            &mut self.header_prefetcher,
+        );
+    }
+
+    #[inline(always)]
+    fn select_hits(&mut self, table: &Table, matches: &Matches) {
+        let (buffers, lane_count) = (&mut *self.buffers, count_lanes(self.headers.len()));
+        let bucket_mask = (table.buckets.get_directory().len() - 1) as u32;
+        let (segment_shift, min_rank, mut max_length) =
+            (table.buckets.segment_shift, table.min_rank, 0);
+        for lane in 0..lane_count {
+            let (hash, descriptor) = (buffers.hashes[lane], buffers.descriptors[lane]);
+            let is_hit = descriptor.may_contain(hash) & (min_rank < matches.ranks[lane]);
+            buffers.hit_flags[lane] = u32::from(is_hit).wrapping_neg();
+        }
+        buffers
+            .scanning
+            .select_packets(self.kernel, &buffers.hit_flags[..lane_count], 0);
+        if buffers.scanning.as_slice().is_empty() {
             return;
         }
-        let nodes = tree.get_nodes();
-        self.visit_root(nodes, tree.get_root(), packets);
-        loop {
-            self.prefetch_headers();
-            self.sort_visits(tree);
-            if self.queues.has_visits(NodeKind::Table) {
-                self.visit_tables(nodes);
-            } else if self.queues.has_visits(NodeKind::Partition) {
-                self.visit_partitions(nodes);
-            } else if self.queues.has_visits(NodeKind::Leaf)
-                || self.queues.has_visits(NodeKind::BitmapLeaf)
-            {
-                self.visit_leaves(nodes);
-            } else {
-                self.visit_rules();
-                if self.queues.deferred.length == 0 {
-                    return;
+        for lane in 0..lane_count {
+            let descriptor = buffers.descriptors[lane];
+            max_length = descriptor.get_length().max(max_length);
+            buffers.segment_indices[lane] = (buffers.hashes[lane] & bucket_mask) >> segment_shift;
+            buffers.starts[lane] = descriptor.get_start() * ENTRY_WORDS as u32;
+            buffers.ends[lane] =
+                buffers.starts[lane] + descriptor.get_length() * ENTRY_WORDS as u32;
+        }
+        if max_length == Descriptor::OVERFLOW_LENGTH {
+            cold_path();
+            for lane in buffers.scanning.iter_indices() {
+                if buffers.descriptors[lane].get_length() == Descriptor::OVERFLOW_LENGTH {
+                    let entries = table.buckets.locate_bucket(buffers.hashes[lane]);
+                    buffers.starts[lane] = (entries.start * ENTRY_WORDS) as u32;
+                    buffers.ends[lane] = (entries.end * ENTRY_WORDS) as u32;
                 }
-                self.resume_deferred_visits(nodes);
             }
         }
     }
 
-    /// Prefetches a quarter of the next chunk. More at once would fill the miss queue and stall.
+    /// Tests all remaining candidates of one packet after another. It skips the entries of other
+    /// hashes, which could all be false candidates: digests seldom cover the key.
     #[inline(always)]
-    fn prefetch_headers(&mut self) {
-        for header in self
-            .next_headers
-            .split_off(..CHUNK_LENGTH / 4)
-            .unwrap_or_default()
-        {
-            self.kernel.prefetch_line(header);
-        }
-    }
-
-    /// Every packet visits the root and its chain of remainders, so these need no queue.
-    #[inline(always)]
-    fn visit_root<'a>(&mut self, nodes: Nodes<'_>, mut node: NodeRef, packets: &impl Packets<'a>) {
-        while node != NodeRef::EMPTY {
-            let output = self.queues.unsorted.push_elements(packets.len());
-            if node.has_kind(NodeKind::Table) {
-                let table: Table = *nodes.get_node(node.get_index(NodeKind::Table));
-                let buckets = nodes.get_buckets(&table);
-                // The assertion and the mask replace the bounds check, which lets the loop be unrolled.
-                assert!(!buckets.is_empty());
-                for (visit, (_, header)) in output.iter_mut().zip(packets.clone()) {
-                    *visit = buckets[table.hash_header(header) & (buckets.len() - 1)];
+    fn finish_scans(&mut self, table: &Table, matches: &mut Matches) {
+        let (kernel, rules, buffers) = (self.kernel, self.rules, &*self.buffers);
+        'packets: for lane in buffers.scanning.iter_indices() {
+            let header = self.headers[lane];
+            let digest = kernel.compute_digest(&table.digest_layout, &header);
+            let segment = &table.buckets.get_segments()[buffers.segment_indices[lane] as usize];
+            let (_, sort_keys) = table.buckets.get_segment(buffers.hashes[lane]);
+            let [start, end] = [buffers.starts[lane], buffers.ends[lane]]
+                .map(|offset| offset as usize / ENTRY_WORDS);
+            for first in (start..end).step_by(SCAN_WIDTH) {
+                let entries = get_entries(segment, first * ENTRY_WORDS);
+                let mut entry_set = u32::from(kernel.match_entries(digest, entries))
+                    & !(u32::MAX << SCAN_WIDTH.min(end - first));
+                while entry_set != 0 {
+                    let index = entry_set.trailing_zeros() as usize;
+                    let slot = entries[index].slot;
+                    let rule = rules.get_rule(slot);
+                    if sort_keys[first + index].hash == buffers.hashes[lane]
+                        && kernel.match_key(&rule.pattern, &header)
+                        && kernel.match_pattern(&rule.pattern, &header)
+                    {
+                        matches.offer_rule(lane, slot, rule.rank);
+                        continue 'packets;
+                    }
+                    entry_set &= entry_set - 1;
                 }
-                node = table.remainder;
-            } else {
-                output.fill(std::mem::take(&mut node));
-            }
-            for (visit, (index, _)) in output.iter_mut().zip(packets.clone()) {
-                *visit = visit.with_packet_index(index);
             }
         }
     }
 
+    /// Advances each scanning packet to the next entry that its digest matches.
     #[inline(always)]
-    fn sort_visits(&mut self, tree: &Tree) {
-        let queues = &mut *self.queues;
-        let padded_count = queues.unsorted.length.next_multiple_of(GROUP_LENGTH);
-        queues
-            .unsorted
-            .push_elements(GROUP_LENGTH)
-            .fill(NodeRef::EMPTY);
-        let (groups, _) = queues.unsorted.pop_all()[..padded_count].as_chunks();
-        let highest = groups
-            .as_flattened()
-            .iter()
-            .copied()
-            .fold(NodeRef::EMPTY, NodeRef::select_higher);
-        for (kind, queue) in NodeKind::ALL.into_iter().zip(&mut queues.sorted) {
-            if highest.precedes_kind(kind) {
-                break;
+    fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) {
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
+        let typical_bytes = table.buckets.compute_mean_length() * size_of::<Entry>();
+        let line_count = (typical_bytes / LINE_BYTES + 3).min(MAX_PREFETCHED_LINES);
+        let prefetch_bucket = |segment_index: u32, start: u32| {
+            if SHOULD_PREFETCH && let Some(segment) = segments.get(segment_index as usize) {
+                let first = segment.as_ptr().wrapping_add(start as usize);
+                for line in (0..MAX_PREFETCHED_LINES).take_while(|line| *line < line_count) {
+                    kernel.prefetch_line(first.wrapping_byte_add(line * LINE_BYTES));
+                }
             }
-            let (output, mut count) = (queue.get_spare(padded_count), 0);
-            for group in groups {
-                let output = output[count..]
-                    .first_chunk_mut()
-                    .expect("output is as long as groups");
-                count += self.kernel.select_nodes(group, kind, output);
-            }
-            if tree.is_large() {
-                prefetch_nodes(
-                    self.kernel,
-                    tree.get_nodes(),
-                    self.rules,
-                    self.headers,
-                    kind,
-                    &output[..count],
+        };
+        for lane in buffers.scanning.iter_indices().take(PREFETCH_DISTANCE) {
+            prefetch_bucket(buffers.segment_indices[lane], buffers.starts[lane]);
+        }
+        buffers.testing.filter_packets(
+            kernel,
+            &buffers.scanning,
+            #[inline(always)]
+            |lane, later_lane| {
+                prefetch_bucket(
+                    buffers.segment_indices[later_lane],
+                    buffers.starts[later_lane],
                 );
-            }
-            queue.length += count;
-        }
-    }
-
-    #[inline(always)]
-    fn visit_tables(&mut self, nodes: Nodes<'_>) {
-        let (headers, visits) = (
-            self.headers,
-            self.queues.sorted[NodeKind::Table as usize].pop_all(),
-        );
-        let (children, remainders) = self
-            .queues
-            .unsorted
-            .push_elements(2 * visits.len())
-            .split_at_mut(visits.len());
-        let positions = self.queues.bucket_positions.get_spare(visits.len());
-        for ((visit, position), remainder) in visits.iter().zip(&mut *positions).zip(remainders) {
-            let table: &Table = nodes.get_node(visit.get_index(NodeKind::Table));
-            *position = table.locate_bucket(&headers[usize::from(visit.get_packet_index())]);
-            *remainder = table.remainder.with_packet_index(visit.get_packet_index());
-        }
-        // This loop is short, so many of its cache misses are in flight at once.
-        for ((visit, position), child) in visits.iter().zip(positions).zip(children) {
-            *child = nodes
-                .get_word::<NodeRef>(*position)
-                .with_packet_index(visit.get_packet_index());
-        }
-    }
-
-    #[inline(always)]
-    fn visit_partitions(&mut self, nodes: Nodes<'_>) {
-        let kernel = self.kernel;
-        self.select_children(
-            nodes,
-            NodeKind::Partition,
-            #[inline(always)]
-            |index, header| {
-                let Partition { block, hull, .. } = nodes.get_node(index);
-                let child_set = select_unpredictable(
-                    kernel.match_pattern(hull, header),
-                    kernel.match_block(block, header),
-                    0,
+                let digest = kernel.compute_digest(&layout, &headers[lane]);
+                let segment = &*segments[buffers.segment_indices[lane] as usize];
+                let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
+                let (entries, entry_set) = loop {
+                    let entries = get_entries(segment, start);
+                    let entry_set = u32::from(kernel.match_entries(digest, entries));
+                    if start + SCAN_WORDS >= end || entry_set != 0 {
+                        break (entries, entry_set);
+                    }
+                    start += SCAN_WORDS;
+                };
+                let index = entry_set.trailing_zeros() as usize;
+                let (slot, next_start) = (
+                    entries[index % SCAN_WIDTH].slot,
+                    start + (index + 1) * ENTRY_WORDS,
                 );
-                (Block::locate_children(index), child_set.into())
+                (buffers.candidate_slots[lane], buffers.starts[lane]) = (slot, next_start as u32);
+                if SHOULD_PREFETCH {
+                    let rule = rules.get_rule(select_unpredictable(
+                        next_start <= end,
+                        slot,
+                        Matches::NO_SLOT,
+                    ));
+                    kernel.prefetch_line(rule);
+                    // Most IPv6 rules need the extension, which is on the second line.
+                    let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
+                    kernel.prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
+                }
+                next_start <= end
             },
         );
     }
 
+    /// A bucket is sorted by rank, so a scan ends at its first match.
     #[inline(always)]
-    fn visit_leaves(&mut self, nodes: Nodes<'_>) {
-        let kernel = self.kernel;
-        self.select_children(
-            nodes,
-            NodeKind::Leaf,
+    fn test_candidates(&mut self, matches: &mut Matches) {
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        buffers.scanning.filter_packets(
+            kernel,
+            &buffers.testing,
             #[inline(always)]
-            |index, header| {
-                (
-                    Block::locate_children(index),
-                    kernel.match_block(nodes.get_node(index), header).into(),
-                )
+            |lane, _| {
+                let slot = buffers.candidate_slots[lane];
+                let rule = rules.get_rule(slot);
+                let is_mismatch = !kernel.match_pattern(&rule.pattern, &headers[lane]);
+                matches.offer_rule(
+                    lane,
+                    slot,
+                    rule.rank | u32::from(is_mismatch).wrapping_neg(),
+                );
+                is_mismatch
             },
         );
-        self.select_children(
-            nodes,
-            NodeKind::BitmapLeaf,
-            #[inline(always)]
-            |index, header| {
-                let leaf: &BitmapLeaf = nodes.get_node(index);
-                (leaf.children, leaf.match_header(nodes, index, header))
-            },
-        );
-    }
-
-    /// Processes the queue of `kind`. `match_node` returns the children of the node at an index, and
-    /// which of them may match a header. The search continues with the first and defers the others:
-    /// if rules overlap, a match below the first child makes them unnecessary.
-    #[inline(always)]
-    fn select_children(
-        &mut self,
-        nodes: Nodes<'_>,
-        kind: NodeKind,
-        match_node: impl Fn(usize, &PacketHeader) -> (ChildList, u64),
-    ) {
-        let (headers, queues) = (self.headers, &mut *self.queues);
-        let visits = queues.sorted[kind as usize].pop_all();
-        let outputs = queues.unsorted.push_elements(visits.len());
-        let (deferred, mut deferred_count) = (queues.deferred.get_spare(visits.len()), 0);
-        for (visit, output) in visits.iter().zip(outputs) {
-            let packet_index = visit.get_packet_index();
-            let (children, child_set) =
-                match_node(visit.get_index(kind), &headers[usize::from(packet_index)]);
-            let mut candidates = Candidates {
-                child_set,
-                children,
-                packet_index,
-            };
-            *output = candidates.pop_first(nodes);
-            deferred[deferred_count] = candidates;
-            deferred_count += usize::from(candidates.child_set != 0);
-        }
-        queues.deferred.length += deferred_count;
-    }
-
-    #[inline(always)]
-    fn visit_rules(&mut self) {
-        let (headers, rules, matches) = (self.headers, self.rules, &mut *self.matches);
-        for visit in self.queues.sorted[NodeKind::Rule as usize].pop_all() {
-            let packet_index = usize::from(visit.get_packet_index());
-            let rule = rules.get_rule(visit.get_slot());
-            let is_match = self
-                .kernel
-                .match_pattern(&rule.pattern, &headers[packet_index]);
-            let found = BestMatch::new(rule.rank, visit.get_slot());
-            let best = &mut matches[packet_index];
-            *best = select_unpredictable(is_match, found.min(*best), *best);
-        }
-    }
-
-    /// Takes one more child of the most recently deferred nodes, which makes the search depth-first.
-    /// Discards those that cannot improve on their packet's match.
-    #[inline(always)]
-    fn resume_deferred_visits(&mut self, nodes: Nodes<'_>) {
-        let (stack, matches) = (&mut self.queues.deferred, &*self.matches);
-        let start = stack.length.saturating_sub(CHUNK_LENGTH);
-        let (deferred, mut retained_count) = (&mut stack.elements[start..stack.length], 0);
-        let outputs = self.queues.unsorted.push_elements(deferred.len());
-        for (index, output) in outputs.iter_mut().enumerate() {
-            let mut candidates = deferred[index];
-            let min_rank: Rank = nodes.get_word(candidates.children.locate_min_rank());
-            let can_improve = min_rank < matches[usize::from(candidates.packet_index)].get_rank();
-            candidates.child_set = select_unpredictable(can_improve, candidates.child_set, 0);
-            *output = candidates.pop_first(nodes);
-            deferred[retained_count] = candidates;
-            retained_count += usize::from(candidates.child_set != 0);
-        }
-        stack.length = start + retained_count;
     }
 }
 
-/// Prefetches the nodes of `visits`, which are all of `kind`.
 #[inline(always)]
-fn prefetch_nodes(
+fn get_entries(segment: &[u32], word_offset: usize) -> &[Entry; SCAN_WIDTH] {
+    let words = segment[word_offset..word_offset + SCAN_WORDS].as_array::<SCAN_WORDS>();
+    bytemuck::cast_ref(words.expect("the range has SCAN_WORDS words"))
+}
+
+/// Not inlined into vectorized code, where it could be compiled to gather instructions. They are
+/// slower than scalar loads on many processors.
+#[inline(never)]
+fn read_descriptors(
     kernel: impl Kernel,
-    nodes: Nodes<'_>,
-    rules: Rules<'_>,
-    headers: &[PacketHeader],
-    kind: NodeKind,
-    visits: &[NodeRef],
+    directory: &[Descriptor],
+    hashes: &[u32],
+    descriptors: &mut [Descriptor; CHUNK_LENGTH],
+    header_prefetcher: &mut HeaderPrefetcher<'_>,
 ) {
-    match kind {
-        NodeKind::Rule => {
-            for visit in visits {
-                let rule = rules.get_rule(visit.get_slot());
-                kernel.prefetch_line(rule);
-                // Most IPv6 rules need the extension, which is on the line of `id`.
-                if headers[usize::from(visit.get_packet_index())].family() == Family::V6 {
-                    kernel.prefetch_line(&rule.id);
-                }
-            }
-        }
-        NodeKind::BitmapLeaf => prefetch_lines::<BitmapLeaf>(kernel, nodes, kind, visits),
-        NodeKind::Leaf => prefetch_lines::<Block>(kernel, nodes, kind, visits),
-        NodeKind::Table => prefetch_lines::<Table>(kernel, nodes, kind, visits),
-        NodeKind::Partition => prefetch_lines::<Partition>(kernel, nodes, kind, visits),
-    }
-}
-
-#[inline(always)]
-fn prefetch_lines<T>(kernel: impl Kernel, nodes: Nodes<'_>, kind: NodeKind, visits: &[NodeRef]) {
-    for visit in visits {
-        for offset in (0..count_lines::<T>()).rev() {
-            kernel.prefetch_line(nodes.get_line(visit.get_index(kind) + offset));
+    // The assertion and the mask replace the bounds check.
+    assert!(!directory.is_empty());
+    for (hashes, descriptors) in hashes
+        .as_chunks::<16>()
+        .0
+        .iter()
+        .zip(descriptors.as_chunks_mut::<16>().0)
+    {
+        header_prefetcher.prefetch_group(kernel);
+        for (hash, descriptor) in hashes.iter().zip(descriptors) {
+            *descriptor = directory[*hash as usize & (directory.len() - 1)];
         }
     }
-}
-
-/// Returns the indices of the `matches` that satisfy `predicate`, stored in `buffer`.
-#[inline(always)]
-pub(crate) fn select_packets<'a>(
-    matches: &[BestMatch],
-    predicate: impl Fn(BestMatch) -> bool,
-    buffer: &'a mut [u8; CHUNK_LENGTH],
-) -> &'a [u8] {
-    let mut count = 0;
-    for (index, &best) in matches.iter().enumerate() {
-        buffer[count % CHUNK_LENGTH] = index.to_le_bytes()[0];
-        count += usize::from(predicate(best));
-    }
-    &buffer[..count]
 }

@@ -2,25 +2,20 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use flooddrop_core::{Mode, PacketHeader};
 
 use crate::RuleMatch;
+use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
+use crate::index::Index;
 use crate::modes::ModeMap;
-use crate::search::{BestMatch, CHUNK_LENGTH};
-use crate::store::{ALLOW_RANK, CompiledRule, OBSERVED_RANK, RuleStore, Slot};
-use crate::tree::Tree;
+use crate::store::{ALLOW_RANK, OBSERVED_RANK, Rank, RuleStore, Slot, decode_action};
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Snapshot {
-    /// Unique among the snapshots of all filters in the process, except for 0: the initial state.
-    pub(crate) version: u64,
     pub(crate) rules: RuleStore,
-    pub(crate) allowlist: Tree,
-    /// The drop and rate-limit rules, enforced and observed.
-    pub(crate) blocklist: Tree,
+    pub(crate) index: Index,
     pub(crate) modes: Arc<ModeMap>,
 }
 
@@ -37,8 +32,9 @@ impl Snapshot {
         }
         CLASSIFIER.with_borrow_mut(|classifier| {
             for chunk in headers.chunks(CHUNK_LENGTH) {
-                for (header, &best) in chunk.iter().zip(classifier.find_matches(self, chunk, &[])) {
-                    consume(header, (best != BestMatch::NONE).then(|| best.get_slot()));
+                let matches = classifier.find_matches(self, chunk, &[]);
+                for (index, header) in chunk.iter().enumerate() {
+                    consume(header, matches.get_slot(index));
                 }
             }
         });
@@ -50,36 +46,32 @@ impl Snapshot {
         found
     }
 
-    /// Returns whether `header`, which `rule` decides, passes because of an observe mode.
+    /// Returns whether `header`, which a rule of `rank` decides, passes because of an observe mode.
     #[inline]
-    pub(crate) fn is_observed(&self, rule: &CompiledRule, header: &PacketHeader) -> bool {
-        (rule.rank != ALLOW_RANK)
-            & ((rule.rank >= OBSERVED_RANK) | (self.modes.get_mode(header) == Mode::Observe))
+    pub(crate) fn is_observed(&self, rank: Rank, header: &PacketHeader) -> bool {
+        (rank != ALLOW_RANK)
+            & ((rank >= OBSERVED_RANK) | (self.modes.get_mode(header) == Mode::Observe))
     }
 
     pub(crate) fn describe_match(&self, slot: Slot, header: &PacketHeader) -> RuleMatch {
         let rule = self.rules.get_rule(slot);
         RuleMatch {
             id: rule.id,
-            action: rule.get_action(),
-            is_observed: self.is_observed(rule, header),
+            action: decode_action(rule.rank),
+            is_observed: self.is_observed(rule.rank, header),
         }
     }
 
-    /// Takes a new version number, and starts to record changes for [`Self::copy_changes`].
-    pub(crate) fn begin_version(&mut self) {
-        static NEXT_VERSION: AtomicU64 = AtomicU64::new(1);
-        self.version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
-        self.rules.mark_clean();
-        self.allowlist.mark_clean();
-        self.blocklist.mark_clean();
+    /// Returns whether the rules and the index may exceed the L2 cache, so that prefetching pays.
+    #[inline]
+    pub(crate) fn is_large(&self) -> bool {
+        self.index.get_rule_count() > 3000
     }
 
-    /// Makes `self` equal to `newer`, which it equalled when `newer` began its version.
-    pub(crate) fn copy_changes(&mut self, newer: &Self) {
-        self.rules.copy_changes(&newer.rules);
-        self.allowlist.copy_changes(&newer.allowlist);
-        self.blocklist.copy_changes(&newer.blocklist);
-        self.modes = Arc::clone(&newer.modes);
+    /// Makes `self` equal to `source`.
+    pub(crate) fn copy_changes(&mut self, source: &Self) {
+        self.rules.copy_changes(&source.rules);
+        self.index.copy_changes(&source.index);
+        self.modes = Arc::clone(&source.modes);
     }
 }

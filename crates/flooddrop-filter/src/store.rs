@@ -1,13 +1,14 @@
-//! Compiled rules, in copy-on-write chunks that snapshots share.
+//! Compiled rules, in copy-on-write pages that snapshots share.
 
 use std::sync::Arc;
 
 use flooddrop_core::{Action, Rule, RuleId};
 
+use crate::cow_vec::CowVec;
 use crate::pattern::{PackedPattern, Pattern};
 
-/// A change copies one chunk: 2 kB.
-const CHUNK_LENGTH: usize = 16;
+/// A change copies one page: 2 kB.
+const PAGE_LENGTH: usize = 16;
 
 /// The index of a rule in the store. It is the same for all versions of the rule.
 pub(crate) type Slot = u32;
@@ -18,10 +19,45 @@ pub(crate) type Rank = u32;
 pub(crate) const ALLOW_RANK: Rank = 0;
 pub(crate) const DROP_RANK: Rank = 1;
 /// The rank of an observed drop rule. Enforced rate limits rank below it, by rate.
-pub(crate) const OBSERVED_RANK: Rank = Rank::MAX - 2;
+pub(crate) const OBSERVED_RANK: Rank = 1 << 31;
+/// The rank of a slot with no rule, and of a packet with no match.
+pub(crate) const VACANT_RANK: Rank = Rank::MAX;
+/// A higher rate limit is enforced as this one, which no server reaches.
+const MAX_RATE_LIMIT_PPS: u32 = 2_000_000_000;
+
+fn encode_rank(action: Action, observe: bool) -> Rank {
+    let drop_rank = if observe { OBSERVED_RANK } else { DROP_RANK };
+    match action {
+        Action::Allow => ALLOW_RANK,
+        Action::Drop => drop_rank,
+        Action::RateLimit { pps } => {
+            drop_rank
+                + 1
+                + u32::try_from(pps)
+                    .unwrap_or(u32::MAX)
+                    .min(MAX_RATE_LIMIT_PPS)
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn decode_action(rank: Rank) -> Action {
+    let drop_rank = if rank >= OBSERVED_RANK {
+        OBSERVED_RANK
+    } else {
+        DROP_RANK
+    };
+    match rank.checked_sub(drop_rank) {
+        None => Action::Allow,
+        Some(0) => Action::Drop,
+        Some(offset) => Action::RateLimit {
+            pps: (offset - 1).into(),
+        },
+    }
+}
 
 /// Two cache lines. Matching and counting a typical IPv4 drop rule reads only the first.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 #[repr(C, align(64))]
 pub(crate) struct CompiledRule {
     pub(crate) rank: Rank,
@@ -29,66 +65,63 @@ pub(crate) struct CompiledRule {
     pub(crate) generation: u32,
     pub(crate) pattern: PackedPattern,
     pub(crate) id: RuleId,
-    rate_limit_pps: u64,
 }
 
 impl CompiledRule {
     pub(crate) fn new(rule: &Rule, observe: bool, generation: u32) -> Self {
-        let rank = match (rule.action, observe) {
-            (Action::Allow, _) => ALLOW_RANK,
-            (Action::Drop, false) => DROP_RANK,
-            (Action::RateLimit { pps }, false) => Rank::try_from(pps)
-                .unwrap_or(Rank::MAX)
-                .saturating_add(DROP_RANK + 1)
-                .min(OBSERVED_RANK - 1),
-            (Action::Drop, true) => OBSERVED_RANK,
-            (Action::RateLimit { .. }, true) => OBSERVED_RANK + 1,
-        };
         Self {
             pattern: PackedPattern::new(&Pattern::compile(&rule.matcher)),
-            rank,
+            rank: encode_rank(rule.action, observe),
             generation,
             id: rule.id,
-            rate_limit_pps: match rule.action {
-                Action::RateLimit { pps } => pps,
-                Action::Allow | Action::Drop => 0,
-            },
         }
     }
 
-    #[inline]
-    pub(crate) fn get_action(&self) -> Action {
-        match self.rank {
-            ALLOW_RANK => Action::Allow,
-            DROP_RANK | OBSERVED_RANK => Action::Drop,
-            _ => Action::RateLimit {
-                pps: self.rate_limit_pps,
-            },
+    pub(crate) fn vacant() -> Self {
+        Self {
+            rank: VACANT_RANK,
+            generation: 0,
+            pattern: PackedPattern::default(),
+            id: RuleId::Global(0),
         }
     }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.rank != VACANT_RANK
+    }
+}
+
+const _: () = assert!(size_of::<CompiledRule>() == 128);
+
+type Page = [CompiledRule; PAGE_LENGTH];
+
+fn create_vacant_page() -> Page {
+    std::array::from_fn(|_| CompiledRule::vacant())
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct RuleStore {
-    chunks: Vec<Arc<[CompiledRule; CHUNK_LENGTH]>>,
-    dirty_chunk_indices: Vec<usize>,
-}
+pub(crate) struct RuleStore(CowVec<Page>);
 
 /// Read access to a [`RuleStore`]. Unlike a reference to the store, a loop keeps it in registers.
 #[derive(Clone, Copy)]
-pub(crate) struct Rules<'a>(&'a [Arc<[CompiledRule; CHUNK_LENGTH]>]);
+pub(crate) struct Rules<'a>(&'a [Arc<Page>]);
 
 impl<'a> Rules<'a> {
     #[inline]
     pub(crate) fn get_rule(self, slot: Slot) -> &'a CompiledRule {
-        &self.0[slot as usize / CHUNK_LENGTH][slot as usize % CHUNK_LENGTH]
+        &self.0[slot as usize / PAGE_LENGTH][slot as usize % PAGE_LENGTH]
+    }
+
+    #[inline]
+    pub(crate) fn find_rule(self, slot: Slot) -> Option<&'a CompiledRule> {
+        (slot as usize / PAGE_LENGTH < self.0.len()).then(|| self.get_rule(slot))
     }
 }
 
 impl RuleStore {
     #[inline]
     pub(crate) fn get_rules(&self) -> Rules<'_> {
-        Rules(&self.chunks)
+        Rules(self.0.as_slice())
     }
 
     #[inline]
@@ -96,33 +129,46 @@ impl RuleStore {
         self.get_rules().get_rule(slot)
     }
 
-    pub(crate) fn get_pattern(&self, slot: Slot) -> Pattern {
-        self.get_rule(slot).pattern.unpack()
+    pub(crate) fn iter_live_slots(&self) -> impl Iterator<Item = Slot> {
+        let rules = self.0.as_slice().iter().flat_map(|page| page.iter());
+        (0..)
+            .zip(rules)
+            .filter(|(_, rule)| rule.is_live())
+            .map(|(slot, _)| slot)
     }
 
-    /// Writes `rule` to `slot`, which is at most one above the highest slot written so far.
-    pub(crate) fn set_rule(&mut self, slot: Slot, rule: &CompiledRule) {
-        let chunk_index = slot as usize / CHUNK_LENGTH;
-        if chunk_index == self.chunks.len() {
-            self.chunks.push(Arc::new([*rule; CHUNK_LENGTH]));
+    /// Writes `rule` to `slot`, which is at most one above the highest slot written so far, and
+    /// returns the slot's previous content.
+    pub(crate) fn replace_rule(&mut self, slot: Slot, rule: &CompiledRule) -> CompiledRule {
+        let page_index = slot as usize / PAGE_LENGTH;
+        if page_index == self.0.as_slice().len() {
+            self.0.push(Arc::new(create_vacant_page()));
         }
-        Arc::make_mut(&mut self.chunks[chunk_index])[slot as usize % CHUNK_LENGTH] = *rule;
-        if self.dirty_chunk_indices.last() != Some(&chunk_index) {
-            self.dirty_chunk_indices.push(chunk_index);
-        }
+        let page = Arc::make_mut(self.0.get_mut(page_index));
+        std::mem::replace(&mut page[slot as usize % PAGE_LENGTH], rule.clone())
     }
 
-    pub(crate) fn mark_clean(&mut self) {
-        self.dirty_chunk_indices = Vec::new();
+    /// Makes `self` equal to `source`.
+    pub(crate) fn copy_changes(&mut self, source: &Self) {
+        self.0.copy_changes(&source.0, |_, _| {});
     }
 
-    /// Makes `self` equal to `newer`, which it equalled when `newer` was last marked clean.
-    pub(crate) fn copy_changes(&mut self, newer: &Self) {
-        self.chunks.truncate(newer.chunks.len());
-        self.chunks
-            .extend_from_slice(&newer.chunks[self.chunks.len()..]);
-        for &index in &newer.dirty_chunk_indices {
-            self.chunks[index] = Arc::clone(&newer.chunks[index]);
-        }
+    /// Makes `self` equal to `source`, which has at least as many slots. Calls `on_change` with
+    /// each slot that differs, its old rule and its new rule.
+    pub(crate) fn replay_changes(
+        &mut self,
+        source: &Self,
+        mut on_change: impl FnMut(Slot, &CompiledRule, &CompiledRule),
+    ) {
+        let vacant_page = create_vacant_page();
+        self.0.copy_changes(&source.0, |page_index, old_page| {
+            let first_slot =
+                Slot::try_from(page_index * PAGE_LENGTH).expect("pages are indexed by slot");
+            for (slot, old_rule) in (first_slot..).zip(old_page.unwrap_or(&vacant_page)) {
+                if old_rule != source.get_rule(slot) {
+                    on_change(slot, old_rule, source.get_rule(slot));
+                }
+            }
+        });
     }
 }

@@ -3,10 +3,10 @@
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
 
+use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
 use crate::enforcer::Enforcer;
 use crate::sampler::Sampler;
-use crate::search::{BestMatch, CHUNK_LENGTH};
 use crate::simd::{Kernel, KernelTask};
 use crate::{Filter, InstructionSet, RuleMatch};
 
@@ -31,6 +31,8 @@ impl Default for WorkerConfig {
 
 /// Classifies, counts and samples batches of packets on one thread. It takes no lock, and holds no
 /// rules between batches.
+// The alignment keeps workers in one array from sharing a cache line.
+#[repr(align(128))]
 pub struct Worker {
     filter: Filter,
     sample_rate: u32,
@@ -173,9 +175,10 @@ impl KernelTask for Batch<'_> {
                 },
             );
             worker.sampler.select_samples(headers.len(), |index| {
-                let (header, best) = (&headers[index], matches[index]);
-                let rule = (best != BestMatch::NONE)
-                    .then(|| snapshot.describe_match(best.get_slot(), header));
+                let header = &headers[index];
+                let rule = matches
+                    .get_slot(index)
+                    .map(|slot| snapshot.describe_match(slot, header));
                 samples.extend(build_sample(
                     header,
                     worker.sample_rate,

@@ -1,24 +1,24 @@
-//! Applies changes to a standby snapshot, and swaps it with the published one.
+//! Applies batches of changes, and decides when the index is rebuilt.
 
 use std::borrow::Borrow;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwap;
 use flooddrop_core::{Action, FilterChange, Rule, RuleId};
 use hashbrown::HashTable;
 use rand::rngs::SmallRng;
 
+use crate::SharedState;
+use crate::cow_vec::generate_version;
+use crate::index::{Condition, Index};
 use crate::modes::ModeMap;
-use crate::rate_limit::RateLimiters;
+use crate::publisher::Publisher;
+use crate::rebuild::spawn_rebuild;
 use crate::snapshot::Snapshot;
-use crate::store::{ALLOW_RANK, CompiledRule, RuleStore, Slot};
-use crate::tree::{Edit, Editor};
+use crate::store::{CompiledRule, RuleStore, Slot, decode_action};
 
-/// The writer waits for a reader of the standby snapshot for 1 ns per this many bytes of tree,
-/// which is a fraction of the time that a copy takes.
-const TREE_BYTES_PER_WAIT_NS: u64 = 16;
+/// The writer rebuilds an index of up to this many rules by itself, in well under a millisecond.
+const MAX_FOREGROUND_RULE_COUNT: usize = 64;
 
 /// The slot of each live rule. IDs are stored only in the [`RuleStore`].
 #[derive(Default)]
@@ -27,7 +27,7 @@ struct SlotMap {
     entries: HashTable<(u32, Slot)>,
     hasher: foldhash::quality::RandomState,
     free_slots: Vec<Slot>,
-    /// Slot 0 is never used: it stands for no node.
+    /// Slot 0 is never used: it stands for no match.
     highest_slot: Slot,
 }
 
@@ -68,10 +68,9 @@ impl SlotMap {
 }
 
 pub(crate) struct Writer {
-    /// The snapshot that was published before the current one. Readers may still hold it.
-    standby: Arc<Snapshot>,
-    /// Whether `standby` has every published change. If so, no reader holds it.
-    is_standby_current: bool,
+    pub(crate) publisher: Publisher,
+    /// Identifies the background rebuild that is in progress.
+    pub(crate) rebuild_id: Option<u64>,
     slots: SlotMap,
     last_generation: u32,
     rng: SmallRng,
@@ -80,8 +79,8 @@ pub(crate) struct Writer {
 impl Default for Writer {
     fn default() -> Self {
         Self {
-            standby: Arc::default(),
-            is_standby_current: true,
+            publisher: Publisher::default(),
+            rebuild_id: None,
             slots: SlotMap::default(),
             last_generation: 0,
             rng: rand::make_rng(),
@@ -97,50 +96,21 @@ impl Writer {
     pub(crate) fn apply_changes(
         &mut self,
         changes: impl Iterator<Item = impl Borrow<FilterChange>>,
-        published: &ArcSwap<Snapshot>,
-        rate_limiters: &RateLimiters,
+        shared: &Arc<SharedState>,
     ) {
-        let mut next = self.take_standby(published.load_full());
-        let snapshot = Arc::make_mut(&mut next);
-        snapshot.begin_version();
-        let mut transaction = Transaction {
-            edit_budget: self.slots.entries.len() / 2 + 2,
-            writer: self,
-            snapshot,
-            rate_limiters,
-        };
-        changes.for_each(|change| transaction.apply_change(change.borrow()));
-        transaction.finish();
-        published.store(Arc::clone(&next));
-        self.is_standby_current = false;
-        // Now the changed lines are in the cache, and the replaced chunks can be freed.
-        self.try_update_standby(&next);
-    }
-
-    /// Returns the standby snapshot, equal to `current`, and makes `current` the standby. If a
-    /// descheduled reader holds the standby, returns `current` itself, for the caller to copy.
-    fn take_standby(&mut self, current: Arc<Snapshot>) -> Arc<Snapshot> {
-        let tree_bytes = current.allowlist.get_size_bytes() + current.blocklist.get_size_bytes();
-        let deadline =
-            Instant::now() + Duration::from_nanos(tree_bytes as u64 / TREE_BYTES_PER_WAIT_NS);
-        while !self.try_update_standby(&current) {
-            if Instant::now() >= deadline {
-                self.standby = Arc::clone(&current);
-                return current;
-            }
-            std::hint::spin_loop();
-        }
-        std::mem::replace(&mut self.standby, current)
-    }
-
-    fn try_update_standby(&mut self, current: &Snapshot) -> bool {
-        if !self.is_standby_current
-            && let Some(standby) = Arc::get_mut(&mut self.standby)
-        {
-            standby.copy_changes(current);
-            self.is_standby_current = true;
-        }
-        self.is_standby_current
+        let mut publisher = std::mem::take(&mut self.publisher);
+        publisher.publish_edit(&shared.published, |snapshot| {
+            let mut transaction = Transaction {
+                edit_budget: self.slots.entries.len() + 16,
+                writer: self,
+                snapshot,
+                shared,
+            };
+            changes.for_each(|change| transaction.apply_change(change.borrow()));
+            transaction.finish();
+        });
+        publisher.update_standbys(&shared.published.load());
+        self.publisher = publisher;
     }
 }
 
@@ -148,8 +118,8 @@ impl Writer {
 struct Transaction<'a> {
     writer: &'a mut Writer,
     snapshot: &'a mut Snapshot,
-    rate_limiters: &'a RateLimiters,
-    /// At zero the trees are no longer edited: rebuilding them once, at the end, is faster.
+    shared: &'a Arc<SharedState>,
+    /// At zero the index is no longer edited: building it once, at the end, is faster.
     edit_budget: usize,
 }
 
@@ -159,7 +129,7 @@ impl Transaction<'_> {
             FilterChange::Upsert { rule, observe } => self.upsert_rule(rule, *observe),
             FilterChange::Remove(id) => {
                 if let Some(slot) = self.writer.find_slot(*id, self.snapshot) {
-                    self.edit_tree(Edit::Remove, slot);
+                    self.replace_rule(slot, &CompiledRule::vacant());
                     self.writer.slots.free_slot(*id, slot);
                 }
             }
@@ -176,63 +146,61 @@ impl Transaction<'_> {
 
     fn upsert_rule(&mut self, rule: &Rule, observe: bool) {
         let existing_slot = self.writer.find_slot(rule.id, self.snapshot);
-        let previous = existing_slot.map(|slot| *self.snapshot.rules.get_rule(slot));
+        let previous = existing_slot.map(|slot| self.snapshot.rules.get_rule(slot));
         if previous.is_none() {
             self.writer.last_generation = self.writer.last_generation.wrapping_add(1);
         }
         let generation = previous.map_or(self.writer.last_generation, |rule| rule.generation);
         let compiled = CompiledRule::new(rule, observe, generation);
-        let slot = match existing_slot {
-            Some(_) if previous == Some(compiled) => return,
-            Some(slot) => {
-                self.edit_tree(Edit::Remove, slot);
-                slot
-            }
-            None => self.writer.slots.allocate_slot(rule.id),
-        };
-        if matches!(rule.action, Action::RateLimit { .. })
-            && previous.is_none_or(|previous| previous.get_action() != rule.action)
-        {
-            self.rate_limiters.reset_limiter(slot);
+        if previous == Some(&compiled) {
+            return;
         }
-        self.snapshot.rules.set_rule(slot, &compiled);
-        self.edit_tree(Edit::Insert, slot);
+        let slot = existing_slot.unwrap_or_else(|| self.writer.slots.allocate_slot(rule.id));
+        if matches!(rule.action, Action::RateLimit { .. })
+            && previous
+                .is_none_or(|previous| decode_action(previous.rank) != decode_action(compiled.rank))
+        {
+            self.shared.rate_limiters.reset_limiter(slot);
+        }
+        self.replace_rule(slot, &compiled);
     }
 
-    fn edit_tree(&mut self, edit: Edit, slot: Slot) {
+    fn replace_rule(&mut self, slot: Slot, rule: &CompiledRule) {
+        let old_rule = self.snapshot.rules.replace_rule(slot, rule);
         self.edit_budget = self.edit_budget.saturating_sub(1);
         if self.edit_budget > 0 {
-            self.create_editor(self.is_allow_rule(slot))
-                .edit_rule(edit, slot);
-        }
-    }
-
-    fn is_allow_rule(&self, slot: Slot) -> bool {
-        self.snapshot.rules.get_rule(slot).rank == ALLOW_RANK
-    }
-
-    fn create_editor(&mut self, is_allowlist: bool) -> Editor<'_> {
-        let Snapshot {
-            rules,
-            allowlist,
-            blocklist,
-            ..
-        } = self.snapshot;
-        Editor {
-            tree: if is_allowlist { allowlist } else { blocklist },
-            rules,
-            rng: &mut self.writer.rng,
+            let index = &mut self.snapshot.index;
+            index.replace_rule(slot, &old_rule, rule, &mut self.writer.rng);
+            // Edits of a degraded index can take time in proportion to its size.
+            if self.edit_budget.is_multiple_of(64)
+                && index.assess_condition() == Condition::Degraded
+            {
+                self.edit_budget = 0;
+            }
         }
     }
 
     fn finish(mut self) {
-        if self.edit_budget > 0 {
-            return;
+        let is_usable = self.edit_budget > 0
+            && match self.snapshot.index.assess_condition() {
+                Condition::Current => true,
+                Condition::Outdated => self.try_start_rebuild(),
+                Condition::Degraded => false,
+            };
+        if !is_usable {
+            self.writer.rebuild_id = None;
+            self.snapshot.index = Index::build(&self.snapshot.rules, &mut self.writer.rng);
         }
-        let slots = self.writer.slots.entries.iter().map(|entry| entry.1);
-        let (mut allow_slots, mut other_slots): (Vec<_>, Vec<_>) =
-            slots.partition(|&slot| self.is_allow_rule(slot));
-        self.create_editor(true).replace_rules(&mut allow_slots);
-        self.create_editor(false).replace_rules(&mut other_slots);
+    }
+
+    /// Returns whether a background rebuild is now in progress.
+    fn try_start_rebuild(&mut self) -> bool {
+        if self.writer.rebuild_id.is_none()
+            && self.snapshot.index.get_rule_count() > MAX_FOREGROUND_RULE_COUNT
+        {
+            let id = generate_version();
+            self.writer.rebuild_id = spawn_rebuild(self.shared, id).is_ok().then_some(id);
+        }
+        self.writer.rebuild_id.is_some()
     }
 }

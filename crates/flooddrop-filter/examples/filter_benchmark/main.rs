@@ -27,6 +27,8 @@ enum Suite {
     Shapes,
     /// The throughput that 3,000 changes/s cost, at the highest rule count.
     Churn,
+    /// Growth from no rules to the highest rule count, at 30,000 single changes/s.
+    Growth,
     /// Up to 8 workers, and the memory roofline, at the highest rule count.
     Scaling,
 }
@@ -88,6 +90,7 @@ fn main() -> anyhow::Result<()> {
                 }
             }
             Suite::Churn => multi_core::measure_churn(&options, &mut report),
+            Suite::Growth => multi_core::measure_growth(&options, &mut report)?,
             Suite::Scaling => multi_core::measure_scaling(&options, &mut report),
         }
     }

@@ -140,6 +140,16 @@ impl Report {
             .push(json!({"case": case, "unit": unit, "value": series.get_median()}));
     }
 
+    pub(crate) fn add_latencies(&mut self, suffix: &str, latencies_us: &Series) {
+        for (name, per_mille) in [("p50", 500), ("p999", 999), ("max", 1000)] {
+            self.add_result(
+                &format!("update_{name}_{suffix}"),
+                "us",
+                [latencies_us.get_quantile(per_mille)],
+            );
+        }
+    }
+
     pub(crate) fn print_json(&self) {
         println!(
             "{}",

@@ -4,6 +4,7 @@ use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use clap::ValueEnum;
 use flooddrop_core::{FilterChange, PacketHeader, Verdict};
 use flooddrop_filter::{Filter, WorkerConfig};
@@ -11,60 +12,66 @@ use flooddrop_filter::{Filter, WorkerConfig};
 use crate::Options;
 use crate::measure::{BATCH_LENGTH, Report, Series, compute_mpps, get_name};
 use crate::rules::{RuleSet, Shape};
-use crate::single_core::CHANGE_BATCH_LENGTH;
+use crate::single_core::{CHANGE_BATCH_LENGTH, measure_traces};
 use crate::traces::Trace;
 
-const RUN_TIME: Duration = Duration::from_millis(400);
+/// Runs that are compared alternate at this interval, so that a change of the host's load affects both.
+const RUN_TIME: Duration = Duration::from_millis(100);
+/// The number of runs per repeat of a case.
+const RUNS_PER_REPEAT: usize = 4;
 /// 3,000 changes/s.
-const CHANGES_PER_RUN: usize = 1200;
+const CHANGES_PER_RUN: usize = 300;
+const BURST_CHANGES_PER_SECOND: f64 = 30_000.0;
 
-/// Runs `thread_count` consumers of batches for [`RUN_TIME`], each from another offset of `headers`,
-/// and returns their total rate in Mpps.
-fn run_threads<C: FnMut(&[PacketHeader])>(
+/// Runs each of `consumers` on its own thread for [`RUN_TIME`], each from another offset of
+/// `headers`, and returns their total rate in Mpps.
+fn run_threads(
     headers: &[PacketHeader],
-    thread_count: usize,
-    create_consumer: impl Fn() -> C + Sync,
+    consumers: &mut [impl FnMut(&[PacketHeader]) + Send],
 ) -> f64 {
-    let barrier = Barrier::new(thread_count);
-    let run_thread = |thread_index: usize| {
-        let mut consume = create_consumer();
-        let offset = headers.len() / BATCH_LENGTH * thread_index / thread_count;
-        let mut batches = headers.chunks(BATCH_LENGTH).cycle().skip(offset);
-        barrier.wait();
-        let (start, mut packet_count) = (Instant::now(), 0);
-        while start.elapsed() < RUN_TIME {
-            for batch in batches.by_ref().take(64) {
-                consume(batch);
-                packet_count += batch.len();
-            }
-        }
-        compute_mpps(packet_count, start.elapsed())
-    };
+    let thread_count = consumers.len();
+    let barrier = &Barrier::new(thread_count);
     thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count)
-            .map(|index| scope.spawn(move || run_thread(index)))
-            .collect();
+        let threads = consumers
+            .iter_mut()
+            .enumerate()
+            .map(|(thread_index, consume)| {
+                scope.spawn(move || {
+                    let offset = headers.len() / BATCH_LENGTH * thread_index / thread_count;
+                    let mut batches = headers.chunks(BATCH_LENGTH).cycle().skip(offset);
+                    barrier.wait();
+                    let (start, mut packet_count) = (Instant::now(), 0);
+                    for batch in batches.by_ref().take_while(|_| start.elapsed() < RUN_TIME) {
+                        consume(batch);
+                        packet_count += batch.len();
+                    }
+                    compute_mpps(packet_count, start.elapsed())
+                })
+            });
+        let threads = threads.collect::<Vec<_>>().into_iter();
         threads
-            .into_iter()
             .map(|thread| thread.join().expect("a worker panicked"))
             .sum()
     })
 }
 
-fn run_workers(filter: &Filter, headers: &[PacketHeader], worker_count: usize) -> f64 {
-    run_threads(headers, worker_count, || {
-        let mut worker = filter.create_worker(WorkerConfig::default());
-        let (mut verdicts, mut samples) = ([Verdict::Pass; BATCH_LENGTH], Vec::new());
-        move |batch: &[PacketHeader]| {
-            samples.clear();
-            worker.classify(batch, &mut verdicts[..batch.len()], &mut samples);
-        }
-    })
+fn create_consumer(filter: &Filter) -> impl FnMut(&[PacketHeader]) + Send + use<> {
+    let mut worker = filter.create_worker(WorkerConfig::default());
+    let (mut verdicts, mut samples) = (vec![Verdict::Pass; BATCH_LENGTH], Vec::new());
+    move |batch| {
+        samples.clear();
+        worker.classify(batch, &mut verdicts[..batch.len()], &mut samples);
+    }
 }
 
-/// Spreads `changes` over [`RUN_TIME`], and returns the microseconds that each batch took.
-fn apply_paced_changes(filter: &Filter, changes: &[FilterChange], batch_length: usize) -> Vec<f64> {
-    let interval = RUN_TIME.mul_f64(batch_length as f64 / changes.len() as f64);
+/// Spreads `changes` over `duration`, and returns the microseconds that each batch took.
+fn apply_paced_changes(
+    filter: &Filter,
+    changes: &[FilterChange],
+    batch_length: usize,
+    duration: Duration,
+) -> Vec<f64> {
+    let interval = duration.mul_f64(batch_length as f64 / changes.len() as f64);
     let mut deadline = Instant::now();
     let apply_batch = |batch| {
         thread::sleep(deadline.saturating_duration_since(Instant::now()));
@@ -83,15 +90,21 @@ pub(crate) fn measure_churn(options: &Options, report: &mut Report) {
             let mut rule_set =
                 RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
             let filter = rule_set.build_filter();
-            let losses = (0..options.repeat_count).map(|_| {
-                let headers = rule_set.generate_trace(*trace, options.get_short_header_count());
+            let headers = rule_set.generate_trace(*trace, options.get_short_header_count());
+            let mut consumers = [create_consumer(&filter)];
+            let losses = (0..RUNS_PER_REPEAT * options.repeat_count).map(|_| {
                 let changes = rule_set.generate_changes(CHANGES_PER_RUN);
-                let static_rate = run_workers(&filter, &headers, 1);
+                let static_rate = run_threads(&headers, &mut consumers);
                 let churn_rate = thread::scope(|scope| {
                     scope.spawn(|| {
-                        latencies_us.extend(apply_paced_changes(&filter, &changes, batch_length));
+                        latencies_us.extend(apply_paced_changes(
+                            &filter,
+                            &changes,
+                            batch_length,
+                            RUN_TIME,
+                        ));
                     });
-                    run_workers(&filter, &headers, 1)
+                    run_threads(&headers, &mut consumers)
                 });
                 100.0 * (1.0 - churn_rate / static_rate)
             });
@@ -101,51 +114,70 @@ pub(crate) fn measure_churn(options: &Options, report: &mut Report) {
                 losses,
             );
         }
-        let latency = Series::from_iter(latencies_us);
-        for (name, per_mille) in [("p50", 500), ("p99", 990), ("p999", 999), ("max", 1000)] {
-            report.add_result(
-                &format!("update_{name}_churn_batch_of_{batch_length}"),
-                "us",
-                [latency.get_quantile(per_mille)],
-            );
-        }
+        report.add_latencies(
+            &format!("churn_batch_of_{batch_length}"),
+            &Series::from_iter(latencies_us),
+        );
     }
 }
 
+/// Inserts all rules one at a time, which makes the filter rebuild its index several times.
+pub(crate) fn measure_growth(options: &Options, report: &mut Report) -> Result<()> {
+    let mut rule_set = RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
+    let (filter, changes) = (Filter::new(), rule_set.iter_upserts().collect::<Vec<_>>());
+    let duration = Duration::from_secs_f64(changes.len() as f64 / BURST_CHANGES_PER_SECOND);
+    let latencies_us = apply_paced_changes(&filter, &changes, 1, duration);
+    report.add_latencies("growth", &Series::from_iter(latencies_us));
+    measure_traces(options, &mut rule_set, filter, "growth", report)
+}
+
+/// Reports the rates of one and of all `consumers`, and the second as a share of linear scaling.
+fn compare_thread_counts(
+    options: &Options,
+    name: &str,
+    headers: &[PacketHeader],
+    consumers: &mut [impl FnMut(&[PacketHeader]) + Send],
+    report: &mut Report,
+) {
+    let thread_count = consumers.len();
+    let rates: Vec<_> = (0..RUNS_PER_REPEAT * options.repeat_count)
+        .map(|_| [1, thread_count].map(|count| run_threads(headers, &mut consumers[..count])))
+        .collect();
+    for (index, count) in [1, thread_count].into_iter().enumerate() {
+        report.add_result(
+            &format!("{name}_{count}_workers"),
+            "Mpps",
+            rates.iter().map(|pair| pair[index]),
+        );
+    }
+    let shares = rates
+        .iter()
+        .map(|[one, all]| 100.0 * all / (one * thread_count as f64));
+    report.add_result(&format!("{name}_share_of_linear"), "%", shares);
+}
+
 pub(crate) fn measure_scaling(options: &Options, report: &mut Report) {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let worker_counts = [1, 2, 4, 8]
-        .into_iter()
-        .filter(|count| *count <= core_count);
+    let thread_count = thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
     let mut rule_set = RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
     let (filter, mut headers) = (rule_set.build_filter(), Vec::new());
+    let mut consumers: Vec<_> = (0..thread_count)
+        .map(|_| create_consumer(&filter))
+        .collect();
     for trace in Trace::value_variants() {
         headers = rule_set.generate_trace(*trace, options.header_count);
-        for worker_count in worker_counts.clone() {
-            let rates =
-                (0..options.repeat_count).map(|_| run_workers(&filter, &headers, worker_count));
-            report.add_result(
-                &format!("{}_{worker_count}_workers", get_name(trace)),
-                "Mpps",
-                rates,
-            );
-        }
+        compare_thread_counts(options, &get_name(trace), &headers, &mut consumers, report);
     }
     let read_batch = |batch: &[PacketHeader]| {
-        std::hint::black_box(
-            batch
-                .iter()
-                .map(|header| u32::from(header.length))
-                .sum::<u32>(),
-        );
+        let lengths = batch.iter().map(|header| u32::from(header.length));
+        std::hint::black_box(lengths.sum::<u32>());
     };
-    for thread_count in worker_counts {
-        let rates =
-            (0..options.repeat_count).map(|_| run_threads(&headers, thread_count, || read_batch));
-        report.add_result(
-            &format!("read_only_roofline_{thread_count}_threads"),
-            "Mpps",
-            rates,
-        );
-    }
+    compare_thread_counts(
+        options,
+        "read_only_roofline",
+        &headers,
+        &mut vec![read_batch; thread_count],
+        report,
+    );
 }

@@ -86,12 +86,16 @@ impl RuleSet {
         self.allowlist.iter().chain(&self.rules)
     }
 
-    pub(crate) fn build_filter(&self) -> Filter {
-        let filter = Filter::new();
-        filter.apply(self.iter_all().cloned().map(|rule| FilterChange::Upsert {
+    pub(crate) fn iter_upserts(&self) -> impl Iterator<Item = FilterChange> {
+        self.iter_all().cloned().map(|rule| FilterChange::Upsert {
             rule,
             observe: false,
-        }));
+        })
+    }
+
+    pub(crate) fn build_filter(&self) -> Filter {
+        let filter = Filter::new();
+        filter.apply(self.iter_upserts());
         filter
     }
 

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use flooddrop_core::frame::{LinkType, build_ethernet};
 use flooddrop_core::{PacketHeader, Verdict};
-use flooddrop_filter::{InstructionSet, WorkerConfig};
+use flooddrop_filter::{Filter, InstructionSet, WorkerConfig};
 
 use crate::Options;
 use crate::comparison::{measure_heap_mb, measure_update_latency};
@@ -42,13 +42,18 @@ pub(crate) fn measure_shape(options: &Options, shape: Shape, report: &mut Report
         [time.as_secs_f64() * 1e6 / changes.len() as f64],
     );
     let latency = measure_update_latency(&filter, &mut rule_set);
-    for (name, per_mille) in [("p999", 999), ("max", 1000)] {
-        report.add_result(
-            &format!("update_{name}_{suffix}"),
-            "us",
-            [latency.get_quantile(per_mille)],
-        );
-    }
+    report.add_latencies(&suffix, &latency);
+    measure_traces(options, &mut rule_set, filter, &suffix, report)
+}
+
+/// Reports the rate on each trace and on the slowest that a search finds, and then the memory.
+pub(crate) fn measure_traces(
+    options: &Options,
+    rule_set: &mut RuleSet,
+    filter: Filter,
+    suffix: &str,
+    report: &mut Report,
+) -> Result<()> {
     let mut worker = filter.create_worker(WorkerConfig::default());
     for trace in Trace::value_variants().iter().map(Some).chain([None]) {
         let (name, headers) = match trace {
@@ -58,10 +63,10 @@ pub(crate) fn measure_shape(options: &Options, shape: Shape, report: &mut Report
             ),
             None => (
                 "searched".to_owned(),
-                rule_set.search_worst_trace(&filter, options.get_short_header_count() / 8),
+                rule_set.search_worst_trace(&filter, options.get_short_header_count() / 2),
             ),
         };
-        check_first_verdicts(&rule_set, &headers, &measure_pass(&mut worker, &headers).1)?;
+        check_first_verdicts(rule_set, &headers, &measure_pass(&mut worker, &headers).1)?;
         let rates = (0..options.repeat_count).map(|_| measure_pass(&mut worker, &headers).0);
         report.add_result(&format!("{name}_{suffix}"), "Mpps", rates);
     }

@@ -135,7 +135,7 @@ impl RuleSet {
     ) -> Vec<PacketHeader> {
         // Large, so that the trace also causes cache misses.
         const POPULATION_SIZE: usize = 1 << 15;
-        const GENERATION_COUNT: usize = 4;
+        const GENERATION_COUNT: usize = 5;
         let mut worker = filter.create_worker(WorkerConfig::default());
         let mut measure_time = |header: PacketHeader| {
             let start = Instant::now();
@@ -161,7 +161,7 @@ impl RuleSet {
             .collect()
     }
 
-    /// Returns one of `population`, with one field from another or set at random.
+    /// Returns one of `population`, with one field from another, or a random field or byte.
     fn recombine_headers(&mut self, population: &[PacketHeader]) -> PacketHeader {
         let (mut header, other) = (self.select_value(population), self.select_value(population));
         let field = self.select_value(&[
@@ -176,6 +176,10 @@ impl RuleSet {
             1 => header.src_addr = other.src_addr,
             2 => header.tcp_flags = self.rng.random(),
             3 => header.set_value(field, self.rng.random_range(0..=field.max_value())),
+            4 => {
+                bytemuck::bytes_of_mut(&mut header)[self.rng.random_range(0..48)] =
+                    self.rng.random();
+            }
             _ => header.set_value(field, other.get_value(field).unwrap_or(0)),
         }
         header.normalize();

@@ -1,13 +1,18 @@
 //! The compiled form of a [`Match`].
 
 mod packed;
+mod region;
 
 use std::array;
 
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{Field, Match, PacketHeader, protocol};
 
-pub(crate) use packed::{KEY_LENGTH, PackedPattern, extract_key};
+pub(crate) use packed::{KEY_LENGTH, PackedPattern, WordCondition, extract_key};
+use region::FLAGS_DIMENSION;
+pub(crate) use region::{
+    DIMENSION_COUNT, DIMENSIONS, Dimension, LENGTH_DIMENSION, Point, Region, WORD_COUNT,
+};
 
 /// The bits of [`PacketHeader::attributes`] that have a meaning.
 pub(crate) const ATTRIBUTE_MASK: u8 =
@@ -37,6 +42,9 @@ static PROTOCOL_CLASSES: [u8; 256] = {
     classes
 };
 
+/// The first destination and source addresses, and the last.
+type AddressBounds = [[u128; 2]; 2];
+
 /// A lower and an upper bound for each 16-bit word of a header.
 pub(crate) type WordBounds = [[u16; 24]; 2];
 
@@ -55,7 +63,7 @@ struct RangeBound {
 impl RangeBound {
     const LANE_MAXIMA: [u32; 7] = [0xffff, 0xffff, 0xffff, 0xffff, u32::MAX, 0xff, 0xff];
 
-    /// Returns the index of `field` in [`Self::to_lanes`].
+    /// Returns the index of `field` in the argument of [`Self::from_lanes`].
     const fn get_lane_index(field: Field) -> Option<usize> {
         Some(match field {
             Field::SrcPort | Field::IcmpType => 0,
@@ -83,21 +91,6 @@ impl RangeBound {
         }
     }
 
-    #[inline]
-    fn to_lanes(self) -> [u32; 7] {
-        let [src_port, dst_port, length, tcp_window] = self.words.map(u32::from);
-        let (protocol, ttl) = (self.protocol.into(), self.ttl.into());
-        [
-            src_port,
-            dst_port,
-            length,
-            tcp_window,
-            self.payload_prefix,
-            protocol,
-            ttl,
-        ]
-    }
-
     fn build_header(self, addresses: [u128; 2], tcp_flags: u8, attributes: u8) -> PacketHeader {
         PacketHeader {
             tcp_flags,
@@ -107,13 +100,13 @@ impl RangeBound {
     }
 }
 
-/// A set of headers, in the form that trees are built from. The default is the empty set.
+/// A set of headers. It is empty if `attribute_set` is.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Pattern {
-    /// The destination and source prefixes.
-    addresses: [u128; 2],
+    address_bounds: AddressBounds,
     min: RangeBound,
     max: RangeBound,
+    /// The lengths of the longest prefixes that cover `address_bounds`.
     prefix_lengths: [u8; 2],
     /// Bit `n` is set if a header whose attributes are `n` can match.
     attribute_set: u16,
@@ -133,11 +126,24 @@ impl Pattern {
             }
         }
         if matcher.has_unknown_field() || min.iter().zip(&max).any(|(min, max)| min > max) {
-            return Self::default();
+            return Self {
+                prefix_lengths: [128; 2],
+                ..Self::default()
+            };
         }
+        let ranges = matcher.get_address_ranges().map(|range| {
+            range.map_or([0, u128::MAX], |range| {
+                let [first, last] = range.bounds();
+                [
+                    first,
+                    last | u128::MAX
+                        .unbounded_shr(range.to_covering_prefix().family().bit_count().into()),
+                ]
+            })
+        });
         let prefixes = [matcher.dst_addr, matcher.src_addr];
         Self {
-            addresses: prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.bits())),
+            address_bounds: array::from_fn(|side| ranges.map(|range| range[side])),
             min: RangeBound::from_lanes(min),
             max: RangeBound::from_lanes(max),
             prefix_lengths: prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.length())),
@@ -145,44 +151,6 @@ impl Pattern {
             protocol_classes: compute_protocol_classes(matcher),
             tcp_flags: matcher.tcp_flags.map_or(0, |flags| flags.value),
             tcp_flags_mask: matcher.tcp_flags.map_or(0, |flags| flags.mask),
-        }
-    }
-
-    #[inline]
-    fn get_address_masks(&self) -> [u128; 2] {
-        self.prefix_lengths
-            .map(|length| PREFIX_MASKS[usize::from(length)])
-    }
-
-    /// Returns the smallest pattern that contains both `self` and `other`.
-    #[expect(
-        clippy::cast_possible_truncation,
-        reason = "leading_zeros is at most 128"
-    )]
-    pub(crate) fn compute_hull(&self, other: &Self) -> Self {
-        let merge_bounds = |left: RangeBound, right: RangeBound, select: fn(u32, u32) -> u32| {
-            let (left, right) = (left.to_lanes(), right.to_lanes());
-            RangeBound::from_lanes(array::from_fn(|index| select(left[index], right[index])))
-        };
-        let addresses = self.addresses;
-        let prefix_lengths: [u8; 2] = array::from_fn(|index| {
-            ((addresses[index] ^ other.addresses[index]).leading_zeros() as u8)
-                .min(self.prefix_lengths[index])
-                .min(other.prefix_lengths[index])
-        });
-        let tcp_flags_mask =
-            self.tcp_flags_mask & other.tcp_flags_mask & !(self.tcp_flags ^ other.tcp_flags);
-        Self {
-            addresses: array::from_fn(|index| {
-                addresses[index] & PREFIX_MASKS[usize::from(prefix_lengths[index])]
-            }),
-            min: merge_bounds(self.min, other.min, u32::min),
-            max: merge_bounds(self.max, other.max, u32::max),
-            prefix_lengths,
-            attribute_set: self.attribute_set | other.attribute_set,
-            protocol_classes: self.protocol_classes | other.protocol_classes,
-            tcp_flags: self.tcp_flags & tcp_flags_mask,
-            tcp_flags_mask,
         }
     }
 
@@ -199,39 +167,17 @@ impl Pattern {
             .fold((ATTRIBUTE_MASK, 0), |(min, max), attributes| {
                 (min & attributes, max | attributes)
             });
-        let (first, masks) = (self.addresses, self.get_address_masks());
-        let last = array::from_fn(|index| first[index] | !masks[index]);
+        let [mut first, mut last] = self.address_bounds;
+        for (index, length) in self.prefix_lengths.into_iter().enumerate() {
+            // The words after the first one that varies can have any value.
+            let mask = PREFIX_MASKS[usize::from(length / 16 * 16 + 16)];
+            first[index] &= mask;
+            last[index] |= !mask;
+        }
         bytemuck::cast([
             min.build_header(first, self.tcp_flags, min_attributes & max_attributes),
             max.build_header(last, self.tcp_flags | !self.tcp_flags_mask, max_attributes),
         ])
-    }
-
-    /// Returns bits that are equal in all matching headers.
-    pub(crate) fn compute_fixed_bits(&self) -> FixedBits {
-        let (min, max) = (self.min.to_lanes(), self.max.to_lanes());
-        let common_prefixes = RangeBound::from_lanes(array::from_fn(|index| {
-            let varying = u32::MAX.unbounded_shr((min[index] ^ max[index]).leading_zeros());
-            RangeBound::LANE_MAXIMA[index] & !varying
-        }));
-        let masks = common_prefixes.build_header(self.get_address_masks(), self.tcp_flags_mask, 0);
-        FixedBits {
-            masks: bytemuck::cast(masks),
-            values: bytemuck::cast(self.min.build_header(self.addresses, self.tcp_flags, 0)),
-        }
-    }
-}
-
-/// The bits that a pattern fixes, for each 64-bit word of a header.
-pub(crate) struct FixedBits {
-    pub(crate) masks: [u64; 6],
-    pub(crate) values: [u64; 6],
-}
-
-impl FixedBits {
-    /// Returns the bits under `mask` of the word at `word_index`, if all of them are fixed.
-    pub(crate) fn get_value(&self, word_index: usize, mask: u64) -> Option<u64> {
-        (self.masks[word_index] & mask == mask).then(|| self.values[word_index] & mask)
     }
 }
 

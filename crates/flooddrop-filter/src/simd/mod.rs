@@ -6,13 +6,8 @@ mod x86;
 
 use flooddrop_core::PacketHeader;
 
+use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
 use crate::pattern::PackedPattern;
-use crate::tree::{Block, NodeKind, NodeRef};
-
-/// The number of references that [`Kernel::select_nodes`] takes at once.
-pub(crate) const GROUP_LENGTH: usize = 16;
-
-pub(crate) type NodeGroup = [NodeRef; GROUP_LENGTH];
 
 pub(crate) trait Kernel: Copy {
     /// Calls `function` from a function that is compiled for this kernel's instruction set. Only
@@ -22,15 +17,22 @@ pub(crate) trait Kernel: Copy {
     /// Returns whether the key and the flags of `header` meet the conditions of `pattern`.
     fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool;
 
-    /// Returns a bit for each child of `block` whose ranges contain `header`.
-    fn match_block(self, block: &Block, header: &PacketHeader) -> u8;
+    fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest;
 
-    /// Copies the `nodes` of `kind` to the start of `output`, and returns their count.
-    fn select_nodes(self, nodes: &NodeGroup, kind: NodeKind, output: &mut NodeGroup) -> usize;
+    /// Returns a bit for each of `entries` that `digest` matches.
+    fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8;
 
-    /// Starts to load the cache line at the start of `value`, if the kernel can.
+    /// Returns a bit for each of `lanes` that equals `value`.
+    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8;
+
+    /// Returns the byte at each of `positions`, which are below 8.
+    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8];
+
+    fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4];
+
+    /// Starts to load the cache line at `address`, if the kernel can. Any address is allowed.
     #[inline(always)]
-    fn prefetch_line<T>(self, _value: &T) {}
+    fn prefetch_line<T>(self, _address: *const T) {}
 
     /// Returns whether `pattern` contains `header`.
     #[inline(always)]

@@ -1,18 +1,16 @@
 //! The kernel for any processor. The compiler vectorizes parts of it for the baseline target.
 
-use std::array;
-
 use flooddrop_core::PacketHeader;
 
-use super::{GROUP_LENGTH, Kernel, NodeGroup};
+use super::Kernel;
+use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
 use crate::pattern::{KEY_LENGTH, PackedPattern, extract_key};
-use crate::tree::{Block, NodeKind};
 
 #[derive(Clone, Copy)]
 pub(super) struct Portable;
 
 impl Kernel for Portable {
-    #[inline]
+    #[inline(never)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         function()
     }
@@ -25,35 +23,43 @@ impl Kernel for Portable {
                 .wrapping_sub(minima[index])
                 .saturating_sub(spans[index])
         };
-        (0..KEY_LENGTH).fold(
-            u16::from(!pattern.matches_flags(header)),
-            |excess, index| excess | compute_excess(index),
-        ) == 0
+        (0..KEY_LENGTH).fold(pattern.compute_flag_mismatch(header), |excess, index| {
+            excess | compute_excess(index)
+        }) == 0
     }
 
     #[inline]
-    fn match_block(self, block: &Block, header: &PacketHeader) -> u8 {
-        let keys: [u16; 32] = bytemuck::cast([block.extract_key(header); 8]);
-        let (minima, spans) = (block.minima.as_flattened(), block.spans.as_flattened());
-        let excess: [u16; 32] = array::from_fn(|index| {
-            keys[index]
-                .wrapping_sub(minima[index])
-                .saturating_sub(spans[index])
-        });
-        bytemuck::cast::<_, [u64; 8]>(excess)
-            .iter()
-            .rfold(0, |child_set, excess| {
-                child_set << 1 | u8::from(*excess == 0)
-            })
+    fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest {
+        layout.compute_digest(header)
     }
 
     #[inline]
-    fn select_nodes(self, nodes: &NodeGroup, kind: NodeKind, output: &mut NodeGroup) -> usize {
-        let mut count = 0;
-        for &node in nodes {
-            output[count % GROUP_LENGTH] = node;
-            count += usize::from(node.has_kind(kind));
-        }
-        count
+    fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8 {
+        collect_bits(bytemuck::cast_ref(entries), |bounds: &Digest| {
+            let excess = std::array::from_fn(|index| digest[index].saturating_sub(bounds[index]));
+            u128::from_ne_bytes(excess) == 0
+        })
     }
+
+    #[inline]
+    fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
+        std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))
+    }
+
+    #[inline]
+    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
+        positions.map(|position| bytes[usize::from(position % 8)])
+    }
+
+    #[inline]
+    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
+        collect_bits(lanes, |lane| *lane == value)
+    }
+}
+
+#[inline]
+fn collect_bits<T>(values: &[T; 8], predicate: impl Fn(&T) -> bool) -> u8 {
+    (0..8).fold(0, |bits, index| {
+        bits | u8::from(predicate(&values[index])) << index
+    })
 }

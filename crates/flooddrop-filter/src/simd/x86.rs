@@ -14,35 +14,21 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use flooddrop_core::PacketHeader;
 
-use super::{Kernel, NodeGroup};
-use crate::pattern::PackedPattern;
-use crate::tree::{Block, NodeKind, NodeRef};
+use super::Kernel;
+use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
+use crate::pattern::{KEY_LENGTH, PackedPattern};
 
-/// The byte shuffle that computes [`crate::pattern::extract_key`], followed by the flags. Its input
-/// is the last 16 bytes of a header, the first 32 bits of each address, and the last 8 bytes again.
-/// Index -1 gives zero.
+/// The byte shuffle that computes [`crate::pattern::extract_key`]. Its input is the last 16 bytes of
+/// a header, and the first 32 bits of each address. Index -1 gives zero.
 const KEY_SHUFFLE: [[i8; 16]; 2] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, -1, 13, -1],
-    [0, 1, 2, 3, 4, 5, 6, 7, 14, 15, -1, -1, -1, -1, -1, -1],
+    [8, 9, 10, 11, 12, 13, 14, 15, -1, -1, -1, -1, -1, -1, -1, -1],
 ];
-const KEY_LANES: [i64; 4] = [-1, -1, -1, 0];
-const KEY_AND_FLAG_LANES: [i64; 4] = [-1, -1, -1, 0xffff];
+const KEY_BYTE_SET: i32 = (1 << (2 * KEY_LENGTH)) - 1;
 
-/// The positions of the set bits of each byte.
-static BIT_POSITIONS: [[u8; 8]; 256] = {
-    let mut table = [[0; 8]; 256];
-    let mut byte = 0;
-    while byte < 256 {
-        let (mut position, mut count) = (0, 0);
-        while position < 8 {
-            table[byte][count] = position;
-            count += byte >> position & 1;
-            position += 1;
-        }
-        byte += 1;
-    }
-    table
-};
+/// Copies the high bytes of six 16-bit lanes twice, for a [`Digest`].
+const DIGEST_SHUFFLE: [i8; 16] = [1, 3, 5, 7, 9, 11, 1, 3, 5, 7, 9, 11, -1, -1, -1, -1];
+const DIGEST_COMPLEMENTS: [i8; 16] = [0, 0, 0, 0, 0, 0, -1, -1, -1, -1, -1, -1, 0, 0, 0, 0];
 
 /// Proof that the processor has the features of [`run_with_avx2`].
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +44,7 @@ impl Avx2 {
     }
 }
 
+#[inline(never)]
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
 fn run_with_avx2<R>(function: impl FnOnce() -> R) -> R {
     function()
@@ -65,9 +52,9 @@ fn run_with_avx2<R>(function: impl FnOnce() -> R) -> R {
 
 impl Kernel for Avx2 {
     #[inline(always)]
-    fn prefetch_line<T>(self, value: &T) {
-        // SAFETY: a prefetch has no effect on the program, and `value` is a valid reference.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    fn prefetch_line<T>(self, address: *const T) {
+        // SAFETY: a prefetch has no effect on the program, and never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 
     #[inline(always)]
@@ -83,49 +70,107 @@ impl Kernel for Avx2 {
         // SAFETY: `self` proves processor support.
         unsafe {
             let addresses = _mm_unpackhi_epi32(destination, source);
-            let unordered = _mm256_set_m128i(_mm_unpackhi_epi64(addresses, fields), fields);
+            let unordered = _mm256_set_m128i(addresses, fields);
             let key = _mm256_shuffle_epi8(unordered, cast(KEY_SHUFFLE));
-            // The flags are masked, and then tested as a range whose span is zero.
-            let key = _mm256_and_si256(key, _mm256_or_si256(spans, cast(KEY_LANES)));
-            let spans = _mm256_and_si256(spans, cast(KEY_LANES));
             let excess = _mm256_subs_epu16(_mm256_sub_epi16(key, minima), spans);
-            _mm256_testz_si256(excess, cast(KEY_AND_FLAG_LANES)) != 0
+            let is_inside = _mm256_cmpeq_epi8(excess, _mm256_setzero_si256());
+            !_mm256_movemask_epi8(is_inside) & KEY_BYTE_SET
+                | i32::from(pattern.compute_flag_mismatch(header))
+                == 0
         }
     }
 
     #[inline(always)]
-    fn match_block(self, block: &Block, header: &PacketHeader) -> u8 {
-        let (minima, spans): ([__m256i; 2], [__m256i; 2]) = (cast(block.minima), cast(block.spans));
-        let mut child_set = 0;
+    fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest {
+        let (parts, shuffles): ([__m128i; 3], [__m128i; 3]) =
+            (cast(*header), cast(layout.shuffles));
         // SAFETY: `self` proves processor support.
         unsafe {
-            let keys = _mm256_set1_epi64x(cast(block.extract_key(header)));
-            for half in 0..2 {
-                let excess = _mm256_subs_epu16(_mm256_sub_epi16(keys, minima[half]), spans[half]);
-                let is_inside = _mm256_cmpeq_epi64(excess, _mm256_setzero_si256());
-                child_set |= _mm256_movemask_pd(_mm256_castsi256_pd(is_inside)) << (4 * half);
+            let mut lanes = _mm_setzero_si128();
+            for (part, shuffle) in parts.into_iter().zip(shuffles) {
+                lanes = _mm_or_si128(lanes, _mm_shuffle_epi8(part, shuffle));
             }
+            let limited = _mm_min_epu16(
+                _mm_and_si128(lanes, cast(layout.masks)),
+                cast(layout.limits),
+            );
+            let windows = _mm_shuffle_epi8(
+                _mm_mullo_epi16(limited, cast(layout.multipliers)),
+                cast(DIGEST_SHUFFLE),
+            );
+            cast(_mm_xor_si128(windows, cast(DIGEST_COMPLEMENTS)))
         }
-        child_set.to_le_bytes()[0]
     }
 
     #[inline(always)]
-    fn select_nodes(self, nodes: &NodeGroup, kind: NodeKind, output: &mut NodeGroup) -> usize {
-        let mut count = 0;
-        for half in cast::<_, [__m256i; 2]>(*nodes) {
-            // SAFETY: `self` proves processor support.
-            unsafe {
-                let offsets = _mm256_sub_epi32(half, cast([NodeRef::get_first_value(kind); 8]));
-                let limited = _mm256_min_epu32(offsets, cast([NodeRef::VALUES_PER_KIND - 1; 8]));
-                let has_kind = _mm256_castsi256_ps(_mm256_cmpeq_epi32(offsets, limited));
-                let lane_set = _mm256_movemask_ps(has_kind).to_le_bytes()[0];
-                let positions = _mm_cvtsi64_si128(cast(BIT_POSITIONS[usize::from(lane_set)]));
-                let selected = _mm256_permutevar8x32_epi32(half, _mm256_cvtepu8_epi32(positions));
-                output[count..count + 8].copy_from_slice(&cast::<_, [NodeRef; 8]>(selected));
-                count += lane_set.count_ones() as usize;
+    fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8 {
+        let mut excess: [__m256i; 4] = cast(*entries);
+        // SAFETY: `self` proves processor support.
+        let lanes = unsafe {
+            for pair in &mut excess {
+                *pair = _mm256_subs_epu8(_mm256_broadcastsi128_si256(cast(digest)), *pair);
             }
+            // Saturation keeps a lane that is not zero from becoming zero.
+            let packed = _mm256_packs_epi16(
+                _mm256_packs_epi16(excess[0], excess[1]),
+                _mm256_packs_epi16(excess[2], excess[3]),
+            );
+            _mm256_permutevar8x32_epi32(packed, cast([0, 4, 1, 5, 2, 6, 3, 7]))
+        };
+        self.find_equal_lanes(&cast(lanes), 0)
+    }
+
+    #[inline(always)]
+    fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
+        let rows: [__m128i; 8] = cast(rows);
+        // SAFETY: `self` proves processor support.
+        unsafe {
+            let (even, odd) = (
+                [
+                    _mm256_set_m128i(rows[4], rows[0]),
+                    _mm256_set_m128i(rows[6], rows[2]),
+                ],
+                [
+                    _mm256_set_m128i(rows[5], rows[1]),
+                    _mm256_set_m128i(rows[7], rows[3]),
+                ],
+            );
+            let low = [
+                _mm256_unpacklo_epi32(even[0], odd[0]),
+                _mm256_unpacklo_epi32(even[1], odd[1]),
+            ];
+            let high = [
+                _mm256_unpackhi_epi32(even[0], odd[0]),
+                _mm256_unpackhi_epi32(even[1], odd[1]),
+            ];
+            cast([
+                _mm256_unpacklo_epi64(low[0], low[1]),
+                _mm256_unpackhi_epi64(low[0], low[1]),
+                _mm256_unpacklo_epi64(high[0], high[1]),
+                _mm256_unpackhi_epi64(high[0], high[1]),
+            ])
         }
-        count
+    }
+
+    #[inline(always)]
+    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
+        // SAFETY: `self` proves processor support.
+        unsafe {
+            let shuffled = _mm_shuffle_epi8(
+                _mm_cvtsi64_si128(cast(bytes)),
+                _mm_cvtsi64_si128(cast(positions)),
+            );
+            cast(_mm_cvtsi128_si64(shuffled))
+        }
+    }
+
+    #[inline(always)]
+    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
+        // SAFETY: `self` proves processor support.
+        unsafe {
+            let is_equal = _mm256_cmpeq_epi32(cast(*lanes), cast([value; 8]));
+            _mm256_movemask_ps(_mm256_castsi256_ps(is_equal)).to_le_bytes()[0]
+        }
     }
 }
 
@@ -143,6 +188,7 @@ impl Avx512 {
     }
 }
 
+#[inline(never)]
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,popcnt")]
 fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
     function()
@@ -150,8 +196,8 @@ fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
 
 impl Kernel for Avx512 {
     #[inline(always)]
-    fn prefetch_line<T>(self, value: &T) {
-        self.0.prefetch_line(value);
+    fn prefetch_line<T>(self, address: *const T) {
+        self.0.prefetch_line(address);
     }
 
     #[inline(always)]
@@ -166,33 +212,37 @@ impl Kernel for Avx512 {
     }
 
     #[inline(always)]
-    fn match_block(self, block: &Block, header: &PacketHeader) -> u8 {
-        let [destination, source, fields]: [__m128i; 3] = cast(*header);
+    fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest {
+        self.0.compute_digest(layout, header)
+    }
+
+    #[inline(always)]
+    fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8 {
+        let [low, high]: [__m512i; 2] = cast(*entries);
         // SAFETY: `self` proves processor support.
         unsafe {
-            let addresses = _mm512_castsi256_si512(_mm256_set_m128i(source, destination));
-            let words = _mm512_permutexvar_epi16(
-                _mm512_set1_epi64(cast(block.word_indices)),
-                _mm512_inserti32x4::<2>(addresses, fields),
+            let digests = _mm512_broadcast_i32x4(cast(digest));
+            let packed = _mm512_packs_epi16(
+                _mm512_subs_epu8(digests, low),
+                _mm512_subs_epu8(digests, high),
             );
-            let keys = _mm512_and_si512(words, _mm512_set1_epi64(cast(block.masks)));
-            let excess = _mm512_subs_epu16(
-                _mm512_sub_epi16(keys, cast(block.minima)),
-                cast(block.spans),
-            );
+            let excess = _mm512_permutexvar_epi64(cast([0_u64, 2, 4, 6, 1, 3, 5, 7]), packed);
             _mm512_testn_epi64_mask(excess, excess)
         }
     }
 
     #[inline(always)]
-    fn select_nodes(self, nodes: &NodeGroup, kind: NodeKind, output: &mut NodeGroup) -> usize {
-        // SAFETY: `self` proves processor support.
-        unsafe {
-            let offsets =
-                _mm512_sub_epi32(cast(*nodes), cast([NodeRef::get_first_value(kind); 16]));
-            let lane_set = _mm512_cmplt_epu32_mask(offsets, cast([NodeRef::VALUES_PER_KIND; 16]));
-            *output = cast(_mm512_maskz_compress_epi32(lane_set, cast(*nodes)));
-            lane_set.count_ones() as usize
-        }
+    fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
+        self.0.transpose_words(rows)
+    }
+
+    #[inline(always)]
+    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
+        self.0.shuffle_bytes(bytes, positions)
+    }
+
+    #[inline(always)]
+    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
+        self.0.find_equal_lanes(lanes, value)
     }
 }

@@ -1,8 +1,9 @@
 //! Random rules of a random shape, and headers on and around their boundaries.
 
 use flooddrop_core::{
-    Action, Family, Field, Match, PacketHeader, Prefix, TcpFlagsMatch, ValueRange,
+    Action, AddressRange, Family, Field, Match, PacketHeader, Prefix, TcpFlagsMatch, ValueRange,
 };
+use rand::distr::uniform::SampleUniform;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -83,6 +84,12 @@ impl Generator {
         Prefix::new(family, self.generate_address(family), length)
     }
 
+    /// Returns `min`, `max` or a value between them.
+    fn draw_between<T: Copy + PartialOrd + SampleUniform>(&mut self, min: T, max: T) -> T {
+        let inside = self.rng.random_range(min..=max);
+        self.select_value(&[min, inside, max])
+    }
+
     fn generate_range(&mut self, field: Field) -> ValueRange {
         let min = match field {
             Field::Protocol => self.select_value(&PROTOCOLS).into(),
@@ -102,6 +109,14 @@ impl Generator {
         let (mut matcher, family) = (Match::default(), self.generate_family());
         matcher.dst_addr = has_destination.then(|| self.generate_prefix(family));
         matcher.src_addr = has_source.then(|| self.generate_prefix(family));
+        if self.rng.random_bool((1.0 - self.exact_probability) / 4.0) {
+            let ranges = matcher.get_address_ranges().map(|range| {
+                let [first, last] = range?.bounds();
+                let first = self.draw_between(first, last);
+                AddressRange::new(family, first, self.draw_between(first, last))
+            });
+            matcher.set_address_ranges(ranges);
+        }
         matcher.tcp_flags = has_flags.then(|| {
             let mask = self.rng.random::<u8>() | self.select_value(&[0, 0x12, 0xff]);
             TcpFlagsMatch {
@@ -141,16 +156,20 @@ impl Generator {
             0
         };
         header.protocol = self.select_value(&PROTOCOLS);
-        [header.dst_addr, header.src_addr] = [matcher.dst_addr, matcher.src_addr].map(|prefix| {
-            let address = self.generate_address(family);
-            prefix.map_or(address, |prefix| prefix.bits() | address & !prefix.mask())
+        [header.dst_addr, header.src_addr] = matcher.get_address_ranges().map(|range| {
+            let Some([first, last]) = range.map(|range| range.bounds()) else {
+                return self.generate_address(family);
+            };
+            let step = 1 << (128 - family.bit_count());
+            let offset =
+                self.select_value(&[0, 0, 0, 0, 0, 0, 0, 0, step, u128::wrapping_neg(step)]);
+            self.draw_between(first, last).wrapping_add(offset)
         });
         if let Some(flags) = matcher.tcp_flags {
             header.tcp_flags = flags.value | header.tcp_flags & !flags.mask;
         }
         for (field, range) in matcher.iter_ranges() {
-            let inside = self.rng.random_range(range.min..=range.max);
-            header.set_value(field, self.select_value(&[range.min, inside, range.max]));
+            header.set_value(field, self.draw_between(range.min, range.max));
         }
         header.normalize();
         if self.rng.random() {

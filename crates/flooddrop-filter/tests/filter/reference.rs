@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, Family, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Verdict,
+    Action, Family, FilterChange, Match, Mode, PacketHeader, Prefix, Rule, RuleId, TcpFlagsMatch,
+    Verdict,
 };
 use flooddrop_filter::{Filter, InstructionSet, RuleMatch, Worker, WorkerConfig};
 use rand::RngExt;
@@ -225,6 +226,104 @@ fn every_instruction_set_equals_the_reference_after_each_batch_of_changes() {
         (header_count / 5..header_count * 4 / 5).contains(&match_count),
         "{match_count} of {header_count} headers matched: the generator should give both outcomes"
     );
+}
+
+/// Compares the workers with `reference` on `header_count` headers around its rules.
+fn check_workers(
+    workers: &mut [Worker],
+    reference: &ReferenceFilter,
+    seed: u64,
+    header_count: usize,
+) {
+    let headers = reference.generate_headers(&mut Generator::new(seed), usize::MAX, header_count);
+    let expected = headers
+        .iter()
+        .map(|header| reference.find_deciding_rules(header))
+        .collect::<Vec<_>>();
+    for worker in workers {
+        check_worker(worker, &headers, &expected, seed);
+    }
+}
+
+#[test]
+fn large_filter_equals_the_reference_while_it_is_rebuilt_in_the_background() {
+    for seed in 0..6 {
+        let mut generator = Generator::new(seed);
+        let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
+        let mut workers = create_workers(&filter);
+        for index in 0..16_000 {
+            let id = generator.rng.random_range(0..8000);
+            let change = if generator.rng.random_bool(0.2) {
+                FilterChange::Remove(RuleId::Global(id))
+            } else {
+                build_upsert(
+                    id,
+                    generator.generate_match(),
+                    generator.generate_action(),
+                    false,
+                )
+            };
+            filter.apply([&change]);
+            reference.apply_changes(&[change]);
+            if index % 4000 == 0 {
+                generator.change_shape();
+            }
+            if index % 400 == 0 {
+                check_workers(&mut workers, &reference, seed + index, 100);
+            }
+        }
+    }
+}
+
+#[test]
+fn lowest_rate_limit_decides_among_thousands_of_rules_that_no_key_separates() {
+    let mut generator = Generator::new(0);
+    let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
+    let mut workers = create_workers(&filter);
+    for (seed, id_count) in (0..).zip([5000, 1000, 100]) {
+        let changes = (0..id_count)
+            .map(|id| {
+                let mut matcher: Match = format!("dst_port={}", id % 2).parse().unwrap();
+                matcher.tcp_flags = Some(TcpFlagsMatch {
+                    value: generator.rng.random::<u8>() & 0xe0,
+                    mask: 0xe0,
+                });
+                let pps = generator.rng.random_range(1_000_000_000..2_000_000_000);
+                build_upsert(id, matcher, Action::RateLimit { pps }, false)
+            })
+            .collect::<Vec<_>>();
+        filter.apply(&changes);
+        reference.apply_changes(&changes);
+        check_workers(&mut workers, &reference, seed, 300);
+    }
+}
+
+#[test]
+fn flood_gets_the_reference_verdicts_after_its_rules_change() {
+    for seed in 0..200 {
+        let mut generator = Generator::new(seed);
+        let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
+        let mut workers = create_workers(&filter);
+        let mut build_drop =
+            |id, observe| build_upsert(id, generator.generate_match(), Action::Drop, observe);
+        for changes in [
+            (0..4).map(|id| build_drop(id, false)).collect::<Vec<_>>(),
+            vec![build_drop(0, false)],
+            vec![build_drop(1, true)],
+            vec![FilterChange::Remove(RuleId::Global(2))],
+            vec![FilterChange::Clear],
+        ] {
+            let mut headers = reference.generate_headers(&mut Generator::new(seed), 4, 300);
+            filter.apply(&changes);
+            reference.apply_changes(&changes);
+            // The first chunk makes each worker cache the rules that match it.
+            check_workers(&mut workers, &reference, seed, 600);
+            headers.retain(|header| reference.find_deciding_rules(header).is_empty());
+            for worker in &mut workers {
+                check_worker(worker, &headers, &vec![Vec::new(); headers.len()], seed);
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,144 @@
+//! Builds the tables of a whole set of rules.
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::buckets::{Buckets, SortKey};
+use super::cost::{Candidate, select_table};
+use super::key::{Key, KeyHasher};
+use super::plan::{Histogram, select_keys, select_sample_size};
+use super::{DigestLayout, Table};
+use crate::cow_vec::generate_version;
+use crate::pattern::{DIMENSIONS, Region};
+use crate::store::{CompiledRule, Rank, RuleStore, Slot};
+
+/// The number of near misses from which the windows of a large table are selected.
+const MAX_NEAR_MISS_COUNT: usize = 1024;
+
+pub(super) fn build_tables(
+    rules: &RuleStore,
+    mut slots: Vec<Slot>,
+    rng: &mut SmallRng,
+) -> Vec<Table> {
+    let mut tables = Vec::new();
+    // Rules of a shape that the sample lacks remain for the next iteration.
+    while !slots.is_empty() {
+        let sample = slots.sample(rng, select_sample_size(slots.len()));
+        let sample: Vec<_> = sample
+            .map(|&slot| rules.get_rule(slot).pattern.compute_region())
+            .collect();
+        let keys = select_keys(&sample, slots.len(), rng);
+        let groups = assign_rules(rules, &mut slots, &keys, rng);
+        for (key, group) in keys
+            .into_iter()
+            .zip(groups)
+            .filter(|(_, group)| !group.is_empty())
+        {
+            tables.push(build_table(key, &group, |slot| rules.get_rule(slot), rng));
+        }
+    }
+    tables
+}
+
+/// Moves each of `slots` that fits one of `keys` to the group of the key that an insertion would
+/// select.
+fn assign_rules(
+    rules: &RuleStore,
+    slots: &mut Vec<Slot>,
+    keys: &[Key],
+    rng: &mut SmallRng,
+) -> Vec<Vec<Slot>> {
+    let mut groups = vec![Vec::new(); keys.len()];
+    let mut tables: Vec<_> = keys
+        .iter()
+        .map(|key| (key, KeyHasher::new(key, rng), Histogram::new(slots.len())))
+        .collect();
+    slots.retain(|&slot| {
+        let region = rules.get_rule(slot).pattern.compute_region();
+        let get_candidate = |index: usize| {
+            let (key, hasher, lengths) = &tables[index];
+            Some(Candidate {
+                key,
+                cell_count: key.count_cells(&region)?,
+                bucket_length: lengths.get_count(hasher.hash_point(key, &region.min)) as usize,
+            })
+        };
+        let Some(index) = select_table(keys.len(), get_candidate) else {
+            return true;
+        };
+        let (key, hasher, lengths) = &mut tables[index];
+        for cell in key.iter_cells(&region) {
+            lengths.add_count(hasher.hash_point(key, &cell.min), 1);
+        }
+        groups[index].push(slot);
+        false
+    });
+    groups
+}
+
+/// Builds the table of the rules in `slots`, which is not empty. All of them fit `key`.
+pub(super) fn build_table<'a>(
+    key: Key,
+    slots: &[Slot],
+    get_rule: impl Fn(Slot) -> &'a CompiledRule,
+    rng: &mut SmallRng,
+) -> Table {
+    let hasher = KeyHasher::new(&key, rng);
+    let get_region = |slot| get_rule(slot).pattern.compute_region();
+    let digest_layout = select_digest_layout(&key, slots, get_region, rng);
+    let (mut records, mut min_rank) = (Vec::with_capacity(slots.len()), Rank::MAX);
+    for &slot in slots {
+        let rank = get_rule(slot).rank;
+        min_rank = min_rank.min(rank);
+        records.extend(key.iter_cells(&get_region(slot)).map(|cell| {
+            let hash = hasher.hash_point(&key, &cell.min);
+            (
+                digest_layout.build_entry(&cell, slot),
+                SortKey { hash, rank },
+            )
+        }));
+    }
+    Table {
+        key,
+        hasher,
+        digest_layout,
+        buckets: Buckets::new(records),
+        min_rank,
+        id: generate_version(),
+    }
+}
+
+/// Selects the windows that separate rules from the packets that reach their buckets: those of
+/// another rule in the cell, and random ones.
+fn select_digest_layout(
+    key: &Key,
+    slots: &[Slot],
+    get_region: impl Fn(Slot) -> Region,
+    rng: &mut SmallRng,
+) -> DigestLayout {
+    let hasher = KeyHasher::new(key, rng);
+    let mut by_cell: Vec<_> = slots
+        .iter()
+        .map(|&slot| (hasher.hash_point(key, &get_region(slot).min), slot))
+        .collect();
+    by_cell.sort_unstable_by_key(|(hash, _)| *hash);
+    let get_first_cell = |index: usize| {
+        let region = get_region(by_cell[index % slots.len()].1);
+        key.iter_cells(&region).next().unwrap_or(region)
+    };
+    let near_misses = (0..MAX_NEAR_MISS_COUNT.min(2 * slots.len() + 8)).map(|number| {
+        let index = rng.random_range(0..slots.len());
+        let cell = get_first_cell(index);
+        let mut point = match number % 4 {
+            0 => DIMENSIONS.map(|dimension| rng.random::<u32>() & dimension.get_max_value()),
+            _ => get_first_cell(index + 1).draw_point(rng),
+        };
+        // The remaining pairs stand for hash collisions.
+        if number % 64 > 1 {
+            key.copy_bits(&mut point, &cell.min);
+        }
+        (point, cell)
+    });
+    DigestLayout::select_windows(key, near_misses)
+}

@@ -1,0 +1,342 @@
+//! Selects the keys of the tables from a sample of the rules.
+//!
+//! It is a weighted set cover. Hill climbing finds the key with the lowest cost per covered rule,
+//! until all rules are covered. Then each key that costs more than it saves is removed.
+
+use rand::rngs::SmallRng;
+
+use super::cost::{Candidate, REPLICATION_COST, TABLE_COST, select_table};
+use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
+use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
+
+/// A smaller share than an eighth could not tell a bucket of 8 rules from one of 30.
+pub(super) fn select_sample_size(rule_count: usize) -> usize {
+    rule_count.min(512).max(rule_count / 8)
+}
+
+/// Saturating counts by hash. Hashes that collide share a count.
+pub(super) struct Histogram(Vec<u16>);
+
+impl Histogram {
+    pub(super) fn new(hash_count: usize) -> Self {
+        Self(vec![0; (2 * hash_count).next_power_of_two()])
+    }
+
+    #[inline]
+    pub(super) fn get_count(&self, hash: u32) -> u32 {
+        self.0[hash as usize & (self.0.len() - 1)].into()
+    }
+
+    #[inline]
+    pub(super) fn add_count(&mut self, hash: u32, count: u32) {
+        let index = hash as usize & (self.0.len() - 1);
+        self.0[index] = u16::try_from(u32::from(self.0[index]) + count).unwrap_or(u16::MAX);
+    }
+}
+
+/// A sampled rule under some key. One random cell of the rule stands for all of its cells.
+#[derive(Clone, Copy)]
+struct Placement {
+    hash: u32,
+    /// Zero if the rule does not fit the key.
+    cell_count: u32,
+}
+
+/// The bounds of each sampled rule in one dimension, and a random value between them.
+type Column = Vec<[u32; 3]>;
+
+struct Sample {
+    /// Empty for a dimension that no rule constrains.
+    columns: [Column; DIMENSION_COUNT],
+    /// The shifts to try in each dimension.
+    shifts: [Vec<u32>; DIMENSION_COUNT],
+    size: usize,
+    /// The number of rules that each sampled rule stands for.
+    scale: f32,
+}
+
+/// The rules of a sample that are in buckets of up to `max_length` entries under `key`.
+#[derive(Clone, Copy)]
+struct Cover {
+    key: Key,
+    max_length: f32,
+    /// The cost of the table, divided by the share of the sample that it covers.
+    cost: f32,
+}
+
+/// Returns the keys for `rule_count` rules, of which `regions` is a uniform sample.
+pub(super) fn select_keys(regions: &[Region], rule_count: usize, rng: &mut SmallRng) -> Vec<Key> {
+    let scale = rule_count as f32 / regions.len() as f32;
+    let points: Vec<_> = regions
+        .iter()
+        .map(|region| region.draw_point(rng))
+        .collect();
+    let mut uncovered: Vec<_> = regions.iter().zip(&points).collect();
+    let whole_sample = Sample::new(&uncovered, scale);
+    let mut keys = Vec::new();
+    while !uncovered.is_empty() {
+        let sample = Sample::new(&uncovered, scale);
+        let cover = sample.find_best_cover();
+        let placements = sample.place_rules(&cover.key);
+        let mut lengths = sample.estimate_lengths(&placements);
+        uncovered.retain(|_| {
+            lengths
+                .next()
+                .is_some_and(|(cell_count, length)| cell_count == 0 || length > cover.max_length)
+        });
+        if !keys.contains(&cover.key) {
+            keys.push(cover.key);
+        }
+    }
+    whole_sample.remove_redundant_keys(&mut keys);
+    keys
+}
+
+/// Returns the shifts at some quantiles of the rules' widths, and the one that omits `dimension`.
+/// Returns none if no rule constrains it.
+fn select_shifts(rules: &[(&Region, &Point)], dimension: usize) -> Vec<u32> {
+    let bit_count = DIMENSIONS[dimension].bit_count;
+    let widths = rules
+        .iter()
+        .map(|(region, _)| region.count_free_bits(dimension));
+    let mut widths: Vec<_> = widths.filter(|width| *width < bit_count).collect();
+    widths.sort_unstable();
+    let Some(&max_width) = widths.last() else {
+        return Vec::new();
+    };
+    let mut shifts = [2, 4, 6, 7]
+        .map(|eighths| widths[widths.len() * eighths / 8])
+        .to_vec();
+    shifts.extend([max_width, bit_count]);
+    if max_width > 0 {
+        shifts.extend([shifts[1].saturating_sub(1), max_width - 1]);
+    }
+    shifts.sort_unstable();
+    shifts.dedup();
+    shifts
+}
+
+impl Sample {
+    fn new(rules: &[(&Region, &Point)], scale: f32) -> Self {
+        let shifts: [_; DIMENSION_COUNT] =
+            std::array::from_fn(|dimension| select_shifts(rules, dimension));
+        let columns = std::array::from_fn(|dimension| {
+            let rules = if shifts[dimension].is_empty() {
+                &[]
+            } else {
+                rules
+            };
+            rules
+                .iter()
+                .map(|(region, point)| {
+                    [
+                        region.min[dimension],
+                        region.max[dimension],
+                        point[dimension],
+                    ]
+                })
+                .collect()
+        });
+        Self {
+            columns,
+            shifts,
+            size: rules.len(),
+            scale,
+        }
+    }
+
+    fn place_rules(&self, key: &Key) -> Vec<Placement> {
+        let mut placements = vec![
+            Placement {
+                hash: 0,
+                cell_count: 1
+            };
+            self.size
+        ];
+        for (dimension, shift) in key.iter_shifts() {
+            self.refine_placements(&mut placements, dimension, shift);
+        }
+        placements
+    }
+
+    /// Adds a prefix of `dimension` to the key of `placements`.
+    fn refine_placements(&self, placements: &mut [Placement], dimension: usize, shift: u32) {
+        for (placement, &[min, max, value]) in placements.iter_mut().zip(&self.columns[dimension]) {
+            let cell_count = placement.cell_count * count_range_cells(min, max, shift);
+            *placement = Placement {
+                hash: KeyHasher::finish_hash(
+                    placement.hash.rotate_left(7) ^ value.unbounded_shr(shift),
+                ),
+                cell_count: cell_count * u32::from(cell_count <= MAX_CELL_COUNT),
+            };
+        }
+    }
+
+    /// Returns each rule's cell count, and the length of its bucket if the table held every rule
+    /// that fits.
+    fn estimate_lengths(&self, placements: &[Placement]) -> impl Iterator<Item = (u32, f32)> {
+        let mut histogram = Histogram::new(4 * self.size);
+        for placement in placements {
+            histogram.add_count(placement.hash, placement.cell_count);
+        }
+        placements.iter().map(move |placement| {
+            let other_count = histogram.get_count(placement.hash) - placement.cell_count;
+            (placement.cell_count, 1.0 + other_count as f32 * self.scale)
+        })
+    }
+
+    fn find_best_cover(&self) -> Cover {
+        let mut best = self.evaluate_key(Key::default(), &self.place_rules(&Key::default()));
+        loop {
+            let key = best.key;
+            for (dimension, shifts) in self
+                .shifts
+                .iter()
+                .enumerate()
+                .filter(|(_, shifts)| !shifts.is_empty())
+            {
+                let base =
+                    self.place_rules(&key.with_shift(dimension, DIMENSIONS[dimension].bit_count));
+                for &shift in shifts
+                    .iter()
+                    .filter(|shift| **shift != key.get_shift(dimension))
+                {
+                    let mut placements = base.clone();
+                    self.refine_placements(&mut placements, dimension, shift);
+                    let cover = self.evaluate_key(key.with_shift(dimension, shift), &placements);
+                    if cover.cost < best.cost {
+                        best = cover;
+                    }
+                }
+            }
+            if best.key == key {
+                // The hashes above depend on the order of the dimensions, and so does max_length.
+                return self.evaluate_key(key, &self.place_rules(&key));
+            }
+        }
+    }
+
+    /// Returns the cheapest cover by `key`, over the powers of two as its `max_length`.
+    fn evaluate_key(&self, key: Key, placements: &[Placement]) -> Cover {
+        let mut classes = [Load::default(); 32];
+        for (cell_count, length) in self.estimate_lengths(placements) {
+            let exponent = (length.to_bits() >> (f32::MANTISSA_DIGITS - 1)) - 127;
+            classes[exponent as usize % 32].add_load(Load::from_rule(cell_count, length));
+        }
+        // A longer key lets fewer packets reach a bucket.
+        let hit_cost = TABLE_COST * 8.0 / (8 + key.count_bits()) as f32;
+        let mut best = Cover {
+            key,
+            max_length: 0.0,
+            cost: f32::INFINITY,
+        };
+        let (mut load, mut max_length) = (Load::default(), 1.0);
+        for class in classes {
+            max_length *= 2.0;
+            if class.rule_count == 0.0 {
+                continue;
+            }
+            load.add_load(class);
+            let cost = ((load.estimate_table_cost() + hit_cost) * self.size as f32
+                + REPLICATION_COST * load.entry_count)
+                / load.rule_count;
+            if cost < best.cost {
+                best = Cover {
+                    key,
+                    max_length,
+                    cost,
+                };
+            }
+        }
+        best
+    }
+
+    fn remove_redundant_keys(&self, keys: &mut Vec<Key>) {
+        let mut tables: Vec<_> = keys
+            .iter()
+            .map(|key| (*key, self.place_rules(key)))
+            .collect();
+        let mut best_cost = self.estimate_total_cost(&tables);
+        for index in (0..keys.len()).rev() {
+            let table = tables.remove(index);
+            let cost = self.estimate_total_cost(&tables);
+            if cost < best_cost {
+                best_cost = cost;
+                keys.remove(index);
+            } else {
+                tables.insert(index, table);
+            }
+        }
+    }
+
+    /// Returns the cost of inserting the sample into `tables`: infinity if a rule fits none.
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "lengths are positive, and are meant to round down"
+    )]
+    fn estimate_total_cost(&self, tables: &[(Key, Vec<Placement>)]) -> f32 {
+        let mut groups: Vec<_> = tables
+            .iter()
+            .map(|_| (Histogram::new(2 * self.size), Vec::new()))
+            .collect();
+        for rule_index in 0..self.size {
+            let get_candidate = |index: usize| {
+                let (key, placements) = &tables[index];
+                let Placement { hash, cell_count } = placements[rule_index];
+                let bucket_length = (groups[index].0.get_count(hash) as f32 * self.scale) as usize;
+                (cell_count > 0).then_some(Candidate {
+                    key,
+                    cell_count,
+                    bucket_length,
+                })
+            };
+            let Some(index) = select_table(tables.len(), get_candidate) else {
+                return f32::INFINITY;
+            };
+            let (placement, (histogram, members)) =
+                (tables[index].1[rule_index], &mut groups[index]);
+            histogram.add_count(placement.hash, placement.cell_count);
+            members.push(placement);
+        }
+        let estimate_cost = |(_, members): &(_, Vec<_>)| {
+            let mut load = Load::default();
+            for (cell_count, length) in self.estimate_lengths(members) {
+                load.add_load(Load::from_rule(cell_count, length));
+            }
+            load.estimate_table_cost() + REPLICATION_COST * load.entry_count / self.size as f32
+        };
+        groups.iter().map(estimate_cost).sum()
+    }
+}
+
+/// Sums over the sampled rules of a table.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    rule_count: f32,
+    entry_count: f32,
+    squared_length_sum: f32,
+}
+
+impl Load {
+    #[inline]
+    fn from_rule(cell_count: u32, bucket_length: f32) -> Self {
+        let rule_count = cell_count.min(1) as f32;
+        Self {
+            rule_count,
+            entry_count: cell_count as f32,
+            squared_length_sum: rule_count * bucket_length * bucket_length,
+        }
+    }
+
+    #[inline]
+    fn add_load(&mut self, other: Self) {
+        self.rule_count += other.rule_count;
+        self.entry_count += other.entry_count;
+        self.squared_length_sum += other.squared_length_sum;
+    }
+
+    fn estimate_table_cost(&self) -> f32 {
+        TABLE_COST + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
+    }
+}

@@ -1,0 +1,140 @@
+//! Rebuilds a large index on a temporary thread, while the writer keeps editing the old one.
+
+use std::sync::{Arc, Weak};
+use std::{io, mem, thread};
+
+use rand::rngs::SmallRng;
+
+use crate::SharedState;
+use crate::index::Index;
+use crate::publisher::STANDBY_COUNT;
+use crate::store::RuleStore;
+
+/// The thread takes the writer's lock after a pass that found at most this many changed rules.
+const MAX_FINAL_CHANGE_COUNT: usize = 16;
+/// If the rules change as fast as the thread follows, it takes the lock after this many passes.
+const MAX_PASS_COUNT: usize = 64;
+
+/// Starts the thread. It gives up as soon as the writer's `rebuild_id` differs from `id`.
+pub(crate) fn spawn_rebuild(shared: &Arc<SharedState>, id: u64) -> io::Result<()> {
+    let shared = Arc::downgrade(shared);
+    let builder = thread::Builder::new().name("filter-rebuild".to_owned());
+    builder.spawn(move || rebuild_index(&shared, id)).map(drop)
+}
+
+/// An index, and the rules that it holds.
+struct Replacement {
+    rules: RuleStore,
+    index: Index,
+    /// A copy of `index` for each standby snapshot.
+    copies: [Index; STANDBY_COUNT],
+    rng: SmallRng,
+}
+
+impl Replacement {
+    /// Applies the differences from `current_rules`, and returns their number.
+    fn follow_rules(&mut self, current_rules: &RuleStore) -> usize {
+        let mut change_count = 0;
+        self.rules
+            .replay_changes(current_rules, |slot, old_rule, new_rule| {
+                self.index
+                    .replace_rule(slot, old_rule, new_rule, &mut self.rng);
+                change_count += 1;
+            });
+        self.copies
+            .iter_mut()
+            .for_each(|copy| copy.copy_changes(&self.index));
+        change_count
+    }
+}
+
+/// Copies the published rules to `rules`. Returns `None` if the rebuild is no longer needed.
+fn fetch_rules(shared: &Weak<SharedState>, id: u64, rules: &mut RuleStore) -> Option<()> {
+    let shared = shared.upgrade()?;
+    rules.copy_changes(&shared.published.load().rules);
+    (shared.writer.lock().rebuild_id == Some(id)).then_some(())
+}
+
+fn rebuild_index(shared: &Weak<SharedState>, id: u64) -> Option<()> {
+    let (mut current_rules, mut rng) = (RuleStore::default(), rand::make_rng());
+    fetch_rules(shared, id, &mut current_rules)?;
+    let mut replacement = Replacement {
+        index: Index::build(&current_rules, &mut rng),
+        rules: current_rules.clone(),
+        copies: Default::default(),
+        rng,
+    };
+    // The first pass also clones the index, which takes time even if no rule has changed.
+    for pass_index in 0..MAX_PASS_COUNT {
+        fetch_rules(shared, id, &mut current_rules)?;
+        if replacement.follow_rules(&current_rules) <= MAX_FINAL_CHANGE_COUNT && pass_index > 0 {
+            break;
+        }
+    }
+    // The old indexes end up in `replacement`, so they are freed after the lock is released.
+    publish_replacement(&*shared.upgrade()?, id, &mut replacement)
+}
+
+fn publish_replacement(shared: &SharedState, id: u64, replacement: &mut Replacement) -> Option<()> {
+    let mut writer = shared.writer.lock();
+    writer.rebuild_id.take_if(|current_id| *current_id == id)?;
+    let publisher = &mut writer.publisher;
+    publisher.publish_edit(&shared.published, |snapshot| {
+        replacement.follow_rules(&snapshot.rules);
+        mem::swap(&mut snapshot.index, &mut replacement.index);
+    });
+    publisher.wait_for_readers(&shared.published.load(), STANDBY_COUNT);
+    for (standby, copy) in publisher
+        .iter_unused_standbys()
+        .zip(&mut replacement.copies)
+    {
+        mem::swap(&mut standby.index, copy);
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::{Action, Author, FilterChange, Origin, Rule, RuleId};
+
+    use super::*;
+    use crate::Filter;
+    use crate::index::Condition;
+
+    fn build_upsert(id: u64) -> FilterChange {
+        let rule = Rule {
+            id: RuleId::Global(id),
+            matcher: format!("dst_addr=192.0.2.1 src_port={id}").parse().unwrap(),
+            action: Action::Drop,
+            version: 1,
+            author: Author::default(),
+            origin: Origin::Operator,
+            evidence: None,
+            expires_at_unix_ms: None,
+            created_at_unix_ms: 0,
+        };
+        FilterChange::Upsert {
+            rule: Arc::new(rule),
+            observe: false,
+        }
+    }
+
+    #[test]
+    fn thread_publishes_a_current_index_without_a_further_change() {
+        let filter = Filter::new();
+        let assess_condition = || filter.0.published.load().index.assess_condition();
+        filter.apply((0..1000).map(build_upsert));
+        let mut writer = filter.0.writer.lock();
+        writer.apply_changes(
+            (0..800).map(|id| FilterChange::Remove(RuleId::Global(id))),
+            &filter.0,
+        );
+        assert!(writer.rebuild_id.is_some() && assess_condition() == Condition::Outdated);
+        drop(writer);
+        while filter.0.writer.lock().rebuild_id.is_some() {
+            thread::yield_now();
+        }
+        assert!(assess_condition() == Condition::Current);
+        assert_eq!(filter.0.published.load().index.get_rule_count(), 200);
+    }
+}
