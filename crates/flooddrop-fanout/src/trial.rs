@@ -56,9 +56,6 @@ pub(crate) struct TrialOptions {
     /// How long a pause or a partition lasts.
     #[arg(long, default_value_t = 10)]
     pub(crate) fault_duration_s: u64,
-    /// Subscribers that cannot become relays verify the stream but store no rules.
-    #[arg(long)]
-    pub(crate) omit_rule_tables: bool,
     /// Prints the replicas' logs.
     #[arg(long)]
     pub(crate) verbose: bool,

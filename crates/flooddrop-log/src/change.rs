@@ -2,10 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flooddrop_core::{Author, Endpoint, Match, Policy, Revision, Rule, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::EncodedRule;
+use crate::format::{decode_prefix, strip_version};
+use crate::{EncodedRule, FormatError};
+
+/// The encoded variant indexes of [`Change::Create`] and [`Change::Update`].
+const CREATE_TAG: u8 = 0;
+const UPDATE_TAG: u8 = 1;
 
 /// Traffic that detection ignores, because an operator withdrew an automatic rule for it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +74,53 @@ pub enum Change {
     },
     /// The list of replicas was replaced.
     Replicas(Vec<Endpoint>),
+}
+
+impl Change {
+    /// Returns the global rule that the change creates, replaces or ends.
+    pub(crate) fn get_rule_id(&self) -> Option<RuleId> {
+        match self {
+            Self::Create(rule) | Self::Update(rule) => Some(rule.decode_id()),
+            Self::Withdraw { id, .. } | Self::Expire(id) | Self::Merge { id, .. } => Some(*id),
+            _ => None,
+        }
+    }
+}
+
+/// Decodes the `Vec<Change>` in `bytes`, a part of `record`, without copying its rules. The result
+/// lacks revisions and previous versions, so that applying it needs no second vector.
+pub(crate) fn decode_changes(
+    record: &Bytes,
+    bytes: &[u8],
+) -> Result<Vec<AppliedChange>, FormatError> {
+    let buffer = Arc::new(record.clone());
+    let (change_count, mut remainder): (usize, _) = decode_prefix(strip_version(bytes)?)?;
+    let mut changes = Vec::with_capacity(change_count.min(remainder.len()));
+    for _ in 0..change_count {
+        let change;
+        (change, remainder) = match remainder {
+            [tag @ (CREATE_TAG | UPDATE_TAG), body @ ..] => {
+                let (rule, remainder) = decode_prefix(body)?;
+                let rule = EncodedRule::from_shared(&buffer, rule)?;
+                match *tag {
+                    CREATE_TAG => (Change::Create(rule), remainder),
+                    _ => (Change::Update(rule), remainder),
+                }
+            }
+            _ => decode_prefix(remainder)?,
+        };
+        changes.push(AppliedChange {
+            revision: Revision::default(),
+            change,
+            previous: None,
+        });
+    }
+    match remainder.len() {
+        0 => Ok(changes),
+        byte_count => Err(FormatError::Malformed(format!(
+            "{byte_count} bytes follow the last change of a batch"
+        ))),
+    }
 }
 
 /// A change as one server applied it.

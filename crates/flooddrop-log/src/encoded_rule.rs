@@ -1,25 +1,117 @@
 //! Rules in their wire form, which takes a quarter of the memory of a decoded [`Rule`].
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flooddrop_core::{Action, Author, Match, Origin, Rule, RuleId};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::FormatError;
+use crate::format::decode_prefix;
+
 /// The ID, version and origin, with which every release starts a rule.
 type Header = (RuleId, u32, Origin);
 
+const HEADER_INVARIANT: &str = "the header was checked at construction";
+
 /// One version of a rule, encoded. Clones share the bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct EncodedRule(Arc<[u8]>);
+///
+/// A rule of up to 255 bytes is part of a buffer that it shares with others: the record that it
+/// arrived in, until the table repacks it. Holding the rule keeps that whole buffer allocated.
+#[derive(Clone)]
+pub struct EncodedRule {
+    buffer: Arc<Bytes>,
+    offset: u32,
+    /// `None` if the rule is the whole buffer.
+    length: Option<u8>,
+    /// A copy, so that replacing a rule does not read its bytes.
+    origin: Origin,
+}
 
 impl EncodedRule {
+    /// Copies an encoded rule. Only the header is checked, so that a rule of a later release does
+    /// not stop the stream.
+    pub(crate) fn from_slice(bytes: &[u8]) -> Result<Self, FormatError> {
+        Ok(Self::copy_bytes(bytes, decode_origin(bytes)?))
+    }
+
+    /// Like [`Self::from_slice`], but shares `buffer`, of which `bytes` must be a part.
+    pub(crate) fn from_shared(buffer: &Arc<Bytes>, bytes: &[u8]) -> Result<Self, FormatError> {
+        let offset = bytes.as_ptr().addr() - buffer.as_ptr().addr();
+        let (Ok(offset), Ok(length)) = (offset.try_into(), bytes.len().try_into()) else {
+            return Self::from_slice(bytes);
+        };
+        Ok(Self {
+            origin: decode_origin(bytes)?,
+            buffer: Arc::clone(buffer),
+            offset,
+            length: Some(length),
+        })
+    }
+
+    fn copy_bytes(bytes: &[u8], origin: Origin) -> Self {
+        Self {
+            buffer: Arc::new(Bytes::copy_from_slice(bytes)),
+            offset: 0,
+            length: None,
+            origin,
+        }
+    }
+
+    /// Moves `rules` to one new buffer, except those that are too long to share it.
+    pub(crate) fn repack_rules(mut rules: Vec<&mut Self>) {
+        rules.retain(|rule| u8::try_from(rule.bytes().len()).is_ok());
+        let parts: Vec<_> = rules.iter().map(|rule| rule.bytes()).collect();
+        let (buffer, mut offset) = (Arc::new(Bytes::from(parts.concat())), 0);
+        for rule in rules {
+            rule.length = rule.bytes().len().try_into().ok();
+            (rule.buffer, rule.offset) = (Arc::clone(&buffer), offset);
+            offset += rule.length.map_or(0, u32::from);
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        match self.length {
+            Some(length) => &self.buffer[self.offset as usize..][..length.into()],
+            None => &self.buffer,
+        }
+    }
+
+    /// Loads the reference count into the cache, ahead of dropping the rule.
+    pub(crate) fn prefetch_reference_count(&self) {
+        std::hint::black_box(Arc::strong_count(&self.buffer));
+    }
+
+    /// Returns the origin.
+    pub const fn decode_origin(&self) -> Origin {
+        self.origin
+    }
+
+    /// Decodes only the action and the match, with the fallback of [`Self::decode`].
+    pub fn decode_match(&self) -> (Action, Match) {
+        self.decode_leading_fields().map_or_else(
+            || (Action::Drop, Match::unknown()),
+            |(_, action, matcher): (Header, _, _)| (action, matcher),
+        )
+    }
+
+    /// Returns a copy whose version is one higher.
+    #[must_use]
+    pub fn with_next_version(&self) -> Self {
+        let ((id, version, origin), remainder) = self.split_header();
+        let mut bytes = encode_value(&(id, version.saturating_add(1), origin));
+        bytes.extend_from_slice(remainder);
+        Self::copy_bytes(&bytes, origin)
+    }
+
     /// Decodes the whole rule. One that only a later release can read, for example because its
     /// action is new, gets [`Match::unknown`]: it is stored and relayed, but never enforced.
     pub fn decode(&self) -> Rule {
         self.decode_leading_fields().unwrap_or_else(|| {
-            let (id, version, origin) = self.decode_header();
+            let (id, version, origin) = self.split_header().0;
             Rule {
                 id,
                 version,
@@ -35,8 +127,9 @@ impl EncodedRule {
     }
 
     /// Decodes only the ID.
+    #[expect(clippy::missing_panics_doc, reason = "see HEADER_INVARIANT")]
     pub fn decode_id(&self) -> RuleId {
-        self.decode_header().0
+        self.decode_leading_fields().expect(HEADER_INVARIANT)
     }
 
     /// Decodes only the origin.
@@ -54,28 +147,49 @@ impl EncodedRule {
 
     /// Decodes only the match, and only that of an automatic rule.
     pub(crate) fn decode_automatic_match(&self) -> Option<Match> {
-        if self.decode_header().2 != Origin::Automatic {
+        if self.origin != Origin::Automatic {
             return None;
         }
         self.decode_leading_fields()
             .map(|(_, _, matcher): (Header, Action, Match)| matcher)
     }
 
-    fn decode_header(&self) -> Header {
-        self.decode_leading_fields()
-            .expect("the header was checked at construction")
+    fn split_header(&self) -> (Header, &[u8]) {
+        decode_prefix(self.bytes()).expect(HEADER_INVARIANT)
     }
 
     fn decode_leading_fields<T: DeserializeOwned>(&self) -> Option<T> {
-        Some(postcard::take_from_bytes(&self.0).ok()?.0)
+        Some(postcard::take_from_bytes(self.bytes()).ok()?.0)
     }
+}
+
+fn decode_origin(bytes: &[u8]) -> Result<Origin, FormatError> {
+    decode_prefix(bytes).map(|((_, _, origin), _): (Header, _)| origin)
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut buffer = Vec::with_capacity(128);
+    postcard::to_extend(value, &mut buffer).expect("every sequence has a known length");
+    buffer
 }
 
 impl From<&Rule> for EncodedRule {
     fn from(rule: &Rule) -> Self {
-        let mut buffer = Vec::with_capacity(128);
-        postcard::to_extend(rule, &mut buffer).expect("every sequence has a known length");
-        Self(buffer.into())
+        Self::copy_bytes(&encode_value(rule), rule.origin)
+    }
+}
+
+impl PartialEq for EncodedRule {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for EncodedRule {}
+
+impl Hash for EncodedRule {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.bytes().hash(hasher);
     }
 }
 
@@ -87,16 +201,13 @@ impl fmt::Debug for EncodedRule {
 
 impl Serialize for EncodedRule {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.bytes())
     }
 }
 
-/// Checks only the header, so that a rule of a later release does not stop the stream.
 impl<'de> Deserialize<'de> for EncodedRule {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        postcard::take_from_bytes::<Header>(bytes).map_err(Error::custom)?;
-        Ok(Self(bytes.into()))
+        Self::from_slice(<&[u8]>::deserialize(deserializer)?).map_err(Error::custom)
     }
 }
 
@@ -115,5 +226,7 @@ mod tests {
         assert!(rule.matcher.has_unknown_field());
         assert_eq!(encoded.decode_automatic_match(), None);
         assert_eq!(postcard::to_vec(&encoded).unwrap(), bytes);
+        let next = encoded.with_next_version();
+        assert_eq!((next.decode().version, next.bytes().last()), (3, Some(&99)));
     }
 }

@@ -26,10 +26,22 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
+    postcard::from_bytes_exact(strip_version(bytes)?)
+        .map_err(|error| FormatError::Malformed(error.to_string()))
+}
+
+pub(crate) fn strip_version(bytes: &[u8]) -> Result<&[u8], FormatError> {
     match bytes {
-        [FORMAT_VERSION, body @ ..] => postcard::from_bytes_exact(body)
-            .map_err(|error| FormatError::Malformed(error.to_string())),
+        [FORMAT_VERSION, body @ ..] => Ok(body),
         [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
         [] => Err(FormatError::Malformed("the length is 0".to_owned())),
     }
+}
+
+/// Decodes a value that has no version byte, and returns it with the bytes after it.
+#[inline]
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), FormatError> {
+    postcard::take_from_bytes(bytes).map_err(|error| FormatError::Malformed(error.to_string()))
 }

@@ -1,22 +1,21 @@
 //! An ordered map for keys that are issued consecutively and removed at random.
 
-use std::collections::BTreeMap;
-
 const KEYS_PER_PAGE: u64 = u64::BITS as u64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Page<Value> {
-    /// Bit `key % KEYS_PER_PAGE` is set for each key that is present. Never 0.
+/// The keys that share `key / KEYS_PER_PAGE`.
+#[derive(Clone, Debug)]
+struct Page {
+    number: u64,
+    /// Bit `key % KEYS_PER_PAGE` is set for each key that has a slot.
     occupancy: u64,
-    /// One value for each set bit, in order.
-    values: Vec<Value>,
+    first_slot_index: usize,
 }
 
-impl<Value> Page<Value> {
-    /// Returns the index of `key` in `values`, or else where it would be inserted.
-    const fn find_index(&self, key: u64) -> Result<usize, usize> {
+impl Page {
+    /// Returns the index of the slot of `key`, or else where that slot would be inserted.
+    const fn find_slot(&self, key: u64) -> Result<usize, usize> {
         let bit = get_bit(key);
-        let index = (self.occupancy & (bit - 1)).count_ones() as usize;
+        let index = self.first_slot_index + (self.occupancy & (bit - 1)).count_ones() as usize;
         if self.occupancy & bit == 0 {
             Err(index)
         } else {
@@ -29,18 +28,22 @@ const fn get_bit(key: u64) -> u64 {
     1 << (key % KEYS_PER_PAGE)
 }
 
-/// A tree of pages, which stores no keys and is small enough to stay in the cache. A plain
-/// `BTreeMap` leaves its nodes half empty when keys ascend; see `journal/rule-table.md`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// Two flat arrays, so that a lookup follows no pointer; see `journal/rule-table.md`. Inserting a
+/// new key takes time in proportion to the number of greater keys.
+#[derive(Clone, Debug)]
 pub(crate) struct PagedMap<Value> {
-    pages: BTreeMap<u64, Page<Value>>,
+    /// Ordered by number.
+    pages: Vec<Page>,
+    /// Ordered by key. A removed key keeps its slot until the next compaction.
+    slots: Vec<Option<Value>>,
     length: usize,
 }
 
 impl<Value> Default for PagedMap<Value> {
     fn default() -> Self {
         Self {
-            pages: BTreeMap::new(),
+            pages: Vec::new(),
+            slots: Vec::new(),
             length: 0,
         }
     }
@@ -51,55 +54,97 @@ impl<Value> PagedMap<Value> {
         self.length
     }
 
+    fn find_page(&self, key: u64) -> Result<usize, usize> {
+        self.pages
+            .binary_search_by_key(&(key / KEYS_PER_PAGE), |page| page.number)
+    }
+
+    /// Returns the index of the slot of `key`, or else where that slot would be inserted.
+    fn find_slot(&self, key: u64) -> Result<usize, usize> {
+        match self.find_page(key) {
+            Ok(page_index) => self.pages[page_index].find_slot(key),
+            Err(page_index) => Err(self
+                .pages
+                .get(page_index)
+                .map_or(self.slots.len(), |next| next.first_slot_index)),
+        }
+    }
+
     pub(crate) fn get(&self, key: u64) -> Option<&Value> {
-        let page = self.pages.get(&(key / KEYS_PER_PAGE))?;
-        page.values.get(page.find_index(key).ok()?)
+        self.slots[self.find_slot(key).ok()?].as_ref()
     }
 
     pub(crate) fn insert(&mut self, key: u64, value: Value) -> Option<Value> {
-        let page = self.pages.entry(key / KEYS_PER_PAGE).or_insert(Page {
-            occupancy: 0,
-            values: Vec::new(),
+        let index = self.find_slot(key).unwrap_or_else(|index| {
+            self.insert_slot(key, index);
+            index
         });
-        match page.find_index(key) {
-            Ok(index) => Some(std::mem::replace(&mut page.values[index], value)),
-            Err(index) => {
-                page.values.insert(index, value);
-                page.occupancy |= get_bit(key);
-                self.length += 1;
-                None
-            }
+        let previous = self.slots[index].replace(value);
+        self.length += usize::from(previous.is_none());
+        previous
+    }
+
+    fn insert_slot(&mut self, key: u64, slot_index: usize) {
+        let page_index = self.find_page(key).unwrap_or_else(|page_index| {
+            let page = Page {
+                number: key / KEYS_PER_PAGE,
+                occupancy: 0,
+                first_slot_index: slot_index,
+            };
+            self.pages.insert(page_index, page);
+            page_index
+        });
+        self.pages[page_index].occupancy |= get_bit(key);
+        self.slots.insert(slot_index, None);
+        for later_page in &mut self.pages[page_index + 1..] {
+            later_page.first_slot_index += 1;
         }
     }
 
     pub(crate) fn remove(&mut self, key: u64) -> Option<Value> {
-        let page = self.pages.get_mut(&(key / KEYS_PER_PAGE))?;
-        let value = page.values.remove(page.find_index(key).ok()?);
-        page.occupancy &= !get_bit(key);
+        let index = self.find_slot(key).ok()?;
+        let value = self.slots[index].take()?;
         self.length -= 1;
-        if page.occupancy == 0 {
-            self.pages.remove(&(key / KEYS_PER_PAGE));
-        } else if page.values.len() * 4 <= page.values.capacity() {
-            page.values.shrink_to_fit();
+        if self.slots.len() > self.length + self.length / 4 {
+            self.remove_empty_slots();
         }
         Some(value)
     }
 
+    fn remove_empty_slots(&mut self) {
+        let (mut slots, mut kept_count) = (self.slots.iter(), 0);
+        self.pages.retain_mut(|page| {
+            let mut unvisited = page.occupancy;
+            for slot in slots.by_ref().take(unvisited.count_ones() as usize) {
+                page.occupancy ^= u64::from(slot.is_none()) << unvisited.trailing_zeros();
+                unvisited &= unvisited - 1;
+            }
+            page.first_slot_index = kept_count;
+            kept_count += page.occupancy.count_ones() as usize;
+            page.occupancy != 0
+        });
+        self.slots.retain(Option::is_some);
+        self.slots.shrink_to(self.length * 2);
+        self.pages.shrink_to(self.pages.len() * 4);
+    }
+
     /// Returns the values of `first_key` and all greater keys, in order.
     pub(crate) fn iter_from(&self, first_key: u64) -> impl Iterator<Item = &Value> {
-        let first_page_number = first_key / KEYS_PER_PAGE;
-        self.pages
-            .range(first_page_number..)
-            .flat_map(move |(page_number, page)| {
-                let (Ok(index) | Err(index)) =
-                    page.find_index(first_key.max(page_number * KEYS_PER_PAGE));
-                &page.values[index..]
-            })
+        let (Ok(index) | Err(index)) = self.find_slot(first_key);
+        self.slots[index..].iter().flatten()
+    }
+
+    /// Returns the values of `first_key` and all greater keys, in order.
+    pub(crate) fn iter_mut_from(&mut self, first_key: u64) -> impl Iterator<Item = &mut Value> {
+        let (Ok(index) | Err(index)) = self.find_slot(first_key);
+        self.slots[index..].iter_mut().flatten()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
 

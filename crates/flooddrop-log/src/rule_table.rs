@@ -1,6 +1,7 @@
 //! The live global rules, with an index of the automatic ones by destination.
 
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 
 use flooddrop_core::{Match, Prefix, RuleId};
 use serde::de::Error;
@@ -10,11 +11,41 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::EncodedRule;
 use crate::paged_map::PagedMap;
 
+/// The rules that share one buffer once they are repacked.
+const RULES_PER_BUFFER: usize = 256;
+/// The bytes of rules that are repacked for each byte of records. The records that the table keeps
+/// allocated total at most its rules' bytes divided by this.
+const REPACK_RATIO: usize = 2;
+/// What a record's allocation takes besides its changes.
+const RECORD_OVERHEAD_BYTES: usize = 256;
+
 /// The live global rules, allowlist included, ordered by ID.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+///
+/// Applying a change allocates nothing, because the rule stays in its record. A sweep over the IDs
+/// copies the live rules to new buffers, which frees the records.
+#[derive(Clone, Debug, Default)]
 pub struct RuleTable {
     rules: PagedMap<EncodedRule>,
     automatic_index: BTreeSet<(Prefix, u64)>,
+    /// The number of the ID at which the sweep continues.
+    next_repacked_number: u64,
+    /// How many more bytes were repacked than [`REPACK_RATIO`] required.
+    repack_surplus_bytes: usize,
+}
+
+impl PartialEq for RuleTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for RuleTable {}
+
+impl Hash for RuleTable {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.len().hash(hasher);
+        self.iter().for_each(|rule| rule.hash(hasher));
+    }
 }
 
 impl RuleTable {
@@ -106,6 +137,32 @@ impl RuleTable {
             .count()
     }
 
+    /// Loads what changing the rules `ids` will access. These loads are independent of each other,
+    /// so their cache misses overlap, which those of the changes themselves do not.
+    pub(crate) fn prefetch_rules(&self, ids: &[RuleId]) {
+        for rule in ids.iter().filter_map(|id| self.rules.get(id.number())) {
+            rule.prefetch_reference_count();
+        }
+    }
+
+    /// Advances the sweep after a record of `record_bytes`, at most to the end of the table.
+    pub(crate) fn repack_rules(&mut self, record_bytes: usize) {
+        let required_bytes = (record_bytes + RECORD_OVERHEAD_BYTES) * REPACK_RATIO;
+        while self.repack_surplus_bytes < required_bytes {
+            let mut rules = Vec::with_capacity(RULES_PER_BUFFER);
+            let mut remaining = self.rules.iter_mut_from(self.next_repacked_number);
+            rules.extend(remaining.by_ref().take(RULES_PER_BUFFER));
+            let next_number = remaining.next().map(|rule| rule.decode_id().number());
+            self.repack_surplus_bytes += rules.iter().map(|rule| rule.bytes().len()).sum::<usize>();
+            EncodedRule::repack_rules(rules);
+            self.next_repacked_number = next_number.unwrap_or(0);
+            if next_number.is_none() {
+                break;
+            }
+        }
+        self.repack_surplus_bytes = self.repack_surplus_bytes.saturating_sub(required_bytes);
+    }
+
     /// Adds a rule and returns its previous version.
     pub(crate) fn insert(&mut self, rule: EncodedRule) -> Option<EncodedRule> {
         let index_key = build_index_key(&rule);
@@ -147,12 +204,19 @@ impl Serialize for RuleTable {
 impl<'de> Deserialize<'de> for RuleTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut table = Self::default();
-        for rule in Vec::<EncodedRule>::deserialize(deserializer)? {
-            if let Some(duplicate) = table.insert(rule) {
-                return Err(Error::custom(format_args!(
-                    "a snapshot lists rule {} twice",
-                    duplicate.decode_id()
-                )));
+        let mut previous_number = None;
+        for group in Vec::<&[u8]>::deserialize(deserializer)?.chunks(RULES_PER_BUFFER) {
+            let rules = group.iter().copied().map(EncodedRule::from_slice);
+            let mut rules: Vec<_> = rules.collect::<Result<_, _>>().map_err(Error::custom)?;
+            EncodedRule::repack_rules(rules.iter_mut().collect());
+            for rule in rules {
+                let id = rule.decode_id();
+                if previous_number.replace(id.number()) >= Some(id.number()) {
+                    return Err(Error::custom(format_args!(
+                        "a snapshot lists rule {id} twice or out of order"
+                    )));
+                }
+                table.insert(rule);
             }
         }
         Ok(table)

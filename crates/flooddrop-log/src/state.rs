@@ -8,9 +8,13 @@ use flooddrop_core::{Endpoint, Match, Policy, Revision, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::change::decode_changes;
 use crate::cursor::{Lineage, Relation};
 use crate::format::{decode, encode};
-use crate::{AppliedChange, Change, Cursor, FormatError, RuleTable, Suppression};
+use crate::{AppliedChange, Change, Cursor, EncodedRule, FormatError, RuleTable, Suppression};
+
+/// Few enough that what they access stays in the level 1 cache.
+const CHANGES_PER_PREFETCH: usize = 64;
 
 /// The unit of the stream and of an agent's disk.
 #[derive(Serialize, Deserialize)]
@@ -34,21 +38,6 @@ struct Batch<'a> {
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
-}
-
-/// A decoded change with the layout of its result, so that applying an import reuses one vector.
-#[derive(Deserialize)]
-#[serde(from = "Change")]
-struct PendingChange(AppliedChange);
-
-impl From<Change> for PendingChange {
-    fn from(change: Change) -> Self {
-        Self(AppliedChange {
-            revision: Revision::default(),
-            change,
-            previous: None,
-        })
-    }
 }
 
 /// What a record did to the state.
@@ -91,21 +80,9 @@ pub struct LogState {
     revoked_servers: BTreeSet<ServerId>,
     replicas: Vec<Endpoint>,
     rules: RuleTable,
-    #[serde(skip)]
-    omits_rules: bool,
 }
 
 impl LogState {
-    /// Creates an empty state that decodes and verifies every record, but stores no rule. It saves
-    /// most of a subscriber's CPU time and memory, and is useless to a filter or a relay: use it
-    /// only in a load test with more subscribers than tables fit. See `journal/fan-out.md`.
-    pub fn without_rule_table() -> Self {
-        Self {
-            omits_rules: true,
-            ..Self::default()
-        }
-    }
-
     /// Returns the position in the log.
     pub const fn cursor(&self) -> Cursor {
         self.cursor
@@ -165,14 +142,11 @@ impl LogState {
     }
 
     /// Applies the next batch or a newer snapshot, atomically.
-    pub fn apply_record(&mut self, record: &[u8]) -> Result<AppliedRecord, RecordError> {
+    pub fn apply_record(&mut self, record: &Bytes) -> Result<AppliedRecord, RecordError> {
         let state = self.cursor;
         match decode::<Record<Box<Self>>>(record)? {
-            Record::Batch(batch) if batch.previous == state => self.apply_batch(&batch),
+            Record::Batch(batch) if batch.previous == state => self.apply_batch(record, &batch),
             Record::Snapshot(mut other) if other.can_replace(&state, self.adopted_at_unix_ms()) => {
-                if self.omits_rules {
-                    (other.rules, other.omits_rules) = (RuleTable::default(), true);
-                }
                 std::mem::swap(self, &mut other);
                 Ok(AppliedRecord::Snapshot(other))
             }
@@ -187,28 +161,35 @@ impl LogState {
         }
     }
 
-    fn apply_batch(&mut self, batch: &Batch) -> Result<AppliedRecord, RecordError> {
+    fn apply_batch(&mut self, record: &Bytes, batch: &Batch) -> Result<AppliedRecord, RecordError> {
         if xxh3_64_with_seed(batch.changes, self.cursor.hash) != batch.hash {
             return Err(RecordError::HashMismatch(self.revision()));
         }
-        let changes: Vec<PendingChange> = decode(batch.changes)?;
+        let mut changes = decode_changes(record, batch.changes)?;
         self.cursor.hash = batch.hash;
         self.time_ms = batch.time_ms;
-        Ok(AppliedRecord::Batch(
-            changes
-                .into_iter()
-                .map(|pending| self.apply_change(pending.0.change))
-                .collect(),
-        ))
+        let mut ids = Vec::with_capacity(CHANGES_PER_PREFETCH);
+        for group in changes.chunks_mut(CHANGES_PER_PREFETCH) {
+            let changes = group.iter().map(|applied| &applied.change);
+            let replacements = changes.filter(|change| !matches!(change, Change::Create(_)));
+            ids.clear();
+            ids.extend(replacements.filter_map(Change::get_rule_id));
+            self.rules.prefetch_rules(&ids);
+            for applied in group {
+                applied.previous = self.apply_change(&applied.change);
+                applied.revision = self.revision();
+            }
+        }
+        self.rules.repack_rules(batch.changes.len());
+        Ok(AppliedRecord::Batch(changes))
     }
 
-    /// Applies one change. The state machine and subscribers share this, so they cannot disagree.
-    pub(crate) fn apply_change(&mut self, change: Change) -> AppliedChange {
+    /// Applies one change, and returns the version of a rule that it replaced or ended. The state
+    /// machine and subscribers share this, so they cannot disagree.
+    pub(crate) fn apply_change(&mut self, change: &Change) -> Option<EncodedRule> {
         let revision = self.revision().next();
         let mut previous = None;
-        match &change {
-            Change::Create(_) | Change::Update(_) if self.omits_rules => {}
-
+        match change {
             Change::Create(rule) | Change::Update(rule) => {
                 previous = self.rules.insert(rule.clone());
             }
@@ -251,11 +232,7 @@ impl LogState {
             Change::Adopt { unix_ms } => self.lineage.adopted_at_unix_ms = *unix_ms,
         }
         self.cursor.revision = revision;
-        AppliedChange {
-            revision,
-            change,
-            previous,
-        }
+        previous
     }
 
     /// Advances the running hash over `changes`, which were applied since `previous`, and returns
@@ -264,6 +241,7 @@ impl LogState {
         let changes = encode(changes);
         let hash = xxh3_64_with_seed(&changes, previous.hash);
         self.cursor.hash = hash;
+        self.rules.repack_rules(changes.len());
         encode(&Record::<&Self>::Batch(Batch {
             previous,
             hash,

@@ -22,7 +22,6 @@ pub(crate) struct SubscriberSettings {
     /// Fixed, so failover gets no help from the membership protocol.
     pub(super) members: Vec<Endpoint>,
     pub(super) history_bytes: usize,
-    pub(super) has_rule_table: bool,
     /// False for a server that only talks inside its site, which spares it reading the conditions.
     pub(super) needs_emulation: bool,
 }
@@ -48,12 +47,7 @@ impl ConnectedClient {
             seed: rand::random(),
             history_bytes: settings.history_bytes,
         };
-        let state = if settings.has_rule_table {
-            LogState::default()
-        } else {
-            LogState::without_rule_table()
-        };
-        let mut client = LogClient::new(config, state, MonotonicTime::ZERO);
+        let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
         client.set_members(MonotonicTime::ZERO, settings.members);
         let origin = Instant::now();
         Ok(Self {

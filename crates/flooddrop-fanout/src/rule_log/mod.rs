@@ -104,7 +104,6 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
                 .push(SubscriberSettings {
                     config_file: subscribers[server.0 as usize].config_file.clone(),
                     members: members.clone(),
-                    has_rule_table: rank < POSSIBLE_RELAY_COUNT || !options.omit_rule_tables,
                     needs_emulation: has_partition || rank < POSSIBLE_RELAY_COUNT,
                     history_bytes: if rank < POSSIBLE_RELAY_COUNT {
                         ClientConfig::DEFAULT_HISTORY_BYTES
@@ -211,7 +210,6 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
     let settings = SubscriberSettings {
         config_file: writer_host.config_file.clone(),
         members: Vec::new(),
-        has_rule_table: true,
         needs_emulation: true,
         history_bytes: 0,
     };

@@ -338,15 +338,14 @@ impl StateMachine {
 
     /// Applies a change, adds it to the batch, and removes the version it replaced from the indexes.
     fn commit_change(&mut self, change: Change) {
-        let applied = self.state.apply_change(change);
-        if let Some(previous) = applied.previous.map(|rule| rule.decode()) {
+        if let Some(previous) = self.state.apply_change(&change).map(|rule| rule.decode()) {
             self.counts.remove_rule(&previous);
             if let Some(expiry_ms) = previous.expires_at_unix_ms {
                 self.expiries.remove(&(expiry_ms, previous.id));
             }
             self.tombstones
-                .record_change(&applied.change, previous, &self.state);
+                .record_change(&change, previous, &self.state);
         }
-        self.batch.push(applied.change);
+        self.batch.push(change);
     }
 }

@@ -181,7 +181,7 @@ fn another_format_version_or_site_is_refused_and_counted() {
     );
     assert!(
         LogState::default()
-            .apply_record(&[2, 0])
+            .apply_record(&Bytes::from_static(&[2, 0]))
             .unwrap_err()
             .to_string()
             .contains("version is 2")

@@ -36,7 +36,7 @@ fn a_subscriber_refuses_old_skipped_and_corrupt_records() {
     let mut corrupt_record = records[1].to_vec();
     *corrupt_record.last_mut().unwrap() ^= 1;
     assert!(matches!(
-        subscriber.apply_record(&corrupt_record),
+        subscriber.apply_record(&corrupt_record.into()),
         Err(RecordError::HashMismatch(_))
     ));
     assert_eq!(subscriber, expected);
