@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 use flooddrop_core::{MAX_FRAME_BYTES, PeerIdentity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::Instant;
@@ -13,9 +13,10 @@ use crate::{Network, Service};
 type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-const MIN_READ_BYTES: usize = 4096;
 /// The payload of one TLS record. Smaller frames are gathered up to it.
 const MAX_GATHERED_BYTES: usize = 16 << 10;
+/// Room for a short frame, such as the tick after a batch, without a reallocation.
+const SPARE_GATHERED_BYTES: usize = 256;
 /// The window of an emulated link: Linux's default maximum TCP receive buffer.
 const EMULATED_WINDOW_BYTES: usize = 6 << 20;
 
@@ -41,7 +42,9 @@ impl Connection {
         let (read_half, write_half) = tokio::io::split(stream);
         let reader = FrameReader {
             stream: read_half,
-            buffer: BytesMut::new(),
+            header: [0; LENGTH_BYTES],
+            header_length: 0,
+            body: Vec::new(),
             network: network.clone(),
         };
         Self {
@@ -77,6 +80,8 @@ impl FrameSender {
     /// Queues one frame, so that several share a system call. Follow it with [`Self::flush`].
     pub async fn feed(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = u32::try_from(check_frame_length(frame.len())?).map_err(io::Error::other)?;
+        self.gathered
+            .reserve(MAX_GATHERED_BYTES.min(LENGTH_BYTES + frame.len() + SPARE_GATHERED_BYTES));
         self.gathered.extend_from_slice(&length.to_be_bytes());
         let (head, tail) = frame.split_at(
             frame
@@ -96,10 +101,10 @@ impl FrameSender {
         self.stream.flush().await
     }
 
+    /// Frees the buffer, so that the next connection reuses memory that is in the cache.
     async fn write_gathered(&mut self) -> io::Result<()> {
-        self.stream.write_all(&self.gathered).await?;
-        self.gathered.clear();
-        Ok(())
+        let gathered = std::mem::take(&mut self.gathered);
+        self.stream.write_all(&gathered).await
     }
 }
 
@@ -111,40 +116,38 @@ fn check_frame_length(length: usize) -> io::Result<usize> {
     Ok(length)
 }
 
+/// TLS already buffers the stream, so this reads each frame directly into its own allocation.
 struct FrameReader {
     stream: ReadHalf<Stream>,
-    buffer: BytesMut,
+    header: [u8; LENGTH_BYTES],
+    header_length: usize,
+    body: Vec<u8>,
     network: Network,
 }
 
 impl FrameReader {
-    /// Cancel-safe. Each frame has its own allocation, so retaining one retains no other.
+    /// Cancel-safe.
     async fn read_frame(&mut self) -> io::Result<Bytes> {
-        self.fill_buffer(LENGTH_BYTES).await?;
-        let length = check_frame_length((&self.buffer[..]).get_u32() as usize)
+        while self.header_length < LENGTH_BYTES {
+            let unread = &mut self.header[self.header_length..];
+            self.header_length += check_read_length(self.stream.read(unread).await?)?;
+        }
+        let length = check_frame_length(u32::from_be_bytes(self.header) as usize)
             .inspect_err(|_| self.network.count_refusal())?;
-        let end = LENGTH_BYTES + length;
-        self.fill_buffer(end).await?;
-        if length > 16 * MIN_READ_BYTES {
-            let remainder = BytesMut::from(&self.buffer[end..]);
-            return Ok(std::mem::replace(&mut self.buffer, remainder)
-                .freeze()
-                .slice(LENGTH_BYTES..end));
+        while let unread_length @ 1.. = length - self.body.len() {
+            self.body.reserve_exact(unread_length);
+            let mut unread = (&mut self.body).limit(unread_length);
+            check_read_length(self.stream.read_buf(&mut unread).await?)?;
         }
-        let frame = Bytes::copy_from_slice(&self.buffer[LENGTH_BYTES..end]);
-        self.buffer.advance(end);
-        Ok(frame)
+        self.header_length = 0;
+        Ok(std::mem::take(&mut self.body).into())
     }
+}
 
-    async fn fill_buffer(&mut self, length: usize) -> io::Result<()> {
-        while self.buffer.len() < length {
-            self.buffer
-                .reserve((length - self.buffer.len()).max(MIN_READ_BYTES));
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(())
+fn check_read_length(length: usize) -> io::Result<usize> {
+    match length {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(length),
     }
 }
 
