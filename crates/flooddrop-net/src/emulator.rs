@@ -1,21 +1,69 @@
 //! Applies a conditions file to what one node receives.
 
-use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant, SystemTime};
 
 use flooddrop_config::read_json_file;
 use flooddrop_core::{PeerIdentity, ServerId};
+use parking_lot::Mutex;
 
 use crate::Conditions;
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(10);
 const HEAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The nodes of one process read each file together.
+static SOURCES: Mutex<BTreeMap<PathBuf, Weak<Mutex<Source>>>> = Mutex::new(BTreeMap::new());
+
+/// A file's inode, size and modification time.
+type FileVersion = (u64, u64, SystemTime);
+
+fn read_file_version(path: &Path) -> Option<FileVersion> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.ino(), metadata.len(), metadata.modified().ok()?))
+}
+
 struct Source {
     path: PathBuf,
     conditions: Conditions,
+    file_version: Option<FileVersion>,
     next_reload: Instant,
+}
+
+impl Source {
+    fn open_shared(path: PathBuf) -> Arc<Mutex<Self>> {
+        let mut sources = SOURCES.lock();
+        sources.retain(|_, source| source.strong_count() > 0);
+        let entry = sources.entry(path.clone()).or_default();
+        let source = entry.upgrade().unwrap_or_else(|| {
+            Arc::new(Mutex::new(Self {
+                path,
+                conditions: Conditions::default(),
+                file_version: None,
+                next_reload: Instant::now(),
+            }))
+        });
+        *entry = Arc::downgrade(&source);
+        source
+    }
+
+    fn reload_conditions(&mut self, now: Instant) {
+        self.next_reload = now + RELOAD_INTERVAL;
+        let file_version = read_file_version(&self.path);
+        if file_version.is_some() && file_version == self.file_version {
+            return;
+        }
+        match read_json_file(&self.path) {
+            Ok(conditions) => (self.conditions, self.file_version) = (conditions, file_version),
+            Err(error) => {
+                self.next_reload = now + Duration::from_secs(1);
+                tracing::warn!(%error, "keeping the previous network conditions");
+            }
+        }
+    }
 }
 
 /// One node's view of the emulated network. Without a conditions file it does nothing.
@@ -27,13 +75,7 @@ pub struct Emulator {
 
 impl Emulator {
     pub(crate) fn new(local: PeerIdentity, conditions_file: Option<PathBuf>) -> Self {
-        let source = conditions_file.map(|path| {
-            Arc::new(Mutex::new(Source {
-                path,
-                conditions: Conditions::default(),
-                next_reload: Instant::now(),
-            }))
-        });
+        let source = conditions_file.map(Source::open_shared);
         Self { local, source }
     }
 
@@ -93,17 +135,10 @@ impl Emulator {
         let Some(source) = &self.source else {
             return T::default();
         };
-        let mut source = source.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut source = source.lock();
         let now = Instant::now();
         if now >= source.next_reload {
-            source.next_reload = now + RELOAD_INTERVAL;
-            match read_json_file(&source.path) {
-                Ok(conditions) => source.conditions = conditions,
-                Err(error) => {
-                    source.next_reload = now + Duration::from_secs(1);
-                    tracing::warn!(%error, "keeping the previous network conditions");
-                }
-            }
+            source.reload_conditions(now);
         }
         query(&source.conditions)
     }
