@@ -1,7 +1,7 @@
 //! The envelope of every frame, record, command and snapshot: a version byte, then postcard.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// The first byte of everything that this crate encodes.
 pub const FORMAT_VERSION: u8 = 1;
@@ -23,6 +23,14 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     let mut buffer = vec![FORMAT_VERSION; 1 + size];
     postcard::to_slice(value, &mut buffer[1..]).expect("the buffer has the serialized size");
     buffer.into()
+}
+
+/// Serializes a slice with one copy, which the derived implementation does byte by byte.
+pub(crate) fn serialize_bytes<S: Serializer>(
+    bytes: &[u8],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {

@@ -1,8 +1,8 @@
 //! The frames of the Log service. Replicas and relays speak the same protocol to their subscribers.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::format::serialize_bytes;
 use crate::{Cursor, Reply, Submission};
 
 /// How much of the log an upstream reaches without going through an agent, worst first. A relay
@@ -61,7 +61,7 @@ pub(crate) struct RequestMessage {
 
 /// A frame from a replica or a relay.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum UpstreamMessage {
+pub(crate) enum UpstreamMessage<'a> {
     Status {
         advertisement: Advertisement,
         /// The log's position, if the subscriber has changes that the log will never have.
@@ -71,7 +71,8 @@ pub(crate) enum UpstreamMessage {
     Chunk {
         is_first: bool,
         is_last: bool,
-        bytes: Bytes,
+        #[serde(serialize_with = "serialize_bytes")]
+        bytes: &'a [u8],
     },
     /// The leader committed `time_ms`, and the log ended at `cursor`.
     Tick { cursor: Cursor, time_ms: u64 },

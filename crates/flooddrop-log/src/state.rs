@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::change::decode_changes;
 use crate::cursor::{Lineage, Relation};
-use crate::format::{decode, encode};
+use crate::format::{decode, encode, serialize_bytes};
 use crate::{AppliedChange, Change, Cursor, EncodedRule, FormatError, RuleTable, Suppression};
 
 /// Few enough that what they access stays in the level 1 cache.
@@ -34,10 +34,6 @@ struct Batch<'a> {
     /// An encoded `Vec<Change>`.
     #[serde(serialize_with = "serialize_bytes")]
     changes: &'a [u8],
-}
-
-fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }
 
 /// What a record did to the state.

@@ -36,6 +36,8 @@ const MEMBERSHIP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A timer that is later than this means that the process was stalled. Its sockets are then read
 /// for as long again before any upstream is judged silent.
 const STALL_THRESHOLD: Duration = Duration::from_millis(50);
+/// The history of a server that no peer chooses as its upstream: about 1 s of full churn.
+const MIN_HISTORY_BYTES: usize = 128 << 10;
 
 /// The settings of a [`LogClient`].
 #[derive(Clone, Debug)]
@@ -46,7 +48,8 @@ pub struct ClientConfig {
     pub replicas: Vec<Endpoint>,
     /// Makes request IDs unique. It must be different at each start of the process.
     pub seed: u64,
-    /// The memory for recent batches; normally [`Self::DEFAULT_HISTORY_BYTES`].
+    /// The memory for recent batches while this server is likely to relay; normally
+    /// [`Self::DEFAULT_HISTORY_BYTES`].
     pub history_bytes: usize,
 }
 
@@ -115,6 +118,7 @@ pub struct LogClient {
     state: LogState,
     upstreams: UpstreamSet,
     feed: Feed,
+    history_bytes: usize,
     requests: PendingRequests,
     barrier: Option<PendingBarrier>,
     /// The route of the requests that this server relays.
@@ -135,6 +139,7 @@ impl LogClient {
             state,
             upstreams: UpstreamSet::new(Topology::new(config.identity.server, config.replicas)),
             feed: Feed::new(Some(config.identity.site), config.history_bytes),
+            history_bytes: config.history_bytes,
             requests: PendingRequests::new(config.identity, config.seed),
             barrier: None,
             relay_route: None,
@@ -337,7 +342,7 @@ impl LogClient {
         &mut self,
         now: MonotonicTime,
         connection: ConnectionId,
-        frame: &[u8],
+        frame: &Bytes,
     ) -> Result<(), RecordError> {
         let replica_delay = self.upstreams.topology.get_replica_delay();
         let Some(upstream) = self.upstreams.get_mut(connection) else {
@@ -358,8 +363,9 @@ impl LogClient {
                 is_last,
                 bytes,
             } => {
-                if let Some(record) = upstream.reassemble_record(is_first, is_last, bytes)? {
-                    self.apply_record(now, record)?;
+                let chunk = frame.slice_ref(bytes);
+                if let Some(record) = upstream.reassemble_record(is_first, is_last, chunk)? {
+                    self.apply_record(now, record, is_first.then(|| frame.clone()))?;
                 }
                 self.upstreams.record_progress(now, connection);
             }
@@ -402,14 +408,19 @@ impl LogClient {
         Ok(())
     }
 
-    fn apply_record(&mut self, now: MonotonicTime, record: Bytes) -> Result<(), RecordError> {
+    fn apply_record(
+        &mut self,
+        now: MonotonicTime,
+        record: Bytes,
+        frame: Option<Bytes>,
+    ) -> Result<(), RecordError> {
         let previous_cursor = self.state.cursor();
         let result = self.state.apply_record(&record);
         let cursor = self.state.cursor();
         match result {
             Ok(AppliedRecord::Batch(changes)) => {
                 self.feed
-                    .publish_batch(now, &self.state, previous_cursor, &record);
+                    .publish_batch(now, &self.state, previous_cursor, &record, frame);
                 self.events.push_back(ClientEvent::Batch {
                     record,
                     cursor,
@@ -437,6 +448,12 @@ impl LogClient {
             return;
         }
         let has_subscribers = self.feed.get_statistics().subscriber_count > 0;
+        let may_relay = has_subscribers || self.upstreams.topology.is_candidate();
+        self.feed.set_history_bytes(if may_relay {
+            self.history_bytes
+        } else {
+            self.history_bytes.min(MIN_HISTORY_BYTES)
+        });
         let is_current = self.is_connected(now);
         self.upstreams
             .select_upstream(now, &self.state, has_subscribers, is_current);

@@ -28,19 +28,20 @@ pub(super) struct FramedRecord {
 }
 
 impl FramedRecord {
-    fn new(previous: Cursor, cursor: Cursor, record: &Bytes) -> Self {
+    /// `frame` is the one frame that `record` arrived in, if any.
+    fn new(previous: Cursor, cursor: Cursor, record: &[u8], frame: Option<Bytes>) -> Self {
         let frames = (0..record.len()).step_by(MAX_CHUNK_BYTES).map(|start| {
             let end = record.len().min(start + MAX_CHUNK_BYTES);
             encode(&UpstreamMessage::Chunk {
                 is_first: start == 0,
                 is_last: end == record.len(),
-                bytes: record.slice(start..end),
+                bytes: &record[start..end],
             })
         });
         Self {
             previous,
             cursor,
-            frames: frames.collect(),
+            frames: frame.map_or_else(|| frames.collect(), |frame| [frame].into()),
             memory_bytes: record.len() + RECORD_OVERHEAD_BYTES,
         }
     }
@@ -65,7 +66,7 @@ pub(super) struct History {
     /// Consecutive, and the last ends at the state's cursor.
     batches: VecDeque<Arc<FramedRecord>>,
     memory_bytes: usize,
-    max_memory_bytes: usize,
+    pub(super) max_memory_bytes: usize,
     snapshot: Option<CachedSnapshot>,
 }
 
@@ -80,8 +81,14 @@ impl History {
     }
 
     /// Appends a batch. The newest is always kept, even if it alone exceeds the limit.
-    pub(super) fn push_batch(&mut self, previous: Cursor, cursor: Cursor, record: &Bytes) {
-        let batch = FramedRecord::new(previous, cursor, record);
+    pub(super) fn push_batch(
+        &mut self,
+        previous: Cursor,
+        cursor: Cursor,
+        record: &[u8],
+        frame: Option<Bytes>,
+    ) {
+        let batch = FramedRecord::new(previous, cursor, record, frame);
         self.memory_bytes += batch.memory_bytes;
         while self.memory_bytes > self.max_memory_bytes
             && let Some(oldest) = self.batches.pop_front()
@@ -157,6 +164,7 @@ impl History {
                     Cursor::default(),
                     state.cursor(),
                     &state.encode_snapshot(),
+                    None,
                 ))
             });
         self.snapshot = Some(CachedSnapshot {

@@ -72,6 +72,10 @@ impl Feed {
         }
     }
 
+    pub(crate) const fn set_history_bytes(&mut self, history_bytes: usize) {
+        self.history.max_memory_bytes = history_bytes;
+    }
+
     pub(crate) fn poll_link_command(&mut self) -> Option<LinkCommand> {
         self.commands.pop_front()
     }
@@ -201,15 +205,18 @@ impl Feed {
         }
     }
 
-    /// Streams the batch that led from `previous` to `state`.
+    /// Streams the batch that led from `previous` to `state`. A relay passes the `frame` that
+    /// carried all of `record`, which is then sent as it is.
     pub(crate) fn publish_batch(
         &mut self,
         now: MonotonicTime,
         state: &LogState,
         previous: Cursor,
-        record: &Bytes,
+        record: &[u8],
+        frame: Option<Bytes>,
     ) {
-        self.history.push_batch(previous, state.cursor(), record);
+        self.history
+            .push_batch(previous, state.cursor(), record, frame);
         self.send_backlogs(now, state);
     }
 

@@ -9,7 +9,7 @@ use crate::request::Priority;
 use crate::usage::Usage;
 use crate::{Refusal, Submission};
 
-/// With the longest batch interval this admits 41,000 routine operations a second, which bounds
+/// With the interval of full batches this admits 41,000 routine operations a second, which bounds
 /// what every agent must apply ahead of a withdrawal.
 const MAX_ROUTINE_OPERATIONS_PER_COMMAND: usize = 2048;
 /// A command takes no further operation once it has this size.
@@ -50,8 +50,8 @@ impl Admission {
         self.pending.len()
     }
 
-    pub(super) fn has_queued_requests(&self) -> bool {
-        self.queues.values().any(|queue| !queue.is_empty())
+    pub(super) fn count_queued_requests(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
     }
 
     pub(super) fn admit_request(

@@ -225,14 +225,15 @@ impl LogServer {
             .ok_or_else(|| {
                 RefusalKind::Unauthorized.with_message("the operation needs the operator's token")
             })?;
+        let priority = operation.get_priority();
         self.admission
-            .admit_request(now, address, operation.get_priority(), submission)?;
+            .admit_request(now, address, priority, submission)?;
         let rules = self.state().rules();
         let is_new_flood = match &operation {
             Operation::Propose(proposal) => rules.find_covering(&proposal.matcher).is_none(),
             _ => false,
         };
-        self.pacer.record_arrival(now, is_new_flood);
+        self.pacer.record_arrival(now, priority, is_new_flood);
         Ok(())
     }
 
@@ -279,7 +280,7 @@ impl LogServer {
     fn get_next_command_time(&self) -> Option<MonotonicTime> {
         self.leader_since.map(|_| {
             self.pacer
-                .get_next_command_time(self.admission.has_queued_requests())
+                .get_next_command_time(self.admission.count_queued_requests())
         })
     }
 
@@ -338,7 +339,8 @@ impl LogServer {
             self.feed.publish_batch(now, state, previous, record);
         }
         if command.submissions.is_empty() || now >= self.next_tick_at {
-            self.next_tick_at = now + TICK_INTERVAL;
+            // Less than the interval, so that jitter between two commands skips no tick.
+            self.next_tick_at = now + TICK_INTERVAL * 3 / 4;
             self.feed.publish_tick(now, state);
         }
         for (submission, reply) in command.submissions.iter().zip(applied.replies) {

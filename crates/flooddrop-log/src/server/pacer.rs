@@ -5,17 +5,24 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 
+use crate::request::Priority;
+
 /// The longest time between commands. It is the resolution of expiry.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest that a new flood's rule waits for the next command.
+/// The interval at [`FULL_BATCHING_RATE_PER_S`], unless the commit latency permits a longer one.
+const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The cost of a batch this long is mostly that of its changes, so it gains nothing by waiting.
+const FULL_BATCH_LENGTH: usize = 1024;
+/// An urgent request is expedited if no other arrived in this time. More frequent ones are churn.
+const MIN_EXPEDITED_SPACING: Duration = Duration::from_millis(100);
+/// The longest that a new flood's rule or a single urgent request waits for the next command.
 const EXPEDITED_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The operation rate at which the interval reaches its maximum.
 const FULL_BATCHING_RATE_PER_S: f64 = 3000.0;
 const RATE_TIME_CONSTANT_S: f64 = 0.25;
 /// A pause in arrivals ends a batch early: the writers may all be waiting for their replies.
 const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
-/// Batching may always add this fraction of the commit latency.
+/// Batching may always add this fraction of the commit latency, and twice that at full load.
 const COMMIT_LATENCY_DIVISOR: u32 = 4;
 
 #[derive(Default)]
@@ -27,16 +34,16 @@ pub(super) struct Pacer {
     last_arrival_at: Option<MonotonicTime>,
     operation_rate_per_s: f64,
     pub(super) commit_latency: Duration,
-    /// Set while a proposal for a new rule is queued.
+    last_urgent_arrival_at: Option<MonotonicTime>,
     is_expedited: bool,
 }
 
 impl Pacer {
-    pub(super) fn get_next_command_time(&self, has_queued_requests: bool) -> MonotonicTime {
+    pub(super) fn get_next_command_time(&self, queued_count: usize) -> MonotonicTime {
         let Some(last_command_at) = self.last_command_at else {
             return MonotonicTime::ZERO;
         };
-        if !has_queued_requests {
+        if queued_count == 0 {
             return last_command_at + TICK_INTERVAL;
         }
         let load = (self.operation_rate_per_s / FULL_BATCHING_RATE_PER_S).min(1.0);
@@ -45,19 +52,31 @@ impl Pacer {
         });
         let limit = if self.is_expedited {
             EXPEDITED_BATCH_INTERVAL
+        } else if queued_count >= FULL_BATCH_LENGTH {
+            FULL_BATCH_INTERVAL
         } else {
-            MAX_BATCH_INTERVAL
+            TICK_INTERVAL
         };
-        let interval = MAX_BATCH_INTERVAL
+        let permitted_delay = FULL_BATCH_INTERVAL.min(self.commit_latency / COMMIT_LATENCY_DIVISOR);
+        let interval = FULL_BATCH_INTERVAL
             .mul_f64(load * load)
             .min(until_pause)
-            .max(self.commit_latency / COMMIT_LATENCY_DIVISOR);
+            .max(permitted_delay.mul_f64(1.0 + load));
         self.last_batch_at + interval.min(limit)
     }
 
-    pub(super) const fn record_arrival(&mut self, now: MonotonicTime, is_new_flood: bool) {
+    pub(super) fn record_arrival(
+        &mut self,
+        now: MonotonicTime,
+        priority: Priority,
+        is_new_flood: bool,
+    ) {
         self.last_arrival_at = Some(now);
         self.is_expedited |= is_new_flood;
+        if priority == Priority::Urgent {
+            let previous = self.last_urgent_arrival_at.replace(now);
+            self.is_expedited |= previous.is_none_or(|time| now - time >= MIN_EXPEDITED_SPACING);
+        }
     }
 
     pub(super) fn record_command(&mut self, now: MonotonicTime, operation_count: usize) {
