@@ -12,6 +12,7 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use crate::file::{FORMAT_VERSION, check_format_version, replace_file};
+use crate::stream_key::SigningKey;
 use crate::{
     ConfigError, Credentials, Key, NodeConfig, TokenHashes, format_dns_name, read_json_file,
 };
@@ -72,6 +73,11 @@ impl KeyGeneration {
             read_token: hex::encode(rand::random::<[u8; 24]>()),
             certificates: BTreeMap::new(),
         })
+    }
+
+    fn derive_stream_seed(&self) -> Key {
+        let secret = self.authority_key_pem.as_bytes();
+        Key(blake3::derive_key("flooddrop stream signing key 1", secret))
     }
 
     /// Returns the node's certificate. It is signed again, for the same key, if an address changed.
@@ -227,6 +233,11 @@ impl Authority {
                 Role::Agent => Vec::new(),
                 Role::Replica => derive_keys(&|keys| Key(RequestKey::from_token(&keys.token).0)),
             },
+            stream_signing_key: (node.identity.role == Role::Replica)
+                .then(|| self.active.derive_stream_seed()),
+            stream_public_keys: derive_keys(&|keys| {
+                SigningKey::from_seed(keys.derive_stream_seed()).get_public_key()
+            }),
             token_hashes: TokenHashes {
                 operator: derive_keys(&|keys| TokenHashes::hash_token(&keys.token)),
                 read_only: derive_keys(&|keys| TokenHashes::hash_token(&keys.read_token)),

@@ -74,6 +74,10 @@ pub struct Credentials {
     pub site_keys: Vec<Key>,
     /// The [`flooddrop_core::RequestKey`] of each operator token. An agent has none.
     pub request_keys: Vec<Key>,
+    /// The Ed25519 seed that signs the rule stream. An agent has none.
+    pub stream_signing_key: Option<Key>,
+    /// The Ed25519 keys that verify the rule stream.
+    pub stream_public_keys: Vec<Key>,
     /// The valid API tokens.
     pub token_hashes: TokenHashes,
 }

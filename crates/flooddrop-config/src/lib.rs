@@ -12,6 +12,7 @@ mod node;
 mod provision;
 mod replica;
 mod service;
+mod stream_key;
 
 pub use agent::*;
 pub use authority::RotationStage;

@@ -61,11 +61,9 @@ impl PendingBarrier {
     }
 
     /// Keeps the lowest answer, since any one is sufficient.
-    pub(crate) fn record_answer(&mut self, id: u64, cursor: Cursor) {
-        if id == self.barrier.id {
-            let lower = self.answer.filter(|answer| cursor.has_reached(answer));
-            self.answer = lower.or(Some(cursor));
-        }
+    pub(crate) fn record_answer(&mut self, cursor: Cursor) {
+        let lower = self.answer.filter(|answer| cursor.has_reached(answer));
+        self.answer = lower.or(Some(cursor));
     }
 
     pub(crate) fn is_reached(&self, cursor: &Cursor) -> bool {

@@ -77,6 +77,15 @@ pub enum Change {
 }
 
 impl Change {
+    /// Returns whether the change alters more of the state than its rules and its cursor.
+    pub(crate) const fn affects_settings(&self) -> bool {
+        match self {
+            Self::Create(_) | Self::Update(_) | Self::Expire(_) | Self::Merge { .. } => false,
+            Self::Withdraw { suppression, .. } => suppression.is_some(),
+            _ => true,
+        }
+    }
+
     /// Returns the global rule that the change creates, replaces or ends.
     pub(crate) fn get_rule_id(&self) -> Option<RuleId> {
         match self {

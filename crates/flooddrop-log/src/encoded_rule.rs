@@ -10,7 +10,7 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::FormatError;
-use crate::format::decode_prefix;
+use crate::format::{append_value, decode_prefix};
 
 /// The ID, version and origin, with which every release starts a rule.
 type Header = (RuleId, u32, Origin);
@@ -132,19 +132,6 @@ impl EncodedRule {
         self.decode_leading_fields().expect(HEADER_INVARIANT)
     }
 
-    /// Decodes only the origin.
-    pub fn decode_origin(&self) -> Origin {
-        self.decode_header().2
-    }
-
-    /// Decodes only the action and the match.
-    pub fn decode_match(&self) -> (Action, Match) {
-        self.decode_leading_fields().map_or_else(
-            || (Action::Drop, Match::unknown()),
-            |(_, action, matcher): (Header, _, _)| (action, matcher),
-        )
-    }
-
     /// Decodes only the match, and only that of an automatic rule.
     pub(crate) fn decode_automatic_match(&self) -> Option<Match> {
         if self.origin != Origin::Automatic {
@@ -169,7 +156,7 @@ fn decode_origin(bytes: &[u8]) -> Result<Origin, FormatError> {
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(128);
-    postcard::to_extend(value, &mut buffer).expect("every sequence has a known length");
+    append_value(&mut buffer, value);
     buffer
 }
 

@@ -25,6 +25,11 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     buffer.into()
 }
 
+/// Appends `value` to `buffer`, without a version byte.
+pub(crate) fn append_value(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_extend(value, buffer).expect("every sequence has a known length");
+}
+
 /// Serializes a slice with one copy, which the derived implementation does byte by byte.
 pub(crate) fn serialize_bytes<S: Serializer>(
     bytes: &[u8],

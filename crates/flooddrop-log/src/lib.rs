@@ -5,17 +5,20 @@
 //! keeps a [`LogState`] current, relays the stream inside its site and forwards requests.
 //! `docs/rule-log.md` describes the protocol, its limits and its formats.
 
+mod attestation;
 mod barrier;
 mod change;
 mod client;
 mod command;
 mod cursor;
+mod digest_tree;
 mod encoded_rule;
 mod feed;
 mod format;
 mod machine;
 mod message;
 mod paged_map;
+mod record;
 mod request;
 mod rule_table;
 mod server;
@@ -35,7 +38,8 @@ pub use format::{FORMAT_VERSION, FormatError};
 pub use machine::{
     AppliedCommand, MAX_ALLOWLIST_ENTRIES, MAX_SUPPRESSIONS, MachineSnapshot, StateMachine,
 };
+pub use record::{AppliedRecord, RecordError};
 pub use request::{Effect, Operation, Outcome, Proposal, Refusal, RefusalKind, Reply, RuleSpec};
 pub use rule_table::RuleTable;
 pub use server::{LogServer, ServerConfig, ServerStatistics};
-pub use state::{AppliedRecord, LogState, RecordError};
+pub use state::LogState;

@@ -1,9 +1,12 @@
 //! The frames of the Log service. Replicas and relays speak the same protocol to their subscribers.
 
+use bytes::Bytes;
+use flooddrop_core::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::format::serialize_bytes;
-use crate::{Cursor, Reply, Submission};
+use crate::attestation::Attestation;
+use crate::format::{append_value, encode, serialize_bytes};
+use crate::{Cursor, LogState, Reply, Submission};
 
 /// How much of the log an upstream reaches without going through an agent, worst first. A relay
 /// never advertises what it gets from a peer, so relays cannot sustain a cycle.
@@ -74,14 +77,29 @@ pub(crate) enum UpstreamMessage<'a> {
         #[serde(serialize_with = "serialize_bytes")]
         bytes: &'a [u8],
     },
-    /// The leader committed `time_ms`, and the log ended at `cursor`.
-    Tick { cursor: Cursor, time_ms: u64 },
+    /// The leader committed the attestation's time, and the log ended at `cursor`.
+    Tick {
+        cursor: Cursor,
+        attestation: Attestation,
+    },
     Reply {
         relay_connection: Option<u64>,
         message: ReplyMessage,
     },
-    /// Answers the barrier `id`.
-    Barrier { id: u64, cursor: Cursor },
+    /// Answers the barriers `ids`, all of one site, with one signature.
+    Barriers {
+        ids: Vec<u64>,
+        cursor: Cursor,
+        signature: Signature,
+    },
+}
+
+/// Encodes a tick with the attestation of `state`, if it has one.
+pub(crate) fn encode_tick(state: &LogState) -> Option<Bytes> {
+    Some(encode(&UpstreamMessage::Tick {
+        cursor: state.cursor(),
+        attestation: *state.attestation()?,
+    }))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,4 +108,18 @@ pub(crate) struct ReplyMessage {
     pub(crate) reply: Reply,
     /// The leader's position when it answered. A revision alone could be that of another log or epoch.
     pub(crate) cursor: Cursor,
+    /// The code of [`Self::encode_authenticated_fields`] under each valid request key, so that a
+    /// relay cannot report an operator's write as saved.
+    pub(crate) authentication_codes: Vec<[u8; 32]>,
+}
+
+impl ReplyMessage {
+    pub(crate) fn encode_authenticated_fields(&self, submission: &Submission) -> Vec<u8> {
+        // A request, which the same key authenticates, starts with the format version instead.
+        let mut bytes = Vec::with_capacity(128);
+        bytes.extend_from_slice(b"reply");
+        bytes.extend_from_slice(blake3::hash(&submission.operation).as_bytes());
+        append_value(&mut bytes, &(self.request_id, &self.reply, self.cursor));
+        bytes
+    }
 }

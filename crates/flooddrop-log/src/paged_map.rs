@@ -1,5 +1,7 @@
 //! An ordered map for keys that are issued consecutively and removed at random.
 
+use std::ops::RangeInclusive;
+
 const KEYS_PER_PAGE: u64 = u64::BITS as u64;
 
 /// The keys that share `key / KEYS_PER_PAGE`.
@@ -128,10 +130,11 @@ impl<Value> PagedMap<Value> {
         self.pages.shrink_to(self.pages.len() * 4);
     }
 
-    /// Returns the values of `first_key` and all greater keys, in order.
-    pub(crate) fn iter_from(&self, first_key: u64) -> impl Iterator<Item = &Value> {
-        let (Ok(index) | Err(index)) = self.find_slot(first_key);
-        self.slots[index..].iter().flatten()
+    /// Returns the values of `keys`, which must not be empty, in order.
+    pub(crate) fn iter_range(&self, keys: RangeInclusive<u64>) -> impl Iterator<Item = &Value> {
+        let (Ok(start) | Err(start)) = self.find_slot(*keys.start());
+        let (Ok(end) | Err(end)) = self.find_slot(*keys.end()).map(|last| last + 1);
+        self.slots[start..end].iter().flatten()
     }
 
     /// Returns the values of `first_key` and all greater keys, in order.
@@ -166,9 +169,10 @@ mod tests {
                 (map.get(key), map.len()),
                 (expected.get(&key), expected.len())
             );
+            let keys = key..=key.saturating_add(random.random_range(0..200));
             assert!(
-                map.iter_from(key)
-                    .eq(expected.range(key..).map(|(_, value)| value))
+                map.iter_range(keys.clone())
+                    .eq(expected.range(keys).map(|(_, value)| value))
             );
         }
     }

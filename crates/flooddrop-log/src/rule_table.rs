@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 
 use flooddrop_core::{Match, Prefix, RuleId};
 use serde::de::Error;
@@ -66,7 +67,7 @@ impl RuleTable {
 
     /// Returns all rules in the order of their IDs.
     pub fn iter(&self) -> impl Iterator<Item = &EncodedRule> {
-        self.rules.iter_from(0)
+        self.iter_range(0..=u64::MAX)
     }
 
     /// Returns the rules whose ID's number is above `number`, in order.
@@ -74,7 +75,14 @@ impl RuleTable {
         number
             .checked_add(1)
             .into_iter()
-            .flat_map(|first_number| self.rules.iter_from(first_number))
+            .flat_map(|first_number| self.iter_range(first_number..=u64::MAX))
+    }
+
+    pub(crate) fn iter_range(
+        &self,
+        numbers: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &EncodedRule> {
+        self.rules.iter_range(numbers)
     }
 
     /// Returns the rules that `previous` lacks, or has in another version.

@@ -1,81 +1,42 @@
-//! The state that every server holds, and the records that advance it.
+//! The state that every server holds, and how a change alters it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use flooddrop_core::{Endpoint, Match, Policy, Revision, RuleId, ServerId};
+use flooddrop_core::{Digest, Endpoint, Match, Policy, Revision, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::change::decode_changes;
+use crate::attestation::Attestation;
 use crate::cursor::{Lineage, Relation};
-use crate::format::{decode, encode, serialize_bytes};
-use crate::{AppliedChange, Change, Cursor, EncodedRule, FormatError, RuleTable, Suppression};
+use crate::format::append_value;
+use crate::{AppliedChange, Change, Cursor, EncodedRule, RuleTable, Suppression};
 
 /// Few enough that what they access stays in the level 1 cache.
 const CHANGES_PER_PREFETCH: usize = 64;
 
-/// The unit of the stream and of an agent's disk.
-#[derive(Serialize, Deserialize)]
-enum Record<'a, State> {
-    #[serde(borrow)]
-    Batch(Batch<'a>),
-    Snapshot(State),
-}
-
-/// The changes of one command.
-#[derive(Serialize, Deserialize)]
-struct Batch<'a> {
-    previous: Cursor,
-    /// The hash of `changes`, seeded with `previous.hash`.
-    hash: u64,
-    time_ms: u64,
-    /// An encoded `Vec<Change>`.
-    #[serde(serialize_with = "serialize_bytes")]
-    changes: &'a [u8],
-}
-
-/// What a record did to the state.
-#[derive(Debug)]
-pub enum AppliedRecord {
-    /// It applied these changes.
-    Batch(Vec<AppliedChange>),
-    /// It replaced this state.
-    Snapshot(Box<LogState>),
-}
-
-/// A record was refused, and the state is unchanged.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RecordError {
-    /// It does not decode.
-    #[error(transparent)]
-    Format(#[from] FormatError),
-    /// It is a batch that is not the next, or a snapshot that does not descend from the state.
-    #[error("the record at {record:?} does not continue the state at {state:?}")]
-    OutOfOrder {
-        /// The position that the batch starts from, or that of the snapshot.
-        record: Cursor,
-        /// The state's position.
-        state: Cursor,
-    },
-    /// Its changes do not have the running hash that it states.
-    #[error("the batch after revision {0} does not match its running hash")]
-    HashMismatch(Revision),
-}
-
-/// Rules, allowlist, policy, suppressions and revocations at one revision.
+/// The parts of a [`LogState`] that few batches change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogState {
-    cursor: Cursor,
+pub(crate) struct Settings {
     lineage: Lineage,
-    time_ms: u64,
     policy: Arc<Policy>,
     policy_revision: Revision,
     suppressions: BTreeMap<RuleId, Suppression>,
     revoked_servers: BTreeSet<ServerId>,
     replicas: Vec<Endpoint>,
+}
+
+/// Rules, allowlist, policy, suppressions and revocations at one revision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogState {
+    /// First, so that its bytes can be found in a snapshot.
+    settings: Settings,
+    cursor: Cursor,
+    /// The cursor has only its first 8 bytes.
+    running_hash: Digest,
+    time_ms: u64,
     rules: RuleTable,
+    #[serde(skip)]
+    attestation: Option<Attestation>,
 }
 
 impl LogState {
@@ -97,12 +58,12 @@ impl LogState {
 
     /// Returns the policy.
     pub const fn policy(&self) -> &Arc<Policy> {
-        &self.policy
+        &self.settings.policy
     }
 
     /// Returns the revision that wrote the policy, which is its entity tag.
     pub const fn policy_revision(&self) -> Revision {
-        self.policy_revision
+        self.settings.policy_revision
     }
 
     /// Returns the live rules.
@@ -112,58 +73,30 @@ impl LogState {
 
     /// Returns the suppressions in force, by the ID of the withdrawn rule.
     pub const fn suppressions(&self) -> &BTreeMap<RuleId, Suppression> {
-        &self.suppressions
+        &self.settings.suppressions
     }
 
     /// Returns the servers whose credentials are revoked.
     pub const fn revoked_servers(&self) -> &BTreeSet<ServerId> {
-        &self.revoked_servers
+        &self.settings.revoked_servers
     }
 
     /// Returns the replicas, as the last leader's configuration lists them.
     pub fn replicas(&self) -> &[Endpoint] {
-        &self.replicas
+        &self.settings.replicas
     }
 
     /// Returns a suppression that covers `matcher` or that `matcher` covers.
     pub fn find_suppression(&self, matcher: &Match) -> Option<&Suppression> {
-        self.suppressions
+        self.settings
+            .suppressions
             .values()
             .find(|suppression| are_nested(&suppression.matcher, matcher))
     }
 
-    /// Encodes a record that brings any earlier state, the empty one included, to this one.
-    pub fn encode_snapshot(&self) -> Bytes {
-        encode(&Record::Snapshot(self))
-    }
-
-    /// Applies the next batch or a newer snapshot, atomically.
-    pub fn apply_record(&mut self, record: &Bytes) -> Result<AppliedRecord, RecordError> {
-        let state = self.cursor;
-        match decode::<Record<Box<Self>>>(record)? {
-            Record::Batch(batch) if batch.previous == state => self.apply_batch(record, &batch),
-            Record::Snapshot(mut other) if other.can_replace(&state, self.adopted_at_unix_ms()) => {
-                std::mem::swap(self, &mut other);
-                Ok(AppliedRecord::Snapshot(other))
-            }
-            Record::Batch(batch) => Err(RecordError::OutOfOrder {
-                record: batch.previous,
-                state,
-            }),
-            Record::Snapshot(other) => Err(RecordError::OutOfOrder {
-                record: other.cursor,
-                state,
-            }),
-        }
-    }
-
-    fn apply_batch(&mut self, record: &Bytes, batch: &Batch) -> Result<AppliedRecord, RecordError> {
-        if xxh3_64_with_seed(batch.changes, self.cursor.hash) != batch.hash {
-            return Err(RecordError::HashMismatch(self.revision()));
-        }
-        let mut changes = decode_changes(record, batch.changes)?;
-        self.cursor.hash = batch.hash;
-        self.time_ms = batch.time_ms;
+    /// Applies `changes` at log time `time_ms`, and fills in their revisions and previous versions.
+    pub(crate) fn apply_changes(&mut self, changes: &mut [AppliedChange], time_ms: u64) {
+        self.time_ms = time_ms;
         let mut ids = Vec::with_capacity(CHANGES_PER_PREFETCH);
         for group in changes.chunks_mut(CHANGES_PER_PREFETCH) {
             let changes = group.iter().map(|applied| &applied.change);
@@ -176,8 +109,6 @@ impl LogState {
                 applied.revision = self.revision();
             }
         }
-        self.rules.repack_rules(batch.changes.len());
-        Ok(AppliedRecord::Batch(changes))
     }
 
     /// Applies one change, and returns the version of a rule that it replaced or ended. The state
@@ -194,56 +125,80 @@ impl LogState {
                 id, suppression, ..
             } => {
                 previous = self.rules.remove(*id);
-                self.suppressions.extend(
+                self.settings.suppressions.extend(
                     suppression
                         .as_deref()
                         .map(|entry| (entry.id, entry.clone())),
                 );
             }
             Change::Policy(policy, _) => {
-                (self.policy, self.policy_revision) = (Arc::clone(policy), revision);
+                (self.settings.policy, self.settings.policy_revision) =
+                    (Arc::clone(policy), revision);
             }
             Change::Suppress(suppression) => {
-                self.suppressions
+                self.settings
+                    .suppressions
                     .insert(suppression.id, (**suppression).clone());
             }
             Change::EndSuppression(id) => {
-                self.suppressions.remove(id);
+                self.settings.suppressions.remove(id);
             }
             Change::Revocation(server, true) => {
-                self.revoked_servers.insert(*server);
+                self.settings.revoked_servers.insert(*server);
             }
             Change::Revocation(server, false) => {
-                self.revoked_servers.remove(server);
+                self.settings.revoked_servers.remove(server);
             }
             Change::Epoch { log_id, epoch } => {
                 if !self.cursor.is_empty() {
-                    self.lineage
+                    self.settings
+                        .lineage
                         .ended_epochs
                         .push((self.cursor.epoch, self.cursor.revision));
                 }
                 (self.cursor.log_id, self.cursor.epoch) = (*log_id, *epoch);
             }
-            Change::Replicas(replicas) => self.replicas.clone_from(replicas),
-            Change::Adopt { unix_ms } => self.lineage.adopted_at_unix_ms = *unix_ms,
+            Change::Replicas(replicas) => self.settings.replicas.clone_from(replicas),
+            Change::Adopt { unix_ms } => self.settings.lineage.adopted_at_unix_ms = *unix_ms,
         }
         self.cursor.revision = revision;
         previous
     }
 
-    /// Advances the running hash over `changes`, which were applied since `previous`, and returns
-    /// their record.
-    pub(crate) fn finish_batch(&mut self, previous: Cursor, changes: &[Change]) -> Bytes {
-        let changes = encode(changes);
-        let hash = xxh3_64_with_seed(&changes, previous.hash);
-        self.cursor.hash = hash;
-        self.rules.repack_rules(changes.len());
-        encode(&Record::<&Self>::Batch(Batch {
-            previous,
-            hash,
-            time_ms: self.time_ms,
-            changes: &changes,
-        }))
+    /// Completes a batch whose changes, of `change_bytes` when encoded, have been applied.
+    pub(crate) fn advance_hash(&mut self, running_hash: Digest, change_bytes: usize) {
+        (self.running_hash, self.cursor.hash) = (running_hash, truncate_hash(&running_hash));
+        self.attestation = None;
+        self.rules.repack_rules(change_bytes);
+    }
+
+    pub(crate) const fn running_hash(&self) -> &Digest {
+        &self.running_hash
+    }
+
+    /// Returns a replica's latest verified signature of this state.
+    pub(crate) const fn attestation(&self) -> Option<&Attestation> {
+        self.attestation.as_ref()
+    }
+
+    pub(crate) fn set_attestation(&mut self, attestation: impl Into<Option<Attestation>>) {
+        self.attestation = attestation.into();
+    }
+
+    pub(crate) fn get_attested_time_ms(&self) -> u64 {
+        self.attestation()
+            .map_or(0, |attestation| attestation.time_ms)
+    }
+
+    /// Sets the log time to that of the attestation.
+    pub(crate) fn discard_unattested_time(&mut self) {
+        self.time_ms = self.get_attested_time_ms();
+    }
+
+    pub(crate) fn encode_settings(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append_value(&mut bytes, &self.settings);
+        bytes
     }
 
     /// Raises the log time to `time_ms`.
@@ -252,11 +207,11 @@ impl LogState {
     }
 
     pub(crate) const fn adopted_at_unix_ms(&self) -> u64 {
-        self.lineage.adopted_at_unix_ms
+        self.settings.lineage.adopted_at_unix_ms
     }
 
     pub(crate) fn compare_cursor(&self, other: &Cursor) -> Relation {
-        self.lineage.compare_cursors(&self.cursor, other)
+        self.settings.lineage.compare_cursors(&self.cursor, other)
     }
 
     /// Returns whether a subscriber at `cursor` may take this state as its snapshot.
@@ -267,6 +222,11 @@ impl LogState {
             Relation::Equal | Relation::Ahead => false,
         }
     }
+}
+
+/// Returns the part of a running hash that a cursor has.
+pub(crate) const fn truncate_hash(running_hash: &Digest) -> u64 {
+    u64::from_le_bytes(running_hash.as_chunks().0[0])
 }
 
 /// Returns whether either match covers the other.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flooddrop_config::{
-    Access, AgentConfig, AgentSettings, Emulation, FleetPlan, HostPlan, ReplicaConfig,
+    Access, AgentConfig, AgentSettings, Credentials, Emulation, FleetPlan, HostPlan, ReplicaConfig,
     RotationStage, SitePlan, provision,
 };
 use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, ServerId, SiteId};
@@ -20,6 +20,8 @@ struct Fleet {
     agent: Network,
     replica: Network,
     rotation_stage: RotationStage,
+    /// Those of the agent, then of the replica.
+    credentials: [Credentials; 2],
 }
 
 fn provision_fleet(directory: &TempDir, advance_rotation: bool) -> Fleet {
@@ -59,20 +61,24 @@ fn provision_fleet(directory: &TempDir, advance_rotation: bool) -> Fleet {
             .unwrap()
             .node,
     ];
-    let [agent, replica] = nodes.map(|node| {
-        let credentials = node.load_credentials().unwrap();
+    let credentials = nodes
+        .each_ref()
+        .map(|node| node.load_credentials().unwrap());
+    let [agent, replica] = [0, 1].map(|index| {
+        let credentials = &credentials[index];
         let access = [&*fleet.token, &fleet.read_token, ""]
             .map(|token| credentials.token_hashes.get_access(token));
         assert_eq!(
             access,
             [Some(Access::Operator), Some(Access::ReadOnly), None]
         );
-        Network::new(&node, &credentials).unwrap()
+        Network::new(&nodes[index], credentials).unwrap()
     });
     Fleet {
         agent,
         replica,
         rotation_stage: fleet.rotation_stage,
+        credentials,
     }
 }
 
@@ -216,6 +222,24 @@ async fn adjacent_rotation_stages_connect_and_retired_keys_do_not() {
             .is_none()
     );
     assert_eq!(agents[3].get_refused_count(), 1);
+}
+
+#[test]
+fn agents_verify_the_stream_keys_of_adjacent_rotation_stages_and_cannot_sign() {
+    let (directory, original) = create_fleet();
+    let mut stages = vec![original.credentials];
+    stages.extend((0..3).map(|_| provision_fleet(&directory, true).credentials));
+    let is_accepted = |agent_stage: usize, replica_stage: usize, digest| {
+        let signer = stages[replica_stage][1].build_stream_signer().unwrap();
+        let verifier = stages[agent_stage][0].build_stream_verifier();
+        verifier.verify_signature(digest, &signer.sign_digest(&[1; 32]))
+    };
+    for stage in 0..3 {
+        assert!(is_accepted(stage, stage + 1, &[1; 32]) && is_accepted(stage + 1, stage, &[1; 32]));
+        assert!(!is_accepted(stage, stage, &[2; 32]));
+        assert!(stages[stage][0].build_stream_signer().is_none());
+    }
+    assert!(!is_accepted(3, 1, &[1; 32]));
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flooddrop_config::{ReplicaConfig, TokenHashes};
+use flooddrop_core::StreamSigner;
 use flooddrop_net::host::register_termination_signals;
 use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
 use tokio::sync::oneshot;
@@ -29,6 +30,7 @@ pub(crate) struct ReplicaContext {
     pub(crate) config: ReplicaConfig,
     pub(crate) token_hashes: TokenHashes,
     pub(crate) request_keys: Vec<flooddrop_config::Key>,
+    pub(crate) signer: Arc<dyn StreamSigner>,
     pub(crate) network: Network,
     pub(crate) peers: Peers,
     pub(crate) disk: Arc<dyn Disk>,
@@ -85,6 +87,12 @@ impl Replica {
         let node = &config.node;
         let credentials = node.load_credentials()?;
         let network = Network::new(node, &credentials)?;
+        let signer = credentials.build_stream_signer().with_context(|| {
+            format!(
+                "{} lacks stream_signing_key",
+                node.credentials_file.display()
+            )
+        })?;
         let peers = Peers::new(&network, node);
         peers.get_peer(node.identity.server)?;
         let is_coordinator = peers
@@ -104,6 +112,7 @@ impl Replica {
             config,
             token_hashes: credentials.token_hashes,
             request_keys: credentials.request_keys,
+            signer,
             network,
             peers: peers.clone(),
             disk,

@@ -88,6 +88,7 @@ fn build_server_config(context: &ReplicaContext) -> ServerConfig {
             .iter()
             .map(|key| RequestKey(key.0))
             .collect(),
+        signer: Arc::clone(&context.signer),
         history_bytes: ServerConfig::DEFAULT_HISTORY_BYTES,
     }
 }

@@ -59,6 +59,7 @@ fn create_node(config: &AgentConfig, credentials: &Credentials) -> Result<Node, 
         NodeConfig {
             site,
             replicas: config.node.replicas.clone(),
+            verifier: credentials.build_stream_verifier(),
         },
         stored,
         MonotonicTime::ZERO,

@@ -40,10 +40,12 @@ impl ConnectedClient {
         node.emulation
             .conditions_file
             .take_if(|_| !settings.needs_emulation);
-        let network = Network::new(&node, &node.load_credentials()?)?;
+        let credentials = node.load_credentials()?;
+        let network = Network::new(&node, &credentials)?;
         let config = ClientConfig {
             identity: node.identity,
             replicas: node.replicas,
+            verifier: credentials.build_stream_verifier(),
             seed: rand::random(),
             history_bytes: settings.history_bytes,
         };

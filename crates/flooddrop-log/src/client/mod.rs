@@ -1,16 +1,20 @@
 //! An agent's side of the log: subscriber, relay, request forwarding and the read barrier.
 
 mod pending;
+mod stream;
 mod topology;
 mod upstream;
 mod upstream_set;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity};
+use flooddrop_core::{
+    ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, StreamVerifier,
+};
 use serde::Serialize;
 
 use self::pending::PendingRequests;
@@ -21,9 +25,8 @@ use self::upstream::Upstream;
 use self::upstream_set::{Route, UpstreamSet};
 use crate::barrier::PendingBarrier;
 use crate::feed::Feed;
-use crate::format::decode;
-use crate::message::{Access, Advertisement, UpstreamMessage};
-use crate::{AppliedChange, AppliedRecord, Cursor, FeedStatistics, LogState, RecordError, Reply};
+use crate::message::{Access, Advertisement};
+use crate::{AppliedChange, Cursor, FeedStatistics, LogState, Reply};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval while the last tick's age is in [`FAILOVER_TICK_AGES`].
@@ -40,12 +43,14 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(50);
 const MIN_HISTORY_BYTES: usize = 128 << 10;
 
 /// The settings of a [`LogClient`].
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ClientConfig {
     /// This agent.
     pub identity: PeerIdentity,
     /// All replicas of the log.
     pub replicas: Vec<Endpoint>,
+    /// Checks the replicas' signatures on the stream.
+    pub verifier: Arc<dyn StreamVerifier>,
     /// Makes request IDs unique. It must be different at each start of the process.
     pub seed: u64,
     /// The memory for recent batches while this server is likely to relay; normally
@@ -104,7 +109,7 @@ pub struct ClientStatus {
     pub diverged_from: Option<Cursor>,
     /// This server's unanswered requests.
     pub pending_request_count: usize,
-    /// The upstream connections closed for a malformed frame, a gap or a wrong running hash.
+    /// The upstream connections closed for a malformed frame, a gap, or a wrong hash or signature.
     pub refused_frame_count: u64,
     /// What this server relays.
     pub feed: FeedStatistics,
@@ -116,6 +121,9 @@ pub struct ClientStatus {
 /// One link event applies at most one record, so [`Self::state`] then matches the events.
 pub struct LogClient {
     state: LogState,
+    verifier: Arc<dyn StreamVerifier>,
+    /// From this time on, a tick counts only if its signature is valid.
+    next_verification_at: MonotonicTime,
     upstreams: UpstreamSet,
     feed: Feed,
     history_bytes: usize,
@@ -137,6 +145,8 @@ impl LogClient {
     pub fn new(config: ClientConfig, state: LogState, now: MonotonicTime) -> Self {
         Self {
             state,
+            verifier: config.verifier,
+            next_verification_at: now,
             upstreams: UpstreamSet::new(Topology::new(config.identity.server, config.replicas)),
             feed: Feed::new(Some(config.identity.site), config.history_bytes),
             history_bytes: config.history_bytes,
@@ -336,110 +346,6 @@ impl LogClient {
             self.upstreams
                 .send_barrier(now, barrier, Upstream::is_replica);
         }
-    }
-
-    fn handle_upstream_frame(
-        &mut self,
-        now: MonotonicTime,
-        connection: ConnectionId,
-        frame: &Bytes,
-    ) -> Result<(), RecordError> {
-        let replica_delay = self.upstreams.topology.get_replica_delay();
-        let Some(upstream) = self.upstreams.get_mut(connection) else {
-            return Ok(());
-        };
-        let mut needs_update = upstream.record_frame(now, replica_delay);
-        match decode(frame)? {
-            UpstreamMessage::Status {
-                advertisement,
-                diverged_from,
-            } => {
-                needs_update |= (upstream.advertisement, upstream.diverged_from)
-                    != (advertisement, diverged_from);
-                (upstream.advertisement, upstream.diverged_from) = (advertisement, diverged_from);
-            }
-            UpstreamMessage::Chunk {
-                is_first,
-                is_last,
-                bytes,
-            } => {
-                let chunk = frame.slice_ref(bytes);
-                if let Some(record) = upstream.reassemble_record(is_first, is_last, chunk)? {
-                    self.apply_record(now, record, is_first.then(|| frame.clone()))?;
-                }
-                self.upstreams.record_progress(now, connection);
-            }
-            UpstreamMessage::Tick { cursor, time_ms } if cursor == self.state.cursor() => {
-                if upstream.record_tick(time_ms) {
-                    self.upstreams.record_progress(now, connection);
-                    needs_update |= !self.is_connected(now);
-                    self.state.advance_time(time_ms);
-                    self.last_tick_at = Some(now);
-                    self.feed.publish_tick(now, &self.state);
-                }
-            }
-            UpstreamMessage::Tick { .. } => {}
-            UpstreamMessage::Barrier { id, cursor } => {
-                self.feed
-                    .answer_barriers(now, cursor, |barrier| barrier.id == id);
-                if let Some(own) = &mut self.barrier {
-                    own.record_answer(id, cursor);
-                }
-            }
-            UpstreamMessage::Reply {
-                relay_connection: Some(number),
-                message,
-            } => {
-                self.feed
-                    .send_reply(now, ConnectionId::Inbound(number), None, message);
-            }
-            UpstreamMessage::Reply {
-                relay_connection: None,
-                message,
-            } => {
-                if let Some((id, refusal)) = self.requests.handle_reply(message) {
-                    self.report_reply(id, Err(refusal));
-                }
-            }
-        }
-        if needs_update {
-            self.update_links(now);
-        }
-        Ok(())
-    }
-
-    fn apply_record(
-        &mut self,
-        now: MonotonicTime,
-        record: Bytes,
-        frame: Option<Bytes>,
-    ) -> Result<(), RecordError> {
-        let previous_cursor = self.state.cursor();
-        let result = self.state.apply_record(&record);
-        let cursor = self.state.cursor();
-        match result {
-            Ok(AppliedRecord::Batch(changes)) => {
-                self.feed
-                    .publish_batch(now, &self.state, previous_cursor, &record, frame);
-                self.events.push_back(ClientEvent::Batch {
-                    record,
-                    cursor,
-                    changes,
-                });
-            }
-            Ok(AppliedRecord::Snapshot(previous)) => {
-                self.feed.publish_snapshot(now, &self.state);
-                self.events.push_back(ClientEvent::Snapshot {
-                    record,
-                    cursor,
-                    previous,
-                });
-            }
-            // Two subscriptions overlap during a switch, and the slower one repeats records.
-            Err(RecordError::OutOfOrder { record, state }) if state.has_reached(&record) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
     }
 
     /// Reconsiders the connections, the subscription and the routes, and tells subscribers.

@@ -158,7 +158,9 @@ impl PendingRequests {
         let needs_current_position =
             operation.needs_operator_token() && !matches!(operation, Operation::AdoptLog { .. });
         self.unsent.insert((needs_current_position, id));
-        let key = token.map(|token| RequestKey::from_token(&token));
+        let key = token
+            .filter(|_| operation.needs_operator_token())
+            .map(|token| RequestKey::from_token(&token));
         self.requests.insert(
             id,
             PendingRequest {
@@ -212,6 +214,23 @@ impl PendingRequests {
             };
             upstreams.send_request(route.0, message);
         }
+    }
+
+    /// Returns whether `message` reports an operator's pending write as saved, without a valid code.
+    pub(super) fn is_reply_forged(&self, message: &ReplyMessage) -> bool {
+        let id = RequestId(message.request_id.wrapping_sub(self.wire_id_offset));
+        let request = self.requests.get(&id).filter(|_| message.reply.is_ok());
+        let Some(PendingRequest {
+            key: Some(key),
+            submission,
+            ..
+        }) = request
+        else {
+            return false;
+        };
+        let fields = message.encode_authenticated_fields(submission);
+        let mut codes = message.authentication_codes.iter();
+        !codes.any(|code| key.verify_code(&fields, code))
     }
 
     /// Returns a refusal at once, and holds a saved outcome for [`Self::poll_applied`].

@@ -17,7 +17,7 @@ use self::history::History;
 use crate::barrier::Barrier;
 use crate::format::{decode, encode};
 use crate::message::{
-    Advertisement, ReplyMessage, RequestMessage, SubscriberMessage, UpstreamMessage,
+    Advertisement, ReplyMessage, RequestMessage, SubscriberMessage, UpstreamMessage, encode_tick,
 };
 use crate::{Cursor, LogState};
 
@@ -199,8 +199,11 @@ impl Feed {
         if let Some(downstream) = self.downstreams.get_mut(&connection) {
             self.statistics.sent_snapshot_count +=
                 downstream.send_backlog(now, state, &mut self.history, &mut self.commands);
-            if self.advertisement.is_current && downstream.is_level_with(state) {
-                downstream.send_frame(now, encode_tick(state), &mut self.commands);
+            if self.advertisement.is_current
+                && downstream.is_level_with(state)
+                && let Some(tick) = encode_tick(state)
+            {
+                downstream.send_frame(now, tick, &mut self.commands);
             }
         }
     }
@@ -233,11 +236,9 @@ impl Feed {
         }
     }
 
-    pub(crate) fn publish_tick(&mut self, now: MonotonicTime, state: &LogState) {
-        let mut frame = None;
+    pub(crate) fn publish_tick(&mut self, now: MonotonicTime, state: &LogState, frame: &Bytes) {
         for downstream in self.downstreams.values_mut() {
             if downstream.is_level_with(state) && downstream.has_send_window() {
-                let frame = frame.get_or_insert_with(|| encode_tick(state));
                 downstream.send_frame(now, frame.clone(), &mut self.commands);
             }
         }
@@ -269,18 +270,20 @@ impl Feed {
         downstreams.flat_map(|downstream| downstream.barriers.iter().copied())
     }
 
-    /// Sends `cursor` as the answer to each barrier for which `is_satisfied` holds.
+    /// Sends each connection one answer for the IDs of its barriers for which `is_satisfied` holds.
     pub(crate) fn answer_barriers(
         &mut self,
         now: MonotonicTime,
-        cursor: Cursor,
         is_satisfied: impl Fn(&Barrier) -> bool,
+        encode_answer: impl Fn(Vec<u64>) -> Bytes,
     ) {
         for downstream in self.downstreams.values_mut() {
-            while let Some(index) = downstream.barriers.iter().rposition(&is_satisfied) {
-                let id = downstream.barriers.remove(index).id;
-                let frame = encode(&UpstreamMessage::Barrier { id, cursor });
-                downstream.send_frame(now, frame, &mut self.commands);
+            let satisfied = downstream
+                .barriers
+                .extract_if(.., |barrier| is_satisfied(barrier));
+            let ids: Vec<_> = satisfied.map(|barrier| barrier.id).collect();
+            if !ids.is_empty() {
+                downstream.send_frame(now, encode_answer(ids), &mut self.commands);
             }
         }
     }
@@ -352,12 +355,5 @@ fn encode_status(advertisement: Advertisement, diverged_from: Option<Cursor>) ->
     encode(&UpstreamMessage::Status {
         advertisement,
         diverged_from,
-    })
-}
-
-fn encode_tick(state: &LogState) -> Bytes {
-    encode(&UpstreamMessage::Tick {
-        cursor: state.cursor(),
-        time_ms: state.time_ms(),
     })
 }

@@ -19,6 +19,7 @@ use self::capacity::RuleCounts;
 pub use self::operator::MAX_SUPPRESSIONS;
 use self::reply_cache::ReplyCache;
 use self::tombstone::Tombstones;
+use crate::attestation::Attestation;
 use crate::format::{decode, encode};
 use crate::{
     Change, Command, Effect, FormatError, Genesis, LogState, Operation, Outcome, Refusal,
@@ -39,6 +40,8 @@ const MAX_AUTHOR_TEXT_BYTES: usize = 1024;
 pub struct AppliedCommand {
     /// The batch for subscribers, unless nothing but the time changed.
     pub record: Option<Bytes>,
+    /// The changes in `record`.
+    pub changes: Vec<Change>,
     /// The reply to each submission, in order.
     pub replies: Vec<Reply>,
 }
@@ -79,6 +82,10 @@ impl StateMachine {
     /// Returns the state that subscribers see.
     pub const fn state(&self) -> &LogState {
         &self.state
+    }
+
+    pub(crate) fn set_attestation(&mut self, attestation: Attestation) {
+        self.state.set_attestation(attestation);
     }
 
     /// Copies the state. Rules and cached replies are shared with the copy.
@@ -135,7 +142,11 @@ impl StateMachine {
             .collect();
         let changes = std::mem::take(&mut self.batch);
         let record = (!changes.is_empty()).then(|| self.state.finish_batch(previous, &changes));
-        AppliedCommand { record, replies }
+        AppliedCommand {
+            record,
+            changes,
+            replies,
+        }
     }
 
     fn initialize_log(&mut self, genesis: &Genesis, epoch: u64) {

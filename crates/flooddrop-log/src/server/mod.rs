@@ -4,20 +4,27 @@ mod admission;
 mod pacer;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey};
+use flooddrop_core::{
+    Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey, StreamSigner,
+};
 use serde::Serialize;
 
 use self::admission::{Admission, ReplyAddress};
 use self::pacer::{Pacer, TICK_INTERVAL};
+use crate::attestation::{Attestation, Statement};
+use crate::digest_tree::DigestTree;
 use crate::feed::Feed;
-use crate::format::{decode, encode};
-use crate::message::{Access, Advertisement, ReplyMessage, RequestMessage};
+use crate::format::{append_value, decode, encode};
+use crate::message::{
+    Access, Advertisement, ReplyMessage, RequestMessage, UpstreamMessage, encode_tick,
+};
 use crate::{
     Command, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation, Refusal,
-    RefusalKind, Reply, StateMachine,
+    RefusalKind, Reply, StateMachine, Submission,
 };
 
 /// A replica that has applied nothing for this long reports that it has no leader.
@@ -37,6 +44,8 @@ pub struct ServerConfig {
     pub start_unix_ms: u64,
     /// The keys of the valid operator tokens.
     pub request_keys: Vec<RequestKey>,
+    /// Signs the stream.
+    pub signer: Arc<dyn StreamSigner>,
     /// The memory for recent batches; normally [`Self::DEFAULT_HISTORY_BYTES`].
     pub history_bytes: usize,
 }
@@ -66,6 +75,7 @@ pub struct ServerStatistics {
 pub struct LogServer {
     config: ServerConfig,
     machine: StateMachine,
+    digest_tree: DigestTree,
     feed: Feed,
     admission: Admission,
     pacer: Pacer,
@@ -89,6 +99,7 @@ impl LogServer {
     pub fn new(config: ServerConfig, now: MonotonicTime) -> Self {
         Self {
             machine: StateMachine::default(),
+            digest_tree: DigestTree::default(),
             feed: Feed::new(None, config.history_bytes),
             admission: Admission::default(),
             pacer: Pacer::default(),
@@ -162,10 +173,20 @@ impl LogServer {
     }
 
     fn answer_barriers(&mut self, now: MonotonicTime) {
-        self.feed
-            .answer_barriers(now, self.state().cursor(), |barrier| {
-                Some(barrier.requested_at) <= self.read_time
-            });
+        let cursor = self.state().cursor();
+        self.feed.answer_barriers(
+            now,
+            |barrier| Some(barrier.requested_at) <= self.read_time,
+            |ids| {
+                let statement = Statement::Barriers { ids: &ids, cursor };
+                let signature = statement.compute_signature(&*self.config.signer);
+                encode(&UpstreamMessage::Barriers {
+                    ids,
+                    cursor,
+                    signature,
+                })
+            },
+        );
     }
 
     /// Handles an event of an inbound connection of the Log service.
@@ -187,7 +208,7 @@ impl LogServer {
             };
             let request_id = request.submission.request_id;
             if let Err(refusal) = self.admit_request(now, address, peer, request) {
-                self.send_reply(now, &[address], request_id, &Err(refusal));
+                self.send_reply(now, &[address], request_id, &Err(refusal), None);
             }
         }
     }
@@ -243,6 +264,7 @@ impl LogServer {
         addresses: &[ReplyAddress],
         request_id: u64,
         reply: &Reply,
+        committed_submission: Option<&Submission>,
     ) {
         match reply {
             Ok(_) => self.statistics.saved_request_count += 1,
@@ -255,11 +277,17 @@ impl LogServer {
             }
         }
         for address in addresses {
-            let message = ReplyMessage {
+            let mut message = ReplyMessage {
                 request_id,
                 reply: reply.clone(),
                 cursor: self.state().cursor(),
+                authentication_codes: Vec::new(),
             };
+            if let Some(submission) = committed_submission {
+                let fields = message.encode_authenticated_fields(submission);
+                let keys = self.config.request_keys.iter();
+                message.authentication_codes = keys.map(|key| key.compute_code(&fields)).collect();
+            }
             self.feed
                 .send_reply(now, address.connection, address.relay_connection, message);
         }
@@ -326,6 +354,9 @@ impl LogServer {
         let command = Command::decode(entry)?;
         let previous = self.state().cursor();
         let applied = self.machine.apply(&command);
+        self.digest_tree
+            .apply_changes(self.machine.state(), &applied.changes);
+        let attestation = self.sign_state();
         let state = self.machine.state();
         match self.read_log_clock_ms(now).checked_sub(state.time_ms()) {
             // An anchor from before the log's first command is this replica's own wall clock.
@@ -336,20 +367,43 @@ impl LogServer {
         }
         self.last_applied_at = Some(now);
         if let Some(record) = &applied.record {
-            self.feed.publish_batch(now, state, previous, record);
+            let mut signed_record = record.to_vec();
+            append_value(&mut signed_record, &attestation);
+            self.feed
+                .publish_batch(now, state, previous, &signed_record, None);
         }
-        if command.submissions.is_empty() || now >= self.next_tick_at {
+        if (command.submissions.is_empty() || now >= self.next_tick_at)
+            && let Some(tick) = encode_tick(state)
+        {
             // Less than the interval, so that jitter between two commands skips no tick.
             self.next_tick_at = now + TICK_INTERVAL * 3 / 4;
-            self.feed.publish_tick(now, state);
+            self.feed.publish_tick(now, state, &tick);
         }
         for (submission, reply) in command.submissions.iter().zip(applied.replies) {
             if let Some(addresses) = self.admission.complete_request(submission.request_id) {
-                self.send_reply(now, &addresses, submission.request_id, &reply);
+                self.send_reply(
+                    now,
+                    &addresses,
+                    submission.request_id,
+                    &reply,
+                    Some(submission),
+                );
             }
         }
         self.update_advertisement(now);
         Ok(())
+    }
+
+    fn sign_state(&mut self) -> Attestation {
+        let state = self.machine.state();
+        let attestation = Attestation::new(
+            &*self.config.signer,
+            state.running_hash(),
+            state.time_ms(),
+            self.digest_tree.compute_root(state),
+        );
+        self.machine.set_attestation(attestation);
+        attestation
     }
 
     /// Copies the state machine, to be encoded on another thread.
@@ -359,7 +413,9 @@ impl LogServer {
 
     /// Replaces the state machine, and resynchronizes the subscribers.
     pub fn install_snapshot(&mut self, now: MonotonicTime, machine: StateMachine) {
+        self.digest_tree = DigestTree::new(machine.state(), &machine.state().encode_settings());
         self.machine = machine;
+        self.sign_state();
         let state = self.machine.state();
         if !state.cursor().is_empty() {
             self.clock_anchor = (state.time_ms(), now);

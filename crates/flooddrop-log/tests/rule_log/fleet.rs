@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    Endpoint, MonotonicTime, PeerIdentity, RequestKey, Role, RuleId, ServerId, SiteId, rank_servers,
+    Endpoint, MonotonicTime, PeerIdentity, RequestKey, Role, RuleId, ServerId, SimulatedStreamKey,
+    SiteId, rank_servers,
 };
 use flooddrop_log::{
     Change, ClientConfig, ClientEvent, Cursor, Genesis, LogClient, LogServer, LogState, Operation,
@@ -159,6 +161,7 @@ impl Fleet {
         let config = ServerConfig {
             genesis: genesis.clone(),
             start_unix_ms: START_UNIX_MS,
+            signer: Arc::new(SimulatedStreamKey::default()),
             request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
             history_bytes: self.history_bytes,
         };
@@ -210,6 +213,7 @@ impl Fleet {
         let config = ClientConfig {
             identity: self.build_agent_endpoint(index).identity,
             replicas: (0..REPLICA_COUNT).map(build_replica_endpoint).collect(),
+            verifier: Arc::new(SimulatedStreamKey::default()),
             seed: self.now.as_micros(),
             history_bytes: self.history_bytes,
         };

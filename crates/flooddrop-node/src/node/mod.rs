@@ -12,9 +12,12 @@ mod round;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{Endpoint, LinkEvent, MonotonicTime, PeerIdentity, RuleId, Sample, ServerId};
+use flooddrop_core::{
+    Endpoint, LinkEvent, MonotonicTime, PeerIdentity, RuleId, Sample, ServerId, StreamVerifier,
+};
 use flooddrop_detect::{Detector, DetectorConfig};
 use flooddrop_log::{ClientConfig, LogClient, LogState, RequestId};
 use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent};
@@ -44,6 +47,8 @@ pub struct NodeConfig {
     pub site: SiteConfig,
     /// All replicas of the log.
     pub replicas: Vec<Endpoint>,
+    /// Checks the replicas' signatures on the log's stream.
+    pub verifier: Arc<dyn StreamVerifier>,
 }
 
 fn decode_stored<T: DeserializeOwned>(bytes: Option<Bytes>) -> Option<T> {
@@ -115,7 +120,11 @@ impl Node {
         now: MonotonicTime,
         unix_ms: u64,
     ) -> Result<Self, SiteError> {
-        let NodeConfig { mut site, replicas } = config;
+        let NodeConfig {
+            mut site,
+            replicas,
+            verifier,
+        } = config;
         let registers: Vec<Register> = decode_stored(stored.overrides).unwrap_or_default();
         // After a restart of the whole site, rounds must not repeat, because they enter the IDs of
         // local rules, and must be later than every stored override.
@@ -134,6 +143,7 @@ impl Node {
         let client_config = ClientConfig {
             identity,
             replicas,
+            verifier,
             seed,
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flooddrop_core::{
     Action, Author, Evidence, Family, Match, MergeableSummary, PacketHeader, Policy, Prefix, Role,
-    SiteId,
+    SimulatedStreamKey, SiteId,
 };
 use flooddrop_detect::{Attack, AttackStatus, Decision, Hold, NewRule};
 use flooddrop_log::{Command, Genesis, Operation, Proposal, StateMachine, Submission};
@@ -82,6 +82,7 @@ fn create_node(server: u32) -> Node {
     };
     Node::new(
         NodeConfig {
+            verifier: Arc::new(SimulatedStreamKey::default()),
             site,
             replicas: Vec::new(),
         },

@@ -25,15 +25,17 @@ pub(crate) struct Agent {
 
 impl Agent {
     pub(super) fn start(node: &NodeConfig, token: &str) -> Self {
+        let credentials = node.load_credentials().unwrap();
         let config = ClientConfig {
             identity: node.identity,
             replicas: node.replicas.clone(),
+            verifier: credentials.build_stream_verifier(),
             seed: rand::random(),
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };
         let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
         client.set_members(MonotonicTime::ZERO, [node.get_endpoint()]);
-        let network = Network::new(node, &node.load_credentials().unwrap()).unwrap();
+        let network = Network::new(node, &credentials).unwrap();
         let (inputs, receiver) = mpsc::unbounded_channel();
         tokio::spawn(run_client(
             client,

@@ -1,8 +1,9 @@
 //! The I/O shell of a simulated agent: disk, filter and operator requests.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use flooddrop_core::{Action, MonotonicTime, Revision};
+use flooddrop_core::{Action, MonotonicTime, Revision, SimulatedStreamKey};
 use flooddrop_log::{
     Effect, EncodedRule, Operation, Outcome, RefusalKind, Reply, Request, RequestId,
 };
@@ -27,6 +28,7 @@ impl Simulation {
             .get_site_agents(config.get_site(host))
             .take(SEED_ADDRESS_COUNT);
         let node_config = NodeConfig {
+            verifier: Arc::new(SimulatedStreamKey::default()),
             site: SiteConfig {
                 site: local.identity.site,
                 local,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Action, MonotonicTime, RequestKey};
+use flooddrop_core::{Action, MonotonicTime, RequestKey, SimulatedStreamKey};
 use flooddrop_log::{
     AppliedChange, AppliedRecord, Command, Genesis, LogServer, LogState, RuleSpec, ServerConfig,
     StateMachine,
@@ -27,6 +27,7 @@ impl Simulation {
                     .into(),
             },
             start_unix_ms: self.get_host(host).read_wall_clock_ms(self.now()),
+            signer: Arc::new(SimulatedStreamKey::default()),
             request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
             // A short history makes lagging subscribers take snapshots.
             history_bytes: if self.scheduler.rng.random() {

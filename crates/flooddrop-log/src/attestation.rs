@@ -1,0 +1,82 @@
+//! What replicas sign, so that a relay can delay the stream but not alter it.
+//! `journal/stream-signature.md` has the alternatives.
+
+use flooddrop_core::{Digest, Signature, StreamSigner, StreamVerifier};
+use serde::{Deserialize, Serialize};
+
+use crate::format::encode;
+use crate::{Cursor, RecordError};
+
+/// A replica's claim. Only its signature is sent; the verifier rebuilds the claim.
+#[derive(Serialize)]
+pub(crate) enum Statement<'a> {
+    /// At `time_ms`, the committed batches had `running_hash` and led to `state_digest`.
+    Position {
+        running_hash: &'a Digest,
+        time_ms: u64,
+        state_digest: &'a Digest,
+    },
+    /// `cursor` answers the read barriers `ids`.
+    Barriers { ids: &'a [u64], cursor: Cursor },
+}
+
+impl Statement<'_> {
+    pub(crate) fn compute_signature(&self, signer: &dyn StreamSigner) -> Signature {
+        signer.sign_digest(blake3::hash(&encode(self)).as_bytes())
+    }
+
+    pub(crate) fn check_signature(
+        &self,
+        verifier: &dyn StreamVerifier,
+        signature: &Signature,
+    ) -> Result<(), RecordError> {
+        verifier
+            .verify_signature(blake3::hash(&encode(self)).as_bytes(), signature)
+            .then_some(())
+            .ok_or(RecordError::Unauthenticated)
+    }
+}
+
+/// A signed [`Statement::Position`]. It follows each batch and is part of each tick. A server keeps
+/// the last one, which also authenticates any snapshot that the server encodes for a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Attestation {
+    pub(crate) time_ms: u64,
+    pub(crate) state_digest: Digest,
+    signature: Signature,
+}
+
+impl Attestation {
+    pub(crate) fn new(
+        signer: &dyn StreamSigner,
+        running_hash: &Digest,
+        time_ms: u64,
+        state_digest: Digest,
+    ) -> Self {
+        let mut attestation = Self {
+            time_ms,
+            state_digest,
+            signature: Signature::default(),
+        };
+        let statement = attestation.build_statement(running_hash);
+        attestation.signature = statement.compute_signature(signer);
+        attestation
+    }
+
+    pub(crate) fn check_signature(
+        &self,
+        verifier: &dyn StreamVerifier,
+        running_hash: &Digest,
+    ) -> Result<(), RecordError> {
+        self.build_statement(running_hash)
+            .check_signature(verifier, &self.signature)
+    }
+
+    const fn build_statement<'a>(&'a self, running_hash: &'a Digest) -> Statement<'a> {
+        Statement::Position {
+            running_hash,
+            time_ms: self.time_ms,
+            state_digest: &self.state_digest,
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What a client does with each frame of an upstream: verify it, apply it and relay it.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flooddrop_core::{ConnectionId, MonotonicTime};
+
+use super::{ClientEvent, LogClient};
+use crate::attestation::{Attestation, Statement};
+use crate::format::decode;
+use crate::message::UpstreamMessage;
+use crate::{AppliedRecord, RecordError};
+
+/// A tick changes no rule, so its signature is checked only once none has been for this long.
+const TICK_VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
+/// How far unverified ticks can advance the log time.
+const MAX_UNVERIFIED_TIME_MS: u64 = 2000;
+
+impl LogClient {
+    pub(super) fn handle_upstream_frame(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        frame: &Bytes,
+    ) -> Result<(), RecordError> {
+        let replica_delay = self.upstreams.topology.get_replica_delay();
+        let Some(upstream) = self.upstreams.get_mut(connection) else {
+            return Ok(());
+        };
+        let mut needs_update = upstream.record_frame(now, replica_delay);
+        match decode(frame)? {
+            UpstreamMessage::Status {
+                advertisement,
+                diverged_from,
+            } => {
+                needs_update |= (upstream.advertisement, upstream.diverged_from)
+                    != (advertisement, diverged_from);
+                (upstream.advertisement, upstream.diverged_from) = (advertisement, diverged_from);
+            }
+            UpstreamMessage::Chunk {
+                is_first,
+                is_last,
+                bytes,
+            } => {
+                let chunk = frame.slice_ref(bytes);
+                if let Some(record) = upstream.reassemble_record(is_first, is_last, chunk)? {
+                    self.apply_record(now, record, is_first.then(|| frame.clone()))?;
+                }
+                self.upstreams.record_progress(now, connection);
+            }
+            UpstreamMessage::Tick {
+                cursor,
+                attestation,
+            } if cursor == self.state.cursor() => {
+                needs_update |= self.handle_tick(now, connection, &attestation, frame)?;
+            }
+            UpstreamMessage::Tick { .. } => {}
+            UpstreamMessage::Barriers {
+                ids,
+                cursor,
+                signature,
+            } => {
+                self.feed.answer_barriers(
+                    now,
+                    |barrier| ids.contains(&barrier.id),
+                    |_| frame.clone(),
+                );
+                if let Some(own) = self
+                    .barrier
+                    .as_mut()
+                    .filter(|own| ids.contains(&own.barrier.id))
+                {
+                    Statement::Barriers { ids: &ids, cursor }
+                        .check_signature(&*self.verifier, &signature)?;
+                    own.record_answer(cursor);
+                }
+            }
+            UpstreamMessage::Reply {
+                relay_connection: Some(number),
+                message,
+            } => {
+                self.feed
+                    .send_reply(now, ConnectionId::Inbound(number), None, message);
+            }
+            UpstreamMessage::Reply {
+                relay_connection: None,
+                message,
+            } => {
+                if self.requests.is_reply_forged(&message) {
+                    return Err(RecordError::Unauthenticated);
+                }
+                if let Some((id, refusal)) = self.requests.handle_reply(message) {
+                    self.report_reply(id, Err(refusal));
+                }
+            }
+        }
+        if needs_update {
+            self.update_links(now);
+        }
+        Ok(())
+    }
+
+    fn apply_record(
+        &mut self,
+        now: MonotonicTime,
+        record: Bytes,
+        frame: Option<Bytes>,
+    ) -> Result<(), RecordError> {
+        let previous_cursor = self.state.cursor();
+        let result = self
+            .state
+            .verify_and_apply_record(&record, Some(&*self.verifier));
+        if result.is_ok() {
+            self.next_verification_at = now + TICK_VERIFICATION_INTERVAL;
+        }
+        let cursor = self.state.cursor();
+        match result {
+            Ok(AppliedRecord::Batch(changes)) => {
+                self.feed
+                    .publish_batch(now, &self.state, previous_cursor, &record, frame);
+                self.events.push_back(ClientEvent::Batch {
+                    record,
+                    cursor,
+                    changes,
+                });
+            }
+            Ok(AppliedRecord::Snapshot(previous)) => {
+                self.feed.publish_snapshot(now, &self.state);
+                self.events.push_back(ClientEvent::Snapshot {
+                    record,
+                    cursor,
+                    previous,
+                });
+            }
+            // Two subscriptions overlap during a switch, and the slower one repeats records.
+            Err(RecordError::OutOfOrder { record, state }) if state.has_reached(&record) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Handles a tick at this server's position. Returns whether it made the server connected.
+    fn handle_tick(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        attestation: &Attestation,
+        frame: &Bytes,
+    ) -> Result<bool, RecordError> {
+        let (time_ms, verified_time_ms) = (attestation.time_ms, self.state.get_attested_time_ms());
+        let upstream = self.upstreams.get_mut(connection);
+        if !upstream.is_some_and(|upstream| upstream.record_tick(time_ms)) {
+            return Ok(false);
+        }
+        if now >= self.next_verification_at
+            || time_ms.saturating_sub(verified_time_ms) > MAX_UNVERIFIED_TIME_MS
+        {
+            // A replayed tick is no progress, so a relay that withholds the stream is left.
+            if time_ms <= verified_time_ms {
+                return Ok(false);
+            }
+            attestation.check_signature(&*self.verifier, self.state.running_hash())?;
+            self.state.set_attestation(*attestation);
+            self.next_verification_at = now + TICK_VERIFICATION_INTERVAL;
+        }
+        if time_ms >= self.state.time_ms() {
+            self.state.advance_time(time_ms);
+            self.feed.publish_tick(now, &self.state, frame);
+        }
+        self.upstreams.record_progress(now, connection);
+        let was_connected = self.is_connected(now);
+        self.last_tick_at = Some(now);
+        Ok(!was_connected)
+    }
+}

@@ -1,0 +1,227 @@
+//! A relay that holds the real state, and forges each kind of frame.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use flooddrop_core::{
+    Action, Endpoint, LinkCommand, LinkEvent, PeerIdentity, RequestKey, Role, RuleId, ServerId,
+    SimulatedStreamKey, SiteId,
+};
+
+use super::*;
+use crate::digest_tree::DigestTree;
+use crate::format::{append_value, encode};
+use crate::message::{Access, Advertisement, ReplyMessage, SubscriberMessage};
+use crate::{
+    Change, ClientConfig, Command, Effect, Genesis, LogState, Operation, Outcome, Request,
+    RuleSpec, StateMachine,
+};
+
+const REPLICA_KEY: SimulatedStreamKey = SimulatedStreamKey([1; 32]);
+const RELAY_KEY: SimulatedStreamKey = SimulatedStreamKey([2; 32]);
+const CONNECTION: ConnectionId = ConnectionId::Outbound(1);
+const REFUSED: Result<(), RecordError> = Err(RecordError::Unauthenticated);
+
+fn sign_state(state: &LogState, key: SimulatedStreamKey) -> Attestation {
+    let digest = DigestTree::new(state, &state.encode_settings()).compute_root(state);
+    Attestation::new(&key, state.running_hash(), state.time_ms(), digest)
+}
+
+fn build_signed_state() -> LogState {
+    let matcher = "src_addr=192.0.2.1".parse().unwrap();
+    let mut machine = StateMachine::default();
+    machine.apply(&Command {
+        time_ms: 1000,
+        genesis: Some(Genesis {
+            rules: vec![RuleSpec::new(Action::Allow, matcher); 100],
+            ..Genesis::default()
+        }),
+        ..Command::default()
+    });
+    machine.set_attestation(sign_state(machine.state(), REPLICA_KEY));
+    machine.state().clone()
+}
+
+struct Subscriber {
+    client: LogClient,
+    now: MonotonicTime,
+}
+
+impl Subscriber {
+    fn new(state: LogState) -> Self {
+        let [identity, relay] = [1, 2].map(|number| PeerIdentity {
+            role: Role::Agent,
+            site: SiteId(0),
+            server: ServerId(number),
+        });
+        let config = ClientConfig {
+            identity,
+            replicas: Vec::new(),
+            verifier: Arc::new(REPLICA_KEY),
+            seed: 0,
+            history_bytes: 0,
+        };
+        let mut client = LogClient::new(config, state, MonotonicTime::ZERO);
+        let now = MonotonicTime::ZERO + Duration::from_secs(1);
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        client.set_members(
+            now,
+            [Endpoint {
+                identity: relay,
+                address,
+            }],
+        );
+        client.handle_link_event(now, LinkEvent::Connected(CONNECTION, relay));
+        Self { client, now }
+    }
+
+    fn receive_message(&mut self, message: &UpstreamMessage) -> Result<(), RecordError> {
+        self.client
+            .handle_upstream_frame(self.now, CONNECTION, &encode(message))
+    }
+
+    fn receive_record(&mut self, bytes: &[u8]) -> Result<(), RecordError> {
+        self.receive_message(&UpstreamMessage::Chunk {
+            is_first: true,
+            is_last: true,
+            bytes,
+        })
+    }
+
+    fn receive_tick(&mut self, time_ms: u64, key: SimulatedStreamKey) -> Result<(), RecordError> {
+        let mut state = build_signed_state();
+        state.advance_time(time_ms);
+        self.receive_message(&UpstreamMessage::Tick {
+            cursor: state.cursor(),
+            attestation: sign_state(&state, key),
+        })
+    }
+}
+
+#[test]
+fn a_batch_with_a_correct_running_hash_needs_a_signature_of_its_own() {
+    let original = build_signed_state();
+    let (mut subscriber, mut next) = (Subscriber::new(original.clone()), original.clone());
+    let change = Change::Expire(RuleId::Global(7));
+    next.apply_change(&change);
+    let unsigned = next.finish_batch(original.cursor(), &[change]);
+    assert_eq!(subscriber.receive_record(&unsigned), REFUSED);
+    for (attestation, expected) in [
+        (sign_state(&original, REPLICA_KEY), REFUSED),
+        (sign_state(&next, RELAY_KEY), REFUSED),
+        (sign_state(&next, REPLICA_KEY), Ok(())),
+    ] {
+        assert_eq!(subscriber.client.state(), &original);
+        let mut record = unsigned.to_vec();
+        append_value(&mut record, &attestation);
+        assert_eq!(subscriber.receive_record(&record), expected);
+    }
+    assert_eq!(subscriber.client.state().rules().len(), 99);
+}
+
+#[test]
+fn no_changed_byte_of_a_snapshot_leads_to_another_state() {
+    let original = build_signed_state();
+    let snapshot = original.encode_snapshot();
+    for index in 0..=snapshot.len() {
+        let (mut subscriber, mut record) =
+            (Subscriber::new(LogState::default()), snapshot.to_vec());
+        if let Some(byte) = record.get_mut(index) {
+            *byte ^= 1;
+        }
+        match subscriber.receive_record(&record) {
+            Ok(()) => assert_eq!(subscriber.client.state(), &original, "index {index}"),
+            Err(_) => assert!(record != snapshot && subscriber.client.state().cursor().is_empty()),
+        }
+    }
+}
+
+#[test]
+fn forged_or_replayed_ticks_do_not_keep_a_server_connected() {
+    let mut subscriber = Subscriber::new(build_signed_state());
+    assert_eq!(subscriber.receive_tick(2000, REPLICA_KEY), Ok(()));
+    assert!(subscriber.client.is_connected(subscriber.now));
+    assert_eq!(subscriber.receive_tick(4001, RELAY_KEY), REFUSED);
+    for index in 0..30 {
+        subscriber.now += Duration::from_millis(100);
+        assert_eq!(subscriber.receive_tick(1900 + index, REPLICA_KEY), Ok(()));
+    }
+    assert_eq!(subscriber.receive_tick(2100, RELAY_KEY), REFUSED);
+    assert!(!subscriber.client.is_connected(subscriber.now));
+}
+
+#[test]
+fn only_a_signed_answer_with_its_id_satisfies_a_barrier() {
+    let mut subscriber = Subscriber::new(build_signed_state());
+    subscriber.client.request_barrier(subscriber.now);
+    let id = subscriber.client.barrier.as_ref().unwrap().barrier.id;
+    let cursor = subscriber.client.state().cursor();
+    for (signed_id, key, expected) in [
+        (id, RELAY_KEY, REFUSED),
+        (id ^ 1, REPLICA_KEY, REFUSED),
+        (id, REPLICA_KEY, Ok(())),
+    ] {
+        let (ids, signed_ids) = (vec![id], &[signed_id]);
+        let signature = Statement::Barriers {
+            ids: signed_ids,
+            cursor,
+        }
+        .compute_signature(&key);
+        let message = UpstreamMessage::Barriers {
+            ids,
+            cursor,
+            signature,
+        };
+        assert_eq!(subscriber.receive_message(&message), expected);
+        let barrier = subscriber.client.barrier.as_ref().unwrap();
+        assert_eq!(barrier.is_reached(&cursor), expected.is_ok());
+    }
+}
+
+#[test]
+fn a_relay_cannot_report_a_withdrawal_as_saved() {
+    let mut subscriber = Subscriber::new(build_signed_state());
+    let advertisement = Advertisement {
+        access: Access::Leader,
+        ..Advertisement::default()
+    };
+    let status = UpstreamMessage::Status {
+        advertisement,
+        diverged_from: None,
+    };
+    subscriber.receive_message(&status).unwrap();
+    subscriber.receive_tick(2000, REPLICA_KEY).unwrap();
+    let request = Request {
+        token: Some("token".into()),
+        ..Operation::Withdraw(RuleId::Global(1)).into()
+    };
+    subscriber.client.submit(subscriber.now, request);
+    let command = std::iter::from_fn(|| subscriber.client.poll_link_command()).last();
+    let Some(LinkCommand::Send(_, frame)) = command else {
+        panic!("expected a frame")
+    };
+    let Ok(SubscriberMessage::Request(request)) = decode(&frame) else {
+        panic!("expected a request")
+    };
+    let cursor = subscriber.client.state().cursor();
+    for (token, expected) in [("other token", REFUSED), ("token", Ok(()))] {
+        let mut message = ReplyMessage {
+            request_id: request.submission.request_id,
+            reply: Ok(Outcome {
+                revision: cursor.revision,
+                rule: None,
+                effect: Effect::Applied,
+            }),
+            cursor,
+            authentication_codes: request.authentication_code.into_iter().collect(),
+        };
+        let fields = message.encode_authenticated_fields(&request.submission);
+        let code = RequestKey::from_token(token).compute_code(&fields);
+        message.authentication_codes.push(code);
+        let reply = UpstreamMessage::Reply {
+            relay_connection: None,
+            message,
+        };
+        assert_eq!(subscriber.receive_message(&reply), expected);
+    }
+}

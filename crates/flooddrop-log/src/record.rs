@@ -1,0 +1,163 @@
+//! The records that advance a [`LogState`]: their encoding, order and authentication.
+
+use bytes::Bytes;
+use flooddrop_core::{Digest, Revision, StreamVerifier};
+use serde::{Deserialize, Serialize};
+
+use crate::attestation::Attestation;
+use crate::change::decode_changes;
+use crate::digest_tree::DigestTree;
+use crate::format::{decode_prefix, encode, serialize_bytes, strip_version};
+use crate::state::{Settings, truncate_hash};
+use crate::{AppliedChange, Change, Cursor, FormatError, LogState};
+
+/// The unit of the stream and of an agent's disk. Once signed, it is followed by an [`Attestation`].
+#[derive(Serialize, Deserialize)]
+enum Record<'a, State> {
+    #[serde(borrow)]
+    Batch(Batch<'a>),
+    Snapshot(State),
+}
+
+/// The changes of one command.
+#[derive(Serialize, Deserialize)]
+struct Batch<'a> {
+    previous: Cursor,
+    /// The cursor's hash after the batch.
+    hash: u64,
+    time_ms: u64,
+    /// An encoded `Vec<Change>`.
+    #[serde(serialize_with = "serialize_bytes")]
+    changes: &'a [u8],
+}
+
+/// What a record did to the state.
+#[derive(Debug)]
+pub enum AppliedRecord {
+    /// It applied these changes.
+    Batch(Vec<AppliedChange>),
+    /// It replaced this state.
+    Snapshot(Box<LogState>),
+}
+
+/// A record was refused, and the state is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    /// It does not decode.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    /// It is a batch that is not the next, or a snapshot that does not descend from the state.
+    #[error("the record at {record:?} does not continue the state at {state:?}")]
+    OutOfOrder {
+        /// The position that the batch starts from, or that of the snapshot.
+        record: Cursor,
+        /// The state's position.
+        state: Cursor,
+    },
+    /// Its changes do not have the running hash that it states.
+    #[error("the batch after revision {0} does not match its running hash")]
+    HashMismatch(Revision),
+    /// No replica signed it.
+    #[error("the frame lacks a valid signature or authentication code of a replica")]
+    Unauthenticated,
+}
+
+impl LogState {
+    /// Encodes a record that brings any earlier state, the empty one included, to this one.
+    pub fn encode_snapshot(&self) -> Bytes {
+        let record = Record::Snapshot(self);
+        match self.attestation() {
+            Some(attestation) => encode(&(record, attestation)),
+            None => encode(&record),
+        }
+    }
+
+    /// Applies the next batch or a newer snapshot, atomically. It checks no signature, so `record`
+    /// must come from this server's own disk.
+    pub fn apply_record(&mut self, record: &Bytes) -> Result<AppliedRecord, RecordError> {
+        self.verify_and_apply_record(record, None)
+    }
+
+    /// With a `verifier`, refuses a record that no replica signed.
+    pub(crate) fn verify_and_apply_record(
+        &mut self,
+        record: &Bytes,
+        verifier: Option<&dyn StreamVerifier>,
+    ) -> Result<AppliedRecord, RecordError> {
+        let (content, trailer): (Record<Box<Self>>, _) = decode_prefix(strip_version(record)?)?;
+        let attestation: Option<Attestation> = match trailer {
+            [] => None,
+            _ => Some(decode_prefix(trailer)?.0),
+        };
+        let state = self.cursor();
+        match content {
+            Record::Batch(batch) if batch.previous == state => {
+                let running_hash = self.compute_next_hash(batch.changes);
+                if truncate_hash(&running_hash) != batch.hash {
+                    return Err(RecordError::HashMismatch(state.revision));
+                }
+                if let Some(verifier) = verifier {
+                    attestation
+                        .filter(|attestation| attestation.time_ms == batch.time_ms)
+                        .ok_or(RecordError::Unauthenticated)?
+                        .check_signature(verifier, &running_hash)?;
+                }
+                let mut changes = decode_changes(record, batch.changes)?;
+                self.apply_changes(&mut changes, batch.time_ms);
+                self.advance_hash(running_hash, batch.changes.len());
+                self.set_attestation(attestation);
+                Ok(AppliedRecord::Batch(changes))
+            }
+            Record::Snapshot(mut other) if other.can_replace(&state, self.adopted_at_unix_ms()) => {
+                other.set_attestation(attestation);
+                if let Some(verifier) = verifier {
+                    other.verify_snapshot(record, verifier)?;
+                    other.discard_unattested_time();
+                }
+                std::mem::swap(self, &mut other);
+                Ok(AppliedRecord::Snapshot(other))
+            }
+            Record::Batch(batch) => Err(RecordError::OutOfOrder {
+                record: batch.previous,
+                state,
+            }),
+            Record::Snapshot(other) => Err(RecordError::OutOfOrder {
+                record: other.cursor(),
+                state,
+            }),
+        }
+    }
+
+    /// Checks that a replica signed this state, which was decoded from `record`.
+    fn verify_snapshot(
+        &self,
+        record: &[u8],
+        verifier: &dyn StreamVerifier,
+    ) -> Result<(), RecordError> {
+        let (_variant_index, body): (u32, _) = decode_prefix(strip_version(record)?)?;
+        let (_, remainder): (Settings, _) = decode_prefix(body)?;
+        let tree = DigestTree::new(self, &body[..body.len() - remainder.len()]);
+        self.attestation()
+            .filter(|attestation| attestation.state_digest == tree.compute_root(self))
+            .ok_or(RecordError::Unauthenticated)?
+            .check_signature(verifier, self.running_hash())
+    }
+
+    fn compute_next_hash(&self, changes: &[u8]) -> Digest {
+        // Keyed mode chains the hashes, and keeps `changes` aligned for BLAKE3's parallel chunks.
+        blake3::keyed_hash(self.running_hash(), changes).into()
+    }
+
+    /// Advances the running hash over `changes`, which were applied since `previous`, and returns
+    /// their unsigned record.
+    pub(crate) fn finish_batch(&mut self, previous: Cursor, changes: &[Change]) -> Bytes {
+        let changes = encode(changes);
+        self.advance_hash(self.compute_next_hash(&changes), changes.len());
+        encode(&Record::<&Self>::Batch(Batch {
+            previous,
+            hash: self.cursor().hash,
+            time_ms: self.time_ms(),
+            changes: &changes,
+        }))
+    }
+}
