@@ -14,6 +14,7 @@ use crate::process::read_clock;
 use crate::receipts::build_runtime;
 
 const REPLY_TIMEOUT: Duration = Duration::from_mins(1);
+const FIRST_VICTIM: u128 = 0xc612_0000;
 const PRELOAD_BATCH_LENGTH: usize = 10_000;
 
 /// A write of either system. Rules are known by the keys that their creations return.
@@ -21,6 +22,20 @@ pub(crate) enum Write {
     Create(RuleSpec),
     Update(u64, RuleSpec),
     Withdraw(u64),
+    /// The report of a new flood.
+    Propose(Match),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteKind {
+    Routine,
+    Withdrawal,
+    Proposal,
+}
+
+/// Returns the prefix of all victims.
+pub(crate) fn build_victim_prefix() -> Prefix {
+    Prefix::new(Family::V4, FIRST_VICTIM << 96, 15)
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +54,7 @@ pub(crate) struct WriteRecord {
     pub(crate) scheduled_at: Duration,
     pub(crate) replied_at: Duration,
     pub(crate) saved: Option<SavedWrite>,
-    pub(crate) is_withdrawal: bool,
+    pub(crate) kind: WriteKind,
     /// The rule that is still live if the write is refused.
     existing_key: Option<u64>,
 }
@@ -95,13 +110,21 @@ impl Writer {
         Ok(())
     }
 
-    /// Sends one write at each of `times`, whether or not earlier ones were answered.
+    /// Sends one write at each of `times`, whether or not earlier ones were answered, and the
+    /// report of a new flood once per `flood_interval`.
     pub(crate) fn run_churn(
         &mut self,
         times: impl Iterator<Item = Duration>,
+        flood_interval: Option<Duration>,
     ) -> Result<Vec<WriteRecord>> {
+        let mut last_flood_at = read_clock();
         for (index, time) in times.enumerate() {
             while self.receive_reply(time.saturating_sub(read_clock()))? {}
+            if flood_interval.is_some_and(|interval| time >= last_flood_at + interval) {
+                last_flood_at = time;
+                let matcher = self.generate_spec().matcher;
+                self.send_write(time, Write::Propose(matcher))?;
+            }
             let spec = self.generate_spec();
             let write = if index % 3 == 0 || self.idle_keys.is_empty() {
                 Write::Create(spec)
@@ -123,7 +146,7 @@ impl Writer {
     /// Draws a reflection rule. The victim's index is log-uniform, which approximates Zipf(1).
     fn generate_spec(&mut self) -> RuleSpec {
         let victim_bit_count = self.random.random_range(0..=17);
-        let address = 0xc612_0000 + self.random.random_range(0..1_u128 << victim_bit_count);
+        let address = FIRST_VICTIM + self.random.random_range(0..1_u128 << victim_bit_count);
         let mut matcher = Match::from_destination(Prefix::new(Family::V4, address << 96, 32));
         matcher.set_range(
             Field::Protocol,
@@ -141,10 +164,11 @@ impl Writer {
     }
 
     fn send_write(&mut self, scheduled_at: Duration, write: Write) -> Result<()> {
-        let (existing_key, is_withdrawal) = match write {
-            Write::Create(_) => (None, false),
-            Write::Update(key, _) => (Some(key), false),
-            Write::Withdraw(_) => (None, true),
+        let (existing_key, kind) = match write {
+            Write::Create(_) => (None, WriteKind::Routine),
+            Write::Update(key, _) => (Some(key), WriteKind::Routine),
+            Write::Withdraw(_) => (None, WriteKind::Withdrawal),
+            Write::Propose(_) => (None, WriteKind::Proposal),
         };
         self.writes
             .send((self.records.len(), write))
@@ -154,7 +178,7 @@ impl Writer {
             scheduled_at,
             replied_at: scheduled_at,
             saved: None,
-            is_withdrawal,
+            kind,
             existing_key,
         });
         self.pending_count += 1;
@@ -173,7 +197,7 @@ impl Writer {
         self.idle_keys.extend(
             saved
                 .map(|saved| saved.key)
-                .filter(|_| !record.is_withdrawal)
+                .filter(|_| record.kind == WriteKind::Routine)
                 .or(record.existing_key),
         );
         self.last_revision = self

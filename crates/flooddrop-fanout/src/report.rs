@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::churn::WriteRecord;
+use crate::churn::{WriteKind, WriteRecord};
 use crate::receipts::Receipts;
 use crate::trial::TrialOptions;
 
@@ -46,10 +46,12 @@ pub(crate) struct Report {
     subscriber_count: usize,
     saved_count: usize,
     pub(crate) refused_count: usize,
-    refused_withdrawal_count: usize,
+    /// The withdrawals and new floods among `refused_count`.
+    refused_priority_count: usize,
     /// From a write's scheduled time until the slowest connected subscriber has applied it.
     pub(crate) write_to_slowest_ms: Option<Percentiles>,
     withdrawal_to_slowest_ms: Option<Percentiles>,
+    new_flood_to_slowest_ms: Option<Percentiles>,
     /// The same from the commit, which is taken as the reply's time less the one-way delay.
     commit_to_slowest_ms: Option<Percentiles>,
     /// From the end of a partition or pause until all have every write saved by then.
@@ -126,6 +128,8 @@ impl Measurements {
                 )
             }))
         };
+        let measure_kind =
+            |kind| measure_from(&|write| (write.kind == kind).then_some(write.scheduled_at));
         let refused_writes = self.writes.iter().filter(|write| write.saved.is_none());
         let refused_count = refused_writes.clone().count();
         let (subscriber_count, saved_count) = (
@@ -140,11 +144,12 @@ impl Measurements {
             subscriber_count,
             saved_count,
             refused_count,
-            refused_withdrawal_count: refused_writes.filter(|write| write.is_withdrawal).count(),
+            refused_priority_count: refused_writes
+                .filter(|write| write.kind != WriteKind::Routine)
+                .count(),
             write_to_slowest_ms: measure_from(&|write| Some(write.scheduled_at)),
-            withdrawal_to_slowest_ms: measure_from(&|write| {
-                write.is_withdrawal.then_some(write.scheduled_at)
-            }),
+            withdrawal_to_slowest_ms: measure_kind(WriteKind::Withdrawal),
+            new_flood_to_slowest_ms: measure_kind(WriteKind::Proposal),
             commit_to_slowest_ms: measure_from(&|write| {
                 write.replied_at.checked_sub(one_way_delay)
             }),

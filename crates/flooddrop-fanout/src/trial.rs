@@ -49,6 +49,9 @@ pub(crate) struct TrialOptions {
     /// The rate for 10 s around the start of the fault.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) burst_operations_per_s: Option<u32>,
+    /// Also reports a new flood at this interval.
+    #[arg(long)]
+    pub(crate) flood_interval_ms: Option<u64>,
     #[arg(long)]
     pub(crate) fault: Option<Fault>,
     #[arg(long, default_value_t = 8)]
@@ -173,8 +176,10 @@ impl System {
                     .transpose()
             });
             let start = read_clock();
-            let records =
-                writer.run_churn(options.iter_write_offsets().map(|offset| start + offset))?;
+            let records = writer.run_churn(
+                options.iter_write_offsets().map(|offset| start + offset),
+                options.flood_interval_ms.map(Duration::from_millis),
+            )?;
             Ok((
                 records,
                 fault_thread

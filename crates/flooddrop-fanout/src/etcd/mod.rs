@@ -100,6 +100,7 @@ async fn serve_writes(urls: &[String], mut queue: WriteQueue) -> Result<()> {
             }
             Write::Update(key, spec) => (PUT_METHOD, key, encode_value(key, spec)?),
             Write::Withdraw(key) => (DELETE_METHOD, key, Vec::new()),
+            Write::Propose(_) => bail!("--flood-interval-ms applies only to the rule log"),
         };
         let response = client.clone().call_method::<WriteResponse>(
             method,

@@ -4,11 +4,14 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use flooddrop_config::AgentConfig;
 use flooddrop_core::{Endpoint, MonotonicTime, RuleId};
-use flooddrop_log::{ClientConfig, ClientEvent, LogClient, LogState, Operation, Reply, Request};
+use flooddrop_log::{
+    ClientConfig, ClientEvent, LogClient, LogState, Operation, Proposal, Reply, Request,
+};
 use flooddrop_net::{LinkDriver, Listener, Network, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, Sleep};
@@ -16,12 +19,14 @@ use tokio::time::{Instant, Sleep};
 use crate::churn::{SavedWrite, Write, WriteQueue};
 use crate::receipts::Recorder;
 
+/// Batches that are closer than this are a backlog.
+const BACKLOG_INTERVAL: Duration = Duration::from_micros(500);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SubscriberSettings {
     pub(super) config_file: PathBuf,
     /// Fixed, so failover gets no help from the membership protocol.
     pub(super) members: Vec<Endpoint>,
-    pub(super) history_bytes: usize,
     /// False for a server that only talks inside its site, which spares it reading the conditions.
     pub(super) needs_emulation: bool,
 }
@@ -47,7 +52,7 @@ impl ConnectedClient {
             replicas: node.replicas,
             verifier: credentials.build_stream_verifier(),
             seed: rand::random(),
-            history_bytes: settings.history_bytes,
+            history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };
         let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
         client.set_members(MonotonicTime::ZERO, settings.members);
@@ -91,6 +96,7 @@ impl ConnectedClient {
 pub(crate) async fn run_subscriber(settings: SubscriberSettings, recorder: Recorder) -> Result<()> {
     let mut subscriber = ConnectedClient::start(settings)?;
     loop {
+        let waiting_since = Instant::now();
         match subscriber.wait_for_event().await {
             ClientEvent::Batch { cursor, .. } => {
                 recorder.record_position((cursor.revision.0, cursor.hash), false);
@@ -102,7 +108,9 @@ pub(crate) async fn run_subscriber(settings: SubscriberSettings, recorder: Recor
             ClientEvent::Reply { .. } | ClientEvent::BarrierReached => {}
         }
         // A backlog must not stall the other subscribers of this thread, as it would not on real hosts.
-        tokio::task::yield_now().await;
+        if waiting_since.elapsed() < BACKLOG_INTERVAL {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
@@ -137,6 +145,11 @@ fn build_request(write: Write, token: &Arc<str>) -> Request {
         Write::Create(spec) => Operation::Create(spec),
         Write::Update(key, spec) => Operation::Update(RuleId::Global(key), spec),
         Write::Withdraw(key) => Operation::Withdraw(RuleId::Global(key)),
+        Write::Propose(matcher) => Operation::Propose(Proposal {
+            matcher,
+            ttl: Duration::ZERO,
+            evidence: None,
+        }),
     };
     Request {
         token: Some(Arc::clone(token)),

@@ -9,26 +9,27 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use flooddrop_config::{
     AgentSettings, Emulation, FleetPlan, HostPlan, ProvisionedHost, SitePlan, provision,
 };
 use flooddrop_core::{Policy, ServerId, SiteId, rank_servers};
-use flooddrop_log::{ClientConfig, RELAY_COUNT, RELAY_DUTY};
+use flooddrop_log::{RELAY_COUNT, RELAY_DUTY};
 use flooddrop_net::{Conditions, Cut, Selector};
 use rustix::process::Signal;
 
 use self::client::SubscriberSettings;
 pub(crate) use self::client::run_subscriber;
-use crate::churn::Writer;
+use crate::churn::{Writer, build_victim_prefix};
 use crate::process::ChildProcess;
 use crate::receipts::Worker;
 use crate::trial::{Fault, FaultInjector, System, TrialOptions};
 
 pub(crate) const REPLICA_COUNT: u16 = 5;
 const CONDITIONS_FILE: &str = "conditions.json";
-/// Servers of later ranks never relay, and keep no history here, so that 18,000 fit in memory.
+/// Servers of later ranks connect only inside their site, unless it is cut off.
 const POSSIBLE_RELAY_COUNT: usize = 8;
 
 /// Plans the subscribers' sites, then the replicas, then the writer. Each node has its own loopback
@@ -71,6 +72,8 @@ fn plan_fleet(
     FleetPlan {
         policy: Policy {
             rule_limit: Policy::MAX_RULE_LIMIT,
+            protected_prefixes: [build_victim_prefix()].into(),
+            rule_ttl: Duration::from_hours(1),
             ..Policy::default()
         },
         sites: (0..=options.sites + REPLICA_COUNT).map(plan_site).collect(),
@@ -105,11 +108,6 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
                     config_file: subscribers[server.0 as usize].config_file.clone(),
                     members: members.clone(),
                     needs_emulation: has_partition || rank < POSSIBLE_RELAY_COUNT,
-                    history_bytes: if rank < POSSIBLE_RELAY_COUNT {
-                        ClientConfig::DEFAULT_HISTORY_BYTES
-                    } else {
-                        0
-                    },
                 });
         }
     }
@@ -211,7 +209,6 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
         config_file: writer_host.config_file.clone(),
         members: Vec::new(),
         needs_emulation: true,
-        history_bytes: 0,
     };
     let token = fleet.token.into();
     let mut writer = Writer::start(async move |queue| {
