@@ -80,6 +80,11 @@ impl EncodedRule {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn buffer(&self) -> &[u8] {
+        &self.buffer
+    }
+
     /// Loads the reference count into the cache, ahead of dropping the rule.
     pub(crate) fn prefetch_reference_count(&self) {
         std::hint::black_box(Arc::strong_count(&self.buffer));

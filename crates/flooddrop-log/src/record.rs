@@ -161,3 +161,79 @@ impl LogState {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use flooddrop_core::RuleId;
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::EncodedRule;
+
+    /// Returns a rule of up to 300 bytes, on both sides of the limit for sharing a buffer.
+    fn generate_rule(random: &mut SmallRng, id: RuleId) -> EncodedRule {
+        let body = vec![random.random::<u8>(); random.random_range(0..300)];
+        let bytes = postcard::to_vec(&(id, 1_u32, flooddrop_core::Origin::Operator, body));
+        EncodedRule::from_slice(&bytes.unwrap()).unwrap()
+    }
+
+    fn count_allocated_bytes(state: &LogState) -> usize {
+        let buffers = state.rules().iter().map(EncodedRule::buffer);
+        let lengths: BTreeMap<_, _> = buffers
+            .map(|buffer| (buffer.as_ptr(), buffer.len()))
+            .collect();
+        lengths.values().sum()
+    }
+
+    #[test]
+    fn churn_keeps_the_rules_and_their_digest_right_and_their_memory_bounded() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let (mut replica, mut subscriber) = (LogState::default(), LogState::default());
+        let mut tree = DigestTree::new(&replica, &[]);
+        let (mut expected, mut ids, mut last_number) = (BTreeMap::new(), Vec::new(), 0);
+        for _ in 0..1000 {
+            let (previous, mut changes) = (replica.cursor(), Vec::new());
+            for _ in 0..random.random_range(1..80) {
+                let change = if ids.len() < 3000 {
+                    last_number += if random.random_ratio(1, 200) {
+                        1 << 19
+                    } else {
+                        1
+                    };
+                    ids.push(RuleId::Global(last_number));
+                    Change::Create(generate_rule(&mut random, RuleId::Global(last_number)))
+                } else if random.random() {
+                    let id = ids[random.random_range(0..100)];
+                    Change::Update(generate_rule(&mut random, id))
+                } else {
+                    Change::Expire(ids.swap_remove(random.random_range(0..ids.len())))
+                };
+                let id = change.get_rule_id().unwrap();
+                match &change {
+                    Change::Create(rule) | Change::Update(rule) => {
+                        expected.insert(id, rule.clone())
+                    }
+                    _ => expected.remove(&id),
+                };
+                replica.apply_change(&change);
+                changes.push(change);
+            }
+            subscriber
+                .apply_record(&replica.finish_batch(previous, &changes))
+                .unwrap();
+            tree.apply_changes(&replica, &changes);
+        }
+        let live_bytes: usize = expected.values().map(|rule| rule.bytes().len()).sum();
+        for state in [&replica, &subscriber] {
+            assert!(state.rules().iter().eq(expected.values()));
+            assert!(count_allocated_bytes(state) < live_bytes * 8 / 5);
+            assert_eq!(
+                DigestTree::new(state, &[]).compute_root(state),
+                tree.compute_root(&replica)
+            );
+        }
+    }
+}

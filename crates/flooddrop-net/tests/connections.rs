@@ -234,10 +234,10 @@ fn agents_verify_the_stream_keys_of_adjacent_rotation_stages_and_cannot_sign() {
         let verifier = stages[agent_stage][0].build_stream_verifier();
         verifier.verify_signature(digest, &signer.sign_digest(&[1; 32]))
     };
-    for stage in 0..3 {
+    for (stage, [agent, _]) in stages.iter().enumerate().take(3) {
         assert!(is_accepted(stage, stage + 1, &[1; 32]) && is_accepted(stage + 1, stage, &[1; 32]));
         assert!(!is_accepted(stage, stage, &[2; 32]));
-        assert!(stages[stage][0].build_stream_signer().is_none());
+        assert!(agent.build_stream_signer().is_none());
     }
     assert!(!is_accepted(3, 1, &[1; 32]));
 }

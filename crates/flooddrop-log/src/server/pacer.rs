@@ -94,3 +94,34 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how long the next command waits at full churn, after `priorities` have arrived.
+    fn get_interval(priorities: &[Priority], queued_count: usize) -> Duration {
+        let mut pacer = Pacer {
+            commit_latency: Duration::from_millis(200),
+            ..Pacer::default()
+        };
+        let mut now = MonotonicTime::ZERO;
+        for priority in [Priority::Routine; 50].iter().chain(priorities) {
+            now += Duration::from_millis(50);
+            pacer.record_command(now, 200);
+            pacer.record_arrival(now, *priority, false);
+        }
+        pacer.get_next_command_time(queued_count) - now
+    }
+
+    #[test]
+    fn churn_is_batched_and_a_single_withdrawal_is_expedited() {
+        assert_eq!(get_interval(&[], 1), TICK_INTERVAL);
+        assert_eq!(get_interval(&[], FULL_BATCH_LENGTH), FULL_BATCH_INTERVAL);
+        assert_eq!(
+            get_interval(&[Priority::Urgent], FULL_BATCH_LENGTH),
+            EXPEDITED_BATCH_INTERVAL
+        );
+        assert_eq!(get_interval(&[Priority::Urgent; 2], 1), TICK_INTERVAL);
+    }
+}
