@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use flooddrop_core::{Author, Match, Origin, Rule, RuleId, ServerId};
+use flooddrop_core::{Author, Match, Origin, RuleId, ServerId};
+use flooddrop_log::EncodedRule;
 use serde::{Deserialize, Serialize};
 
 use crate::format::hash_value;
@@ -122,14 +123,13 @@ impl Overrides {
             .any(|entry| entry.target == OverrideTarget::DisableAll)
     }
 
-    pub(crate) fn disables_rule(&self, rule: &Rule) -> bool {
+    pub(crate) fn disables_rule(&self, id: RuleId, rule: &EncodedRule) -> bool {
         self.iter_set().any(|entry| {
-            entry.target == OverrideTarget::DisableRule(rule.id)
-                || rule.origin == Origin::Automatic
-                    && entry
-                        .matcher
-                        .as_ref()
-                        .is_some_and(|matcher| are_nested(matcher, &rule.matcher))
+            entry.target == OverrideTarget::DisableRule(id)
+                || entry.matcher.as_ref().is_some_and(|matcher| {
+                    rule.decode_origin() == Origin::Automatic
+                        && are_nested(matcher, &rule.decode_match().1)
+                })
         })
     }
 

@@ -11,6 +11,9 @@ use flooddrop_net::host::read_boot_id;
 use super::record_file::{RecordWriter, create_parent_directory};
 use super::{MARK_FILE, read_valid_records};
 
+/// A shorter mark is padded to this size, since a change of length costs a second system call.
+const PADDED_MARK_BYTES: usize = 96;
+
 /// The mark is overwritten in place by one system call, which a killed process cannot leave half
 /// done. That costs a fraction of a rename, and the mark is written with every batch.
 pub(crate) struct MarkFile {
@@ -33,7 +36,7 @@ impl MarkFile {
 
     /// Returns the stored mark, if it was written since the last boot.
     pub(super) fn read_mark(&self) -> Option<Bytes> {
-        let [boot_id, mark] = read_valid_records(&self.path).try_into().ok()?;
+        let [boot_id, mark, _padding] = read_valid_records(&self.path).try_into().ok()?;
         (boot_id == self.boot_id).then_some(mark)
     }
 
@@ -51,10 +54,11 @@ impl MarkFile {
     }
 
     fn overwrite_file(&mut self, mark: &[u8]) -> io::Result<()> {
-        let mut data = Vec::with_capacity(128);
+        let mut data = Vec::with_capacity(256);
         let mut writer = RecordWriter::new(&mut data)?;
         writer.append_record(self.boot_id.as_bytes())?;
         writer.append_record(mark)?;
+        writer.append_record([0; PADDED_MARK_BYTES].get(mark.len()..).unwrap_or_default())?;
         let (file, length) = if let Some(open_file) = self.file.take() {
             open_file
         } else {
@@ -102,7 +106,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let load_mark = || load_stored_state(directory.path(), directory.path()).mark;
         let mut mark_file = MarkFile::new(directory.path());
-        for mark in ["a long mark", "short", "a longer mark"] {
+        for mark in [
+            "a long mark",
+            "short",
+            &"a mark beyond the padding".repeat(9),
+            "a longer mark",
+        ] {
             mark_file.write_mark(mark.as_bytes()).unwrap();
             assert_eq!(load_mark().unwrap(), mark);
         }

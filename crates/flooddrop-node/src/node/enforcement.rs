@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use flooddrop_core::{Action, Match, Mode, Revision, Rule, RuleId};
+use flooddrop_core::{Action, Match, Mode, Origin, Revision, RuleId};
 use flooddrop_log::{Cursor, EncodedRule, LogState, RuleTable};
 
 use super::Node;
@@ -89,7 +89,7 @@ impl Node {
     pub(super) fn is_global_rule_enforced(&self, rule: &EncodedRule) -> bool {
         match self.gate.level() {
             EnforcementLevel::None => false,
-            EnforcementLevel::Local => rule.decode().action == Action::Allow,
+            EnforcementLevel::Local => rule.decode_match().0 == Action::Allow,
             EnforcementLevel::Full => true,
         }
     }
@@ -113,18 +113,21 @@ impl Node {
     }
 
     /// Tells the detector about a rule that is entering the filter, and decides the rule's mode.
-    pub(super) fn register_rule(&mut self, encoded: EncodedRule) -> EnforcedRule {
-        let rule = encoded.decode();
-        let is_held = self.detector.handle_rule_added(self.now, &rule);
-        if set_membership(&mut self.held_rules, rule.id, is_held) && is_held {
+    pub(super) fn register_rule(&mut self, rule: EncodedRule) -> EnforcedRule {
+        let id = rule.decode_id();
+        // An import has 100,000 operator's rules, and detection waits while they are registered.
+        let is_held = if rule.decode_origin() == Origin::Automatic {
+            self.detector.handle_rule_added(self.now, &rule.decode())
+        } else {
+            self.detector.handle_rule_removed(id);
+            false
+        };
+        if set_membership(&mut self.held_rules, id, is_held) && is_held {
             self.site.request_round(self.now);
         }
-        let is_observed = self.should_observe(&rule);
-        set_membership(&mut self.observed_rules, rule.id, is_observed);
-        EnforcedRule {
-            rule: encoded,
-            is_observed,
-        }
+        let is_observed = self.should_observe(id, &rule);
+        set_membership(&mut self.observed_rules, id, is_observed);
+        EnforcedRule { rule, is_observed }
     }
 
     pub(super) fn unregister_rule(&mut self, id: RuleId) {
@@ -150,9 +153,9 @@ impl Node {
         }
     }
 
-    fn should_observe(&self, rule: &Rule) -> bool {
-        rule.action != Action::Allow
-            && (self.held_rules.contains(&rule.id) || self.overrides.disables_rule(rule))
+    fn should_observe(&self, id: RuleId, rule: &EncodedRule) -> bool {
+        (self.held_rules.contains(&id) || self.overrides.disables_rule(id, rule))
+            && rule.decode_match().0 != Action::Allow
     }
 
     /// Returns the rule `id` as the filter holds it.
@@ -194,7 +197,7 @@ impl Node {
         }
         candidates.retain(|id| {
             self.find_enforced_rule(*id)
-                .is_some_and(|rule| self.should_observe(&rule.decode()))
+                .is_some_and(|rule| self.should_observe(*id, &rule))
         });
         candidates
     }
