@@ -278,9 +278,12 @@ impl Scenario {
                 let Some(leader) = simulation.find_leader() else {
                     return;
                 };
-                let [fault, recovery] = match self.rng.random_range(0..10) {
+                let [fault, recovery] = match self.rng.random_range(0..11) {
                     kind @ 0..7 => self.draw_host_fault(kind, leader, 0),
                     7 => draw_partition(&mut self.rng, Cut::around([leader])),
+                    10 => {
+                        draw_partition(&mut self.rng, Cut::between([leader], self.config.agents()))
+                    }
                     _ => draw_partition(
                         &mut self.rng,
                         Cut::between(
