@@ -14,7 +14,7 @@ pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result
     let uses_home = ["/home", "/root", "/run/user"]
         .iter()
         .any(|home| directories.iter().any(|path| path.starts_with(home)));
-    let writable_paths = directories.map(|path| quote_unit_path(path)).join(" ");
+    let [data_path, runtime_path] = directories.map(|path| escape_unit_path(path));
     for (name, template, mode) in [
         (
             &*format!("flooddrop-{role}.service"),
@@ -30,18 +30,18 @@ pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result
                 if uses_home { "read-only" } else { "yes" },
             )
             .replace("@DATA_DIRECTORY@", &quoted_data_directory)
-            .replace("@WRITABLE_PATHS@", &writable_paths);
+            .replace("@DATA_PATH@", &data_path)
+            .replace("@RUNTIME_PATH@", &runtime_path);
         write_file_atomically(&config_file.with_file_name(name), content.as_bytes(), mode)?;
     }
     Ok(())
 }
 
-/// Quotes a path as systemd.syntax(7) requires, and escapes unit specifiers.
-fn quote_unit_path(path: &Path) -> String {
+/// Escapes a path that a unit has between double quotes.
+fn escape_unit_path(path: &Path) -> String {
     // `ReadWritePaths` does not decode C escapes, so no other character may be escaped.
-    let escaped = path
-        .to_string_lossy()
+    path.to_string_lossy()
         .replace('\\', r"\\")
-        .replace('"', "\\\"");
-    format!("\"{escaped}\"").replace('%', "%%")
+        .replace('"', "\\\"")
+        .replace('%', "%%")
 }
