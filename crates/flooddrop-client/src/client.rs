@@ -189,6 +189,8 @@ impl Client {
             .with_context(|| format!("{} answered {}", self.base_url, head.status))?;
         let hint = if head.status.is_server_error() {
             retry_hint
+        } else if head.status == 401 {
+            "\nGive the token with --token-file."
         } else {
             ""
         };

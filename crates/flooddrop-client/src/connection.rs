@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_config::{AGENT_API_PORT, read_json_file, read_text_file};
+use flooddrop_config::{NodeConfig, derive_host_token, read_json_file, read_text_file};
 use flooddrop_core::Role;
 use serde::Deserialize;
 
@@ -19,15 +19,24 @@ pub struct ConnectionOptions {
     /// The agent of --fleet to ask [default: the first that answers]
     #[arg(long, global = true, value_name = "NAME")]
     server: Option<String>,
-    /// The agent's API [default: this host's, on port 7401]
+    /// The agent's API [default: that of --agent-config]
     #[arg(long, global = true, env = "FLOODDROP_API_URL", value_name = "URL")]
     api_url: Option<String>,
-    /// The file with the API token: `token` or `read-token` from `init`
+    /// The file with the API token: `token` or `read-token` from `init` [default: read-only
+    /// access with the keys of --agent-config]
     #[arg(long, global = true, env = "FLOODDROP_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The fleet's authority, for HTTPS [default: ca.pem beside the token file]
     #[arg(long, global = true, env = "FLOODDROP_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// This host's agent, which is asked without --fleet or --api-url
+    #[arg(
+        long,
+        global = true,
+        value_name = "FILE",
+        default_value = "/etc/flooddrop/agent/agent.toml"
+    )]
+    agent_config: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -45,32 +54,25 @@ struct FleetNode {
 
 impl ConnectionOptions {
     pub(crate) fn create_client(&self) -> Result<Client> {
+        ensure!(
+            self.server.is_none() || self.fleet.is_some() && self.api_url.is_none(),
+            "--server needs --fleet, and no --api-url"
+        );
         let fleet: Option<FleetFile> = self
             .fleet
             .as_ref()
             .map(|directory| read_json_file(&directory.join("fleet.json")))
             .transpose()
             .context("--fleet names no running fleet")?;
-        let token = match &self.token_file {
-            Some(path) => read_token(path)?,
-            None => fleet
-                .as_ref()
-                .context("give --fleet DIR, or --token-file FILE and --api-url URL")?
-                .token
-                .clone(),
+        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let (url, token) = match (&self.api_url, fleet) {
+            (None, None) => return self.connect_to_own_agent(token),
+            (None, Some(fleet)) => {
+                return self.select_agent(&fleet, token.as_ref().unwrap_or(&fleet.token));
+            }
+            (Some(url), fleet) => (url, token.or(fleet.map(|fleet| fleet.token))),
         };
-        if let (Some(fleet), None) = (fleet, &self.api_url) {
-            return self.select_agent(&fleet, &token);
-        }
-        ensure!(
-            self.server.is_none(),
-            "--server needs --fleet, and no --api-url"
-        );
-        let url = self
-            .api_url
-            .clone()
-            .unwrap_or_else(|| format!("http://127.0.0.1:{AGENT_API_PORT}"));
-        Client::new(&url, &token, || {
+        Client::new(url, &token.context("--api-url needs --token-file")?, || {
             let beside_token = self
                 .token_file
                 .as_ref()
@@ -82,6 +84,18 @@ impl ConnectionOptions {
                 .context("HTTPS needs --ca-file")?;
             read_text_file(&path).context("HTTPS needs the fleet's ca.pem; give it with --ca-file")
         })
+    }
+
+    fn connect_to_own_agent(&self, token: Option<String>) -> Result<Client> {
+        let node = NodeConfig::load(&self.agent_config)
+            .context("give --fleet DIR, or --api-url URL and --token-file FILE, or run this as root on a server")?;
+        let credentials = node.load_credentials()?;
+        let token = token.unwrap_or_else(|| derive_host_token(&credentials));
+        Client::new(
+            &node.get_api_url(),
+            &token,
+            || Ok(credentials.authority_pem),
+        )
     }
 
     fn select_agent(&self, fleet: &FleetFile, token: &str) -> Result<Client> {

@@ -14,8 +14,7 @@ use crate::{
     provision, read_toml_file, write_file_atomically,
 };
 
-/// The default API port of an agent.
-pub const AGENT_API_PORT: u16 = 7401;
+const AGENT_API_PORT: u16 = 7401;
 const AGENT_PEER_PORT: u16 = 7400;
 const REPLICA_PEER_PORT: u16 = 7410;
 const REPLICA_API_PORT: u16 = 7411;

@@ -22,8 +22,8 @@ pub use error::ConfigError;
 pub use file::{
     parse_toml, read_json_file, read_text, read_text_file, read_toml_file, write_file_atomically,
 };
-pub use inventory::{AGENT_API_PORT, InitOptions, provision_inventory};
-pub use node::{Emulation, NodeConfig};
+pub use inventory::{InitOptions, provision_inventory};
+pub use node::{Emulation, NodeConfig, derive_host_token};
 pub use provision::{
     FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, ProvisionedHost, SitePlan, provision,
 };

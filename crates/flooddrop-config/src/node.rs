@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use flooddrop_core::{Endpoint, PeerIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, Credentials, read_toml_file};
+use crate::{ConfigError, Credentials, TokenHashes, read_toml_file};
 
 /// Emulated network and clock conditions, for test fleets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,9 +96,12 @@ impl NodeConfig {
         )
     }
 
-    /// Reads `credentials_file`.
+    /// Reads `credentials_file`, and adds the host's token to the read-only ones.
     pub fn load_credentials(&self) -> Result<Credentials, ConfigError> {
-        Credentials::load(&self.credentials_file)
+        let mut credentials = Credentials::load(&self.credentials_file)?;
+        let hash = TokenHashes::hash_token(&derive_host_token(&credentials));
+        credentials.token_hashes.read_only.push(hash);
+        Ok(credentials)
     }
 
     /// Resolves the paths against the configuration file at `path`, and checks the values.
@@ -135,6 +138,15 @@ impl NodeConfig {
         };
         Err(ConfigError::new(path, cause))
     }
+}
+
+/// Returns the read-only token that only the node with `credentials` accepts. Whoever can read its
+/// private key can already query the whole fleet.
+pub fn derive_host_token(credentials: &Credentials) -> String {
+    hex::encode(blake3::derive_key(
+        "flooddrop host token 1",
+        credentials.private_key_pem.as_bytes(),
+    ))
 }
 
 /// Makes `path` relative to the directory of `config_path`, unless it is absolute.

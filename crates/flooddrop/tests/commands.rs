@@ -186,6 +186,24 @@ fn an_import_is_all_or_nothing_and_an_export_reads_back() {
 }
 
 #[test]
+fn the_keys_of_a_host_give_read_only_access_to_its_agent() {
+    let fleet = Fleet::start();
+    let run_on_host = |arguments: &str| {
+        let mut command = build_command(fleet.directory.path(), arguments);
+        command
+            .arg("hosts/site1-server0/agent.toml")
+            .output()
+            .unwrap()
+    };
+    expect_success(run_on_host("wait --config"));
+    assert!(
+        expect_success(run_on_host("status --agent-config")).contains("site1-server0 at site1")
+    );
+    let refusal = run_on_host("override set all --agent-config").stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("read-only"));
+}
+
+#[test]
 fn a_listing_spans_pages() {
     let fleet = Fleet::start();
     let lines: Vec<_> = (1..=10_002)
@@ -194,6 +212,11 @@ fn a_listing_spans_pages() {
     fleet.write_file("list.txt", &lines.concat());
     fleet.get_text("rule import list.txt");
     assert_eq!(fleet.get_text("rule export --format list"), lines.concat());
+    let table = fleet.get_text("rule list");
+    assert_eq!(
+        table.lines().nth(10_002).unwrap().find("src_addr"),
+        table.find("MATCH")
+    );
     let page = fleet.get_json("rule list --limit 10001");
     assert_eq!(page["rules"].as_array().unwrap().len(), 10_001);
     assert!(page["revision"].is_u64() && !page["next_cursor"].is_null());
