@@ -20,7 +20,7 @@ const MAX_LISTED_HEADERS = 5;
 
 /** @param {Attack} attack */
 function createStatusBadge({ active, status }) {
-  if (!active) return createBadge("neutral", "ended");
+  if (!active) return createBadge("neutral", status === "suppressed" ? status : "ended");
   if (status === "mitigated") return createBadge("good", status);
   return createBadge(status === "unmitigated" ? "critical" : "warning", status);
 }

@@ -1,19 +1,17 @@
 // The table of history entries, and the view that searches them.
 
 /** @import { Column } from "./dom.js" */
-/** @import { HistoryEntry, HistoryPage, Tone } from "./types.js" */
-import { fetchJson } from "./api.js";
+/** @import { HistoryEntry, Tone } from "./types.js" */
 import {
   createBadge,
   createElement,
   createMatch,
-  createTable,
   getElement,
   getTypedElement,
   readField,
 } from "./dom.js";
 import { formatDateTime, formatQuantity } from "./format.js";
-import { Pager } from "./pager.js";
+import { createTableLoader, Pager } from "./pager.js";
 import { createActionBadge, describeAuthor, describeCause } from "./rules.js";
 
 /** @type {Record<string, Tone>} */
@@ -49,15 +47,7 @@ const COLUMNS = [
   { title: "Who and why", className: "text", render: describeOrigin },
 ];
 
-/** @param {Record<string, string>} parameters */
-export async function loadHistoryTable(parameters) {
-  /** @type {HistoryPage} */
-  const page = await fetchJson("v1/history", parameters);
-  return {
-    table: createTable(page.entries, COLUMNS, "No matching entry."),
-    nextCursor: page.next_cursor,
-  };
-}
+export const loadHistoryTable = createTableLoader("v1/history", "entries", COLUMNS);
 
 const form = getTypedElement("history-search", HTMLFormElement);
 

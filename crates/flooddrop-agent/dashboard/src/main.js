@@ -11,6 +11,11 @@ import { rulePager } from "./rules.js";
 const REFRESH_INTERVAL_MS = 1000;
 /** A site's details cost one connection to each of its servers. */
 const DETAILS_INTERVAL_MS = 2500;
+/** A search that is left open uses at most this share of one of the agent's cores. */
+const MAX_SEARCH_DUTY_CYCLE = 0.05;
+const MAX_SEARCH_INTERVAL_MS = 30_000;
+
+let nextRefreshTime = 0;
 
 /** @type {Map<string, (status: Status) => Promise<void>>} */
 const VIEWS = new Map([
@@ -38,7 +43,11 @@ async function refreshView() {
     /** @type {Status} */
     const status = await fetchJson("v1/status");
     updateChildren(getElement("server-name"), `${status.name} · ${status.version}`);
-    await VIEWS.get(getViewName())?.(status);
+    const [viewName, startTime] = [getViewName(), performance.now()];
+    await VIEWS.get(viewName)?.(status);
+    const searchMs = viewName === "overview" ? 0 : performance.now() - startTime;
+    nextRefreshTime =
+      startTime + Math.min(searchMs / MAX_SEARCH_DUTY_CYCLE, MAX_SEARCH_INTERVAL_MS);
     showError("");
   } catch (error) {
     if (error instanceof ApiError && error.status === 401) {
@@ -97,5 +106,7 @@ getElement("sign-out").onclick = () => changeToken("");
 getElement("withdrawal").onclose = () => Promise.all([refreshView(), refreshDetails()]);
 window.onhashchange = showView;
 await showView();
-void refreshPeriodically(refreshView, REFRESH_INTERVAL_MS);
+void refreshPeriodically(async () => {
+  if (performance.now() >= nextRefreshTime) await refreshView();
+}, REFRESH_INTERVAL_MS);
 void refreshPeriodically(refreshDetails, DETAILS_INTERVAL_MS);

@@ -1,12 +1,32 @@
 // A search form above a paginated list. The agent searches, so the page holds one page at a time.
 
-import { ApiError } from "./api.js";
-import { createButton, createElement, updateChildren } from "./dom.js";
+/** @import { Column } from "./dom.js" */
+import { ApiError, fetchJson } from "./api.js";
+import { createButton, createElement, createTable, updateChildren } from "./dom.js";
 
 const PAGE_LENGTH = 50;
 const INPUT_DELAY_MS = 200;
 
 /** @typedef {(page: {limit: string, cursor: string}) => Promise<{table: Node, nextCursor: string | null}>} PageLoader */
+
+/**
+ * Returns a function that fetches one page from `path`, and renders the items under `itemsKey`.
+ * @template Item
+ * @template {string} Key
+ * @param {string} path
+ * @param {Key} itemsKey
+ * @param {Column<Item>[]} columns
+ */
+export function createTableLoader(path, itemsKey, columns) {
+  return async (/** @type {Record<string, string>} */ parameters) => {
+    /** @type {Record<Key, Item[]> & {next_cursor: string | null}} */
+    const page = await fetchJson(path, parameters);
+    return {
+      table: createTable(page[itemsKey], columns, `No matching ${itemsKey}.`),
+      nextCursor: page.next_cursor,
+    };
+  };
+}
 
 export class Pager {
   /**

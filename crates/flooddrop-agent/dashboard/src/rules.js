@@ -1,20 +1,19 @@
 // The table of rules, and the view that searches them.
 
 /** @import { Column } from "./dom.js" */
-/** @import { Author, Rule, RulePage } from "./types.js" */
-import { ApiError, fetchJson } from "./api.js";
+/** @import { Author, Rule } from "./types.js" */
+import { ApiError } from "./api.js";
 import {
   createBadge,
   createButton,
   createElement,
   createMatch,
-  createTable,
   getElement,
   getTypedElement,
   readField,
 } from "./dom.js";
 import { formatDuration, formatQuantity } from "./format.js";
-import { Pager } from "./pager.js";
+import { createTableLoader, Pager } from "./pager.js";
 import { confirmWithdrawal } from "./withdrawal.js";
 
 /** @param {Author} author */
@@ -31,6 +30,7 @@ export function describeCause({ origin, evidence, author }) {
 /** @param {Rule} rule */
 export function createActionBadge({ action, mode, pps = 0 }) {
   if (mode === "observe") return createBadge("neutral", `${action}, observed`);
+  if (mode === "mixed") return createBadge("warning", `${action}, partly observed`);
   if (action === "rate_limit") return createBadge("warning", `limit ${formatQuantity(pps, "pps")}`);
   return createBadge(action === "allow" ? "good" : "critical", action);
 }
@@ -62,15 +62,7 @@ const COLUMNS = [
   },
 ];
 
-/** @param {Record<string, string>} parameters */
-export async function loadRuleTable(parameters) {
-  /** @type {RulePage} */
-  const page = await fetchJson("v1/rules", parameters);
-  return {
-    table: createTable(page.rules, COLUMNS, "No matching rule."),
-    nextCursor: page.next_cursor,
-  };
-}
+export const loadRuleTable = createTableLoader("v1/rules", "rules", COLUMNS);
 
 const form = getTypedElement("rule-search", HTMLFormElement);
 

@@ -143,15 +143,3 @@ export interface Traffic {
   passed_pps: number[];
   dropped_pps: number[];
 }
-
-export interface Page {
-  next_cursor: string | null;
-}
-
-export interface RulePage extends Page {
-  rules: Rule[];
-}
-
-export interface HistoryPage extends Page {
-  entries: HistoryEntry[];
-}
