@@ -33,10 +33,11 @@ impl Notification {
     fn new(kind: AttackEventKind, record: &AttackRecord, site_name: &str) -> Self {
         let (event_name, attack) = (get_event_name(kind), &record.report.attack);
         let text = format!(
-            "flooddrop: {} at {site_name}: {}pps to {}",
+            "flooddrop: {} at {site_name}: {}pps to {} ({})",
             event_name.replace('_', " "),
             format_count(attack.peak_pps as f64),
-            attack.victim
+            attack.victim,
+            json!(attack.status).as_str().unwrap_or_default()
         );
         Self {
             idempotency_key: format!("{}-{event_name}", format_attack_id(record)),
@@ -190,7 +191,7 @@ mod tests {
         assert!(
             requests[0]
                 .1
-                .contains("attack started at ams: 2.50Mpps to 192.0.2.1")
+                .contains("attack started at ams: 2.50Mpps to 192.0.2.1 (mitigated)")
         );
         assert_eq!(
             (

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use flooddrop_core::{Prefix, Role};
 use flooddrop_site::ExchangeKind;
-use serde::{Deserialize, Serialize};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::node::resolve_path;
 use crate::{ConfigError, NodeConfig, read_toml_file};
@@ -34,6 +35,7 @@ pub struct AgentConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct AgentSettings {
     /// The filter samples one packet in this many.
+    #[serde(deserialize_with = "deserialize_positive_count")]
     pub sample_rate: NonZeroU32,
     /// Where the agent receives sFlow.
     pub sflow_address: SocketAddr,
@@ -42,9 +44,18 @@ pub struct AgentSettings {
     /// How summaries travel inside the site. Every server of a site needs the same value.
     pub exchange: ExchangeKind,
     /// The disk space of the history of attacks and changes, in megabytes.
+    #[serde(deserialize_with = "deserialize_positive_count")]
     pub history_limit_mb: NonZeroU32,
     /// Where one server of the site posts the start and the end of each attack.
     pub webhook_url: Option<WebhookUrl>,
+}
+
+fn deserialize_positive_count<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<NonZeroU32, D::Error> {
+    NonZeroU32::deserialize(
+        flooddrop_core::number::count::deserialize(deserializer)?.into_deserializer(),
+    )
 }
 
 /// An absolute `http` or `https` URL. It usually contains a secret, so it is never logged.

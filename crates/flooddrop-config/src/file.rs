@@ -17,16 +17,28 @@ pub(crate) const FORMAT_VERSION: u32 = 1;
 
 /// Reads UTF-8 text to its end, without its byte order mark.
 pub fn read_text(reader: impl Read) -> io::Result<String> {
-    let text = io::read_to_string(reader.take(MAX_FILE_BYTES + 1))?;
-    if text.len() as u64 > MAX_FILE_BYTES {
+    let mut bytes = Vec::new();
+    if reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
         return Err(io::Error::other(format!(
             "larger than the limit of {MAX_FILE_BYTES} bytes"
         )));
     }
+    let text = String::from_utf8(bytes).map_err(|error| {
+        let line = find_line_number(error.as_bytes(), error.utf8_error().valid_up_to());
+        io::Error::other(format!("line {line} is not UTF-8; save the file as UTF-8"))
+    })?;
     Ok(text
         .strip_prefix('\u{feff}')
         .map(str::to_owned)
         .unwrap_or(text))
+}
+
+fn find_line_number(text: &[u8], offset: usize) -> usize {
+    1 + text
+        .iter()
+        .take(offset)
+        .filter(|byte| **byte == b'\n')
+        .count()
 }
 
 /// Reads a UTF-8 file, without its byte order mark.
@@ -40,11 +52,7 @@ pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
     let build_error = |key: &str, error: &toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
-        let line = 1 + text
-            .bytes()
-            .take(offset)
-            .filter(|byte| *byte == b'\n')
-            .count();
+        let line = find_line_number(text.as_bytes(), offset);
         let key = if key == "." {
             String::new()
         } else {

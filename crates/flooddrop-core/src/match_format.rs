@@ -84,16 +84,11 @@ impl FromStr for Match {
 
 impl fmt::Display for Match {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let terms: Vec<_> = self
-            .format_fields()
-            .iter()
-            .map(|(name, text)| format!("{name}={text}"))
-            .collect();
-        if terms.is_empty() {
-            formatter.pad("any")
-        } else {
-            formatter.pad(&terms.join(" "))
+        let mut terms = String::with_capacity(128);
+        for (name, text) in self.format_fields() {
+            terms.extend([" ", name, "=", &text]);
         }
+        formatter.pad(terms.strip_prefix(' ').unwrap_or("any"))
     }
 }
 

@@ -155,10 +155,14 @@ impl FromStr for Prefix {
             return parse_address(text).map(Self::from);
         };
         let host = Self::from(parse_address(address)?);
-        match length.trim().parse() {
-            Ok(length) if length <= host.length => Ok(host.truncate(length)),
+        let parse_netmask = || {
+            let (family, mask) = Family::split_address(length.trim().parse().ok()?);
+            (0..=host.length).find(|length| family == host.family && get_mask(*length) == mask)
+        };
+        match length.trim().parse().ok().or_else(parse_netmask) {
+            Some(length) if length <= host.length => Ok(host.truncate(length)),
             _ => Err(ValueError::new(format!(
-                "the prefix length of {text:?} must be from 0 to {}",
+                "the prefix length of {text:?} must be from 0 to {}, or a netmask",
                 host.length
             ))),
         }

@@ -25,8 +25,11 @@ pub const ECE: u8 = 0x40;
 /// Congestion window reduced.
 pub const CWR: u8 = 0x80;
 
-/// Parses letters from `FSRPAUEC`, in any order and case. The empty string is no flag.
+/// Parses letters from `FSRPAUEC`, in any order and case, or a number. The empty string is no flag.
 pub fn parse_flags(text: &str) -> Result<u8, ValueError> {
+    if let Ok(flags) = text.trim().parse() {
+        return Ok(flags);
+    }
     text.trim().chars().try_fold(0, |flags, letter| {
         let bit = LETTERS.find(letter.to_ascii_uppercase()).ok_or_else(|| {
             ValueError::new(format!(

@@ -25,6 +25,17 @@ fn each_kind_of_condition_matches_as_documented() {
         ("src_addr=::5-::9", "src_addr=::a", false),
         ("dst_addr=0.0.0.0/0", "dst_addr=::1", false),
         ("src_addr=32.1.13.184", "src_addr=2001:db8::", false),
+        (
+            "dst_addr=192.0.2.0/255.255.255.128",
+            "dst_addr=192.0.2.127",
+            true,
+        ),
+        (
+            "dst_addr=192.0.2.0/255.255.255.128",
+            "dst_addr=192.0.2.128",
+            false,
+        ),
+        ("tcp_flags=SA", "protocol=tcp tcp_flags=18", true),
         ("length=40-60", "length=60", true),
         ("length=40-60", "length=61", false),
         ("tcp_flags=S", "protocol=tcp tcp_flags=SE", false),

@@ -46,7 +46,10 @@ impl TryFrom<RuleFields> for RuleBody {
     type Error = String;
 
     fn try_from(fields: RuleFields) -> Result<Self, String> {
-        let action = match (fields.action.as_str(), fields.pps) {
+        let action = match (
+            fields.action.trim().to_ascii_lowercase().as_str(),
+            fields.pps,
+        ) {
             ("drop", None) => Action::Drop,
             ("allow", None) => Action::Allow,
             ("rate_limit", Some(pps)) => Action::RateLimit { pps },
