@@ -36,17 +36,14 @@ pub(crate) fn format_quantity(value: &Value) -> String {
 
 /// Formats a match or a header as the `FIELD=VALUE` terms that the commands accept.
 pub(crate) fn format_fields(fields: &Value) -> String {
-    let terms: Vec<_> = fields
-        .as_object()
-        .into_iter()
-        .flatten()
-        .map(|(name, value)| format!("{name}={}", format_text(value)))
-        .collect();
-    if terms.is_empty() && fields.is_object() {
-        "any".to_owned()
-    } else {
-        terms.join(" ")
+    let Some(fields) = fields.as_object() else {
+        return String::new();
+    };
+    let mut terms = String::new();
+    for (name, value) in fields {
+        terms.extend([" ", name, "=", &format_text(value)]);
     }
+    terms.strip_prefix(' ').unwrap_or("any").to_owned()
 }
 
 pub(crate) fn format_action(rule: &Value) -> String {
@@ -77,17 +74,17 @@ pub(crate) fn format_duration(duration: Duration) -> String {
         .collect()
 }
 
-/// Returns the time until `item` expires, if it does.
-pub(crate) fn get_remaining_time(item: &Value) -> Option<Duration> {
+/// Returns the time until `expires_at_unix_ms`, unless that is null.
+pub(crate) fn get_remaining_time(expires_at_unix_ms: &Value) -> Option<Duration> {
     Some(
-        convert_unix_ms(&item["expires_at_unix_ms"])?
+        convert_unix_ms(expires_at_unix_ms)?
             .duration_since(SystemTime::now())
             .unwrap_or_default(),
     )
 }
 
 pub(crate) fn format_expiry(item: &Value) -> String {
-    get_remaining_time(item).map_or("never".to_owned(), |remaining| {
+    get_remaining_time(&item["expires_at_unix_ms"]).map_or("never".to_owned(), |remaining| {
         format!("in {}", format_duration(remaining))
     })
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -69,14 +70,22 @@ impl Listing {
             .map(format_text)
     }
 
-    /// Parses one item at a time, and collects the results of `convert`.
-    pub(crate) fn map_items<T>(
+    /// Parses one item at a time.
+    pub(crate) fn iter_items<T: DeserializeOwned>(
         &self,
-        mut convert: impl FnMut(Value) -> Result<T>,
-    ) -> Result<Vec<T>> {
+    ) -> impl DoubleEndedIterator<Item = Result<T>> {
         self.items
             .iter()
-            .map(|item| convert(serde_json::from_str(item.get())?))
+            .map(|item| Ok(serde_json::from_str(item.get())?))
+    }
+
+    /// Collects the result of `convert` for each item.
+    pub(crate) fn map_items<I: DeserializeOwned, T>(
+        &self,
+        mut convert: impl FnMut(I) -> T,
+    ) -> Result<Vec<T>> {
+        self.iter_items()
+            .map(|item| item.map(&mut convert))
             .collect()
     }
 }

@@ -54,12 +54,36 @@ pub fn run_with_spinner<T>(message: &str, work: impl FnOnce() -> Result<T>) -> R
     result
 }
 
-/// Aligns `rows` under `header`. On a terminal, the last column wraps.
+/// Aligns `rows` under `header`. On a terminal, the last column of a short table wraps.
 pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    align_rows(std::iter::once(header.map(str::to_owned)).chain(rows))
+    /// `comfy_table` takes 7 µs and 1.3 KB per row.
+    const MAX_WRAPPED_ROWS: usize = 1000;
+    let rows: Vec<_> = std::iter::once(header.map(str::to_owned))
+        .chain(rows)
+        .collect();
+    if rows.len() <= MAX_WRAPPED_ROWS {
+        return align_rows(rows.into_iter());
+    }
+    let widths: [usize; N] = std::array::from_fn(|index| {
+        rows.iter()
+            .map(|row| row[index].len() + 2)
+            .max()
+            .unwrap_or(0)
+    });
+    let mut text = String::new();
+    for row in rows {
+        for (cell, width) in row.iter().zip(widths) {
+            text.push_str(cell);
+            text.extend(std::iter::repeat_n(' ', width - cell.len()));
+        }
+        text.truncate(text.trim_ascii_end().len());
+        text.push('\n');
+    }
+    text.pop();
+    text
 }
 
 /// Aligns labels and their values, leaving out empty values.

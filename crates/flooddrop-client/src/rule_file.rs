@@ -1,8 +1,8 @@
 //! The JSON file of `rule export` and `rule import`.
 
 use anyhow::{Context, Result, bail, ensure};
-use flooddrop_core::Match;
-use serde::Deserialize;
+use flooddrop_core::{Match, RuleId};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::format::get_remaining_time;
@@ -10,24 +10,54 @@ use crate::listing::Listing;
 
 const FORMAT_VERSION: u32 = 1;
 
-/// Converts the API's `RULE` to the request that creates it again, with its remaining lifetime.
-pub(crate) fn build_specification(rule: &Value) -> Result<Value> {
-    let mut specification = json!({"action": rule["action"], "match": rule["match"]});
-    if !rule["pps"].is_null() {
-        specification["pps"] = rule["pps"].clone();
+/// The keys of the API's `RULE` that create it again.
+#[derive(Deserialize)]
+pub(crate) struct ListedRule {
+    pub(crate) id: RuleId,
+    pub(crate) action: String,
+    #[serde(rename = "match")]
+    pub(crate) matcher: Match,
+    pub(crate) pps: Option<u64>,
+    pub(crate) expires_at_unix_ms: Option<u64>,
+}
+
+/// The API's `SPEC`.
+#[derive(Serialize)]
+pub(crate) struct Specification {
+    action: String,
+    #[serde(rename = "match")]
+    matcher: Match,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pps: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ttl_s: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    confirm_broad: bool,
+}
+
+impl From<ListedRule> for Specification {
+    /// Keeps the remaining lifetime.
+    fn from(rule: ListedRule) -> Self {
+        let remaining = get_remaining_time(&rule.expires_at_unix_ms.into());
+        Self {
+            confirm_broad: rule.matcher.is_broad(),
+            action: rule.action,
+            matcher: rule.matcher,
+            pps: rule.pps,
+            ttl_s: remaining.map(|remaining| remaining.as_secs() + 1),
+        }
     }
-    if let Some(remaining) = get_remaining_time(rule) {
-        specification["ttl_s"] = (remaining.as_secs() + 1).into();
-    }
-    if Match::deserialize(&rule["match"])?.is_broad() {
-        specification["confirm_broad"] = true.into();
-    }
-    Ok(specification)
 }
 
 /// Formats one rule per line, so that exports diff well.
 pub(crate) fn format_rule_file(rules: &Listing) -> Result<String> {
-    let lines = rules.map_items(|rule| Ok(format!("\n  {}", build_specification(&rule)?)))?;
+    let format_line = |rule: Result<ListedRule>| {
+        Ok(format!(
+            "\n  {}",
+            serde_json::to_string(&Specification::from(rule?))?
+        ))
+    };
+    let lines: Vec<_> = rules.iter_items().map(format_line).collect::<Result<_>>()?;
     Ok(format!(
         "{{\"format_version\": {FORMAT_VERSION}, \"rules\": [{}\n]}}\n",
         lines.join(",")
@@ -49,7 +79,9 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<Value>> {
     let convert_entry = |(index, entry): (usize, Value)| {
         ensure!(entry.is_object(), "rules[{index}] is not an object");
         match entry.get("id") {
-            Some(_) => build_specification(&entry).with_context(|| format!("rules[{index}]")),
+            Some(_) => ListedRule::deserialize(entry)
+                .map(|rule| json!(Specification::from(rule)))
+                .with_context(|| format!("rules[{index}]")),
             None => Ok(entry),
         }
     };

@@ -28,7 +28,7 @@ pub(crate) struct Fleet {
     token: String,
     http: ureq::Agent,
     launcher: Child,
-    _directory: tempfile::TempDir,
+    pub(crate) directory: tempfile::TempDir,
 }
 
 impl Fleet {
@@ -69,7 +69,7 @@ impl Fleet {
             token,
             http,
             launcher,
-            _directory: directory,
+            directory,
         })
     }
 

@@ -1,5 +1,6 @@
 //! Times each API endpoint, and measures an agent's CPU and memory, on a fleet of real processes.
 
+mod commands;
 mod cost;
 mod endpoints;
 mod fleet;
@@ -15,13 +16,16 @@ fn main() -> anyhow::Result<()> {
     let mut arguments = std::env::args().skip(1);
     let executable = arguments
         .next()
-        .context("usage: agent_benchmark FLOODDROP [endpoints|cost]")?;
+        .context("usage: agent_benchmark FLOODDROP [endpoints|commands|cost]")?;
     let part = arguments.next();
     let mut results = Vec::new();
     if part.as_deref().is_none_or(|part| part == "endpoints") {
         results.extend(endpoints::time_endpoints(&fleet::Fleet::start_processes(
             &executable,
         )?)?);
+    }
+    if part.as_deref().is_none_or(|part| part == "commands") {
+        results.extend(commands::time_commands(&executable)?);
     }
     if part.as_deref().is_none_or(|part| part == "cost") {
         results.extend(cost::measure_cost(&fleet::Fleet::start_processes(
@@ -30,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     }
     ensure!(
         !results.is_empty(),
-        "the part is {part:?}, expected endpoints or cost"
+        "the part is {part:?}, expected endpoints, commands or cost"
     );
     println!("{}", json!({"results": results}));
     Ok(())

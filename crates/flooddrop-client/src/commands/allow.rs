@@ -2,14 +2,13 @@
 
 use anyhow::{Result, ensure};
 use flooddrop_core::RuleId;
-use serde::Deserialize;
-use serde_json::json;
 
 use super::Session;
 use super::rule::{ActionName, ActionOptions, AddCommand, build_rule_path, withdraw_rules};
 use super::rule_list::{RuleFilter, RuleSearch, list_rules};
 use super::rule_transfer::ImportCommand;
 use crate::arguments::{WriteOptions, parse_match_terms};
+use crate::rule_file::ListedRule;
 
 const ALLOW: ActionOptions = ActionOptions {
     action: Some(ActionName::Allow),
@@ -86,13 +85,9 @@ fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<RuleId>> {
         address: matcher.src_addr.or(matcher.dst_addr),
         ..RuleSearch::default()
     };
-    let (listing, expected) = (build_filter(search).fetch_rules(session)?, json!(matcher));
-    let ids: Vec<_> = listing
-        .map_items(Ok)?
-        .iter()
-        .filter(|rule| rule["match"] == expected)
-        .map(|rule| RuleId::deserialize(&rule["id"]))
-        .collect::<Result<_, _>>()?;
+    let listing = build_filter(search).fetch_rules(session)?;
+    let ids = listing.map_items(|rule: ListedRule| (rule.matcher == matcher).then_some(rule.id))?;
+    let ids: Vec<_> = ids.into_iter().flatten().collect();
     ensure!(
         !ids.is_empty(),
         "no allowlist entry has exactly the match {matcher}; see `flooddrop allow list`"

@@ -72,10 +72,10 @@ fn format_entries(listing: &Listing) -> Result<String> {
         return Ok("No entries.".to_owned());
     }
     let mut formatter = EntryFormatter::default();
-    let oldest_first = listing.map_items(Ok)?.into_iter().rev();
+    let oldest_first = listing.iter_items().rev();
     let rows: Vec<_> = oldest_first
-        .map(|entry| formatter.build_row(&entry))
-        .collect();
+        .map(|entry| Ok(formatter.build_row(entry?)))
+        .collect::<Result<_>>()?;
     let table = format_table(["TIME", "TYPE", "DETAILS"], rows.into_iter().rev());
     Ok(table
         + listing
@@ -91,8 +91,7 @@ pub(super) struct EntryFormatter {
 
 impl EntryFormatter {
     /// Returns the time, type and details. Of a policy that follows another, it lists the changed keys.
-    pub(super) fn build_row(&mut self, entry: &Value) -> [String; 3] {
-        let mut entry = entry.clone();
+    pub(super) fn build_row(&mut self, mut entry: Value) -> [String; 3] {
         if entry["type"] == "snapshot" {
             self.previous_policy = None;
         } else if let Some(Value::Object(policy)) = entry.get_mut("policy")
@@ -150,7 +149,7 @@ mod tests {
             (json!({"type": "snapshot"}), ""),
             (build_entry("enforce"), "rule_limit=5 mode=enforce"),
         ] {
-            assert_eq!(formatter.build_row(&entry)[2], expected);
+            assert_eq!(formatter.build_row(entry)[2], expected);
         }
     }
 }

@@ -132,7 +132,11 @@ impl Session {
         confirmation: &str,
     ) -> Result<()> {
         let reply = run_with_spinner("Saving", || self.client.send_write(path, write, options))?;
-        self.output.print_result(&reply, |reply| {
+        self.print_confirmation(&reply, confirmation)
+    }
+
+    fn print_confirmation(&self, reply: &serde_json::Value, confirmation: &str) -> Result<()> {
+        self.output.print_result(reply, |reply| {
             let id = reply["id"]
                 .as_str()
                 .map(|id| format!(" {id}"))

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::Session;
 use crate::arguments::{WriteOptions, parse_duration, parse_path_segment};
 use crate::client::{Query, Write, parse_body};
-use crate::format::{format_fields, format_text, join_items};
+use crate::format::{format_fields, format_text, get_items, join_items};
 use crate::output::format_properties;
 
 const SET_HELP: &str = "Keys:
@@ -64,7 +64,9 @@ impl PolicyCommand {
             .get_response("/v1/policy", &Query::default())?;
         let current = parse_body(&response)?;
         let Self::Set(command) = self else {
-            return session.output.print_result(&current, format_policy);
+            return session.output.print_result(&current, |policy| {
+                format_policy(&insert_site_names(session, policy.clone()))
+            });
         };
         let policy = match &command.file {
             Some(path) => json!(read_policy_file(path)?),
@@ -82,6 +84,24 @@ impl PolicyCommand {
             "Saved the policy",
         )
     }
+}
+
+/// Replaces each site's number with its name, if the agent knows it.
+fn insert_site_names(session: &Session, mut policy: Value) -> Value {
+    if let Some(entries) = policy["site_overrides"].as_array_mut()
+        && !entries.is_empty()
+        && let Ok(fleet) = session.client.get_json("/v1/fleet")
+    {
+        for entry in entries {
+            if let Some(site) = get_items(&fleet["sites"])
+                .iter()
+                .find(|site| site["site"] == entry["site"])
+            {
+                entry["site"] = site["name"].clone();
+            }
+        }
+    }
+    policy
 }
 
 fn read_policy_file(path: &Path) -> Result<Policy> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use flooddrop_core::RuleId;
 use flooddrop_core::number::parse_count;
 use serde::Serialize;
@@ -13,9 +13,11 @@ use super::rule_list::{RuleFilter, format_rule_details, list_rules};
 use super::rule_transfer::{ExportCommand, ImportCommand};
 use crate::arguments::{WriteOptions, parse_duration, parse_match_terms};
 use crate::client::Write;
-use crate::format::{format_duration, format_fields, format_quantity, join_items};
-use crate::output::format_properties;
-use crate::rule_file::build_specification;
+use crate::format::{
+    format_duration, format_fields, format_quantity, format_text, get_items, join_items,
+};
+use crate::output::{format_properties, run_with_spinner};
+use crate::rule_file::{ListedRule, Specification};
 
 const ADD_HELP: &str = "Fields:
   dst_addr, src_addr    an address or prefix; a bare address is src_addr
@@ -181,11 +183,11 @@ pub(super) struct UpdateCommand {
 impl UpdateCommand {
     fn execute(self, session: &Session) -> Result<()> {
         let path = build_rule_path(self.id);
-        let mut rule = session.client.get_json(&path)?;
+        let mut rule: ListedRule = serde_json::from_value(session.client.get_json(&path)?)?;
         if self.no_expiry {
-            rule["expires_at_unix_ms"] = Value::Null;
+            rule.expires_at_unix_ms = None;
         }
-        let mut specification = build_specification(&rule)?;
+        let mut specification = json!(Specification::from(rule));
         if !self.terms.is_empty() {
             specification["match"] = json!(parse_match_terms(&self.terms)?);
             specification["confirm_broad"] = false.into();
@@ -222,7 +224,7 @@ pub(super) enum RuleCommand {
     /// End rules everywhere. Detection then ignores an automatic rule's traffic for `suppress_s`
     #[command(after_help = "Example:\n  flooddrop rule withdraw g42 --reason 'false positive'")]
     Withdraw {
-        /// The rules' IDs
+        /// The rules' IDs, at most 10,000
         #[arg(required = true, value_name = "ID")]
         ids: Vec<RuleId>,
         #[command(flatten)]
@@ -273,20 +275,25 @@ pub(super) fn withdraw_rules(
     write: &WriteOptions,
 ) -> Result<()> {
     const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at one site.";
-    ensure!(
-        ids.len() == 1 || write.idempotency_key.is_none(),
-        "--idempotency-key applies to one rule only"
-    );
-    let withdraw_rule = |id: RuleId| {
-        session
-            .save_change(&build_rule_path(id), Write::Delete, write, "Withdrew")
-            .with_context(|| format!("cannot withdraw {id}"))
-    };
-    let mut errors: Vec<_> = ids
+    let operations: Value = ids
         .iter()
-        .filter_map(|id| withdraw_rule(*id).err())
-        .map(|error| format!("{error:#}"))
+        .map(|id| json!({"operation": "withdraw", "id": id}))
         .collect();
+    let body = json!({"operations": operations});
+    let reply = run_with_spinner("Saving", || {
+        session
+            .client
+            .send_write("/v1/rules/batch", Write::Post(&body), write)
+    })?;
+    let mut errors = Vec::new();
+    for (id, result) in ids.iter().zip(get_items(&reply["results"])) {
+        if result["error"].is_null() {
+            session.print_confirmation(result, "Withdrew")?;
+        } else {
+            let [message, code] = ["message", "error"].map(|key| format_text(&result[key]));
+            errors.push(format!("cannot withdraw {id}: {message} ({code})"));
+        }
+    }
     if errors.iter().any(|error| error.contains("(unavailable)")) {
         errors.push(OVERRIDE_HINT.to_owned());
     }

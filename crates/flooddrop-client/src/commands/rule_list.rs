@@ -72,7 +72,7 @@ pub(super) fn list_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
         if listing.is_empty() {
             return Ok("No rules.".to_owned());
         }
-        let rows = listing.map_items(|rule| Ok(build_rule_row(&rule)))?;
+        let rows = listing.map_items(|rule| build_rule_row(&rule))?;
         Ok(format_table(RULE_COLUMNS, rows)
             + listing
                 .get_next_cursor()

@@ -16,8 +16,9 @@ use super::rule_list::RuleFilter;
 use crate::address_list::{AddressField, format_list_entry, parse_address_list};
 use crate::arguments::WriteOptions;
 use crate::client::{Query, Write};
+use crate::format::format_text;
 use crate::listing::Listing;
-use crate::rule_file::{build_specification, format_rule_file, parse_rule_file};
+use crate::rule_file::{ListedRule, format_rule_file, parse_rule_file};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ImportCommand {
@@ -47,21 +48,7 @@ impl ImportCommand {
             .parse_specifications(&text, action)
             .with_context(context)?;
         if self.skip_existing {
-            let listing = Listing::fetch(
-                &session.client,
-                "/v1/rules",
-                &Query::default(),
-                "rules",
-                usize::MAX,
-            )?;
-            let permanent = listing.map_items(|rule| {
-                rule["expires_at_unix_ms"]
-                    .is_null()
-                    .then(|| build_specification(&rule))
-                    .transpose()
-            })?;
-            let existing: HashSet<_> = permanent.into_iter().flatten().collect();
-            specifications.retain(|specification| !existing.contains(specification));
+            remove_existing_rules(session, &mut specifications)?;
         }
         if specifications.is_empty() {
             return session.output.print_result(&json!({"rule_count": 0}), |_| {
@@ -111,6 +98,29 @@ impl ImportCommand {
     }
 }
 
+fn remove_existing_rules(session: &Session, specifications: &mut Vec<Value>) -> Result<()> {
+    let listing = Listing::fetch(
+        &session.client,
+        "/v1/rules",
+        &Query::default(),
+        "rules",
+        usize::MAX,
+    )?;
+    let mut existing = HashSet::new();
+    for rule in listing.iter_items::<ListedRule>() {
+        let rule = rule?;
+        if rule.expires_at_unix_ms.is_none() {
+            existing.insert((rule.action, rule.pps, rule.matcher));
+        }
+    }
+    specifications.retain(|entry| {
+        let (action, pps) = (format_text(&entry["action"]), entry["pps"].as_u64());
+        !Match::deserialize(&entry["match"])
+            .is_ok_and(|matcher| existing.contains(&(action, pps, matcher)))
+    });
+    Ok(())
+}
+
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum ExportFormat {
     /// Each rule's action, match and remaining lifetime
@@ -147,13 +157,14 @@ impl ExportCommand {
 }
 
 fn format_address_list(rules: &Listing) -> Result<String> {
-    let mut first_action = None;
-    let lines = rules.map_items(|rule| {
+    let (mut first_action, mut text) = (None, String::new());
+    for rule in rules.iter_items::<ListedRule>() {
+        let rule = rule?;
         ensure!(
-            *first_action.get_or_insert_with(|| rule["action"].clone()) == rule["action"],
+            *first_action.get_or_insert_with(|| rule.action.clone()) == rule.action,
             "a list does not record actions, and these rules have several; select one with --action"
         );
-        Ok(format_list_entry(&Match::deserialize(&rule["match"])?) + "\n")
-    })?;
-    Ok(lines.concat())
+        text.extend([&format_list_entry(&rule.matcher), "\n"]);
+    }
+    Ok(text)
 }

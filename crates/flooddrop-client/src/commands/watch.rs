@@ -32,7 +32,7 @@ pub(super) fn watch_events(session: &Session) -> Result<()> {
         for event in get_items(&page["events"]) {
             sequence = event["sequence"].clone();
             session.output.print_result(event, |event| {
-                let [time, kind, details] = formatter.build_row(event);
+                let [time, kind, details] = formatter.build_row(event.clone());
                 format!("{time}  {kind:<8}  {details}")
             })?;
         }
