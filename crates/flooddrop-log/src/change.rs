@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{Author, Endpoint, Match, Policy, Revision, Rule, RuleId, ServerId};
+use flooddrop_core::{Author, Endpoint, Match, Policy, Revision, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{decode_prefix, strip_version};
@@ -152,15 +152,17 @@ impl AppliedChange {
         }
     }
 
-    /// Decodes the rule as the change's event shows it: an end counts as one more version.
-    pub fn decode_event_rule(&self) -> Option<Rule> {
-        let mut rule = self.get_rule()?.decode();
-        if !matches!(self.change, Change::Create(_) | Change::Update(_)) {
-            rule.version = rule.version.saturating_add(1);
-        }
-        if let Change::Withdraw { author, .. } = &self.change {
-            rule.author = author.clone();
-        }
-        Some(rule)
+    /// Returns the rule as the change's event shows it: an end counts as one more version.
+    pub fn build_event_rule(&self) -> Option<EncodedRule> {
+        let rule = self.get_rule()?;
+        Some(match &self.change {
+            Change::Create(_) | Change::Update(_) => rule.clone(),
+            Change::Withdraw { author, .. } => {
+                let mut rule = rule.decode();
+                (rule.version, rule.author) = (rule.version.saturating_add(1), author.clone());
+                EncodedRule::from(&rule)
+            }
+            _ => rule.with_next_version(),
+        })
     }
 }

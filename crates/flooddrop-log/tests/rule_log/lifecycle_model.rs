@@ -95,7 +95,7 @@ impl State {
     }
 
     fn check_change(&mut self, applied: &AppliedChange, submission_index: Option<usize>) {
-        let Some(rule) = applied.decode_event_rule() else {
+        let Some(rule) = applied.build_event_rule().map(|rule| rule.decode()) else {
             return;
         };
         let previous_version = applied

@@ -1,7 +1,7 @@
 //! Applies the log's stream: the record is written first, then the mark, then the filter changes.
 
 use flooddrop_core::ServerId;
-use flooddrop_log::{AppliedChange, Change, ClientEvent, EncodedRule, Outcome, Reply, RequestId};
+use flooddrop_log::{AppliedChange, Change, ClientEvent, Outcome, Reply, RequestId};
 
 use super::Node;
 use crate::suppressions::SuppressionIndex;
@@ -95,9 +95,9 @@ impl Node {
 
     fn convert_change(&mut self, applied: AppliedChange) -> Option<EventKind> {
         let mut end_rule = || {
-            let rule = applied.decode_event_rule()?;
-            self.unregister_rule(rule.id);
-            Some(EncodedRule::from(&rule))
+            let rule = applied.build_event_rule()?;
+            self.unregister_rule(rule.decode_id());
+            Some(rule)
         };
         let change = match applied.change {
             Change::Withdraw { .. } => return end_rule().map(EventKind::Withdraw),
