@@ -139,8 +139,9 @@ impl Node {
             self.local_rules.renew_rule(self.now, twin_id);
         }
         // An attacked site must not depend on the log: the global rule expires if its renewal is
-        // delayed, and a server that has just rebooted does not enforce it.
-        if !self.local_rules.has_overlapping_rule(&rule.matcher) {
+        // delayed, and a server that has just rebooted does not enforce it. A copy by a server
+        // that is behind would replace its peers' rule under a new ID.
+        if !self.local_rules.has_overlapping_rule(&rule.matcher) && !self.is_behind_site() {
             let evidence = rule.evidence.as_deref().cloned().unwrap_or_default();
             let twin = NewRule {
                 matcher: rule.matcher.clone(),

@@ -47,6 +47,12 @@ impl Node {
             .max(self.overrides.site_changed_round())
     }
 
+    /// Returns whether a peer has a later decision than this server, which repair then fetches.
+    pub(super) fn is_behind_site(&self) -> bool {
+        let ((site_changed_round, _), _) = self.control.newest_holder;
+        self.get_changed_round() < site_changed_round
+    }
+
     fn build_control_summary(&self, round: u64) -> ControlSummary {
         let server = self.identity.server;
         let (level, is_connected) = (self.gate.level(), self.log.is_connected(self.now));

@@ -118,3 +118,19 @@ fn full_disk_does_not_stop_filtering_and_is_rewritten_later() {
     assert!(fleet.enforces_rule(0, id));
     fleet.assert_promises();
 }
+
+#[test]
+fn restarts_during_a_flood_keep_the_ids_of_the_local_rules() {
+    let mut fleet = start_fleet();
+    fleet.start_syn_flood();
+    fleet.run_for(10 * SECOND);
+    let expected_ids = fleet.list_automatic_ids(0, true);
+    assert!(!expected_ids.is_empty());
+    for host in (0..6).cycle().take(18) {
+        fleet.inject_fault(Fault::Kill(host));
+        fleet.inject_fault(Fault::Restart(host));
+        fleet.run_for(SECOND * 9 / 8);
+        assert_eq!(fleet.list_automatic_ids(host, true), expected_ids);
+    }
+    fleet.assert_promises();
+}
