@@ -1,11 +1,9 @@
 //! Address lists as people keep them: one entry per line, with comments and blank lines.
 
 use std::collections::HashSet;
-use std::net::IpAddr;
 
-use anyhow::{Context, Result, bail, ensure};
-use flooddrop_core::{Match, Prefix};
-use ipnet::{IpSubnets, Ipv4Subnets, Ipv6Subnets};
+use anyhow::{Context, Result, ensure};
+use flooddrop_core::{AddressRange, Match};
 
 /// The field that a list's bare addresses match.
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
@@ -17,12 +15,12 @@ pub(crate) enum AddressField {
 }
 
 impl AddressField {
-    fn build_match(self, prefix: Prefix) -> Match {
+    fn build_match(self, range: AddressRange) -> Match {
         let mut matcher = Match::default();
-        match self {
-            Self::SrcAddr => matcher.src_addr = Some(prefix),
-            Self::DstAddr => matcher.dst_addr = Some(prefix),
-        }
+        matcher.set_address_ranges(match self {
+            Self::SrcAddr => [None, Some(range)],
+            Self::DstAddr => [Some(range), None],
+        });
         matcher
     }
 }
@@ -48,15 +46,15 @@ pub(crate) fn parse_address_list(
 
 /// Formats a match as a line that [`parse_address_list`] reads back with the default field.
 pub(crate) fn format_list_entry(matcher: &Match) -> String {
-    match matcher.src_addr {
-        Some(prefix) if AddressField::default().build_match(prefix) == *matcher => {
-            prefix.to_string()
+    match matcher.get_address_ranges() {
+        [None, Some(range)] if AddressField::default().build_match(range) == *matcher => {
+            range.to_string()
         }
         _ => matcher.to_string(),
     }
 }
 
-fn parse_line(line: &str, field: AddressField, confirm_broad: bool) -> Result<Vec<Match>> {
+fn parse_line(line: &str, field: AddressField, confirm_broad: bool) -> Result<Option<Match>> {
     const MAX_ENTRY_BYTES: usize = 1024;
     let end = ["#", ";", "//"]
         .into_iter()
@@ -68,7 +66,7 @@ fn parse_line(line: &str, field: AddressField, confirm_broad: bool) -> Result<Ve
         character.is_whitespace() || "\",\u{feff}".contains(character)
     });
     if entry.is_empty() {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     ensure!(
         entry.len() <= MAX_ENTRY_BYTES,
@@ -78,44 +76,20 @@ fn parse_line(line: &str, field: AddressField, confirm_broad: bool) -> Result<Ve
         .strip_prefix(';')
         .and_then(|cells| cells.split(';').next());
     ensure!(
-        next_cell.is_none_or(|cell| cell.trim().parse::<Prefix>().is_err()),
+        next_cell.is_none_or(|cell| cell.trim().parse::<AddressRange>().is_err()),
         "';' starts a comment, but an address follows it; put one entry on each line"
     );
-    let matches = if entry.contains('=') || entry == "any" {
-        vec![entry.parse()?]
+    let matcher = if entry.contains('=') || entry == "any" {
+        entry.parse()?
     } else {
-        parse_prefixes(entry)?
-            .into_iter()
-            .map(|prefix| field.build_match(prefix))
-            .collect()
+        field.build_match(entry.parse()?)
     };
-    for matcher in &matches {
-        Match::validate(matcher)?;
-        ensure!(
-            confirm_broad || !matcher.is_broad(),
-            "{entry} is broader than /8 (IPv6: /16), which needs --confirm-broad"
-        );
-    }
-    Ok(matches)
-}
-
-fn parse_prefixes(entry: &str) -> Result<Vec<Prefix>> {
-    let range = entry
-        .split_once('-')
-        .and_then(|(first, last)| first.trim().parse().ok().zip(last.trim().parse().ok()));
-    let subnets: IpSubnets = match range {
-        None => return Ok(vec![entry.parse()?]),
-        Some((IpAddr::V4(first), IpAddr::V4(last))) if first <= last => {
-            Ipv4Subnets::new(first, last, 0).into()
-        }
-        Some((IpAddr::V6(first), IpAddr::V6(last))) if first <= last => {
-            Ipv6Subnets::new(first, last, 0).into()
-        }
-        Some(_) => bail!("the range {entry} must ascend within one address family"),
-    };
-    Ok(subnets
-        .map(|subnet| Prefix::from(subnet.addr()).truncate(subnet.prefix_len()))
-        .collect())
+    matcher.validate()?;
+    ensure!(
+        confirm_broad || !matcher.is_broad(),
+        "{entry} is broader than /8 (IPv6: /16), which needs --confirm-broad"
+    );
+    Ok(Some(matcher))
 }
 
 #[cfg(test)]
@@ -136,8 +110,7 @@ mod tests {
         let expected = [
             "192.0.2.1",
             "2001:db8::/32",
-            "192.0.2.8/31",
-            "192.0.2.10",
+            "192.0.2.8-192.0.2.10",
             "dst_addr=198.18.0.1 protocol=udp",
         ];
         assert_eq!(parse_entries(text).unwrap(), expected);

@@ -4,7 +4,7 @@ use std::env;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_core::{Match, Prefix};
+use flooddrop_core::{AddressRange, Match};
 
 /// Who makes a change, and why.
 #[derive(Clone, Debug, clap::Args)]
@@ -31,10 +31,10 @@ impl WriteOptions {
     }
 }
 
-/// Parses `FIELD=VALUE` terms. A bare address or prefix is the source.
+/// Parses `FIELD=VALUE` terms. A bare address, prefix or range is the source.
 pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
     let name_field = |term: &String| {
-        if term.parse::<Prefix>().is_ok() {
+        if term.parse::<AddressRange>().is_ok() {
             format!("src_addr={term}")
         } else {
             term.clone()

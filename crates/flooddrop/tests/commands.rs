@@ -139,6 +139,12 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
         "{updated}"
     );
 
+    fleet.get_text("allow add 192.0.2.1-192.0.2.6");
+    assert_eq!(get_reason(), "rate_limited");
+    fleet.get_text("allow add 192.0.2.7-192.0.2.9");
+    assert_eq!(get_reason(), "allowlisted");
+    fleet.get_text("allow remove 192.0.2.7-192.0.2.9");
+
     fleet.assert_error(&format!("allow remove {id}"), "not an allowlist entry");
     fleet.assert_error(&format!("rule withdraw g999 {id}"), "cannot withdraw g999");
     assert_eq!(get_reason(), "no_rule");

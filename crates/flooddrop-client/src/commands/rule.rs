@@ -20,7 +20,7 @@ use crate::output::{format_properties, run_with_spinner};
 use crate::rule_file::{ListedRule, Specification};
 
 const ADD_HELP: &str = "Fields:
-  dst_addr, src_addr    an address or prefix; a bare address is src_addr
+  dst_addr, src_addr    an address, prefix or range; a bare one is src_addr
   protocol              tcp, udp, icmp, icmpv6, gre, esp or a number
   tcp_flags             letters from FSRPAUEC: exact (S), or value/mask (S/SA)
   fragment              none, first or later
