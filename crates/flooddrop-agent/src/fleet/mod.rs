@@ -32,6 +32,8 @@ use crate::control::ControlStopped;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than a poll's timeout, because a history search may read every segment.
 const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+/// One thread connects to all sites at once, so on a busy server each site delays the others.
+const HANDSHAKE_ALLOWANCE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum FleetError {
@@ -160,19 +162,25 @@ impl Fleet {
 
     fn start_pollers(&self, directory: &FleetDirectory) -> Pollers {
         let origin = Instant::now();
+        let query_timeout = SITE_QUERY_TIMEOUT
+            .min(QUERY_TIMEOUT + HANDSHAKE_ALLOWANCE.mul_f64(directory.sites.len() as f64));
         let poll_site = |site: &DirectorySite| {
             (site.id != self.get_own_site()).then(|| {
                 Poller::start_polling(
                     self.create_client(site.iter_endpoints(Role::Agent)),
                     origin,
+                    query_timeout,
                     decode_frame,
                 )
             })
         };
         let poll_replica = |endpoint| {
-            Poller::start_polling(self.create_client([endpoint]), origin, |frame| {
-                Ok(serde_json::from_slice(frame)?)
-            })
+            Poller::start_polling(
+                self.create_client([endpoint]),
+                origin,
+                query_timeout,
+                |frame| Ok(serde_json::from_slice(frame)?),
+            )
         };
         Pollers {
             sites: directory.sites.iter().map(poll_site).collect(),

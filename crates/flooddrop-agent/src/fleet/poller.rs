@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
-use super::client::{QUERY_TIMEOUT, QueryClient};
+use super::client::QueryClient;
 use super::protocol::{Query, encode_frame};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +23,7 @@ impl<T: Send + Sync + 'static> Poller<T> {
     pub(super) fn start_polling(
         mut client: QueryClient,
         origin: Instant,
+        query_timeout: Duration,
         decode_answer: fn(&[u8]) -> io::Result<T>,
     ) -> Self {
         let (sender, receiver) = watch::channel(None);
@@ -33,7 +34,7 @@ impl<T: Send + Sync + 'static> Poller<T> {
             while !sender.is_closed() {
                 ticks.tick().await;
                 let query = async {
-                    decode_answer(&timeout(QUERY_TIMEOUT, client.send_query(&frame)).await??)
+                    decode_answer(&timeout(query_timeout, client.send_query(&frame)).await??)
                 };
                 sender.send_replace(Some(
                     query.await.map(Arc::new).map_err(|error| error.to_string()),

@@ -15,7 +15,6 @@ struct SiteMeasurements<'a> {
     ready_count: u64,
     /// The servers that were level with a live leader within the last 1.5 s.
     current_count: u64,
-    missing_servers: Vec<&'a str>,
     min_revision: Revision,
     max_revision: Revision,
     lag_revisions: u64,
@@ -26,15 +25,12 @@ struct SiteMeasurements<'a> {
 }
 
 impl<'a> SiteMeasurements<'a> {
-    fn new(site: &'a DirectorySite, report: &'a SiteReport, log_revision: Revision) -> Self {
+    fn new(report: &'a SiteReport, log_revision: Revision) -> Self {
         let status = &report.status;
-        let missing_hosts = iter_hosts(site, Role::Agent)
-            .filter(|host| report.members.binary_search(&host.server).is_err());
         Self {
             member_count: report.members.len(),
             ready_count: status.totals.ready_count,
             current_count: status.totals.log_connected_count,
-            missing_servers: missing_hosts.map(|host| host.name.as_str()).collect(),
             min_revision: status.min_revision,
             max_revision: status.max_revision,
             lag_revisions: log_revision.0.saturating_sub(status.min_revision.0),
@@ -53,6 +49,8 @@ struct SiteSummary<'a> {
     server_count: usize,
     reachable: bool,
     error: Option<&'a String>,
+    /// All servers, if the site is unreachable.
+    missing_servers: Vec<&'a str>,
     #[serde(flatten)]
     measurements: Option<SiteMeasurements<'a>>,
 }
@@ -97,16 +95,18 @@ impl<'a> FleetSummary<'a> {
             let measurements = result
                 .as_ref()
                 .ok()
-                .map(|report| SiteMeasurements::new(site, report, summary.revision));
-            // A new host is a member before this server's directory lists it.
-            let server_count = measurements.as_ref().map_or_else(
-                || iter_hosts(site, Role::Agent).count(),
-                |measured| measured.member_count + measured.missing_servers.len(),
-            );
+                .map(|report| SiteMeasurements::new(report, summary.revision));
+            let members = result.as_ref().map_or(&[][..], |report| &report.members);
+            let missing_servers: Vec<_> = iter_hosts(site, Role::Agent)
+                .filter(|host| members.binary_search(&host.server).is_err())
+                .map(|host| host.name.as_str())
+                .collect();
             summary.add_site(SiteSummary {
                 site: site.id,
                 name: &site.name,
-                server_count,
+                // A new host is a member before this server's directory lists it.
+                server_count: members.len() + missing_servers.len(),
+                missing_servers,
                 reachable: result.is_ok(),
                 error: result.as_ref().err(),
                 measurements,
@@ -132,10 +132,10 @@ impl<'a> FleetSummary<'a> {
     }
 
     fn add_site(&mut self, site: SiteSummary<'a>) {
+        self.missing_server_count += site.missing_servers.len();
         self.server_count += site.server_count;
         self.unreachable_site_count += usize::from(!site.reachable);
         if let Some(measured) = &site.measurements {
-            self.missing_server_count += measured.missing_servers.len();
             self.max_lag_revisions = self.max_lag_revisions.max(measured.lag_revisions);
             self.attack_count = self.attack_count.saturating_add(measured.attack_count);
             for (total, value) in [

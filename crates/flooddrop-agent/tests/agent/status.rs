@@ -30,6 +30,7 @@ fn fleet_status_names_missing_servers_and_unreachable_sites() {
         let sites = &client.get_json("/v1/fleet")["sites"];
         sites[1]["missing_servers"] == json!(["site1-server0", "site1-server1"])
             && sites[2]["reachable"] == false
+            && sites[2]["missing_servers"] == json!(["site2-server0"])
     });
     assert_eq!(
         client.get_json("/v1/attacks")["unreachable_sites"],

@@ -62,6 +62,11 @@ impl OverrideCommand {
                         )
                     }),
             }?;
+        if reply["is_durable"] == false {
+            eprintln!(
+                "warning: the change is in force, but not on this server's disk, so a restart may undo it"
+            );
+        }
         session.output.print_result(&reply, format_overrides)
     }
 }

@@ -13,12 +13,17 @@ use crate::output::{format_properties, format_table, run_with_spinner};
 
 /// The attacks, rules and missing servers that fit on a screen with the rest.
 const MAX_LISTED_ITEMS: usize = 8;
+/// With more sites than this, the overview would scroll off the screen.
+const MAX_LISTED_SITES: usize = 24;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct StatusCommand {
     /// List each server of this site instead
     #[arg(long, value_parser = parse_path_segment)]
     site: Option<String>,
+    /// List every site, not only the 24 that need attention most
+    #[arg(long, conflicts_with = "site")]
+    all_sites: bool,
 }
 
 impl StatusCommand {
@@ -30,7 +35,14 @@ impl StatusCommand {
             return session.output.print_result(&reply, format_servers);
         }
         let status = run_with_spinner("Asking the sites", || collect_status(&session.client))?;
-        session.output.print_result(&status, format_status)
+        let site_limit = if self.all_sites {
+            usize::MAX
+        } else {
+            MAX_LISTED_SITES
+        };
+        session
+            .output
+            .print_result(&status, |status| format_status(status, site_limit))
     }
 }
 
@@ -58,8 +70,8 @@ fn collect_status(client: &Client) -> Result<Value> {
     Ok(status)
 }
 
-fn format_status(status: &Value) -> String {
-    let format_section = |items: &Value, format: fn(&[Value]) -> String| {
+fn format_status(status: &Value, site_limit: usize) -> String {
+    let format_section = |items: &Value, format: &dyn Fn(&[Value]) -> String| {
         Some(get_items(items))
             .filter(|items| !items.is_empty())
             .map(format)
@@ -67,13 +79,15 @@ fn format_status(status: &Value) -> String {
     let rules = &status["automatic_rules"];
     let sections = [
         Some(format_overview(status)),
-        format_section(&status["attacks"]["attacks"], format_attack_table),
-        format_section(&rules["rules"], |rules| {
+        format_section(&status["attacks"]["attacks"], &format_attack_table),
+        format_section(&rules["rules"], &|rules| {
             format_rule_table(rules)
                 + "\nAll: flooddrop rule list. Why: flooddrop rule show ID. Undo: flooddrop rule withdraw ID."
         }),
-        format_section(&status["fleet"]["sites"], format_sites),
-        format_section(&status["fleet"]["replicas"], format_replicas),
+        format_section(&status["fleet"]["sites"], &|sites| {
+            format_sites(sites, site_limit)
+        }),
+        format_section(&status["fleet"]["replicas"], &format_replicas),
     ];
     sections
         .into_iter()
@@ -194,7 +208,11 @@ fn format_problems(item: &Value) -> String {
     problems.join("; ")
 }
 
-fn format_sites(sites: &[Value]) -> String {
+fn format_sites(sites: &[Value], limit: usize) -> String {
+    let footer = match sites.len().saturating_sub(limit) {
+        0 => String::new(),
+        count => format!("\n{count} more sites: add --all-sites."),
+    };
     let mut sites: Vec<_> = sites.iter().collect();
     // Among hundreds of sites, those that need attention come first.
     sites.sort_by_key(|site| {
@@ -203,7 +221,7 @@ fn format_sites(sites: &[Value]) -> String {
             site["attack_count"] == 0,
         )
     });
-    let rows = sites.into_iter().map(|site| {
+    let rows = sites.into_iter().take(limit).map(|site| {
         let current_count = site["current_count"]
             .as_u64()
             .map_or("?".to_owned(), |count| count.to_string());
@@ -228,7 +246,7 @@ fn format_sites(sites: &[Value]) -> String {
             "PROBLEMS",
         ],
         rows,
-    )
+    ) + &footer
 }
 
 fn format_replicas(replicas: &[Value]) -> String {
