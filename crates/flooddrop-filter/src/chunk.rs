@@ -1,18 +1,18 @@
 //! Per-packet arrays for the 256 packets that a worker processes at once.
 
-use std::hint::select_unpredictable;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use bytemuck::Zeroable;
 use flooddrop_core::PacketHeader;
 
 use crate::pattern::WORD_COUNT;
 use crate::simd::Kernel;
-use crate::store::{Rank, Slot, VACANT_RANK};
+use crate::store::{CompiledRule, Rank, Slot, VACANT_RANK};
 
 /// The number of packets that an 8-bit index can address.
 pub(crate) const CHUNK_LENGTH: usize = 256;
 
+pub(crate) const LINE_BYTES: usize = 64;
 /// The number of loop iterations between a prefetch and the use of its data.
 pub(crate) const PREFETCH_DISTANCE: usize = 16;
 
@@ -36,6 +36,32 @@ static BIT_POSITIONS: [[u8; 8]; 256] = {
 #[inline(always)]
 pub(crate) fn count_lanes(packet_count: usize) -> usize {
     packet_count.div_ceil(16).min(CHUNK_LENGTH / 16) * 16
+}
+
+#[inline(always)]
+pub(crate) fn convert_to_mask(condition: bool) -> u32 {
+    u32::from(condition).wrapping_neg()
+}
+
+/// Prefetches the memory after a chunk, where the next chunk of a batch is.
+pub(crate) struct HeaderPrefetcher(Range<*const PacketHeader>);
+
+impl HeaderPrefetcher {
+    pub(crate) fn new(headers: &[PacketHeader]) -> Self {
+        let start = headers.as_ptr_range().end;
+        Self(start..start.wrapping_add(headers.len()))
+    }
+
+    /// Prefetches only 16 headers: more at once would fill the miss queue and stall.
+    #[inline(always)]
+    pub(crate) fn prefetch_group(&mut self, kernel: impl Kernel) {
+        if !self.0.is_empty() {
+            for offset in (0..16 * size_of::<PacketHeader>()).step_by(LINE_BYTES) {
+                kernel.prefetch_line(self.0.start.wrapping_byte_add(offset));
+            }
+            self.0.start = self.0.start.wrapping_add(16);
+        }
+    }
 }
 
 /// A value for each packet of a chunk.
@@ -122,6 +148,8 @@ pub(crate) struct Matches {
     pub(crate) ranks: Column<Rank>,
     /// [`Self::NO_SLOT`] for a packet with no rule, and in the lanes after the last packet.
     pub(crate) slots: Column<Slot>,
+    /// Zero unless the packet has yet to be added to the counter of its rule.
+    pub(crate) generations: Column<u32>,
 }
 
 impl Matches {
@@ -132,15 +160,35 @@ impl Matches {
         for lane in 0..count_lanes(packet_count) {
             self.slots[lane] = Self::NO_SLOT;
             self.ranks[lane] = VACANT_RANK;
+            self.generations[lane] = 0;
         }
         self.ranks[packet_count..count_lanes(packet_count)].fill(0);
     }
 
-    /// Makes the rule in `slot` the match of the packet in `lane`, if `rank` is lower than its match's.
+    /// Makes `rule`, which is in `slot`, the match in `lane` if it has a lower rank.
     #[inline(always)]
-    pub(crate) fn offer_rule(&mut self, lane: usize, slot: Slot, rank: Rank) {
-        self.slots[lane] = select_unpredictable(rank < self.ranks[lane], slot, self.slots[lane]);
-        self.ranks[lane] = rank.min(self.ranks[lane]);
+    pub(crate) fn offer_rule(&mut self, lane: usize, slot: Slot, rule: &CompiledRule) {
+        if rule.rank < self.ranks[lane] {
+            (self.ranks[lane], self.slots[lane], self.generations[lane]) =
+                (rule.rank, slot, rule.generation);
+        }
+    }
+
+    /// Takes each of `candidates` that has a lower rank, and overwrites the candidates' ranks.
+    #[inline(always)]
+    pub(crate) fn merge_candidates(&mut self, candidates: &mut Self, packet_count: usize) {
+        // A single loop would compile to masked stores, which are very slow on AMD processors.
+        for lane in 0..count_lanes(packet_count) {
+            let rank = candidates.ranks[lane];
+            candidates.ranks[lane] = convert_to_mask(rank < self.ranks[lane]);
+            self.ranks[lane] = rank.min(self.ranks[lane]);
+        }
+        for lane in 0..count_lanes(packet_count) {
+            let mask = candidates.ranks[lane];
+            self.slots[lane] ^= (self.slots[lane] ^ candidates.slots[lane]) & mask;
+            self.generations[lane] ^=
+                (self.generations[lane] ^ candidates.generations[lane]) & mask;
+        }
     }
 
     #[inline]
@@ -150,13 +198,9 @@ impl Matches {
 }
 
 /// The indices of some packets of a chunk.
-///
-/// A list is filled in two passes: one evaluates a condition, and one compacts the indices. Where
-/// speculative store bypass is disabled, as in many VMs, a load waits for the address of every
-/// earlier store, so a single pass would run its iterations one at a time.
 #[derive(Zeroable)]
 pub(crate) struct PacketList {
-    indices: [u8; 2 * CHUNK_LENGTH],
+    indices: [u8; 2 * CHUNK_LENGTH + 8],
     length: usize,
 }
 
@@ -181,62 +225,46 @@ impl PacketList {
         pairs.map(|(&index, &later_index)| (index.into(), later_index.into()))
     }
 
-    /// Replaces the list with the packets of `source` that satisfy `predicate`. Its second argument
-    /// is the packet to prefetch for; see [`Self::iter_with_lookahead`].
+    /// Replaces the list with the indices of the `values` that are not zero. The length of `values`
+    /// is a result of [`count_lanes`].
     #[inline(always)]
-    pub(crate) fn filter_packets(
+    pub(crate) fn select_packets(&mut self, kernel: impl Kernel, values: &[u32]) {
+        self.clear();
+        if has_nonzero_lane(values) {
+            self.append_packets(
+                values,
+                #[inline(always)]
+                |group| !kernel.find_equal_lanes(group, 0),
+            );
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn clear(&mut self) {
+        self.length = 0;
+    }
+
+    /// Appends the lanes that `select_lanes` returns for each 8 `values`. None is in the list yet.
+    #[inline(always)]
+    pub(crate) fn append_packets(
         &mut self,
-        kernel: impl Kernel,
-        source: &Self,
-        mut predicate: impl FnMut(usize, usize) -> bool,
+        values: &[u32],
+        select_lanes: impl Fn(&[u32; 8]) -> u8,
     ) {
-        let mut flags = [0; CHUNK_LENGTH];
-        for (flag, (index, later_index)) in flags.iter_mut().zip(source.iter_with_lookahead()) {
-            *flag = u8::from(predicate(index, later_index));
-        }
-        let groups = flags.as_chunks().0.iter().zip(source.indices.as_chunks().0);
-        self.write_groups(groups.take(source.length.div_ceil(8)).map(
-            #[inline(always)]
-            |(&flags, &indices)| {
-                // The product has the low bit of each byte in its high byte.
-                let lane_set = u64::from_le_bytes(flags)
-                    .wrapping_mul(0x0102_0408_1020_4080)
-                    .to_be_bytes()[0];
-                (
-                    kernel.shuffle_bytes(indices, BIT_POSITIONS[usize::from(lane_set)]),
-                    lane_set,
-                )
-            },
-        ));
-    }
-
-    /// Replaces the list with the indices of the `values` that differ from `excluded`. The length
-    /// of `values` is a result of [`count_lanes`].
-    #[inline(always)]
-    pub(crate) fn select_packets(&mut self, kernel: impl Kernel, values: &[u32], excluded: u32) {
-        let mut lane_sets = [0; CHUNK_LENGTH / 8];
-        for (lane_set, group) in lane_sets.iter_mut().zip(values.as_chunks().0) {
-            *lane_set = !kernel.find_equal_lanes(group, excluded);
-        }
-        self.write_groups((0..).zip(&lane_sets[..values.len() / 8]).map(
-            |(group_index, &lane_set)| {
-                let positions = u64::from_le_bytes(BIT_POSITIONS[usize::from(lane_set)]);
-                (
-                    (positions + group_index * u64::from_le_bytes([8; 8])).to_le_bytes(),
-                    lane_set,
-                )
-            },
-        ));
-    }
-
-    /// Concatenates the first indices of each group: as many as its lane set has bits.
-    #[inline(always)]
-    fn write_groups(&mut self, groups: impl Iterator<Item = ([u8; 8], u8)>) {
-        let mut length = 0;
-        for (indices, lane_set) in groups {
-            self.indices[length % CHUNK_LENGTH..][..8].copy_from_slice(&indices);
+        let (mut length, mut first_indices) = (self.length, 0_u64);
+        for group in values.as_chunks().0 {
+            let lane_set = select_lanes(group);
+            let indices = u64::from_le_bytes(BIT_POSITIONS[usize::from(lane_set)]) | first_indices;
+            self.indices[length % (2 * CHUNK_LENGTH)..][..8]
+                .copy_from_slice(&indices.to_le_bytes());
             length += lane_set.count_ones() as usize;
+            first_indices = first_indices.wrapping_add(u64::from_le_bytes([8; 8]));
         }
         self.length = length;
     }
+}
+
+#[inline(always)]
+pub(crate) fn has_nonzero_lane(values: &[u32]) -> bool {
+    values.iter().fold(0, |union, value| union | value) != 0
 }

@@ -3,16 +3,28 @@
 use bytemuck::Zeroable;
 use flooddrop_core::PacketHeader;
 
-use crate::chunk::{Column, Matches, PacketList};
-use crate::hot_rules::HotRules;
-use crate::search::{Buffers, HeaderPrefetcher, Search};
+use crate::chunk::{Column, HeaderPrefetcher, Matches, PacketList, count_lanes};
+use crate::hot_rules::{HotRule, HotRules};
+use crate::pattern::{DIMENSIONS, LENGTH_DIMENSION};
+use crate::search::{Buffers, Search};
 use crate::simd::{InstructionSet, Kernel, KernelTask};
 use crate::snapshot::Snapshot;
+
+/// The result for one chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Classification<'a> {
+    pub(crate) matches: &'a Matches,
+    /// The IP length of each packet.
+    pub(crate) lengths: &'a Column<u32>,
+    /// Each has the sum of its packets, which have no generation in `matches`.
+    pub(crate) hot_rules: &'a [HotRule],
+}
 
 #[derive(Zeroable)]
 struct Memory {
     buffers: Buffers,
     matches: Matches,
+    lengths: Column<u32>,
     /// The packets that no hot rule matches, their headers and their matches.
     remaining_packets: PacketList,
     remaining_headers: Column<PacketHeader>,
@@ -37,26 +49,24 @@ impl Default for Classifier {
 }
 
 impl Classifier {
-    /// Returns the deciding rule of each of the `headers` of a chunk, and prefetches `next_headers`
-    /// meanwhile.
-    pub(crate) fn find_matches(
+    /// Finds the deciding rule of each of the `headers` of a chunk.
+    pub(crate) fn classify_chunk(
         &mut self,
         snapshot: &Snapshot,
         headers: &[PacketHeader],
-        next_headers: &[PacketHeader],
-    ) -> &Matches {
+    ) -> Classification<'_> {
         self.instruction_set.run_task(ClassifyTask {
             classifier: self,
             snapshot,
             headers,
-            next_headers,
         });
-        self.hot_rules.record_matches(
-            snapshot.rules.get_rules(),
-            &self.memory.matches,
-            headers.len(),
-        );
-        &self.memory.matches
+        self.hot_rules
+            .sample_matches(&self.memory.matches, headers.len());
+        Classification {
+            matches: &self.memory.matches,
+            lengths: &self.memory.lengths,
+            hot_rules: self.hot_rules.get_rules(),
+        }
     }
 }
 
@@ -64,26 +74,24 @@ struct ClassifyTask<'a> {
     classifier: &'a mut Classifier,
     snapshot: &'a Snapshot,
     headers: &'a [PacketHeader],
-    next_headers: &'a [PacketHeader],
 }
 
 impl KernelTask for ClassifyTask<'_> {
     fn run(self, kernel: impl Kernel) {
         kernel.run_vectorized(
             #[inline(always)]
-            || self.classify_chunk(kernel),
+            || self.find_matches(kernel),
         );
     }
 }
 
 impl ClassifyTask<'_> {
     #[inline(always)]
-    fn classify_chunk(self, kernel: impl Kernel) {
+    fn find_matches(self, kernel: impl Kernel) {
         let Self {
             classifier,
             snapshot,
             headers,
-            next_headers,
         } = self;
         let (memory, rules) = (&mut *classifier.memory, snapshot.rules.get_rules());
         let matches = &mut memory.matches;
@@ -93,33 +101,39 @@ impl ClassifyTask<'_> {
             rules,
             should_prefetch: snapshot.is_large(),
             headers,
-            header_prefetcher: HeaderPrefetcher(next_headers.as_chunks().0),
+            header_prefetcher: HeaderPrefetcher::new(headers),
             buffers: &mut memory.buffers,
         };
         search.set_headers(headers);
-        let packets = &mut memory.remaining_packets;
-        if classifier
-            .hot_rules
-            .match_headers(&mut search, matches, packets)
-        {
-            for (header, index) in memory
-                .remaining_headers
-                .iter_mut()
-                .zip(packets.iter_indices())
-            {
-                *header = headers[index];
-            }
-            search.set_headers(&memory.remaining_headers[..packets.as_slice().len()]);
-            memory.remaining_matches.reset(search.headers.len());
-            search.search_tables(&snapshot.index.blocklist, &mut memory.remaining_matches);
-            for (lane, index) in packets.iter_indices().enumerate() {
-                matches.ranks[index] = memory.remaining_matches.ranks[lane];
-                matches.slots[index] = memory.remaining_matches.slots[lane];
-            }
-            search.set_headers(headers);
-        } else {
-            search.search_tables(&snapshot.index.blocklist, matches);
+        let length = DIMENSIONS[LENGTH_DIMENSION];
+        let (word_index, position) = length.locate_bits();
+        let words = &search.get_header_words(word_index)[..count_lanes(headers.len())];
+        for (output, word) in memory.lengths.iter_mut().zip(words) {
+            *output = word >> position & length.get_max_value();
         }
         search.search_tables(&snapshot.index.allowlist, matches);
+        classifier.hot_rules.update_rules(rules);
+        if classifier.hot_rules.get_rules().is_empty() {
+            return search.search_tables(&snapshot.index.blocklist, matches);
+        }
+        let (packets, remaining) = (&mut memory.remaining_packets, &mut memory.remaining_matches);
+        classifier
+            .hot_rules
+            .match_headers(&mut search, &memory.lengths, matches, packets);
+        for (header, index) in memory
+            .remaining_headers
+            .iter_mut()
+            .zip(packets.iter_indices())
+        {
+            *header = headers[index];
+        }
+        search.set_headers(&memory.remaining_headers[..packets.as_slice().len()]);
+        remaining.reset(search.headers.len());
+        search.search_tables(&snapshot.index.blocklist, remaining);
+        for (lane, index) in packets.iter_indices().enumerate() {
+            matches.ranks[index] = remaining.ranks[lane];
+            matches.slots[index] = remaining.slots[lane];
+            matches.generations[index] = remaining.generations[lane];
+        }
     }
 }

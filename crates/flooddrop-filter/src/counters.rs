@@ -23,12 +23,12 @@ pub struct Counter {
 }
 
 impl Counter {
-    /// Counts `packet_count` packets of `length` bytes each.
+    /// Counts `packet_count` packets of `byte_count` bytes in all, each `weight` times.
     #[inline]
-    pub(crate) fn from_packets(packet_count: u32, length: u16) -> Self {
+    pub(crate) fn from_packets(weight: u32, packet_count: u32, byte_count: u32) -> Self {
         Self {
-            packets: packet_count.into(),
-            bytes: u64::from(packet_count) * u64::from(length),
+            packets: u64::from(weight) * u64::from(packet_count),
+            bytes: u64::from(weight) * u64::from(byte_count),
         }
     }
 }

@@ -2,7 +2,8 @@
 
 use flooddrop_core::{Action, PacketHeader, Verdict};
 
-use crate::chunk::{Matches, PacketList, count_lanes};
+use crate::chunk::{PacketList, count_lanes};
+use crate::classifier::Classification;
 use crate::counters::{Counter, RuleIncrement, ShardWriter, Totals};
 use crate::rate_limit::RateLimiters;
 use crate::simd::Kernel;
@@ -19,7 +20,7 @@ impl Enforcer {
     pub(crate) fn new(counters: ShardWriter, packet_weight: u32) -> Self {
         Self {
             counters,
-            packet_weight,
+            packet_weight: packet_weight.max(1),
             matched_packets: bytemuck::Zeroable::zeroed(),
         }
     }
@@ -31,26 +32,18 @@ impl Enforcer {
         snapshot: &Snapshot,
         rate_limiters: &RateLimiters,
         headers: &[PacketHeader],
-        matches: &Matches,
+        classification: Classification<'_>,
         verdicts: &mut [Verdict],
     ) {
-        let weight = self.packet_weight;
-        self.matched_packets.select_packets(
-            kernel,
-            &matches.slots[..count_lanes(headers.len())],
-            Matches::NO_SLOT,
-        );
+        let (weight, matches) = (self.packet_weight, classification.matches);
+        let lane_count = count_lanes(headers.len());
+        self.matched_packets
+            .select_packets(kernel, &matches.generations[..lane_count]);
         let mut totals = Totals {
             dropped: if snapshot.is_large() {
-                kernel.run_vectorized(
-                    #[inline(always)]
-                    || self.count_matches::<true>(kernel, snapshot, headers, matches),
-                )
+                self.count_matches::<true>(kernel, classification)
             } else {
-                kernel.run_vectorized(
-                    #[inline(always)]
-                    || self.count_matches::<false>(kernel, snapshot, headers, matches),
-                )
+                self.count_matches::<false>(kernel, classification)
             },
             ..Totals::default()
         };
@@ -65,9 +58,11 @@ impl Enforcer {
             drop_count += u32::from(is_drop);
         }
         // That is final in the usual case, in which every match is an enforced drop.
-        if (drop_count as usize) < self.matched_packets.as_slice().len()
+        if u64::from(drop_count) * u64::from(weight) < totals.dropped.packets
             || !snapshot.modes.is_all_enforced()
         {
+            self.matched_packets
+                .select_packets(kernel, &matches.slots[..lane_count]);
             totals.dropped = Counter::default();
             let mut cached_ticks = None;
             for (index, later_index) in self.matched_packets.iter_with_lookahead() {
@@ -90,11 +85,11 @@ impl Enforcer {
                 } else {
                     Verdict::Drop
                 };
-                let increment = Counter::from_packets(weight, header.length);
+                let increment = Counter::from_packets(weight, 1, header.length.into());
                 totals.add_packets(increment, rank == ALLOW_RANK, is_observed, verdicts[index]);
             }
         }
-        let byte_count: u32 = headers.iter().map(|header| u32::from(header.length)).sum();
+        let byte_count: u32 = classification.lengths[..headers.len()].iter().sum();
         totals.passed = Counter {
             packets: headers.len() as u64 * u64::from(weight) - totals.dropped.packets,
             bytes: u64::from(byte_count) * u64::from(weight) - totals.dropped.bytes,
@@ -103,24 +98,36 @@ impl Enforcer {
     }
 
     /// Adds the matched packets to the counters of their rules, and returns their sum.
-    #[inline(always)]
+    #[inline(never)]
     fn count_matches<const SHOULD_PREFETCH: bool>(
         &mut self,
         kernel: impl Kernel,
-        snapshot: &Snapshot,
-        headers: &[PacketHeader],
-        matches: &Matches,
+        classification: Classification<'_>,
     ) -> Counter {
-        let (weight, rules) = (self.packet_weight, snapshot.rules.get_rules());
+        let (
+            weight,
+            Classification {
+                matches,
+                lengths,
+                hot_rules,
+            },
+        ) = (self.packet_weight, classification);
         let increments = self.matched_packets.iter_with_lookahead().map(
             #[inline(always)]
-            |(index, later_index)| RuleIncrement {
+            move |(index, later_index)| RuleIncrement {
                 slot: matches.slots[index],
-                generation: rules.get_rule(matches.slots[index]).generation,
-                increment: Counter::from_packets(weight, headers[index].length),
+                generation: matches.generations[index],
+                increment: Counter::from_packets(weight, 1, lengths[index]),
                 later_slot: SHOULD_PREFETCH.then(|| matches.slots[later_index]),
             },
         );
-        self.counters.add_to_rules(kernel, increments)
+        let mut sum = self.counters.add_to_rules(kernel, increments);
+        for hot in hot_rules {
+            let increment = Counter::from_packets(weight, hot.packet_count, hot.byte_count);
+            self.counters
+                .add_to_rule(hot.slot, hot.rule.generation, increment);
+            sum += increment;
+        }
+        sum
     }
 }

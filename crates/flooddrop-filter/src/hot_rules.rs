@@ -3,11 +3,11 @@
 //! Among drop rules any match decides, so a packet that matches one of these needs no search of the
 //! blocklist.
 
-use crate::chunk::{CHUNK_LENGTH, Matches, PacketList, count_lanes};
-use crate::pattern::{PackedPattern, WordCondition};
+use crate::chunk::{CHUNK_LENGTH, Column, Matches, PacketList, convert_to_mask, count_lanes};
+use crate::pattern::{WordCondition, compute_conditions};
 use crate::search::Search;
 use crate::simd::Kernel;
-use crate::store::{DROP_RANK, Rules, Slot, VACANT_RANK};
+use crate::store::{CompiledRule, DROP_RANK, Rules, Slot, VACANT_RANK};
 
 const CAPACITY: usize = 12;
 /// The number of matches from which the rules are selected.
@@ -17,10 +17,13 @@ const MIN_MATCH_COUNT: usize = 3;
 /// The number of packets between two selections.
 const REFRESH_INTERVAL: usize = 8192;
 
-struct HotRule {
-    slot: Slot,
-    pattern: PackedPattern,
+pub(crate) struct HotRule {
+    pub(crate) slot: Slot,
+    pub(crate) rule: CompiledRule,
     conditions: Vec<WordCondition>,
+    /// The packets of the last chunk that the rule decided.
+    pub(crate) packet_count: u32,
+    pub(crate) byte_count: u32,
 }
 
 #[derive(Default)]
@@ -32,63 +35,64 @@ pub(crate) struct HotRules {
 }
 
 impl HotRules {
-    /// Writes the cached rule that each header of `search` matches to `matches`, and the other
-    /// packets to `remaining_packets`. Returns false, with nothing written, if no rule is cached.
+    #[inline]
+    pub(crate) fn get_rules(&self) -> &[HotRule] {
+        &self.rules
+    }
+
+    /// Selects new rules if the sample is complete, and discards those that differ from `rules`.
+    pub(crate) fn update_rules(&mut self, rules: Rules<'_>) {
+        if self.sample.len() == SAMPLE_SIZE {
+            self.select_rules(rules);
+            self.sample.clear();
+            self.packets_until_refresh = REFRESH_INTERVAL;
+        }
+        self.rules
+            .retain(|cached| rules.find_rule(cached.slot) == Some(&cached.rule));
+    }
+
+    /// Gives each packet of `search` that has no match the first cached rule that matches it. Writes
+    /// the packets that still have none to `remaining_packets`.
     #[inline(always)]
     pub(crate) fn match_headers(
         &mut self,
         search: &mut Search<'_, impl Kernel>,
+        lengths: &Column<u32>,
         matches: &mut Matches,
         remaining_packets: &mut PacketList,
-    ) -> bool {
-        self.rules.retain(|cached| {
-            let rule = search.rules.find_rule(cached.slot);
-            rule.is_some_and(|rule| rule.rank == DROP_RANK && rule.pattern == cached.pattern)
-        });
-        if self.rules.is_empty() {
-            return false;
-        }
-        let (kernel, headers) = (search.kernel, search.headers);
-        let slots = &mut [Matches::NO_SLOT; CHUNK_LENGTH][..count_lanes(headers.len())];
-        for rule in &self.rules {
-            slots[..headers.len()].fill(rule.slot);
+    ) {
+        let lane_count = count_lanes(search.headers.len());
+        let mismatches = &mut [0; CHUNK_LENGTH][..lane_count];
+        for rule in &mut self.rules {
+            for (lane, mismatch) in mismatches.iter_mut().enumerate() {
+                *mismatch = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;
+            }
             for &condition in &rule.conditions {
-                search.header_prefetcher.prefetch_group(kernel);
-                search.header_prefetcher.prefetch_group(kernel);
-                let words =
-                    search
-                        .buffers
-                        .header_columns
-                        .get_words(kernel, headers, condition.word_index);
-                for (slot, &word) in slots.iter_mut().zip(words.iter()) {
-                    *slot &= u32::from(condition.contains(word)).wrapping_neg();
-                }
+                search.header_prefetcher.prefetch_group(search.kernel);
+                condition.mark_mismatches(
+                    &search.get_header_words(condition.word_index)[..],
+                    mismatches,
+                );
             }
-            for (best_slot, &slot) in matches.slots.iter_mut().zip(&*slots) {
-                *best_slot = slot.max(*best_slot);
+            let (slot, mut packet_count, mut byte_count) = (rule.slot, 0, 0);
+            for (lane, &mismatch) in mismatches.iter().enumerate() {
+                let mask = convert_to_mask(mismatch == 0);
+                matches.slots[lane] |= slot & mask;
+                packet_count += 1 & mask;
+                byte_count += lengths[lane] & mask;
             }
+            (rule.packet_count, rule.byte_count) = (packet_count, byte_count);
         }
-        let remaining_flags = slots;
-        for (lane, flag) in remaining_flags.iter_mut().enumerate() {
-            let rank = if matches.slots[lane] == Matches::NO_SLOT {
-                VACANT_RANK
-            } else {
-                DROP_RANK
-            };
-            matches.ranks[lane] &= rank;
-            *flag = u32::from(matches.ranks[lane] == VACANT_RANK);
+        for (lane, mismatch) in mismatches.iter_mut().enumerate() {
+            matches.ranks[lane] &=
+                DROP_RANK | convert_to_mask(matches.slots[lane] == Matches::NO_SLOT);
+            *mismatch = convert_to_mask(matches.ranks[lane] == VACANT_RANK);
         }
-        remaining_packets.select_packets(kernel, remaining_flags, 0);
-        true
+        remaining_packets.select_packets(search.kernel, mismatches);
     }
 
-    /// Samples the `matches` of `packet_count` packets, and selects the rules again if that is due.
-    pub(crate) fn record_matches(
-        &mut self,
-        rules: Rules<'_>,
-        matches: &Matches,
-        packet_count: usize,
-    ) {
+    /// Adds the `matches` of `packet_count` packets to the sample, if a selection is due.
+    pub(crate) fn sample_matches(&mut self, matches: &Matches, packet_count: usize) {
         self.packets_until_refresh = self.packets_until_refresh.saturating_sub(packet_count);
         if self.packets_until_refresh > 0 {
             return;
@@ -97,11 +101,6 @@ impl HotRules {
         self.sample.extend(
             lanes.map(|lane| matches.slots[lane] * u32::from(matches.ranks[lane] == DROP_RANK)),
         );
-        if self.sample.len() == SAMPLE_SIZE {
-            self.select_rules(rules);
-            self.sample.clear();
-            self.packets_until_refresh = REFRESH_INTERVAL;
-        }
     }
 
     /// Caches no rule unless together they decide half of the sample.
@@ -112,13 +111,17 @@ impl HotRules {
             groups.filter(|group| group[0] != Matches::NO_SLOT && group.len() >= MIN_MATCH_COUNT);
         let mut decided_count = 0;
         let selected = groups.filter_map(|group| {
-            let pattern = rules.find_rule(group[0])?.pattern.clone();
-            let conditions = pattern.compute_conditions()?;
+            let rule = rules
+                .find_rule(group[0])
+                .filter(|rule| rule.rank == DROP_RANK)?;
+            let conditions = compute_conditions(&rule.pattern)?;
             decided_count += group.len();
             Some(HotRule {
                 slot: group[0],
-                pattern,
+                rule: rule.clone(),
                 conditions,
+                packet_count: 0,
+                byte_count: 0,
             })
         });
         self.rules.clear();

@@ -124,7 +124,7 @@ impl Filter {
         let mut counters = self.0.sample_counters.lock();
         let counters = counters.get_or_insert_with(|| self.0.counters.create_writer());
         let snapshot = self.0.published.load();
-        let increment = Counter::from_packets(weight, header.length);
+        let increment = Counter::from_packets(weight, 1, header.length.into());
         let rule = snapshot.find_slot(header).map(|slot| {
             counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
             snapshot.describe_match(slot, header)

@@ -1,26 +1,25 @@
 //! Searches tables for up to 256 packets at once.
 //!
-//! Each step is one loop over the packets that are still concerned, with independent iterations and
-//! almost no data-dependent branch. The compiler vectorizes the loops over all packets.
+//! Each step is one loop with independent iterations and almost no data-dependent branch. The loops
+//! that follow pointers only store what they find; vectorized loops over all lanes evaluate it.
 
 use std::hint::{cold_path, select_unpredictable};
+use std::ops::Range;
 
 use bytemuck::Zeroable;
 use flooddrop_core::{Family, PacketHeader};
 
 use crate::chunk::{
-    CHUNK_LENGTH, Column, HeaderColumns, Matches, PREFETCH_DISTANCE, PacketList, count_lanes,
+    CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, LINE_BYTES, Matches, PREFETCH_DISTANCE,
+    PacketList, convert_to_mask, count_lanes, has_nonzero_lane,
 };
-use crate::index::{Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
+use crate::index::{Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
 use crate::simd::Kernel;
-use crate::store::{Rules, Slot};
+use crate::store::Rules;
 
-/// A round takes one candidate of each packet. Few packets have more than this many.
-const PIPELINED_ROUND_COUNT: usize = 2;
-const LINE_BYTES: usize = 64;
 const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
 /// The processor's own prefetcher covers the rest of a longer bucket.
-const MAX_PREFETCHED_LINES: usize = 8;
+const MAX_PREFETCHED_SCANS: usize = 5;
 
 /// The working memory of a search.
 #[derive(Zeroable)]
@@ -28,32 +27,20 @@ pub(crate) struct Buffers {
     pub(crate) header_columns: HeaderColumns,
     hashes: Column<u32>,
     descriptors: Column<Descriptor>,
-    /// Not zero for a packet whose bucket may hold a better rule than its match.
-    hit_flags: Column<u32>,
+    length_classes: Column<u32>,
     segment_indices: Column<u32>,
-    /// The entries that each packet has yet to scan, as word offsets in its segment.
+    /// The entries that each packet has yet to scan, as word offsets in its segment. The end is zero
+    /// for a packet that is finished with the table.
     starts: Column<u32>,
     ends: Column<u32>,
-    candidate_slots: Column<Slot>,
-    /// The packets that have entries to scan.
-    scanning: PacketList,
-    /// The packets that have a candidate rule to test.
-    testing: PacketList,
-}
-
-/// The headers of the next chunk that have not been prefetched yet.
-pub(crate) struct HeaderPrefetcher<'a>(pub(crate) &'a [[PacketHeader; 8]]);
-
-impl HeaderPrefetcher<'_> {
-    /// Prefetches only a few headers: more at once would fill the miss queue and stall.
-    #[inline(always)]
-    pub(crate) fn prefetch_group(&mut self, kernel: impl Kernel) {
-        if let Some(group) = self.0.split_off_first() {
-            for offset in (0..size_of_val(group)).step_by(LINE_BYTES) {
-                kernel.prefetch_line(group.as_ptr().wrapping_byte_add(offset));
-            }
-        }
-    }
+    /// The index of each packet's candidate among the entries at `starts`. It is 32 for none.
+    entry_indices: Column<u32>,
+    candidates: Matches,
+    /// Zero if the packet matches its candidate.
+    mismatches: Column<u32>,
+    /// The packets of the next step, as masks and as a list.
+    selection_masks: Column<u32>,
+    selection: PacketList,
 }
 
 pub(crate) struct Search<'a, K> {
@@ -62,8 +49,18 @@ pub(crate) struct Search<'a, K> {
     /// Whether the rules and tables may exceed the L2 cache.
     pub(crate) should_prefetch: bool,
     pub(crate) headers: &'a [PacketHeader],
-    pub(crate) header_prefetcher: HeaderPrefetcher<'a>,
+    pub(crate) header_prefetcher: HeaderPrefetcher,
     pub(crate) buffers: &'a mut Buffers,
+}
+
+/// Calls a method of a [`Search`] from a function of its own, so that its loop has all registers.
+macro_rules! run_step {
+    ($search:ident.$($call:tt)+) => {
+        $search.kernel.run_vectorized(
+            #[inline(always)]
+            || $search.$($call)+,
+        )
+    };
 }
 
 #[expect(
@@ -77,55 +74,48 @@ impl<'a, K: Kernel> Search<'a, K> {
         self.buffers.header_columns.clear();
     }
 
+    #[inline(always)]
+    pub(crate) fn get_header_words(&mut self, word_index: usize) -> &Column<u32> {
+        self.buffers
+            .header_columns
+            .get_words(self.kernel, self.headers, word_index)
+    }
+
     /// Lowers the `matches` of the headers to their best rule in `tables`.
     pub(crate) fn search_tables(&mut self, tables: &[Table], matches: &mut Matches) {
         for table in tables.iter().filter(|table| !table.buckets.is_empty()) {
-            self.kernel.run_vectorized(
-                #[inline(always)]
-                || {
-                    self.hash_headers(&table.hasher);
-                    self.read_descriptors(table.buckets.get_directory());
-                    self.select_hits(table, matches);
-                },
-            );
             if self.should_prefetch {
-                self.search_buckets::<true>(table, matches);
+                self.search_table::<true>(table, matches);
             } else {
-                self.search_buckets::<false>(table, matches);
+                self.search_table::<false>(table, matches);
             }
         }
     }
 
-    fn search_buckets<const SHOULD_PREFETCH: bool>(
-        &mut self,
-        table: &Table,
-        matches: &mut Matches,
-    ) {
-        for _ in 0..PIPELINED_ROUND_COUNT {
-            if self.buffers.scanning.as_slice().is_empty() {
-                return;
-            }
-            self.kernel.run_vectorized(
-                #[inline(always)]
-                || self.scan_buckets::<SHOULD_PREFETCH>(table),
-            );
-            self.kernel.run_vectorized(
-                #[inline(always)]
-                || self.test_candidates(matches),
-            );
+    /// Each step returns whether it has selected a packet for the next.
+    fn search_table<const SHOULD_PREFETCH: bool>(&mut self, table: &Table, matches: &mut Matches) {
+        if run_step!(self.find_buckets(table, matches))
+            && run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
+            && run_step!(self.test_candidates(matches))
+        {
+            run_step!(self.finish_scans(table, matches));
         }
-        self.kernel.run_vectorized(
-            #[inline(always)]
-            || self.finish_scans(table, matches),
-        );
     }
 
     #[inline(always)]
-    fn hash_headers(&mut self, key_hasher: &KeyHasher) {
+    fn update_selection(&mut self) -> bool {
+        let masks = &self.buffers.selection_masks[..count_lanes(self.headers.len())];
+        self.buffers.selection.select_packets(self.kernel, masks);
+        !self.buffers.selection.as_slice().is_empty()
+    }
+
+    #[inline(always)]
+    fn hash_headers(&mut self, table: &Table, matches: &Matches) {
         let buffers = &mut *self.buffers;
         let hashes = &mut buffers.hashes[..count_lanes(self.headers.len())];
-        let mixer = key_hasher.mixer;
-        for (position, (word_index, mask)) in key_hasher.iter_masks().enumerate() {
+        let (mixer, min_rank) = (table.hasher.mixer, table.min_rank);
+        for (position, (word_index, mask)) in table.hasher.iter_masks().enumerate() {
+            self.header_prefetcher.prefetch_group(self.kernel);
             let words = buffers
                 .header_columns
                 .get_words(self.kernel, self.headers, word_index);
@@ -138,53 +128,70 @@ impl<'a, K: Kernel> Search<'a, K> {
                 *hash = mixer.mix_word(state, word & mask);
             }
         }
-        for hash in hashes {
-            *hash = KeyHasher::finish_hash(*hash);
+        self.header_prefetcher.prefetch_group(self.kernel);
+        // Decided packets all read bucket 0, so they cause no cache miss.
+        for (hash, &rank) in hashes.iter_mut().zip(matches.ranks.iter()) {
+            *hash = KeyHasher::finish_hash(*hash & convert_to_mask(min_rank < rank));
         }
     }
 
+    /// Selects the packets whose bucket may hold a better rule than their match.
     #[inline(always)]
-    fn read_descriptors(&mut self, directory: &[Descriptor]) {
-        let hashes = &self.buffers.hashes[..count_lanes(self.headers.len())];
-        read_descriptors(
-            self.kernel,
-            directory,
-            hashes,
-            &mut self.buffers.descriptors,
-            &mut self.header_prefetcher,
-        );
-    }
-
-    #[inline(always)]
-    fn select_hits(&mut self, table: &Table, matches: &Matches) {
+    fn find_buckets(&mut self, table: &Table, matches: &Matches) -> bool {
+        self.hash_headers(table, matches);
         let (buffers, lane_count) = (&mut *self.buffers, count_lanes(self.headers.len()));
-        let bucket_mask = (table.buckets.get_directory().len() - 1) as u32;
-        let (segment_shift, min_rank, mut max_length) =
-            (table.buckets.segment_shift, table.min_rank, 0);
+        let (directory, min_rank) = (table.buckets.get_directory(), table.min_rank);
+        read_descriptors(
+            directory,
+            &buffers.hashes[..lane_count],
+            &mut buffers.descriptors,
+        );
+        self.header_prefetcher.prefetch_group(self.kernel);
         for lane in 0..lane_count {
-            let (hash, descriptor) = (buffers.hashes[lane], buffers.descriptors[lane]);
-            let is_hit = descriptor.may_contain(hash) & (min_rank < matches.ranks[lane]);
-            buffers.hit_flags[lane] = u32::from(is_hit).wrapping_neg();
+            let is_hit = buffers.descriptors[lane].may_contain(buffers.hashes[lane]);
+            buffers.selection_masks[lane] =
+                convert_to_mask(is_hit & (min_rank < matches.ranks[lane]));
         }
-        buffers
-            .scanning
-            .select_packets(self.kernel, &buffers.hit_flags[..lane_count], 0);
-        if buffers.scanning.as_slice().is_empty() {
-            return;
+        if !has_nonzero_lane(&buffers.selection_masks[..lane_count]) {
+            return false;
         }
+        self.header_prefetcher.prefetch_group(self.kernel);
+        self.locate_buckets(&table.buckets);
+        true
+    }
+
+    /// Computes the entries that each packet scans, and selects the packets that have any. They are
+    /// listed by bucket length, which makes the branches of the scan predictable.
+    #[inline(always)]
+    fn locate_buckets(&mut self, buckets: &Buckets) {
+        let (buffers, lane_count) = (&mut *self.buffers, count_lanes(self.headers.len()));
+        let bucket_mask = (buckets.get_directory().len() - 1) as u32;
+        let (segment_shift, mut max_length) = (buckets.segment_shift, 0);
         for lane in 0..lane_count {
-            let descriptor = buffers.descriptors[lane];
-            max_length = descriptor.get_length().max(max_length);
+            let (descriptor, mask) = (buffers.descriptors[lane], buffers.selection_masks[lane]);
+            let (start, length) = (
+                descriptor.get_start() & mask,
+                descriptor.get_length() & mask,
+            );
+            max_length = length.max(max_length);
             buffers.segment_indices[lane] = (buffers.hashes[lane] & bucket_mask) >> segment_shift;
-            buffers.starts[lane] = descriptor.get_start() * ENTRY_WORDS as u32;
-            buffers.ends[lane] =
-                buffers.starts[lane] + descriptor.get_length() * ENTRY_WORDS as u32;
+            buffers.starts[lane] = start * ENTRY_WORDS as u32;
+            buffers.ends[lane] = (start + length) * ENTRY_WORDS as u32;
+            buffers.length_classes[lane] = classify_length(length);
+        }
+        buffers.selection.clear();
+        for class in 1..=classify_length(max_length) {
+            buffers.selection.append_packets(
+                &buffers.length_classes[..lane_count],
+                #[inline(always)]
+                |group| self.kernel.find_equal_lanes(group, class),
+            );
         }
         if max_length == Descriptor::OVERFLOW_LENGTH {
             cold_path();
-            for lane in buffers.scanning.iter_indices() {
+            for lane in buffers.selection.iter_indices() {
                 if buffers.descriptors[lane].get_length() == Descriptor::OVERFLOW_LENGTH {
-                    let entries = table.buckets.locate_bucket(buffers.hashes[lane]);
+                    let entries = buckets.locate_bucket(buffers.hashes[lane]);
                     buffers.starts[lane] = (entries.start * ENTRY_WORDS) as u32;
                     buffers.ends[lane] = (entries.end * ENTRY_WORDS) as u32;
                 }
@@ -192,121 +199,121 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
     }
 
+    /// Advances each selected packet past the first entry that its digest matches, and selects those
+    /// that have one.
+    #[inline(always)]
+    fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) -> bool {
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
+        let first_lanes = buffers.selection.iter_indices().take(PREFETCH_DISTANCE);
+        let prefetch_bucket = |segment_index: u32, start: u32, end: u32| {
+            if SHOULD_PREFETCH && let Some(segment) = segments.get(segment_index as usize) {
+                prefetch_words(kernel, segment, start as usize..end as usize);
+            }
+        };
+        for lane in first_lanes {
+            prefetch_bucket(
+                buffers.segment_indices[lane],
+                buffers.starts[lane],
+                buffers.ends[lane],
+            );
+        }
+        for (lane, later) in buffers.selection.iter_with_lookahead() {
+            prefetch_bucket(
+                buffers.segment_indices[later],
+                buffers.starts[later],
+                buffers.ends[later],
+            );
+            kernel.prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
+            let digest = kernel.compute_digest(&layout, &headers[lane]);
+            let segment = &*segments[buffers.segment_indices[lane] as usize];
+            let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
+            while start + SCAN_WORDS < end
+                && kernel.match_entries(digest, get_entries(segment, start)) == 0
+            {
+                start += SCAN_WORDS;
+            }
+            let entries = get_entries(segment, start);
+            let index = u32::from(kernel.match_entries(digest, entries)).trailing_zeros();
+            let slot = entries[index as usize % SCAN_WIDTH].slot;
+            (buffers.starts[lane], buffers.entry_indices[lane]) = (start as u32, index);
+            buffers.candidates.slots[lane] = slot;
+            if SHOULD_PREFETCH {
+                let is_candidate = start + index as usize * ENTRY_WORDS < end;
+                let rule =
+                    rules.get_rule(select_unpredictable(is_candidate, slot, Matches::NO_SLOT));
+                kernel.prefetch_line(rule);
+                // Most IPv6 rules need the extension, which is on the second line.
+                let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
+                kernel.prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
+            }
+        }
+        for lane in 0..count_lanes(headers.len()) {
+            buffers.starts[lane] += (buffers.entry_indices[lane] + 1) * ENTRY_WORDS as u32;
+            buffers.selection_masks[lane] =
+                convert_to_mask(buffers.starts[lane] <= buffers.ends[lane]);
+        }
+        self.update_selection()
+    }
+
+    /// Selects the packets whose candidate does not match. The others are finished, because a bucket
+    /// is sorted by rank.
+    #[inline(always)]
+    fn test_candidates(&mut self, matches: &mut Matches) -> bool {
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        for lane in buffers.selection.iter_indices() {
+            let rule = rules.get_rule(buffers.candidates.slots[lane]);
+            buffers.candidates.ranks[lane] = rule.rank;
+            buffers.candidates.generations[lane] = rule.generation;
+            buffers.mismatches[lane] = kernel.compare_key(&rule.pattern, &headers[lane])
+                | u32::from(!rule.pattern.matches_remainder(&headers[lane]));
+        }
+        for lane in 0..count_lanes(headers.len()) {
+            let mismatch_mask = convert_to_mask(buffers.mismatches[lane] != 0);
+            buffers.candidates.ranks[lane] |= mismatch_mask | !buffers.selection_masks[lane];
+            buffers.selection_masks[lane] =
+                mismatch_mask & convert_to_mask(buffers.starts[lane] < buffers.ends[lane]);
+        }
+        matches.merge_candidates(&mut buffers.candidates, headers.len());
+        self.update_selection()
+    }
+
     /// Tests all remaining candidates of one packet after another. It skips the entries of other
     /// hashes, which could all be false candidates: digests seldom cover the key.
     #[inline(always)]
     fn finish_scans(&mut self, table: &Table, matches: &mut Matches) {
+        const BLOCK_LENGTH: usize = u64::BITS as usize;
         let (kernel, rules, buffers) = (self.kernel, self.rules, &*self.buffers);
-        'packets: for lane in buffers.scanning.iter_indices() {
-            let header = self.headers[lane];
-            let digest = kernel.compute_digest(&table.digest_layout, &header);
+        'packets: for lane in buffers.selection.iter_indices() {
+            let (header, hash) = (&self.headers[lane], buffers.hashes[lane]);
+            let digest = kernel.compute_digest(&table.digest_layout, header);
             let segment = &table.buckets.get_segments()[buffers.segment_indices[lane] as usize];
-            let (_, sort_keys) = table.buckets.get_segment(buffers.hashes[lane]);
+            let (entries, sort_keys) = table.buckets.get_segment(hash);
             let [start, end] = [buffers.starts[lane], buffers.ends[lane]]
                 .map(|offset| offset as usize / ENTRY_WORDS);
-            for first in (start..end).step_by(SCAN_WIDTH) {
-                let entries = get_entries(segment, first * ENTRY_WORDS);
-                let mut entry_set = u32::from(kernel.match_entries(digest, entries))
-                    & !(u32::MAX << SCAN_WIDTH.min(end - first));
+            for first in (start..end).step_by(BLOCK_LENGTH) {
+                let (length, mut entry_set) = (BLOCK_LENGTH.min(end - first), 0);
+                for offset in (0..length).step_by(SCAN_WIDTH) {
+                    let group = get_entries(segment, (first + offset) * ENTRY_WORDS);
+                    entry_set |= u64::from(kernel.match_entries(digest, group)) << offset;
+                }
+                entry_set &= u64::MAX >> (BLOCK_LENGTH - length);
                 while entry_set != 0 {
-                    let index = entry_set.trailing_zeros() as usize;
-                    let slot = entries[index].slot;
-                    let rule = rules.get_rule(slot);
-                    if sort_keys[first + index].hash == buffers.hashes[lane]
-                        && kernel.match_key(&rule.pattern, &header)
-                        && kernel.match_pattern(&rule.pattern, &header)
+                    let index = first + entry_set.trailing_zeros() as usize;
+                    let rule = rules.get_rule(entries[index].slot);
+                    if sort_keys[index].hash == hash
+                        && kernel.compare_key(&rule.pattern, header) == 0
+                        && rule.pattern.matches_remainder(header)
                     {
-                        matches.offer_rule(lane, slot, rule.rank);
+                        matches.offer_rule(lane, entries[index].slot, rule);
                         continue 'packets;
                     }
                     entry_set &= entry_set - 1;
                 }
             }
         }
-    }
-
-    /// Advances each scanning packet to the next entry that its digest matches.
-    #[inline(always)]
-    fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) {
-        let (kernel, headers, rules, buffers) =
-            (self.kernel, self.headers, self.rules, &mut *self.buffers);
-        let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
-        let typical_bytes = table.buckets.compute_mean_length() * size_of::<Entry>();
-        let line_count = (typical_bytes / LINE_BYTES + 3).min(MAX_PREFETCHED_LINES);
-        let prefetch_bucket = |segment_index: u32, start: u32| {
-            if SHOULD_PREFETCH && let Some(segment) = segments.get(segment_index as usize) {
-                let first = segment.as_ptr().wrapping_add(start as usize);
-                for line in (0..MAX_PREFETCHED_LINES).take_while(|line| *line < line_count) {
-                    kernel.prefetch_line(first.wrapping_byte_add(line * LINE_BYTES));
-                }
-            }
-        };
-        for lane in buffers.scanning.iter_indices().take(PREFETCH_DISTANCE) {
-            prefetch_bucket(buffers.segment_indices[lane], buffers.starts[lane]);
-        }
-        buffers.testing.filter_packets(
-            kernel,
-            &buffers.scanning,
-            #[inline(always)]
-            |lane, later_lane| {
-                prefetch_bucket(
-                    buffers.segment_indices[later_lane],
-                    buffers.starts[later_lane],
-                );
-                let digest = kernel.compute_digest(&layout, &headers[lane]);
-                let segment = &*segments[buffers.segment_indices[lane] as usize];
-                let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
-                let (entries, entry_set) = loop {
-                    let entries = get_entries(segment, start);
-                    let entry_set = u32::from(kernel.match_entries(digest, entries));
-                    if start + SCAN_WORDS >= end || entry_set != 0 {
-                        break (entries, entry_set);
-                    }
-                    start += SCAN_WORDS;
-                };
-                let index = entry_set.trailing_zeros() as usize;
-                let (slot, next_start) = (
-                    entries[index % SCAN_WIDTH].slot,
-                    start + (index + 1) * ENTRY_WORDS,
-                );
-                (buffers.candidate_slots[lane], buffers.starts[lane]) = (slot, next_start as u32);
-                if SHOULD_PREFETCH {
-                    let rule = rules.get_rule(select_unpredictable(
-                        next_start <= end,
-                        slot,
-                        Matches::NO_SLOT,
-                    ));
-                    kernel.prefetch_line(rule);
-                    // Most IPv6 rules need the extension, which is on the second line.
-                    let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
-                    kernel.prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
-                }
-                next_start <= end
-            },
-        );
-    }
-
-    /// A bucket is sorted by rank, so a scan ends at its first match.
-    #[inline(always)]
-    fn test_candidates(&mut self, matches: &mut Matches) {
-        let (kernel, headers, rules, buffers) =
-            (self.kernel, self.headers, self.rules, &mut *self.buffers);
-        buffers.scanning.filter_packets(
-            kernel,
-            &buffers.testing,
-            #[inline(always)]
-            |lane, _| {
-                let slot = buffers.candidate_slots[lane];
-                let rule = rules.get_rule(slot);
-                let is_mismatch = !kernel.match_pattern(&rule.pattern, &headers[lane]);
-                matches.offer_rule(
-                    lane,
-                    slot,
-                    rule.rank | u32::from(is_mismatch).wrapping_neg(),
-                );
-                is_mismatch
-            },
-        );
     }
 }
 
@@ -316,15 +323,36 @@ fn get_entries(segment: &[u32], word_offset: usize) -> &[Entry; SCAN_WIDTH] {
     bytemuck::cast_ref(words.expect("the range has SCAN_WORDS words"))
 }
 
+/// Returns the number of scans that `length` entries take, up to 4.
+#[inline(always)]
+#[expect(clippy::cast_possible_truncation, reason = "SCAN_WIDTH is 8")]
+fn classify_length(length: u32) -> u32 {
+    length.div_ceil(SCAN_WIDTH as u32).min(4)
+}
+
+/// Prefetches the lines that a scan of `range` reads.
+#[inline(always)]
+fn prefetch_words(kernel: impl Kernel, segment: &[u32], range: Range<usize>) {
+    let mut address = segment.as_ptr().wrapping_add(range.start);
+    let end = segment.as_ptr().wrapping_add(range.end);
+    kernel.prefetch_line(address);
+    for _ in 0..MAX_PREFETCHED_SCANS {
+        kernel.prefetch_line(address.wrapping_byte_add(LINE_BYTES));
+        address = address.wrapping_add(SCAN_WORDS);
+        kernel.prefetch_line(address);
+        if address >= end {
+            break;
+        }
+    }
+}
+
 /// Not inlined into vectorized code, where it could be compiled to gather instructions. They are
 /// slower than scalar loads on many processors.
 #[inline(never)]
 fn read_descriptors(
-    kernel: impl Kernel,
     directory: &[Descriptor],
     hashes: &[u32],
     descriptors: &mut [Descriptor; CHUNK_LENGTH],
-    header_prefetcher: &mut HeaderPrefetcher<'_>,
 ) {
     // The assertion and the mask replace the bounds check.
     assert!(!directory.is_empty());
@@ -334,7 +362,6 @@ fn read_descriptors(
         .iter()
         .zip(descriptors.as_chunks_mut::<16>().0)
     {
-        header_prefetcher.prefetch_group(kernel);
         for (hash, descriptor) in hashes.iter().zip(descriptors) {
             *descriptor = directory[*hash as usize & (directory.len() - 1)];
         }

@@ -32,7 +32,7 @@ impl Snapshot {
         }
         CLASSIFIER.with_borrow_mut(|classifier| {
             for chunk in headers.chunks(CHUNK_LENGTH) {
-                let matches = classifier.find_matches(self, chunk, &[]);
+                let matches = classifier.classify_chunk(self, chunk).matches;
                 for (index, header) in chunk.iter().enumerate() {
                     consume(header, matches.get_slot(index));
                 }

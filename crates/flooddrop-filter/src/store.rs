@@ -61,7 +61,7 @@ pub(crate) fn decode_action(rank: Rank) -> Action {
 #[repr(C, align(64))]
 pub(crate) struct CompiledRule {
     pub(crate) rank: Rank,
-    /// Distinguishes the rules that have occupied one slot, for the counters.
+    /// Distinguishes the rules that have occupied one slot, for the counters. It is not zero.
     pub(crate) generation: u32,
     pub(crate) pattern: PackedPattern,
     pub(crate) id: RuleId,

@@ -149,18 +149,13 @@ impl KernelTask for Batch<'_> {
         } = self;
         let shared = &*worker.filter.0;
 
-        let mut next_chunks = headers.chunks(CHUNK_LENGTH).skip(1);
         for (headers, verdicts) in headers
             .chunks(CHUNK_LENGTH)
             .zip(verdicts.chunks_mut(CHUNK_LENGTH))
         {
             // Loaded for each chunk, so that the writer can soon reuse the previous snapshot.
             let snapshot = shared.published.load();
-            let matches = worker.classifier.find_matches(
-                &snapshot,
-                headers,
-                next_chunks.next().unwrap_or_default(),
-            );
+            let classification = worker.classifier.classify_chunk(&snapshot, headers);
             kernel.run_vectorized(
                 #[inline(always)]
                 || {
@@ -169,14 +164,15 @@ impl KernelTask for Batch<'_> {
                         &snapshot,
                         &shared.rate_limiters,
                         headers,
-                        matches,
+                        classification,
                         verdicts,
                     );
                 },
             );
             worker.sampler.select_samples(headers.len(), |index| {
                 let header = &headers[index];
-                let rule = matches
+                let rule = classification
+                    .matches
                     .get_slot(index)
                     .map(|slot| snapshot.describe_match(slot, header));
                 samples.extend(build_sample(

@@ -148,7 +148,7 @@ impl Transaction<'_> {
         let existing_slot = self.writer.find_slot(rule.id, self.snapshot);
         let previous = existing_slot.map(|slot| self.snapshot.rules.get_rule(slot));
         if previous.is_none() {
-            self.writer.last_generation = self.writer.last_generation.wrapping_add(1);
+            self.writer.last_generation = self.writer.last_generation.wrapping_add(1).max(1);
         }
         let generation = previous.map_or(self.writer.last_generation, |rule| rule.generation);
         let compiled = CompiledRule::new(rule, observe, generation);

@@ -32,6 +32,7 @@ pub(crate) struct SortKey {
 /// [`PADDING`].
 pub(crate) type Segment = [u32];
 
+#[inline]
 fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
     let words = &segment[..segment.len() - PADDING.len()];
     let entry_count = size_of_val(words) / size_of::<(Entry, SortKey)>();
@@ -171,6 +172,7 @@ impl Buckets {
         self.statistics.entry_count == 0
     }
 
+    #[inline]
     fn get_bucket_index(&self, hash: u32) -> usize {
         hash as usize & (self.directory.len() - 1)
     }
@@ -191,12 +193,6 @@ impl Buckets {
         let find_start =
             |index| sort_keys.partition_point(|key| self.get_bucket_index(key.hash) < index);
         find_start(bucket_index)..find_start(bucket_index + 1)
-    }
-
-    /// Returns the mean number of entries per hash.
-    #[inline]
-    pub(crate) fn compute_mean_length(&self) -> usize {
-        self.statistics.entry_count / self.statistics.hash_count.max(1)
     }
 
     /// Returns the number of entries that a packet with `hash` has to scan.

@@ -59,12 +59,11 @@ fn assign_rules(
         let get_candidate = |index: usize| {
             let (key, hasher, lengths) = &tables[index];
             Some(Candidate {
-                key,
                 cell_count: key.count_cells(&region)?,
                 bucket_length: lengths.get_count(hasher.hash_point(key, &region.min)) as usize,
             })
         };
-        let Some(index) = select_table(keys.len(), get_candidate) else {
+        let Some(index) = select_table(&tables, |(key, ..)| key, get_candidate) else {
             return true;
         };
         let (key, hasher, lengths) = &mut tables[index];

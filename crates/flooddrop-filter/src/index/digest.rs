@@ -10,10 +10,6 @@ use crate::pattern::{DIMENSIONS, LENGTH_DIMENSION, Point, Region};
 use crate::store::Slot;
 
 const WINDOW_COUNT: usize = 6;
-/// The weight of a near miss that no selected window separates.
-const MAX_WEIGHT: u64 = 64;
-/// A separated near miss keeps some weight, since an attacker can match the windows that separate it.
-const MIN_WEIGHT: u64 = 2;
 
 /// The value of each window, then their complements, then four zeros.
 pub(crate) type Digest = [u8; 16];
@@ -120,7 +116,7 @@ impl DigestLayout {
                 let bits = candidates.iter().enumerate();
                 let bits = bits
                     .map(|(index, window)| u64::from(window.separates(&point, &region)) << index);
-                (bits.sum(), MAX_WEIGHT)
+                (bits.sum(), 1 << 30)
             })
             .collect();
         Self::from_windows(array::from_fn(|_| {
@@ -135,7 +131,7 @@ impl DigestLayout {
                 .max_by_key(sum_weights)
                 .unwrap_or(0);
             for (set, weight) in &mut pairs {
-                *weight = MIN_WEIGHT.max(*weight >> (3 * (*set >> best & 1)));
+                *weight >>= 3 * (*set >> best & 1);
                 *set &= !(1 << best);
             }
             candidates[best]

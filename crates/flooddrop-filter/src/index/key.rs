@@ -75,12 +75,22 @@ impl Key {
         iter_set_bits(self.dimension_set).map(|dimension| (dimension, self.shifts[dimension]))
     }
 
-    /// Returns whether this key has every bit of `other`, and more.
+    pub(super) fn compute_union(&self, other: &Self) -> Self {
+        other
+            .iter_shifts()
+            .fold(*self, |union, (dimension, shift)| {
+                union.with_shift(dimension, shift.min(self.shifts[dimension]))
+            })
+    }
+
+    /// Returns whether this key has the dimensions of `other`, each at most one bit shorter, and more.
+    #[inline]
     pub(super) fn refines(&self, other: &Self) -> bool {
-        self != other
+        self.dimension_set > other.dimension_set
+            && other.dimension_set & !self.dimension_set == 0
             && other
                 .iter_shifts()
-                .all(|(dimension, shift)| self.shifts[dimension] <= shift)
+                .all(|(dimension, shift)| self.shifts[dimension] <= shift + 1)
     }
 
     pub(super) fn count_bits(&self) -> u32 {

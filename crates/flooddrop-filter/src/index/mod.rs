@@ -38,9 +38,8 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    fn build_candidate(&self, region: &Region) -> Option<Candidate<'_>> {
+    fn build_candidate(&self, region: &Region) -> Option<Candidate> {
         Some(Candidate {
-            key: &self.key,
             cell_count: self.key.count_cells(region)?,
             bucket_length: self
                 .buckets
@@ -157,7 +156,11 @@ impl Index {
                 new_rule.pattern.compute_region(),
                 self.get_tables_mut(new_rule.rank),
             );
-            match cost::select_table(tables.len(), |index| tables[index].build_candidate(&region)) {
+            match cost::select_table(
+                tables,
+                |table| &table.key,
+                |index| tables[index].build_candidate(&region),
+            ) {
                 Some(index) => tables[index].insert_rule(&region, slot, new_rule.rank),
                 None => tables.push(build::build_table(
                     Key::from_region(&region),

@@ -1,13 +1,17 @@
 //! Selects the keys of the tables from a sample of the rules.
 //!
 //! It is a weighted set cover. Hill climbing finds the key with the lowest cost per covered rule,
-//! until all rules are covered. Then each key that costs more than it saves is removed.
+//! until all rules are covered. Then unions of two keys are added, and keys are removed, wherever
+//! that lowers the cost of the slowest packets.
 
 use rand::rngs::SmallRng;
 
-use super::cost::{Candidate, REPLICATION_COST, TABLE_COST, select_table};
+use super::cost::{Candidate, HIT_COST, PROBE_COST, REPLICATION_COST, TABLE_COST, select_table};
 use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
+
+/// Unions are tried among the first keys only, which bounds the time of a selection.
+const MAX_COMBINED_KEY_COUNT: usize = 8;
 
 /// A smaller share than an eighth could not tell a bucket of 8 rules from one of 30.
 pub(super) fn select_sample_size(rule_count: usize) -> usize {
@@ -79,17 +83,30 @@ pub(super) fn select_keys(regions: &[Region], rule_count: usize, rng: &mut Small
         let cover = sample.find_best_cover();
         let placements = sample.place_rules(&cover.key);
         let mut lengths = sample.estimate_lengths(&placements);
-        uncovered.retain(|_| {
+        let is_covered = |_: &mut _| {
             lengths
                 .next()
-                .is_some_and(|(cell_count, length)| cell_count == 0 || length > cover.max_length)
-        });
-        if !keys.contains(&cover.key) {
-            keys.push(cover.key);
+                .is_some_and(|(cell_count, length)| cell_count > 0 && length <= cover.max_length)
+        };
+        let covered: Vec<_> = uncovered.extract_if(.., is_covered).collect();
+        let key = extend_key(cover.key, &covered);
+        if !keys.contains(&key) {
+            keys.push(key);
         }
     }
-    whole_sample.remove_redundant_keys(&mut keys);
-    keys
+    whole_sample.improve_keys(&keys)
+}
+
+/// Adds each dimension in which all `rules` have a single value. That costs no entry, and leaves
+/// the digest to the other dimensions.
+fn extend_key(key: Key, rules: &[(&Region, &Point)]) -> Key {
+    (0..DIMENSION_COUNT)
+        .filter(|&dimension| {
+            rules
+                .iter()
+                .all(|(region, _)| region.count_free_bits(dimension) == 0)
+        })
+        .fold(key, |key, dimension| key.with_shift(dimension, 0))
 }
 
 /// Returns the shifts at some quantiles of the rules' widths, and the one that omits `dimension`.
@@ -251,22 +268,36 @@ impl Sample {
         best
     }
 
-    fn remove_redundant_keys(&self, keys: &mut Vec<Key>) {
+    fn improve_keys(&self, keys: &[Key]) -> Vec<Key> {
         let mut tables: Vec<_> = keys
             .iter()
             .map(|key| (*key, self.place_rules(key)))
             .collect();
         let mut best_cost = self.estimate_total_cost(&tables);
-        for index in (0..keys.len()).rev() {
+        let mut is_improvement = |tables: &[_]| {
+            let cost = self.estimate_total_cost(tables);
+            let is_lower = cost < best_cost;
+            best_cost = cost.min(best_cost);
+            is_lower
+        };
+        for (index, key) in keys.iter().enumerate().take(MAX_COMBINED_KEY_COUNT) {
+            for union in keys[..index].iter().map(|other| key.compute_union(other)) {
+                let placements = self.place_rules(&union);
+                if placements.iter().any(|placement| placement.cell_count > 0) {
+                    tables.push((union, placements));
+                    if !is_improvement(&tables) {
+                        tables.pop();
+                    }
+                }
+            }
+        }
+        for index in (0..tables.len()).rev() {
             let table = tables.remove(index);
-            let cost = self.estimate_total_cost(&tables);
-            if cost < best_cost {
-                best_cost = cost;
-                keys.remove(index);
-            } else {
+            if !is_improvement(&tables) {
                 tables.insert(index, table);
             }
         }
+        tables.into_iter().map(|(key, _)| key).collect()
     }
 
     /// Returns the cost of inserting the sample into `tables`: infinity if a rule fits none.
@@ -276,37 +307,46 @@ impl Sample {
         reason = "lengths are positive, and are meant to round down"
     )]
     fn estimate_total_cost(&self, tables: &[(Key, Vec<Placement>)]) -> f32 {
-        let mut groups: Vec<_> = tables
+        let mut histograms: Vec<_> = tables
             .iter()
-            .map(|_| (Histogram::new(2 * self.size), Vec::new()))
+            .map(|_| Histogram::new(2 * self.size))
             .collect();
+        let mut cell_counts = Vec::with_capacity(self.size);
         for rule_index in 0..self.size {
             let get_candidate = |index: usize| {
-                let (key, placements) = &tables[index];
+                let (_, placements) = &tables[index];
                 let Placement { hash, cell_count } = placements[rule_index];
-                let bucket_length = (groups[index].0.get_count(hash) as f32 * self.scale) as usize;
+                let bucket_length =
+                    (histograms[index].get_count(hash) as f32 * self.scale) as usize;
                 (cell_count > 0).then_some(Candidate {
-                    key,
                     cell_count,
                     bucket_length,
                 })
             };
-            let Some(index) = select_table(tables.len(), get_candidate) else {
+            let Some(index) = select_table(tables, |(key, _)| key, get_candidate) else {
                 return f32::INFINITY;
             };
-            let (placement, (histogram, members)) =
-                (tables[index].1[rule_index], &mut groups[index]);
-            histogram.add_count(placement.hash, placement.cell_count);
-            members.push(placement);
+            let placement = tables[index].1[rule_index];
+            histograms[index].add_count(placement.hash, placement.cell_count);
+            cell_counts.push(placement.cell_count);
         }
-        let estimate_cost = |(_, members): &(_, Vec<_>)| {
-            let mut load = Load::default();
-            for (cell_count, length) in self.estimate_lengths(members) {
-                load.add_load(Load::from_rule(cell_count, length));
+        // The point of each rule stands for a packet that matches nothing.
+        let (mut power_sum, mut entry_count) = (0.0, 0);
+        for (rule_index, cell_count) in cell_counts.into_iter().enumerate() {
+            let (mut scan_count, mut hit_count) = (0, 0);
+            for ((_, placements), histogram) in tables.iter().zip(&histograms) {
+                let length = histogram.get_count(placements[rule_index].hash);
+                scan_count += length;
+                hit_count += length.min(1);
             }
-            load.estimate_table_cost() + REPLICATION_COST * load.entry_count / self.size as f32
-        };
-        groups.iter().map(estimate_cost).sum()
+            power_sum += ((scan_count - cell_count) as f32 * self.scale
+                + hit_count as f32 * HIT_COST)
+                .powi(4);
+            entry_count += cell_count;
+        }
+        (power_sum / self.size as f32).powf(0.25)
+            + PROBE_COST * tables.len() as f32
+            + REPLICATION_COST * entry_count as f32 / self.size as f32
     }
 }
 

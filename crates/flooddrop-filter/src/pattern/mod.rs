@@ -1,5 +1,6 @@
 //! The compiled form of a [`Match`].
 
+mod conditions;
 mod packed;
 mod region;
 
@@ -8,8 +9,8 @@ use std::array;
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{Field, Match, PacketHeader, protocol};
 
-pub(crate) use packed::{KEY_LENGTH, PackedPattern, WordCondition, extract_key};
-use region::FLAGS_DIMENSION;
+pub(crate) use conditions::{WordCondition, compute_conditions};
+pub(crate) use packed::{KEY_LENGTH, PackedPattern, extract_key};
 pub(crate) use region::{
     DIMENSION_COUNT, DIMENSIONS, Dimension, LENGTH_DIMENSION, Point, Region, WORD_COUNT,
 };

@@ -6,10 +6,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
 
-use super::{
-    ATTRIBUTE_MASK, AddressBounds, DIMENSIONS, FLAGS_DIMENSION, PREFIX_MASKS, PROTOCOL_CLASSES,
-    Pattern, Region,
-};
+use super::{ATTRIBUTE_MASK, AddressBounds, PREFIX_MASKS, PROTOCOL_CLASSES, Pattern, Region};
 
 pub(crate) const KEY_LENGTH: usize = 12;
 
@@ -36,21 +33,10 @@ pub(crate) fn extract_key(header: &PacketHeader) -> [u16; KEY_LENGTH] {
     ])
 }
 
-/// A range for the bits under `mask` of one 32-bit word of a header.
-#[derive(Clone, Copy)]
-pub(crate) struct WordCondition {
-    pub(crate) word_index: usize,
-    mask: u32,
-    min: u32,
-    span: u32,
-}
-
-impl WordCondition {
-    #[inline(always)]
-    pub(crate) fn contains(self, word: u32) -> bool {
-        (word & self.mask).wrapping_sub(self.min) <= self.span
-    }
-}
+/// Set in `remaining_tests` if `protocol_classes` or `attribute_set` exclude more headers.
+const TEST_SETS: u8 = 1;
+/// Set in `remaining_tests` if the extension excludes more headers.
+const TEST_EXTENSION: u8 = 2;
 
 /// The conditions that decide most IPv4 rules.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -63,10 +49,10 @@ struct Head {
     /// The TCP flags and the attributes, under `flag_masks`.
     flags: [u8; 2],
     flag_masks: [u8; 2],
-    /// 1 if the conditions above admit headers that the pattern does not contain.
-    needs_extension: u8,
+    /// The tests that the conditions above do not imply.
+    remaining_tests: u8,
     protocol_classes: u8,
-    prefix_lengths: [u8; 2],
+    attribute_set: u16,
 }
 
 /// A [`Pattern`] as a [`Head`] of 56 bytes, and an extension.
@@ -75,13 +61,11 @@ struct Head {
 pub(crate) struct PackedPattern {
     head: Head,
     first_addresses: [u64; 4],
-    /// Absent if both address ranges end where their covering prefixes do.
+    /// Absent if both address ranges are prefixes.
     last_addresses: Option<Arc<[u128; 2]>>,
     /// The low halves of the bounds of the payload prefix.
     payload_bounds: [u16; 2],
-    attribute_set: u16,
-    /// Whether `attribute_set` and `protocol_classes` follow from the other conditions.
-    are_sets_implied: bool,
+    prefix_lengths: [u8; 2],
 }
 
 #[inline(always)]
@@ -101,12 +85,14 @@ impl PackedPattern {
                 PROTOCOL_CLASSES[usize::from(number)] & pattern.protocol_classes != 0
             });
         let [first, last] = pattern.address_bounds;
-        let is_exact = are_sets_implied
-            && pattern.address_bounds
-                == [
-                    [min.dst_addr, min.src_addr].map(|address| address & PREFIX_MASKS[32]),
-                    fill_host_bits([max.dst_addr, max.src_addr], [32; 2]),
-                ]
+        let are_prefixes = (0..2).all(|index| {
+            last[index] - first[index] == !PREFIX_MASKS[usize::from(pattern.prefix_lengths[index])]
+        });
+        let is_extension_implied = pattern.address_bounds
+            == [
+                [min.dst_addr, min.src_addr].map(|address| address & PREFIX_MASKS[32]),
+                fill_host_bits([max.dst_addr, max.src_addr], [32; 2]),
+            ]
             && payload_bounds == [min.payload_prefix, max.payload_prefix];
         Self {
             head: Head {
@@ -114,16 +100,15 @@ impl PackedPattern {
                 spans: array::from_fn(|index| maxima[index] - minima[index]),
                 flags: [pattern.tcp_flags, min.attributes],
                 flag_masks: [pattern.tcp_flags_mask, attribute_mask],
-                needs_extension: (!is_exact).into(),
+                remaining_tests: TEST_SETS * u8::from(!are_sets_implied)
+                    + TEST_EXTENSION * u8::from(!is_extension_implied),
                 protocol_classes: pattern.protocol_classes,
-                prefix_lengths: pattern.prefix_lengths,
+                attribute_set: pattern.attribute_set,
             },
             first_addresses: bytemuck::cast(first),
-            last_addresses: (last != fill_host_bits(first, pattern.prefix_lengths))
-                .then(|| Arc::new(last)),
+            last_addresses: (!are_prefixes).then(|| Arc::new(last)),
             payload_bounds: payload_bounds.map(|bound| split_halves(bound)[0]),
-            attribute_set: pattern.attribute_set,
-            are_sets_implied,
+            prefix_lengths: pattern.prefix_lengths,
         }
     }
 
@@ -169,53 +154,12 @@ impl PackedPattern {
         )
     }
 
-    /// Returns conditions whose conjunction equals the pattern, if there are such.
-    pub(crate) fn compute_conditions(&self) -> Option<Vec<WordCondition>> {
-        let (flags, flag_mask) = (
-            u16::from_le_bytes(self.head.flags),
-            u16::from_le_bytes(self.head.flag_masks),
-        );
-        let region = self.compute_region();
-        if !self.are_sets_implied || region.get_address_bounds() != self.get_address_bounds() {
-            return None;
-        }
-        let (word_index, position) = DIMENSIONS[FLAGS_DIMENSION].locate_bits();
-        let mut conditions = vec![WordCondition {
-            word_index,
-            mask: u32::from(flag_mask) << position,
-            min: u32::from(flags) << position,
-            span: 0,
-        }];
-        for (dimension, (min, max)) in DIMENSIONS[..FLAGS_DIMENSION]
-            .iter()
-            .zip(region.min.into_iter().zip(region.max))
-        {
-            let (word_index, position) = dimension.locate_bits();
-            let [mask, min, span] =
-                [dimension.get_max_value(), min, max - min].map(|value| value << position);
-            let equality = conditions
-                .iter_mut()
-                .find(|other| other.word_index == word_index && other.span | span == 0);
-            match equality {
-                Some(other) => (other.mask, other.min) = (other.mask | mask, other.min | min),
-                None if span < mask => conditions.push(WordCondition {
-                    word_index,
-                    mask,
-                    min,
-                    span,
-                }),
-                None => {}
-            }
-        }
-        Some(conditions)
-    }
-
     #[inline(always)]
-    fn get_address_bounds(&self) -> AddressBounds {
+    pub(super) fn get_address_bounds(&self) -> AddressBounds {
         let first = bytemuck::cast(self.first_addresses);
         match &self.last_addresses {
             Some(last) => [first, **last],
-            None => [first, fill_host_bits(first, self.head.prefix_lengths)],
+            None => [first, fill_host_bits(first, self.prefix_lengths)],
         }
     }
 
@@ -243,30 +187,58 @@ impl PackedPattern {
         ]
     }
 
+    /// Returns the value and the mask of the TCP flags (low byte) and the attributes.
+    #[inline]
+    pub(super) fn get_flag_condition(&self) -> [u16; 2] {
+        [
+            u16::from_le_bytes(self.head.flags),
+            u16::from_le_bytes(self.head.flag_masks),
+        ]
+    }
+
     /// Returns zero if the TCP flags and the attributes of `header` match.
     #[inline]
     pub(crate) fn compute_flag_mismatch(&self, header: &PacketHeader) -> u16 {
-        let flags = u16::from_ne_bytes([header.tcp_flags, header.attributes]);
-        flags & u16::from_ne_bytes(self.head.flag_masks) ^ u16::from_ne_bytes(self.head.flags)
+        let [value, mask] = self.get_flag_condition();
+        u16::from_le_bytes([header.tcp_flags, header.attributes]) & mask ^ value
     }
 
     #[inline]
-    pub(crate) fn needs_extension(&self) -> bool {
-        self.head.needs_extension != 0
+    pub(super) fn admits_protocol(&self, number: u8) -> bool {
+        PROTOCOL_CLASSES[usize::from(number)] & self.head.protocol_classes != 0
     }
 
+    #[inline]
+    pub(super) fn admits_attributes(&self, attributes: u8) -> bool {
+        self.head.attribute_set >> (attributes & ATTRIBUTE_MASK) & 1 == 1
+    }
+
+    /// Returns whether `header` meets the conditions that the key and the flags do not express.
     #[inline(always)]
-    pub(crate) fn matches_extension(&self, header: &PacketHeader) -> bool {
-        let [first, last] = self.get_address_bounds();
-        let is_inside =
-            |index: usize, address: u128| (first[index] <= address) & (address <= last[index]);
+    pub(crate) fn matches_remainder(&self, header: &PacketHeader) -> bool {
+        if self.head.remaining_tests == 0 {
+            return true;
+        }
+        std::hint::cold_path();
+        (self.head.remaining_tests & TEST_SETS == 0
+            || self.admits_protocol(header.protocol) & self.admits_attributes(header.attributes))
+            & (self.head.remaining_tests & TEST_EXTENSION == 0 || self.matches_extension(header))
+    }
+
+    #[inline(never)]
+    fn matches_extension(&self, header: &PacketHeader) -> bool {
+        let addresses = [header.dst_addr, header.src_addr];
+        let first: [u128; 2] = bytemuck::cast(self.first_addresses);
+        let is_inside = if let Some(last) = &self.last_addresses {
+            (0..2).all(|index| (first[index]..=last[index]).contains(&addresses[index]))
+        } else {
+            let compare_prefix = |index: usize| {
+                (addresses[index] ^ first[index])
+                    & PREFIX_MASKS[usize::from(self.prefix_lengths[index])]
+            };
+            compare_prefix(0) | compare_prefix(1) == 0
+        };
         let (min_payload, max_payload) = self.get_payload_bounds();
-        let other_mismatch = (header.payload_prefix.max(min_payload).min(max_payload)
-            ^ header.payload_prefix)
-            | u32::from(
-                PROTOCOL_CLASSES[usize::from(header.protocol)] & !self.head.protocol_classes,
-            )
-            | !u32::from(self.attribute_set) >> (header.attributes & ATTRIBUTE_MASK) & 1;
-        is_inside(0, header.dst_addr) & is_inside(1, header.src_addr) & (other_mismatch == 0)
+        is_inside & (header.payload_prefix.wrapping_sub(min_payload) <= max_payload - min_payload)
     }
 }

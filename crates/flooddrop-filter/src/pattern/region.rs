@@ -13,8 +13,10 @@ use super::AddressBounds;
 pub(crate) const WORD_COUNT: usize = 12;
 pub(crate) const DIMENSION_COUNT: usize = 17;
 pub(crate) const LENGTH_DIMENSION: usize = 10;
+pub(super) const PROTOCOL_DIMENSION: usize = 13;
 /// The dimensions before this one are whole fields or parts of addresses.
 pub(super) const FLAGS_DIMENSION: usize = 15;
+pub(super) const ATTRIBUTES_DIMENSION: usize = 16;
 
 /// The low `bit_count` bits at `byte_offset` of a header. They are within one 32-bit word.
 #[derive(Clone, Copy)]

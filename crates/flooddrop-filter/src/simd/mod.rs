@@ -14,8 +14,8 @@ pub(crate) trait Kernel: Copy {
     /// code that is inlined into `function` benefits.
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R;
 
-    /// Returns whether the key and the flags of `header` meet the conditions of `pattern`.
-    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool;
+    /// Returns zero if the key and the flags of `header` meet the conditions of `pattern`.
+    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32;
 
     fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest;
 
@@ -25,24 +25,11 @@ pub(crate) trait Kernel: Copy {
     /// Returns a bit for each of `lanes` that equals `value`.
     fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8;
 
-    /// Returns the byte at each of `positions`, which are below 8.
-    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8];
-
     fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4];
 
     /// Starts to load the cache line at `address`, if the kernel can. Any address is allowed.
     #[inline(always)]
     fn prefetch_line<T>(self, _address: *const T) {}
-
-    /// Returns whether `pattern` contains `header`.
-    #[inline(always)]
-    fn match_pattern(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
-        if pattern.needs_extension() {
-            std::hint::cold_path();
-            return self.match_key(pattern, header) & pattern.matches_extension(header);
-        }
-        self.match_key(pattern, header)
-    }
 }
 
 /// A computation that is written once for all kernels.

@@ -16,16 +16,18 @@ impl Kernel for Portable {
     }
 
     #[inline]
-    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
         let (key, [minima, spans]) = (extract_key(header), pattern.get_range_vectors());
         let compute_excess = |index: usize| {
             key[index]
                 .wrapping_sub(minima[index])
                 .saturating_sub(spans[index])
         };
-        (0..KEY_LENGTH).fold(pattern.compute_flag_mismatch(header), |excess, index| {
-            excess | compute_excess(index)
-        }) == 0
+        (0..KEY_LENGTH)
+            .fold(pattern.compute_flag_mismatch(header), |excess, index| {
+                excess | compute_excess(index)
+            })
+            .into()
     }
 
     #[inline]
@@ -35,20 +37,23 @@ impl Kernel for Portable {
 
     #[inline]
     fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8 {
-        collect_bits(bytemuck::cast_ref(entries), |bounds: &Digest| {
-            let excess = std::array::from_fn(|index| digest[index].saturating_sub(bounds[index]));
-            u128::from_ne_bytes(excess) == 0
+        let mut excess = [digest; SCAN_WIDTH];
+        for (byte, bound) in excess
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(bytemuck::bytes_of(entries))
+        {
+            *byte = byte.saturating_sub(*bound);
+        }
+        // Without the barrier the compiler splits the array into bytes, and does not vectorize.
+        collect_bits(std::hint::black_box(&excess), |bytes| {
+            u128::from_ne_bytes(*bytes) == 0
         })
     }
 
     #[inline]
     fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
         std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))
-    }
-
-    #[inline]
-    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
-        positions.map(|position| bytes[usize::from(position % 8)])
     }
 
     #[inline]

@@ -24,7 +24,7 @@ const KEY_SHUFFLE: [[i8; 16]; 2] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, -1, 13, -1],
     [8, 9, 10, 11, 12, 13, 14, 15, -1, -1, -1, -1, -1, -1, -1, -1],
 ];
-const KEY_BYTE_SET: i32 = (1 << (2 * KEY_LENGTH)) - 1;
+const KEY_BYTE_SET: u32 = (1 << (2 * KEY_LENGTH)) - 1;
 
 /// Copies the high bytes of six 16-bit lanes twice, for a [`Digest`].
 const DIGEST_SHUFFLE: [i8; 16] = [1, 3, 5, 7, 9, 11, 1, 3, 5, 7, 9, 11, -1, -1, -1, -1];
@@ -64,7 +64,7 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
+    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
         let [minima, spans]: [__m256i; 2] = cast(pattern.get_range_vectors());
         let [destination, source, fields]: [__m128i; 3] = cast(*header);
         // SAFETY: `self` proves processor support.
@@ -74,9 +74,8 @@ impl Kernel for Avx2 {
             let key = _mm256_shuffle_epi8(unordered, cast(KEY_SHUFFLE));
             let excess = _mm256_subs_epu16(_mm256_sub_epi16(key, minima), spans);
             let is_inside = _mm256_cmpeq_epi8(excess, _mm256_setzero_si256());
-            !_mm256_movemask_epi8(is_inside) & KEY_BYTE_SET
-                | i32::from(pattern.compute_flag_mismatch(header))
-                == 0
+            !_mm256_movemask_epi8(is_inside).cast_unsigned() & KEY_BYTE_SET
+                | u32::from(pattern.compute_flag_mismatch(header))
         }
     }
 
@@ -153,18 +152,6 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
-        // SAFETY: `self` proves processor support.
-        unsafe {
-            let shuffled = _mm_shuffle_epi8(
-                _mm_cvtsi64_si128(cast(bytes)),
-                _mm_cvtsi64_si128(cast(positions)),
-            );
-            cast(_mm_cvtsi128_si64(shuffled))
-        }
-    }
-
-    #[inline(always)]
     fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
         // SAFETY: `self` proves processor support.
         unsafe {
@@ -207,8 +194,8 @@ impl Kernel for Avx512 {
     }
 
     #[inline(always)]
-    fn match_key(self, pattern: &PackedPattern, header: &PacketHeader) -> bool {
-        self.0.match_key(pattern, header)
+    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
+        self.0.compare_key(pattern, header)
     }
 
     #[inline(always)]
@@ -234,11 +221,6 @@ impl Kernel for Avx512 {
     #[inline(always)]
     fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
         self.0.transpose_words(rows)
-    }
-
-    #[inline(always)]
-    fn shuffle_bytes(self, bytes: [u8; 8], positions: [u8; 8]) -> [u8; 8] {
-        self.0.shuffle_bytes(bytes, positions)
     }
 
     #[inline(always)]
