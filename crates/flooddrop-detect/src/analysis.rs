@@ -79,7 +79,12 @@ pub fn analyze(headers: &[PacketHeader], baseline: Option<&[PacketHeader]>) -> A
         baseline_matched_count: baseline_counts[index],
     };
     Analysis {
-        rules: matches.into_iter().enumerate().map(build_rule).collect(),
+        rules: matches
+            .into_iter()
+            .enumerate()
+            .map(build_rule)
+            .filter(|rule| rule.matched_count + rule.baseline_matched_count > 0)
+            .collect(),
         header_count: headers.len(),
         matched_count: counts.iter().sum(),
         baseline_count: baseline.len(),
@@ -188,5 +193,6 @@ impl Replay {
             self.detector.handle_rule_added(self.now, &rule);
             self.rules.0.push(rule);
         }
+        self.detector.propose_queries(self.now);
     }
 }

@@ -17,6 +17,8 @@ use crate::segments::MAX_RAMP_MS;
 const INDEX_BITS: u32 = 16;
 const SHAPE_FEATURE_COUNT: usize = 18;
 const FEATURE_COUNT: usize = SHAPE_FEATURE_COUNT + 4;
+/// The index of the feature that combines the ports with the flags, size class and initial TTL.
+const SERVICE_FEATURE: usize = 13;
 
 // Scores and logarithms are in eighths of a bit.
 /// Subtracted for each occurrence. A score rises if the feature is 4 times as frequent as normal.
@@ -30,7 +32,6 @@ const MAX_SCORE: u8 = 140;
 const INITIAL_TRAINING_MS: u64 = 8000;
 /// A sample that raised an alarm is learned once it has passed unchallenged for this long.
 const ANOMALY_TRAINING_AGE_MS: u64 = 60_000;
-const MAX_TRAINING_SAMPLE_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Cell {
@@ -48,6 +49,8 @@ pub(crate) struct AnomalyScorer {
     /// An odd hash multiplier. It is secret and differs per server, so collisions cannot be chosen.
     multiplier: u64,
     sample_index: u16,
+    /// The `normal_gap` of a cell with up to three samples, which collisions alone can cause.
+    rare_gap: u8,
     next_training_time: MonotonicTime,
 }
 
@@ -57,6 +60,7 @@ impl AnomalyScorer {
             cells: Vec::new(),
             multiplier: hash_key | 1,
             sample_index: 0,
+            rare_gap: 0,
             next_training_time: MonotonicTime::ZERO,
         }
     }
@@ -86,6 +90,14 @@ impl AnomalyScorer {
         }
     }
 
+    /// Returns whether the baseline has almost no samples of the service and packet type of `header`.
+    pub(crate) fn is_rare(&self, header: &PacketHeader) -> bool {
+        let cell = self
+            .cells
+            .get(self.list_cell_indexes(header)[SERVICE_FEATURE]);
+        cell.is_some_and(|cell| cell.normal_gap >= self.rare_gap)
+    }
+
     /// Recomputes the normal frequencies from the old part of `history`, if that is due.
     pub(crate) fn train_if_due(&mut self, now: MonotonicTime, history: &History) {
         let span_ms = history.get_span_ms(now);
@@ -97,23 +109,11 @@ impl AnomalyScorer {
         let min_age_ms = (span_ms - trained_ms).min(MAX_RAMP_MS / 4);
         let samples = history
             .iter()
-            .enumerate()
-            // The old tiers are thinned, and too few samples would make every value look frequent.
-            .take_while(|(index, entry)| {
-                entry.get_age_ms(now)
-                    >= if *index < 4096 {
-                        min_age_ms.min(20_000)
-                    } else {
-                        min_age_ms
-                    }
-            })
-            .filter(|(_, entry)| {
-                !entry.is_anomalous || entry.get_age_ms(now) > ANOMALY_TRAINING_AGE_MS
-            })
-            .take(MAX_TRAINING_SAMPLE_COUNT);
+            .take_while(|entry| entry.get_age_ms(now) >= min_age_ms)
+            .filter(|entry| !entry.is_anomalous || entry.get_age_ms(now) > ANOMALY_TRAINING_AGE_MS);
         let mut counts = vec![0_u16; 1 << INDEX_BITS];
         let mut sample_count = 0;
-        for (_, entry) in samples {
+        for entry in samples {
             sample_count += 1;
             for index in self.list_cell_indexes(&entry.header) {
                 counts[index] = counts[index].saturating_add(1);
@@ -124,11 +124,18 @@ impl AnomalyScorer {
             ..Cell::default()
         };
         self.cells.resize(counts.len(), never_seen);
+        // An upper bound on the count, or cells that were undersampled would alarm forever.
+        let compute_gap = |count: u16| {
+            compute_log2_eighths(sample_count / (u32::from(count) + u32::from(count.isqrt()) + 2))
+        };
+        let small_count_gaps = [0, 1, 2, 3, 4, 5, 6, 7].map(compute_gap);
         for (cell, count) in self.cells.iter_mut().zip(counts) {
-            // An upper bound on the count, or cells that were undersampled would alarm forever.
-            let upper_count = u32::from(count) + u32::from(count.isqrt()) + 2;
-            cell.normal_gap = compute_log2_eighths(sample_count / upper_count);
+            cell.normal_gap = small_count_gaps
+                .get(usize::from(count))
+                .copied()
+                .unwrap_or_else(|| compute_gap(count));
         }
+        self.rare_gap = compute_gap(3);
     }
 
     #[inline]
@@ -165,29 +172,6 @@ fn hash_prefix(address: u128, length: u32) -> u64 {
         .wrapping_add(prefix as u64)
         .wrapping_mul(GOLDEN_RATIO)
         >> 32
-}
-
-/// Returns a hash that the packets of one service mostly share.
-#[inline]
-pub(crate) fn hash_service(header: &PacketHeader) -> u8 {
-    let ports = match (header.src_port, header.dst_port) {
-        (_, port @ 0..1024) => port,
-        (port @ 0..1024, _) => 1024 + port,
-        (_, port) => 2048 + (port >> 10),
-    };
-    let key = u64::from_le_bytes([
-        header.attributes,
-        header.protocol,
-        header.tcp_flags,
-        (header.length > 300).into(),
-        0,
-        0,
-        0,
-        0,
-    ]);
-    (key << 16 | u64::from(ports))
-        .wrapping_mul(GOLDEN_RATIO)
-        .to_be_bytes()[0]
 }
 
 /// Returns each field exactly and in buckets, coarse combinations, and last the destination.

@@ -8,14 +8,17 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::anomaly::hash_service;
 use crate::region::Region;
 use crate::segments::{MAX_RAMP_MS, list_segment_ages};
 use crate::volume::scale_count;
 
-/// The capacity of each tier, and the `n` for which it keeps 1 in `n` of the samples that the
-/// previous tier evicts. At 1,000 samples/s the tiers span 16 s, 33 s, 4 min and 35 min, in 2.4 MB.
-const TIERS: [(usize, u32); 4] = [(16_384, 1), (8192, 4), (8192, 8), (4096, 16)];
+/// The newest samples are all kept, up to this number.
+const LATEST_CAPACITY: usize = 4096;
+const RESERVOIR_CAPACITY: usize = 32_768;
+/// A full reservoir discards 1 in this many of its samples.
+const EVICTION_RATIO: u32 = 8;
+/// The reservoir is uniform over a history of up to this span. From then on, this is its mean age.
+const RESERVOIR_SPAN_MS: u64 = 3 * MAX_RAMP_MS;
 /// The history starts at this sample, so that a few stray packets do not start it.
 const MIN_SAMPLE_COUNT: usize = 64;
 /// A shorter history is no baseline.
@@ -50,44 +53,17 @@ impl HistoryEntry {
     }
 }
 
-/// Chooses the samples that enter a tier. Uniform thinning would lose a small service within a
-/// minute, and its surge would then look like a flood, so rare services are kept at a lower weight.
-#[derive(Debug, Default)]
-struct Thinner {
-    /// The number of samples admitted at random.
-    admitted_count: u32,
-    /// For each service hash: the `admitted_count` from which the service counts as rare.
-    rare_from_counts: Vec<u32>,
-}
-
-impl Thinner {
-    /// With 256 hashes, rare samples are at most about a third of a tier.
-    const RARE_INTERVAL: u32 = 512;
-
-    fn admit_entry(&mut self, entry: &mut HistoryEntry, thinning: u32, rng: &mut SmallRng) -> bool {
-        self.rare_from_counts.resize(1 << u8::BITS, 0);
-        let rare_from_count = &mut self.rare_from_counts[usize::from(hash_service(&entry.header))];
-        if self.admitted_count.wrapping_sub(*rare_from_count) < u32::MAX / 2 {
-            entry.weight = entry.weight.div_ceil(thinning);
-        } else if rng.random_range(0..thinning) == 0 {
-            self.admitted_count = self.admitted_count.wrapping_add(1);
-        } else {
-            return false;
-        }
-        // At a fixed interval all servers would keep a service at once, which looks like an episode.
-        *rare_from_count = self
-            .admitted_count
-            .wrapping_add(rng.random_range(1..2 * Self::RARE_INTERVAL));
-        true
-    }
-}
-
-/// Passed samples, thinned with age.
+/// Passed samples in 2.4 MB: the newest ones, and a reservoir with equally many from each second
+/// before them, so that neither a surge nor a drain displaces the normal traffic.
+///
+/// Selection never depends on a header, so the share of the samples that a match has in any
+/// interval is an unbiased estimate of its share of the traffic.
 #[derive(Debug, Default)]
 pub(crate) struct History {
-    /// The newest tier first. Each has its oldest sample first.
-    tiers: [VecDeque<HistoryEntry>; TIERS.len()],
-    thinners: [Thinner; TIERS.len()],
+    /// Oldest first.
+    reservoir: VecDeque<HistoryEntry>,
+    /// Oldest first, and newer than all of `reservoir`.
+    latest: VecDeque<HistoryEntry>,
 }
 
 impl History {
@@ -100,37 +76,43 @@ impl History {
         is_anomalous: bool,
         rng: &mut SmallRng,
     ) {
-        let time_ms = now.as_millis().cast_signed();
-        let mut entry = HistoryEntry {
+        if self.latest.len() == LATEST_CAPACITY
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.offer_to_reservoir(now, oldest, rng);
+        }
+        self.latest.push_back(HistoryEntry {
             header: *header,
             weight,
             is_anomalous,
-            time_ms,
-        };
-        for ((tier, thinner), (capacity, thinning)) in
-            self.tiers.iter_mut().zip(&mut self.thinners).zip(TIERS)
-        {
-            if thinning > 1 && !thinner.admit_entry(&mut entry, thinning, rng) {
-                return;
-            }
-            let evicted = if tier.len() < capacity {
-                None
-            } else {
-                tier.pop_front()
-            };
-            tier.push_back(entry);
-            let Some(evicted) = evicted else { return };
-            entry = evicted;
+            time_ms: now.as_millis().cast_signed(),
+        });
+    }
+
+    #[inline]
+    fn offer_to_reservoir(&mut self, now: MonotonicTime, entry: HistoryEntry, rng: &mut SmallRng) {
+        // The probability is the reservoir's rate of samples over that of `latest`.
+        let span_ms = self
+            .get_span_ms(now)
+            .clamp(MIN_BASELINE_MS, RESERVOIR_SPAN_MS);
+        let ratio = (RESERVOIR_CAPACITY / LATEST_CAPACITY) as u64;
+        if rng.random_range(0..span_ms) > ratio * entry.get_age_ms(now) {
+            return;
         }
+        if self.reservoir.len() == RESERVOIR_CAPACITY {
+            self.reservoir
+                .retain(|_| !rng.random_ratio(1, EVICTION_RATIO));
+        }
+        self.reservoir.push_back(entry);
     }
 
     /// Returns the samples, oldest first.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &HistoryEntry> {
-        self.tiers.iter().rev().flatten()
+        self.reservoir.iter().chain(&self.latest)
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.tiers.iter().map(VecDeque::len).sum()
+        self.reservoir.len() + self.latest.len()
     }
 
     /// Returns how long ago the history started.
@@ -149,7 +131,7 @@ impl History {
         mut visit: impl FnMut(&'a HistoryEntry, u8),
     ) {
         let ages = list_segment_ages(span_ms);
-        for tier in self.tiers.iter().rev() {
+        for tier in [&self.reservoir, &self.latest] {
             let mut start = 0;
             for (segment, min_age_ms) in (0..).zip(ages) {
                 let end = tier
@@ -164,7 +146,7 @@ impl History {
 
     /// Removes the samples of floods, which passed until their rules existed.
     pub(crate) fn remove_matches(&mut self, regions: &[Region]) {
-        for tier in &mut self.tiers {
+        for tier in [&mut self.reservoir, &mut self.latest] {
             tier.retain(|entry| !regions.iter().any(|region| region.contains(&entry.header)));
         }
     }
@@ -190,7 +172,7 @@ impl History {
         bytes
     }
 
-    /// Replaces the oldest tier with exported samples, and returns the exported site rate.
+    /// Replaces the reservoir with exported samples, and returns the exported site rate.
     pub(crate) fn import_samples(
         &mut self,
         now: MonotonicTime,
@@ -212,7 +194,7 @@ impl History {
             is_anomalous: false,
             time_ms: now.as_millis().cast_signed() - i64::from(sample.age_ms),
         };
-        self.tiers[TIERS.len() - 1] = stored.samples.iter().map(restore_entry).collect();
+        self.reservoir = stored.samples.iter().map(restore_entry).collect();
         Ok(stored.site_rate)
     }
 }

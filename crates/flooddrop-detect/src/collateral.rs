@@ -3,9 +3,10 @@
 use flooddrop_core::{EffectivePolicy, Evidence, Prefix};
 
 use crate::baseline::SiteRate;
-use crate::query::{BaselineTally, Candidate, CandidateTally, Query, Tally};
+use crate::query::{BaselineTally, Candidate, CandidateTally, Comparison, Query, Tally};
 use crate::segments::{
-    OLD_SEGMENT_COUNT, SEGMENT_COUNT, SegmentCounts, SegmentSet, count_start_up_segments,
+    CHANGE_POINT_BITS, OLD_SEGMENT_COUNT, SEGMENT_COUNT, SegmentCounts, SegmentSet,
+    count_start_up_segments,
 };
 use crate::volume::{PPM, Volume, scale_count};
 
@@ -24,8 +25,6 @@ const MIN_REFERENCE_RATIO: u64 = 12;
 /// A candidate that matches over 1 in this many of the samples in its reference, at other
 /// destinations, has the shape of an ordinary service.
 const MIN_REFERENCE_RATIO_ELSEWHERE: u64 = 2;
-/// Mining can fit a match between the baseline samples that holds about this share of a surge.
-const UNSAMPLED_SHARE_PPM: u64 = 1500;
 
 /// The established baseline samples that a candidate matches.
 #[derive(Clone, Copy, Debug, Default)]
@@ -87,6 +86,14 @@ impl Collateral {
     }
 }
 
+/// The established samples of a candidate's service.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ServiceBaseline {
+    pub(crate) matched_count: u64,
+    pub(crate) unmatched_count: u64,
+    pub(crate) unmatched_pps: u64,
+}
+
 /// A candidate with its counts.
 #[derive(Clone, Copy)]
 pub(crate) struct CountedCandidate<'a> {
@@ -107,8 +114,9 @@ pub(crate) fn pair_counts<'a>(
     site_rate: SiteRate,
 ) -> Vec<CountedCandidate<'a>> {
     let start_up_count = count_start_up_segments(query.span_ms);
-    let find_established =
-        |matched: &SegmentCounts| matched.find_established(&tally.baseline, start_up_count);
+    let find_established = |matched: &SegmentCounts| {
+        matched.find_established(&tally.baseline, start_up_count, CHANGE_POINT_BITS)
+    };
     let pairs = query.candidates.iter().zip(&tally.candidates);
     let pair_candidate = |(candidate, counts): (&'a Candidate, &'a CandidateTally)| {
         // The largest part of a vector shows best when it began.
@@ -155,22 +163,22 @@ impl CountedCandidate<'_> {
         self.summarize_baseline(&self.counts.at_destination, self.established[0])
     }
 
-    /// Returns the rate that the candidate would match if the other excess at its destination were
-    /// a surge of ordinary traffic, and there were no flood.
-    pub(crate) fn estimate_surge_pps(&self) -> u64 {
-        let (own, elsewhere) = (
-            self.estimate_collateral(),
-            self.summarize_baseline(&self.counts.elsewhere, self.established[1]),
-        );
-        let surge = self
-            .counts
-            .unmatched_rate
-            .subtract_baseline(self.get_baseline_rate());
-        scale_count(
-            surge.packets,
-            own.destination_ppm.max(own.site_ppm + elsewhere.site_ppm) + UNSAMPLED_SHARE_PPM,
-            PPM,
-        )
+    /// Returns the established samples of the candidate's service: at its destination, and elsewhere.
+    pub(crate) fn list_service_baselines(&self) -> [ServiceBaseline; 2] {
+        let baselines = [&self.counts.at_destination, &self.counts.elsewhere];
+        std::array::from_fn(|index| {
+            let [matched_count, unmatched_count, total_count] = [
+                &baselines[index].matched,
+                &baselines[index].service,
+                &self.tally.baseline,
+            ]
+            .map(|counts| counts.count_segments(self.established[index]));
+            ServiceBaseline {
+                matched_count,
+                unmatched_count,
+                unmatched_pps: scale_count(self.site_rate.get_pps(), unmatched_count, total_count),
+            }
+        })
     }
 
     /// Returns whether traffic like the candidate's is established at other destinations.
@@ -219,7 +227,11 @@ impl CountedCandidate<'_> {
         limits: &EffectivePolicy,
         collateral: &Collateral,
     ) -> Evidence {
-        let baseline = self.get_baseline_rate();
+        // Without a baseline, the history's rate is mostly the flood's own.
+        let baseline = match self.candidate.comparison {
+            Comparison::NoBaseline => self.counts.unmatched_rate,
+            Comparison::Site | Comparison::Destination => self.get_baseline_rate(),
+        };
         Evidence {
             victim: Some(victim),
             rate_pps: baseline.packets.saturating_add(excess.packets),

@@ -24,21 +24,34 @@ struct CompiledCandidate {
     aggregate: Region,
     /// Covers `regions`. `None` if there are none.
     reference: Option<Region>,
+    service: Option<Region>,
+    /// Covers `reference` and `service`.
+    bounds: Option<Region>,
     regions: Vec<Region>,
 }
 
 impl CompiledCandidate {
     fn new(candidate: &Candidate) -> Self {
         let regions: Vec<_> = candidate.matches.iter().map(Region::from_match).collect();
+        let join = |hull: Region, region: Region| hull.join(&region);
         let reference = candidate.reference.iter().map(Region::from_match);
+        let reference = reference.chain(regions.iter().copied()).reduce(join);
+        let service = candidate.build_service();
         Self {
             destination: Region::from_match(&Match::from_destination(candidate.destination)),
             aggregate: Region::from_match(&Match::from_destination(candidate.aggregate)),
-            reference: reference
-                .chain(regions.iter().copied())
-                .reduce(|hull, region| hull.join(&region)),
+            reference,
+            service,
+            bounds: reference.into_iter().chain(service).reduce(join),
             regions,
         }
+    }
+
+    #[inline]
+    fn is_in_service(&self, header: &PacketHeader) -> bool {
+        self.service
+            .as_ref()
+            .is_some_and(|service| service.contains(header))
     }
 
     #[inline]
@@ -84,7 +97,7 @@ pub(crate) fn count_baseline(
                     Volume::from_sample(&entry.header, entry.weight.into());
             }
             if candidate
-                .reference
+                .bounds
                 .as_ref()
                 .is_some_and(|region| region.contains_shape(&entry.header))
             {
@@ -101,7 +114,7 @@ pub(crate) fn count_baseline(
     tally
 }
 
-/// Counts a baseline sample that has the shape of the candidate's reference.
+/// Counts a baseline sample that has the shape of the candidate's reference or service.
 fn count_reference_sample(
     candidate: &CompiledCandidate,
     counts: &mut CandidateTally,
@@ -110,23 +123,26 @@ fn count_reference_sample(
     rng: &mut SmallRng,
 ) {
     let header = entry.header;
-    let (baseline, rank_factor) = if candidate.matches(&header) {
-        (&mut counts.at_destination, 1)
-    } else if candidate
-        .regions
-        .iter()
-        .any(|region| region.contains_shape(&header))
-    {
-        (&mut counts.elsewhere, 256)
-    } else {
-        let is_at_destination = candidate.destination.contains_destination(&header);
-        let baseline = if is_at_destination {
+    let has_shape = |region: &Region| region.contains_shape(&header);
+    let is_in_reference = candidate.reference.as_ref().is_some_and(has_shape);
+    if !is_in_reference || !candidate.regions.iter().any(has_shape) {
+        let baseline = if candidate.destination.contains_destination(&header) {
             &mut counts.at_destination
         } else {
             &mut counts.elsewhere
         };
-        baseline.reference.add_sample(segment, 0);
+        if is_in_reference {
+            baseline.reference.add_sample(segment, 0);
+        }
+        if candidate.service.as_ref().is_some_and(has_shape) {
+            baseline.service.add_sample(segment, 0);
+        }
         return;
+    }
+    let (baseline, rank_factor) = if candidate.matches(&header) {
+        (&mut counts.at_destination, 1)
+    } else {
+        (&mut counts.elsewhere, 256)
     };
     baseline.matched.add_sample(segment, entry.weight);
     // Young samples may be the flood's own, which would displace those of small legitimate flows.
@@ -154,7 +170,7 @@ pub(crate) fn measure_rates(
     if candidates.is_empty() {
         return;
     }
-    let mut totals = vec![[Volume::default(); 3]; candidates.len()];
+    let mut totals = vec![[Volume::default(); 4]; candidates.len()];
     let mut passed = Volume::default();
     let mut visited_count = 0;
     // A survey has no matches, and so no use for the longest window.
@@ -177,8 +193,10 @@ pub(crate) fn measure_rates(
             attribute_sample(sample, &candidates, &mut totals);
         }
         for (counts, volumes) in tally.candidates.iter_mut().zip(&totals) {
-            let [matched, dropped, unmatched] = volumes.map(|volume| volume.to_rate(interval));
+            let [matched, dropped, unmatched, service] =
+                volumes.map(|volume| volume.to_rate(interval));
             counts.matched_rates[window_index] = matched;
+            counts.service_pps[window_index] = service.packets;
             match window_index {
                 DROPPED_WINDOW_INDEX => counts.dropped_rate = dropped,
                 UNMATCHED_WINDOW_INDEX => {
@@ -196,17 +214,17 @@ pub(crate) fn measure_rates(
     }
 }
 
-/// Adds `sample` to the matched, dropped or unmatched total of each candidate that it concerns.
+/// Adds `sample` to the matched, dropped, unmatched and service totals of each candidate that it concerns.
 #[inline]
 fn attribute_sample(
     sample: &RecentSample,
     candidates: &[CompiledCandidate],
-    totals: &mut [[Volume; 3]],
+    totals: &mut [[Volume; 4]],
 ) {
     let first_match = candidates
         .iter()
         .position(|candidate| !sample.is_dropped && candidate.matches(&sample.header));
-    for (index, (candidate, [matched, dropped, unmatched])) in
+    for (index, (candidate, [matched, dropped, unmatched, service])) in
         candidates.iter().zip(totals).enumerate()
     {
         if !candidate.aggregate.contains_destination(&sample.header) {
@@ -220,6 +238,9 @@ fn attribute_sample(
             && candidate.destination.contains_destination(&sample.header)
         {
             *unmatched += sample.get_volume();
+            if candidate.is_in_service(&sample.header) {
+                *service += sample.get_volume();
+            }
         }
     }
 }

@@ -42,6 +42,7 @@ mod samples;
 mod schedule;
 mod segments;
 mod summary;
+mod surge;
 mod thresholds;
 mod verdict;
 mod volume;

@@ -4,6 +4,7 @@ use flooddrop_core::{Match, PacketHeader, Prefix, RuleId};
 use serde::{Deserialize, Serialize};
 
 use crate::recent::{EXAMPLE_HEADER_COUNT, WINDOWS};
+use crate::region::Region;
 use crate::segments::{SEGMENT_COUNT, SegmentCounts};
 use crate::volume::Volume;
 
@@ -58,6 +59,8 @@ pub(crate) struct Candidate {
     /// Whether mining has seen matching baseline samples and could not exclude them. If so,
     /// samples in episodes are taken for the flood's own.
     pub(crate) is_refined: bool,
+    /// Whether a few source addresses sent half of the mined headers.
+    pub(crate) has_few_clients: bool,
     /// The rule under examination in a guard query.
     pub(crate) rule: Option<RuleId>,
     /// The share of the destination's packets that the author of `rule` expected it to match.
@@ -76,10 +79,21 @@ impl Candidate {
             comparison: Comparison::Destination,
             vector_id: 0,
             is_refined: true,
+            has_few_clients: false,
             rule: None,
             accepted_collateral_ppm: 0,
             example_headers: Vec::new(),
         }
+    }
+
+    /// Returns the service of which the matches may be a slice.
+    pub(crate) fn build_service(&self) -> Option<Region> {
+        let regions = self.matches.iter().map(Region::from_match);
+        Some(
+            regions
+                .reduce(|hull, region| hull.join(&region))?
+                .build_port_neighborhood(),
+        )
     }
 
     fn is_valid(&self) -> bool {
@@ -145,6 +159,8 @@ pub(crate) struct CandidateTally {
     pub(crate) dropped_rate: Volume,
     /// The rate of passed traffic to the destination that no candidate matches.
     pub(crate) unmatched_rate: Volume,
+    /// The packet rate in each window of the candidate's service that passes and that no candidate matches.
+    pub(crate) service_pps: [u64; WINDOWS.len()],
     /// The highest passed rate of one server, and the part of it that is in `unmatched_rate`.
     pub(crate) busiest_server_pps: (u64, u64),
     /// Baseline samples to the destination, in the old segments.
@@ -162,16 +178,19 @@ pub(crate) struct BaselineTally {
     pub(crate) matched: SegmentCounts,
     /// Samples that only the candidate's reference matches.
     pub(crate) reference: SegmentCounts,
+    /// Samples of the candidate's service that do not match.
+    pub(crate) service: SegmentCounts,
 }
 
 impl BaselineTally {
     fn merge(&mut self, other: &Self) {
         self.matched.merge(&other.matched);
         self.reference.merge(&other.reference);
+        self.service.merge(&other.service);
     }
 
     fn is_valid(&self) -> bool {
-        self.matched.is_valid() && self.reference.is_valid()
+        self.matched.is_valid() && self.reference.is_valid() && self.service.is_valid()
     }
 }
 
@@ -179,6 +198,9 @@ impl CandidateTally {
     fn merge(&mut self, other: &Self, counterexample_limit: usize) {
         for (rate, other) in self.matched_rates.iter_mut().zip(other.matched_rates) {
             *rate += other;
+        }
+        for (pps, other) in self.service_pps.iter_mut().zip(other.service_pps) {
+            *pps = pps.saturating_add(other);
         }
         self.dropped_rate += other.dropped_rate;
         self.unmatched_rate += other.unmatched_rate;

@@ -365,6 +365,12 @@ impl Region {
         )
     }
 
+    /// Returns whether there is a source condition, and it is too short to name a network.
+    pub(crate) fn has_short_source(&self) -> bool {
+        let network_length = if self.family() == Family::V6 { 24 } else { 12 };
+        (1..network_length).contains(&self.get_pattern(MaskField::Source).mask.leading_ones())
+    }
+
     fn get_prefix(&self, field: MaskField) -> Prefix {
         let pattern = self.get_pattern(field);
         let length = u8::try_from(pattern.mask.leading_ones()).unwrap_or(u8::MAX);
@@ -450,6 +456,26 @@ impl Region {
     /// Returns whether the region admits over half of all payload prefixes.
     pub(crate) fn has_wide_payload_range(&self) -> bool {
         get_width(self.get_range(RangeField::Payload)) > 1 << 31
+    }
+
+    /// Removes every condition but those on the destination, the protocol and the ports, and extends
+    /// the ports that are not well known: a service may have a range of them.
+    pub(crate) fn build_port_neighborhood(&self) -> Self {
+        RangeField::PORTS
+            .iter()
+            .fold(self.build_service(), |service, &field| {
+                let range = self.get_range(field);
+                let mut extended = extend_range(field, range, (2 * get_width(range)).max(256));
+                extended.min = extended.min.max(range.min.min(FIRST_EPHEMERAL_PORT));
+                service.with_range(
+                    field,
+                    if range.max < FIRST_EPHEMERAL_PORT {
+                        range
+                    } else {
+                        extended
+                    },
+                )
+            })
     }
 
     /// Removes every condition but those on the destination, the protocol and single ports.

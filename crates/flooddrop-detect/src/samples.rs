@@ -29,6 +29,8 @@ const IN_FLIGHT_DURATION: Duration = Duration::from_millis(300);
 const MAX_LATEST_RULE_COUNT: usize = 256;
 /// A global rule's matches leave the history once the guard has had this long to count them.
 const HISTORY_REMOVAL_DELAY: Duration = Duration::from_millis(800);
+/// After a destination stops being a suspect, its rare headers are of interest for this long.
+const RARE_HEADER_DURATION: Duration = Duration::from_secs(3);
 /// The interval over which the server's passed rate is measured.
 const PASSED_RATE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -99,10 +101,15 @@ impl LocalSamples {
         if !thresholds.is_protected(&destination) {
             return;
         }
-        if self
+        let suspects = self
             .suspects
             .iter()
-            .any(|(prefix, _)| prefix.covers(&destination))
+            .filter(|(prefix, _)| prefix.covers(&destination));
+        let suspect_end_time = suspects.map(|(_, end_time)| *end_time).max();
+        // The last percent of a flood is too sparse for one server's CUSUM test.
+        if suspect_end_time.is_some() && self.scorer.is_rare(header) {
+            interest = Interest::NewShape;
+        } else if suspect_end_time.is_some_and(|end_time| now < end_time)
             || self.is_starting_up
                 && (find_evidence(header).is_some() || is_later_udp_fragment(header))
         {
@@ -180,7 +187,8 @@ impl LocalSamples {
 
     /// Does the periodic work.
     pub(crate) fn advance_time(&mut self, now: MonotonicTime) {
-        self.suspects.retain(|(_, end_time)| now < *end_time);
+        self.suspects
+            .retain(|(_, end_time)| now < *end_time + RARE_HEADER_DURATION);
         let due = self
             .pending_removals
             .extract_if(.., |(_, _, time)| *time <= now);

@@ -21,8 +21,12 @@ const SEGMENT_END_PERMILLE: [u64; SEGMENT_COUNT] = [
 
 /// The fractional bits of a fixed-point logarithm.
 pub(crate) const FRACTION_BITS: u32 = 24;
+/// Interpolating a table with this many index bits errs by under 2^-22.
+const TABLE_BITS: u32 = 10;
 /// The log-likelihood ratio, in bits, above which a rise is taken as real.
-const CHANGE_POINT_BITS: i128 = 13;
+pub(crate) const CHANGE_POINT_BITS: i128 = 13;
+/// An episode has over this many times the normal share.
+const MIN_EPISODE_RATIO: u128 = 2;
 /// The same for the first, sparse samples of a ramp whose later rise is certain.
 const RAMP_START_BITS: i128 = 3;
 
@@ -145,15 +149,29 @@ impl SegmentCounts {
         self.sum_segments(segments).sample_count.into()
     }
 
-    /// Returns the segments outside every episode in which these counts' share of `totals` was at
-    /// least four times as high as otherwise.
+    /// Returns the segments outside every episode in which these counts' share of `totals` was
+    /// significantly higher than otherwise, by a log-likelihood ratio of `min_bits`.
     ///
     /// What the history begins with is established even if it has since been drained, unless it
     /// ended within the first `start_up_count` segments.
-    pub(crate) fn find_established(&self, totals: &Self, start_up_count: usize) -> SegmentSet {
+    pub(crate) fn find_established(
+        &self,
+        totals: &Self,
+        start_up_count: usize,
+        min_bits: i128,
+    ) -> SegmentSet {
         let mut established = SegmentSet::ALL;
         while let Some((bits, rest)) = self.find_episode(totals, established, start_up_count) {
-            if bits >= CHANGE_POINT_BITS << FRACTION_BITS {
+            // The ratio is tested after the search. As a constraint on the search, it would select
+            // whichever short interval happens to have few matches as the normal time.
+            let episode = established.intersect(rest.to_complement());
+            if u128::from(self.count_segments(episode) * totals.count_segments(rest))
+                <= MIN_EPISODE_RATIO
+                    * u128::from(self.count_segments(rest) * totals.count_segments(episode))
+            {
+                break;
+            }
+            if bits >= min_bits << FRACTION_BITS {
                 established = rest;
                 continue;
             }
@@ -188,17 +206,27 @@ impl SegmentCounts {
             .filter(|(segment, count)| segments.contains(*segment) && count.sample_count > 0)
             .map(|(segment, _)| segment)
             .collect();
+        // The sums of the matches and of the totals before each segment.
+        let mut sums = [[0; 2]; SEGMENT_COUNT + 1];
+        for index in 0..SEGMENT_COUNT {
+            let selected = segments.intersect(SegmentSet(1 << index));
+            sums[index + 1] = [
+                sums[index][0] + self.count_segments(selected),
+                sums[index][1] + totals.count_segments(selected),
+            ];
+        }
         let overall_bits = compute_log_likelihood(matched, total);
         let evaluate_episode = |first: u8, last: u8| {
             let rest = SegmentSet(segments.0 & !(u16::MAX << first & u16::MAX >> (15 - last)));
-            let (rest_matched, rest_total) =
-                (self.count_segments(rest), totals.count_segments(rest));
-            let (episode_matched, episode_total) = (matched - rest_matched, total - rest_total);
+            let [episode_matched, episode_total] = [0, 1].map(|column| {
+                sums[usize::from(last) + 1][column] - sums[usize::from(first)][column]
+            });
+            let (rest_matched, rest_total) = (matched - episode_matched, total - episode_total);
             let is_episode = episode_total > 0
                 && (first > 0
                     || usize::from(last) < start_up_count && rest_total > episode_total / 2)
                 && u128::from(episode_matched * rest_total)
-                    > 4 * u128::from(rest_matched * episode_total);
+                    > u128::from(rest_matched * episode_total);
             is_episode.then(|| {
                 let bits = compute_log_likelihood(rest_matched, rest_total)
                     + compute_log_likelihood(episode_matched, episode_total);
@@ -222,16 +250,33 @@ fn compute_log_likelihood(matched: u64, total: u64) -> i128 {
 /// floating-point logarithms differ between math libraries.
 pub(crate) fn compute_log2(value: u64) -> i128 {
     let exponent = value.max(1).ilog2();
-    let mut mantissa = u128::from(value.max(1)) << 62 >> exponent;
-    let mut logarithm = i128::from(exponent);
-    for _ in 0..FRACTION_BITS {
-        mantissa = (mantissa * mantissa) >> 62;
-        let is_bit_set = mantissa >> 63 != 0;
-        mantissa >>= u8::from(is_bit_set);
-        logarithm = logarithm << 1 | i128::from(is_bit_set);
-    }
-    logarithm
+    let fraction = value.unbounded_shl(64 - exponent);
+    let index = usize::try_from(fraction >> (64 - TABLE_BITS)).unwrap_or_default();
+    let [low, high] = [index, index + 1].map(|index| i128::from(LOG2_TABLE[index]));
+    (i128::from(exponent) << FRACTION_BITS)
+        + low
+        + (((high - low) * i128::from(fraction << TABLE_BITS)) >> 64)
 }
+
+/// The fixed-point logarithms of evenly spaced values from 1 to 2, by repeated squaring.
+static LOG2_TABLE: [u32; (1 << TABLE_BITS) + 1] = {
+    let mut table = [0; _];
+    let mut index = 0;
+    while index < table.len() {
+        let mut mantissa = ((1 << TABLE_BITS) + index as u128) << (62 - TABLE_BITS);
+        let mut bit = FRACTION_BITS;
+        while bit > 0 {
+            bit -= 1;
+            mantissa = (mantissa * mantissa) >> 62;
+            if mantissa >> 63 != 0 {
+                mantissa >>= 1;
+                table[index] |= 1 << bit;
+            }
+        }
+        index += 1;
+    }
+    table
+};
 
 #[cfg(test)]
 mod tests {
@@ -250,7 +295,7 @@ mod tests {
 
     fn find_onset(sample_counts: [u32; SEGMENT_COUNT]) -> usize {
         build_counts(sample_counts)
-            .find_established(&build_counts([50_000; SEGMENT_COUNT]), 0)
+            .find_established(&build_counts([50_000; SEGMENT_COUNT]), 0, CHANGE_POINT_BITS)
             .0
             .trailing_ones() as usize
     }
@@ -271,10 +316,12 @@ mod tests {
         let totals = build_counts([50_000; SEGMENT_COUNT]);
         let counts = build_counts([90, 90, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9000]);
         assert_eq!(
-            counts.count_segments(counts.find_established(&totals, 2)),
+            counts.count_segments(counts.find_established(&totals, 2, CHANGE_POINT_BITS)),
             0
         );
-        assert!(counts.count_segments(counts.find_established(&totals, 0)) >= 90);
+        assert!(
+            counts.count_segments(counts.find_established(&totals, 0, CHANGE_POINT_BITS)) >= 90
+        );
     }
 
     #[test]
@@ -292,6 +339,16 @@ mod tests {
                 0, 0, 0, 0, 0, 3, 40, 90, 140, 190, 240, 290, 340, 390, 440, 490
             ]),
             5
+        );
+    }
+
+    #[test]
+    fn moderate_surge_does_not_make_one_sparse_segment_the_baseline() {
+        assert_eq!(
+            find_onset([
+                8, 16, 19, 15, 17, 14, 18, 16, 55, 60, 58, 61, 57, 59, 60, 58
+            ]),
+            8
         );
     }
 

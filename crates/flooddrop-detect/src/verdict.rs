@@ -10,6 +10,7 @@ use crate::recent::WINDOWS;
 use crate::region::join_prefixes;
 use crate::samples::START_UP_MS;
 use crate::segments::{FRACTION_BITS, compute_log2};
+use crate::surge::may_be_surge;
 use crate::thresholds::Thresholds;
 use crate::volume::{Volume, scale_count};
 
@@ -63,15 +64,21 @@ pub(crate) fn judge_signatures(
     candidates: &[CountedCandidate],
     thresholds: &Thresholds,
 ) -> Vec<Mitigation> {
-    let (contradicted, mut allowed): (Vec<_>, Vec<_>) =
+    let (mut refused, others): (Vec<_>, Vec<_>) =
         candidates.iter().copied().partition(is_contradicted);
-    allowed.retain(|counted| {
+    let (plausible, implausible): (Vec<_>, Vec<_>) = others.into_iter().partition(|counted| {
         thresholds.is_protected(&counted.candidate.destination)
             && find_significant_window(counted).is_some()
             && !may_be_legitimate(counted, thresholds)
-            && !contradicted
-                .iter()
-                .any(|larger| may_be_part_of(counted, larger))
+            && !refused.iter().any(|larger| may_be_part_of(counted, larger))
+    });
+    refused.extend(implausible);
+    let mut allowed = plausible.clone();
+    allowed.retain(|counted| {
+        counted.candidate.comparison == Comparison::NoBaseline
+            || find_significant_window(counted).is_some_and(|window_index| {
+                !may_be_surge(counted, window_index, &plausible, &refused)
+            })
     });
     let is_linked = |left: &CountedCandidate, right: &CountedCandidate| {
         let (left, right) = (left.candidate, right.candidate);
@@ -131,17 +138,11 @@ fn may_be_part_of(counted: &CountedCandidate, contradicted: &CountedCandidate) -
         && get_rate(counted).packets < excess_pps
 }
 
-/// Returns whether `counted` is too small to be a flood by itself, and has a legitimate explanation
-/// that an attack on the same victim must not override: a surge, or the few packets with protocol
-/// evidence that ordinary traffic has.
+/// Returns whether `counted` may be the few packets with protocol evidence that ordinary traffic has.
+/// After start-up, an attack on the same victim is no reason to drop them.
 fn may_be_legitimate(counted: &CountedCandidate, thresholds: &Thresholds) -> bool {
-    let rate = counted.counts.matched_rates[find_significant_window(counted).unwrap_or(0)];
-    let has_explanation = if counted.candidate.comparison == Comparison::NoBaseline {
-        counted.span_ms >= START_UP_MS
-    } else {
-        rate.packets / MIN_GROWTH_RATIO < counted.estimate_surge_pps()
-    };
-    has_explanation
+    counted.candidate.comparison == Comparison::NoBaseline
+        && counted.span_ms >= START_UP_MS
         && !counted.counts.matched_rates.iter().any(|rate| {
             rate.sample_count >= MIN_ATTACK_SAMPLE_COUNT
                 && thresholds.get_load_percent(*rate, &counted.candidate.destination)

@@ -1,13 +1,42 @@
-//! Generated cases that once got a wrong rule.
+//! Generated cases that once got a wrong rule, or none.
 
 use std::process::Command;
 
-#[test]
-fn surge_of_a_small_service_with_a_port_range_gets_no_rule() {
+fn assert_case_passes(arguments: &str) {
     let output = Command::new(env!("CARGO_BIN_EXE_flooddrop-evaluation"))
-        .args("--seed 24 surges --duration-s 120 --count 1".split(' '))
+        .args(arguments.split(' '))
         .output()
         .unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{report}");
+}
+
+#[test]
+fn surge_of_a_small_service_with_a_port_range_gets_no_rule() {
+    assert_case_passes("surges --duration-s 120 --seed 24");
+}
+
+#[test]
+fn busy_new_client_of_a_surge_gets_no_rule_during_a_flood() {
+    assert_case_passes("floods --seed 3000752");
+}
+
+#[test]
+fn flood_that_differs_only_by_five_source_prefixes_is_dropped() {
+    assert_case_passes("floods --seed 3000444");
+}
+
+#[test]
+fn flood_that_imitates_the_clients_of_a_transfer_is_dropped() {
+    assert_case_passes("floods --seed 3001514");
+}
+
+#[test]
+fn fragments_that_resemble_those_of_another_address_are_dropped() {
+    assert_case_passes("floods --seed 3000330");
+}
+
+#[test]
+fn syn_flood_at_start_up_spares_the_handshakes_of_clients() {
+    assert_case_passes("floods --seed 2000059");
 }

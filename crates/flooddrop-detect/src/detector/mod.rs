@@ -81,6 +81,7 @@ pub struct Detector {
     backlog_end_time: MonotonicTime,
     last_survey_time: MonotonicTime,
     last_local_mining_time: MonotonicTime,
+    due_proposals: proposals::DueProposals,
     /// This server's queries for the next round.
     proposals: Vec<(QueryKind, Query)>,
     answered_queries: Vec<AnsweredQuery>,
@@ -113,6 +114,7 @@ impl Detector {
             backlog_end_time: MonotonicTime::ZERO,
             last_survey_time: MonotonicTime::ZERO,
             last_local_mining_time: MonotonicTime::ZERO,
+            due_proposals: proposals::DueProposals::default(),
             proposals: Vec::new(),
             answered_queries: Vec::new(),
             excess_start_times: Vec::new(),
@@ -205,7 +207,8 @@ impl Detector {
         summary
     }
 
-    /// Decides on the merged summary of `round`, and prepares this server's next contribution.
+    /// Decides on the merged summary of `round`. [`Self::propose_queries`] must follow before the
+    /// next contribution.
     pub fn handle_merged(
         &mut self,
         now: MonotonicTime,
@@ -237,7 +240,7 @@ impl Detector {
                 (None, _) => {}
             }
         }
-        self.propose_queries(round, &mut decision);
+        self.due_proposals = self.plan_proposals(round);
         decision.start_next_round |= self.guard.iter_due_candidates(now).next().is_some();
         decision.attack_events = self.attacks.take_events(now);
         decision

@@ -35,9 +35,17 @@ const MIN_START_UP_SPAN_MS: u64 = 500;
 /// second's traffic at the threshold.
 const MIN_URGENT_LOAD_PERCENT: u64 = 20;
 
+/// The work that a round leaves to the server with the mining duty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct DueProposals {
+    /// The age of the oldest headers to mine.
+    mining_window: Option<Duration>,
+    has_survey: bool,
+}
+
 impl Detector {
-    /// Proposes the queries that are due, if this server has the round's mining duty.
-    pub(super) fn propose_queries(&mut self, round: Round, decision: &mut Decision) {
+    /// Returns the proposals that are due, if this server has the round's mining duty.
+    pub(super) fn plan_proposals(&mut self, round: Round) -> DueProposals {
         let now = round.now;
         let is_counting = self
             .answered_queries
@@ -49,38 +57,58 @@ impl Detector {
             self.schedule.poll_mining(now)
         };
         if round.merged.miner.server != self.config.server {
-            return;
+            return DueProposals::default();
         }
-        if let Some(window) = mining_window
-            && (self.schedule.is_active(now)
-                || now - self.last_local_mining_time >= LOCAL_MINING_INTERVAL)
-        {
+        let may_mine = self.schedule.is_active(now)
+            || now - self.last_local_mining_time >= LOCAL_MINING_INTERVAL;
+        DueProposals {
+            mining_window: mining_window.filter(|_| may_mine),
+            has_survey: now - self.last_survey_time >= SURVEY_INTERVAL,
+        }
+    }
+
+    /// Returns whether [`Self::propose_queries`] has work to do.
+    pub fn has_due_proposals(&self) -> bool {
+        self.due_proposals != DueProposals::default()
+    }
+
+    /// Prepares the queries that the last round made due, and returns whether the next round should
+    /// start at once. Mining takes milliseconds, so the round's decision should be enforced first.
+    pub fn propose_queries(&mut self, now: MonotonicTime) -> bool {
+        let due = std::mem::take(&mut self.due_proposals);
+        let mut starts_round = false;
+        if let Some(window) = due.mining_window {
             self.last_local_mining_time = now;
             let candidates = self.mine_signatures(now, window);
             let is_urgent = self.schedule.allows_urgent_query(now)
                 && (self.schedule.is_active(now)
                     || self.estimate_load_percent(now, &candidates) >= MIN_URGENT_LOAD_PERCENT);
-            self.propose_query(now, QueryKind::Signature, is_urgent, candidates, decision);
+            starts_round = self.propose_query(now, QueryKind::Signature, is_urgent, candidates);
         }
-        if now - self.last_survey_time >= SURVEY_INTERVAL {
+        // A survey would delay an urgent round, so it waits unless renewals would be late.
+        if due.has_survey
+            && (!starts_round || now - self.last_survey_time >= SURVEY_INTERVAL * 3 / 2)
+        {
             self.propose_survey(now);
         }
+        starts_round
     }
 
+    /// Returns whether the next round should start at once.
     fn propose_query(
         &mut self,
         now: MonotonicTime,
         kind: QueryKind,
         is_urgent: bool,
         candidates: Vec<Candidate>,
-        decision: &mut Decision,
-    ) {
-        if !candidates.is_empty() {
-            decision.start_next_round |= is_urgent;
-            let span_ms = self.samples.history.get_span_ms(now);
-            self.proposals
-                .push((kind, Query::new(span_ms, is_urgent, candidates)));
+    ) -> bool {
+        if candidates.is_empty() {
+            return false;
         }
+        let span_ms = self.samples.history.get_span_ms(now);
+        self.proposals
+            .push((kind, Query::new(span_ms, is_urgent, candidates)));
+        is_urgent
     }
 
     /// Returns the load of `candidates` over the last second, from the shared headers.
@@ -242,13 +270,8 @@ impl Detector {
             let candidates = consolidate_rules(active_rules, &baseline, &|prefix| {
                 self.thresholds.is_protected(prefix)
             });
-            self.propose_query(
-                round.now,
-                QueryKind::Consolidation,
-                true,
-                candidates,
-                decision,
-            );
+            decision.start_next_round |=
+                self.propose_query(round.now, QueryKind::Consolidation, true, candidates);
         }
     }
 }

@@ -5,10 +5,14 @@ use std::borrow::Cow;
 use flooddrop_core::PacketHeader;
 
 use crate::region::Region;
-use crate::segments::{SEGMENT_COUNT, SegmentCounts, SegmentSet};
+use crate::segments::{CHANGE_POINT_BITS, SEGMENT_COUNT, SegmentCounts, SegmentSet};
 
 /// The segment of samples that are in no episode.
 const TIMELESS_SEGMENT: u8 = u8::MAX;
+/// So few samples cannot prove that they were a short burst, but the site's samples can.
+const MAX_BURST_SAMPLE_COUNT: usize = 10;
+/// The log-likelihood ratio, in bits, from which the site is asked about such a burst.
+const BURST_BITS: i128 = 5;
 
 /// A sample from the miner's own history, or a counterexample from another server's.
 #[derive(Clone, Copy, Debug)]
@@ -114,7 +118,13 @@ impl<'a> BaselineView<'a> {
         {
             counts.add_sample(sample.segment, 1);
         }
-        counts.find_established(&self.totals, self.start_up_segment_count)
+        let is_site_asked = samples.iter().any(|sample| sample.remote_weight.is_some());
+        let min_bits = if is_site_asked || samples.len() > MAX_BURST_SAMPLE_COUNT {
+            CHANGE_POINT_BITS
+        } else {
+            BURST_BITS
+        };
+        counts.find_established(&self.totals, self.start_up_segment_count, min_bits)
     }
 
     /// Returns the segments in which the share of `samples` was above normal.

@@ -3,6 +3,7 @@
 use flooddrop_core::PacketHeader;
 
 use super::BaselineSample;
+use super::sources::has_few_clients;
 use crate::region::{Dimension, MaskField};
 
 const MAX_HEADER_COUNT: usize = 256;
@@ -31,6 +32,7 @@ pub(super) struct Contrast {
 
 impl Contrast {
     /// Returns 0 for a header below the interval, 1 for one in it, and 2 for one above it.
+    #[inline]
     pub(super) fn get_side(&self, header: &PacketHeader) -> usize {
         let key = self.dimension.get_key(header);
         usize::from(key >= self.min) + usize::from(key > self.max)
@@ -76,8 +78,13 @@ pub(super) fn find_contrast(
     let is_shape = goal == ContrastGoal::ShapeDifference;
     let mut best: Option<Contrast> = None;
     let mut values = Vec::with_capacity(labeled.len());
-    for dimension in
-        Dimension::iter_all().filter(|dimension| !is_shape || *dimension != Dimension::DESTINATION)
+    // Any few clients can be separated from any others by address, so that is no exclusion.
+    let ignored_dimension = if is_shape {
+        Some(Dimension::DESTINATION)
+    } else {
+        has_few_clients(headers).then_some(Dimension::Mask(MaskField::Source))
+    };
+    for dimension in Dimension::iter_all().filter(|dimension| Some(*dimension) != ignored_dimension)
     {
         values.clear();
         values.extend(labeled.iter().map(|(header, counts)| ValueCount {

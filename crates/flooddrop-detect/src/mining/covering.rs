@@ -12,6 +12,9 @@ use super::exclusion::{Part, exclude_baseline};
 use super::generalization::{extend_until_baseline, extrapolate_region, inherit_conditions};
 use super::partition::list_partitions;
 use super::protocol_evidence::{find_evidence, is_one_reflection};
+use super::sources::{
+    find_source_networks, has_few_clients, remove_short_source, restrict_to_networks,
+};
 use super::{
     MIN_CLUSTER_SIZE, MIN_SOURCE_COUNT, MiningInput, count_distinct, get_class, group_by_class,
     select_headers,
@@ -26,12 +29,27 @@ const MAX_CLUSTER_COUNT: usize = 160;
 const MIN_COMPARED_SAMPLE_COUNT: usize = 13;
 /// Fewer headers that are scattered over a prefix are taken for noise, and wait for more.
 const MIN_SCATTERED_HEADER_COUNT: usize = 12;
+/// The most source networks of one vector that one pass covers.
+const MAX_NETWORK_COUNT: usize = 24;
 
 /// Headers of one flood, and the region that very likely holds their distribution.
+#[derive(Clone, Copy)]
 struct Cluster<'a, 'c> {
     headers: &'c [&'a PacketHeader],
     target: Region,
     vector_id: u16,
+    /// If not empty, each region of the cluster gets one match for each of these sources.
+    networks: &'c [BitPattern],
+}
+
+impl Cluster<'_, '_> {
+    fn contains_source(&self, header: &PacketHeader) -> bool {
+        self.networks.is_empty()
+            || self
+                .networks
+                .iter()
+                .any(|network| network.matches(header.src_addr))
+    }
 }
 
 /// Builds the candidates for the unusual headers of one mining pass.
@@ -44,6 +62,8 @@ pub(super) struct Covering<'a> {
     passed_headers: Vec<&'a PacketHeader>,
     /// The strictest comparison that a candidate needs.
     comparison: Comparison,
+    /// A vector with fewer headers gets no candidate.
+    pub(super) min_vector_size: usize,
     cluster_count: usize,
     vector_count: u16,
     /// Each candidate with the number of passed headers that it covers.
@@ -62,6 +82,7 @@ impl<'a> Covering<'a> {
             ordinary_headers,
             passed_headers: Vec::new(),
             comparison: Comparison::Site,
+            min_vector_size: 0,
             cluster_count: 0,
             vector_count: 0,
             candidates: Vec::new(),
@@ -102,6 +123,7 @@ impl<'a> Covering<'a> {
             headers,
             target: extrapolate_region(headers),
             vector_id: self.vector_count,
+            networks: &[],
         }
     }
 
@@ -117,7 +139,8 @@ impl<'a> Covering<'a> {
         let Cluster {
             headers,
             target,
-            vector_id,
+            networks,
+            ..
         } = *cluster;
         if self.count_passed(headers) < MIN_CLUSTER_SIZE || self.cluster_count == MAX_CLUSTER_COUNT
         {
@@ -139,7 +162,7 @@ impl<'a> Covering<'a> {
                     &Cluster {
                         headers: half,
                         target: extrapolate_region(half),
-                        vector_id,
+                        ..*cluster
                     },
                     class_samples,
                 );
@@ -152,12 +175,18 @@ impl<'a> Covering<'a> {
         let optional_partitions = if is_divisible { &partitions[..] } else { &[] };
         if let Some(partition) = choose_vector_partition(optional_partitions) {
             for part in [&partition.cluster, &partition.rest] {
+                if part.len() < self.min_vector_size {
+                    continue;
+                }
                 let vector = self.create_vector(part);
-                self.cover_cluster(&vector, class_samples);
+                self.cover_cluster(&Cluster { networks, ..vector }, class_samples);
             }
             return;
         }
         let relevant = select_samples(class_samples, |header| self.is_relevant(&hull, header));
+        if networks.is_empty() && is_divisible && self.cover_by_networks(cluster, class_samples) {
+            return;
+        }
         let partition = choose_listing_partition(optional_partitions).or_else(|| {
             let inside = self.baseline.select_established(&relevant);
             let is_clean = inside.is_empty()
@@ -182,11 +211,65 @@ impl<'a> Covering<'a> {
                 &Cluster {
                     headers: part,
                     target,
-                    vector_id,
+                    ..*cluster
                 },
                 class_samples,
             );
         }
+    }
+
+    /// Covers `cluster` with the same regions for each of its source networks, if it has several.
+    /// Mining each network by itself would leave too few headers for its rare values.
+    fn cover_by_networks(
+        &mut self,
+        cluster: &Cluster<'a, '_>,
+        class_samples: &[BaselineSample<'a>],
+    ) -> bool {
+        let mut networks = find_source_networks(cluster.headers);
+        let select_inside = |networks: &[BitPattern]| {
+            select_headers(cluster.headers, |header| {
+                Cluster {
+                    networks,
+                    ..*cluster
+                }
+                .contains_source(header)
+            })
+        };
+        // A flood that its shape separates needs no list of networks, which may be incomplete.
+        let similar = || {
+            select_samples(class_samples, |header| {
+                cluster.target.contains_shape(header)
+            })
+        };
+        let inside_count = select_inside(&networks).len();
+        if networks.len() < 2
+            || inside_count * 4 < cluster.headers.len() * 3
+            || (inside_count < cluster.headers.len() || networks.len() > MAX_NETWORK_COUNT / 3)
+                && self.baseline.select_established(&similar()).is_empty()
+        {
+            return false;
+        }
+        networks.sort_by_cached_key(|network| {
+            std::cmp::Reverse(self.count_passed(&select_inside(&[*network])))
+        });
+        networks.truncate(MAX_NETWORK_COUNT);
+        let headers = select_inside(&networks);
+        let inside = Cluster {
+            headers: &headers,
+            target: extrapolate_region(&headers),
+            networks: &networks,
+            ..*cluster
+        };
+        self.cover_cluster(
+            &inside,
+            &select_samples(class_samples, |header| inside.contains_source(header)),
+        );
+        let rest = select_headers(cluster.headers, |header| !inside.contains_source(header));
+        if rest.len() >= MIN_SCATTERED_HEADER_COUNT {
+            let vector = self.create_vector(&rest);
+            self.cover_cluster(&vector, class_samples);
+        }
+        true
     }
 
     /// Returns whether a rule for `region` must avoid the baseline sample `header`.
@@ -266,7 +349,7 @@ impl<'a> Covering<'a> {
         let ordinary = self
             .ordinary_headers
             .iter()
-            .filter(|header| target.contains(header));
+            .filter(|header| target.contains(header) && cluster.contains_source(header));
         let mut whole = Part {
             region: *target,
             headers: cluster.headers.to_vec(),
@@ -301,7 +384,16 @@ impl<'a> Covering<'a> {
                 .filter(|sample| target.contains_shape(sample.header))
                 .count()
         {
-            obstacles.extend(whole.remove_excludable_services(whole.nearby_samples.clone()));
+            let nearby = whole
+                .remove_excludable_services(select_samples(&whole.nearby_samples, |header| {
+                    target.contains_shape(header)
+                }));
+            // A narrow margin does not spare a service that lies mostly within the flood.
+            if select_samples(&nearby, |header| hull.contains_shape(header)).len() * 2
+                < nearby.len()
+            {
+                obstacles.extend(nearby);
+            }
         }
         whole.region = extend_until_baseline(hull, target, &obstacles);
         whole
@@ -334,9 +426,20 @@ impl<'a> Covering<'a> {
         if self.is_ordinary_client(headers, hull, class_samples) {
             return;
         }
+        let mut regions = [*hull, cluster.target];
+        if has_few_clients(headers) {
+            regions = regions.map(remove_short_source);
+        }
+        let (hull, cluster) = (
+            &regions[0],
+            &Cluster {
+                target: regions[1],
+                ..*cluster
+            },
+        );
         // The few headers of a surge that labeling took for unusual span the whole surge.
         let ordinary = select_headers(self.ordinary_headers, |header| {
-            cluster.target.contains(header)
+            cluster.target.contains(header) && cluster.contains_source(header)
         });
         let is_amid_surge = ordinary
             .iter()
@@ -378,7 +481,12 @@ impl<'a> Covering<'a> {
         let (clean, doubtful): (Vec<_>, Vec<_>) = parts
             .into_iter()
             .partition(|part| self.baseline.select_established(&part.samples).is_empty());
-        self.add_candidate(&clean, &region.build_neighborhood(), &template);
+        self.add_candidate(
+            &clean,
+            cluster.networks,
+            &region.build_neighborhood(),
+            &template,
+        );
         for part in doubtful.into_iter().filter(|part| !part.headers.is_empty()) {
             let reference = build_reference(&part, has_counterexamples);
             let established = self.baseline.select_established(&part.samples);
@@ -389,13 +497,21 @@ impl<'a> Covering<'a> {
                     &established,
                 )
             {
-                self.add_candidate(&[part], &reference, &template);
+                self.add_candidate(&[part], cluster.networks, &reference, &template);
             }
         }
     }
 
-    fn add_candidate(&mut self, parts: &[Part], reference: &Region, template: &Candidate) {
-        let parts = &parts[..parts.len().min(MAX_MATCHES_PER_CANDIDATE)];
+    fn add_candidate(
+        &mut self,
+        parts: &[Part],
+        networks: &[BitPattern],
+        reference: &Region,
+        template: &Candidate,
+    ) {
+        let parts = &parts[..parts
+            .len()
+            .min(MAX_MATCHES_PER_CANDIDATE / networks.len().max(1))];
         let passed_count: usize = parts
             .iter()
             .map(|part| self.count_passed(&part.headers))
@@ -411,8 +527,18 @@ impl<'a> Covering<'a> {
         let examples = (0..EXAMPLE_HEADER_COUNT)
             .flat_map(|index| parts.iter().filter_map(move |part| part.headers.get(index)));
         let candidate = Candidate {
-            matches: parts.iter().map(|part| part.region.to_match()).collect(),
+            matches: parts
+                .iter()
+                .flat_map(|part| restrict_to_networks(part.region, networks))
+                .map(Region::to_match)
+                .collect(),
             reference: Some(reference.to_match()),
+            has_few_clients: has_few_clients(
+                &parts
+                    .iter()
+                    .flat_map(|part| part.headers.clone())
+                    .collect::<Vec<_>>(),
+            ),
             example_headers: examples
                 .take(EXAMPLE_HEADER_COUNT)
                 .map(|header| **header)

@@ -4,7 +4,8 @@ use flooddrop_core::{PacketHeader, ValueRange};
 
 use super::{BaselineSample, count_distinct};
 use crate::region::{
-    BitPattern, Dimension, MaskField, RangeField, Region, extend_range, get_width,
+    BitPattern, Dimension, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, extend_range,
+    get_width,
 };
 
 /// A range of `n` values is extended by this many `n`ths of its width on each side. The true end
@@ -21,23 +22,9 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
         let range = region.get_range(field);
         let margin =
             (get_width(range) - 1) * MARGIN_FACTOR / (headers.len() as u64).max(MARGIN_FACTOR);
-        let extended = extend_range(field, range, margin);
-        let full_range = field.get_full_range();
-        let field_width = if field == RangeField::Length {
-            USUAL_MAX_LENGTH
-        } else {
-            get_width(full_range)
-        };
-        // Ports keep their lower bound, which excludes the well-known services.
-        let is_unconstrained =
-            get_width(extended) * 10 > field_width * 9 && !RangeField::PORTS.contains(&field);
         region = region.with_range(
             field,
-            if is_unconstrained {
-                full_range
-            } else {
-                extended
-            },
+            round_range(field, extend_range(field, range, margin)),
         );
     }
     if count_distinct(headers, |header| header.tcp_flags) > 2 {
@@ -48,6 +35,26 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
         _ if source_length < 4 => region.with_shorter_source(source_length),
         2..10 => region.with_shorter_source(2),
         _ => region,
+    }
+}
+
+/// Rounds a `range` so wide that it says nothing about a flood to all values of `field`.
+fn round_range(field: RangeField, range: ValueRange) -> ValueRange {
+    let (width, full_range) = (get_width(range), field.get_full_range());
+    let is_unconstrained = match field {
+        RangeField::Length => width * 10 > USUAL_MAX_LENGTH * 9,
+        RangeField::Protocol => width * 10 > get_width(full_range) * 9,
+        // Hosts with two of the initial TTLs 64, 128 and 255 usually include a few with the third.
+        RangeField::Ttl => width > 64,
+        _ => width * 4 > get_width(full_range) * 3,
+    };
+    if !is_unconstrained {
+        range
+    } else if RangeField::PORTS.contains(&field) {
+        // Ports keep a lower bound, which excludes the well-known services.
+        ValueRange::new(range.min.min(FIRST_EPHEMERAL_PORT), full_range.max)
+    } else {
+        full_range
     }
 }
 

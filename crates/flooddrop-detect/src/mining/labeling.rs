@@ -8,7 +8,8 @@ use flooddrop_core::PacketHeader;
 use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
 use super::contrast::{ContrastGoal, find_contrast};
 use super::generalization::extrapolate_region;
-use super::{get_class, group_by_class};
+use super::sources::find_source_networks;
+use super::{MiningInput, get_class, group_by_class};
 use crate::region::{BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, get_width};
 
 /// Bounds the CPU time of one pass. Headers that remain undecided are taken as ordinary.
@@ -39,6 +40,36 @@ pub(super) fn label_headers<'a>(
             split_count: 0,
         };
         tree.label_node(&class_headers, &class_samples);
+    }
+}
+
+/// Relabels the smaller part of a flood that happens to overlap a service of other addresses.
+pub(super) fn relabel_flood_parts(labels: &mut Labels, input: &MiningInput) {
+    let get_service = |header: &PacketHeader| {
+        let ports = [header.src_port, header.dst_port]
+            .map(|port| u32::from(port).min(FIRST_EPHEMERAL_PORT));
+        (header.dst_addr, get_class(header), ports)
+    };
+    let flood = labels.unusual.iter().chain(&input.covered_headers);
+    let mut services: Vec<_> = flood.map(|header| get_service(header)).collect();
+    services.sort_unstable();
+    for run in services
+        .chunk_by(PartialEq::eq)
+        .filter(|run| run.len() >= MIN_HULL_HEADER_COUNT)
+    {
+        let is_in_service = |header: &PacketHeader| get_service(header) == run[0];
+        let overlap = super::select_headers(&labels.ordinary, is_in_service);
+        if !(1..run.len()).contains(&overlap.len()) {
+            continue;
+        }
+        let samples = select_samples(&input.baseline.samples, is_in_service);
+        if input.baseline.select_established(&samples).is_empty() {
+            labels.unusual.extend(
+                labels
+                    .ordinary
+                    .extract_if(.., |header| is_in_service(header)),
+            );
+        }
     }
 }
 
@@ -81,18 +112,45 @@ impl<'a> Tree<'a, '_> {
             .flatten()
             .or_else(|| self.find_contrast_with_oldest(headers, &established));
         if let Some(contrast) = contrast {
-            for side in 0..3 {
-                let is_on_side = |header: &PacketHeader| contrast.get_side(header) == side;
-                self.label_node(
-                    &super::select_headers(headers, is_on_side),
-                    &select_samples(&inside, is_on_side),
-                );
+            let mut sides: [(Vec<_>, Vec<_>); 3] = Default::default();
+            for &header in headers {
+                sides[contrast.get_side(header)].0.push(header);
+            }
+            for sample in inside {
+                let (side_headers, side_samples) = &mut sides[contrast.get_side(sample.header)];
+                if !side_headers.is_empty() {
+                    side_samples.push(sample);
+                }
+            }
+            for (side_headers, side_samples) in sides {
+                self.label_node(&side_headers, &side_samples);
             }
         } else if hull.is_some_and(|hull| self.is_small_part_of_neighborhood(&hull)) {
             self.labels.unusual.extend(headers);
         } else {
-            self.labels.ordinary.extend(headers);
+            self.label_by_source(headers, &established);
         }
+    }
+
+    /// Labels the headers from networks that have none of the `established` samples as unusual. No
+    /// single interval separates several networks from a few samples between them.
+    fn label_by_source(&mut self, headers: &[&'a PacketHeader], established: &[BaselineSample]) {
+        let mut networks = find_source_networks(headers);
+        networks.retain(|network| {
+            !established
+                .iter()
+                .any(|sample| network.matches(sample.header.src_addr))
+        });
+        let (unusual, ordinary): (Vec<_>, Vec<_>) = headers.iter().copied().partition(|header| {
+            networks
+                .iter()
+                .any(|network| network.matches(header.src_addr))
+        });
+        if super::count_distinct(&unusual, |header| header.src_addr) < super::MIN_SOURCE_COUNT {
+            return self.labels.ordinary.extend(headers);
+        }
+        self.labels.unusual.extend(unusual);
+        self.labels.ordinary.extend(ordinary);
     }
 
     /// Compares with the oldest samples alone. A ramp may make up most of the others, beside a flow
@@ -148,12 +206,6 @@ fn remove_other_services(
     samples: &mut Vec<BaselineSample>,
     field: RangeField,
 ) {
-    let mut used_ports: Vec<_> = headers
-        .iter()
-        .map(|header| field.get_value(header))
-        .collect();
-    used_ports.sort_unstable();
-    used_ports.dedup();
     let subset = samples.iter().step_by(samples.len().div_ceil(256).max(1));
     let mut ports: Vec<_> = subset
         .map(|sample| field.get_value(sample.header))
@@ -165,14 +217,16 @@ fn remove_other_services(
         .zip(ports.first())
         .map_or(1, |(last, first)| (last - first) as usize + 1);
     let min_count = 3 + 8 * ports.len() / spread;
-    let service_ports: Vec<_> = ports
+    let mut is_other_service = vec![false; 1 << u16::BITS];
+    is_other_service[..FIRST_EPHEMERAL_PORT as usize].fill(true);
+    for run in ports
         .chunk_by(PartialEq::eq)
         .filter(|run| run.len() >= min_count)
-        .map(|run| run[0])
-        .collect();
-    samples.retain(|sample| {
-        let port = field.get_value(sample.header);
-        let is_service = port < FIRST_EPHEMERAL_PORT || service_ports.binary_search(&port).is_ok();
-        !is_service || used_ports.binary_search(&port).is_ok()
-    });
+    {
+        is_other_service[run[0] as usize] = true;
+    }
+    for header in headers {
+        is_other_service[field.get_value(header) as usize] = false;
+    }
+    samples.retain(|sample| !is_other_service[field.get_value(sample.header) as usize]);
 }

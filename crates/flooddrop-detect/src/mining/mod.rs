@@ -4,6 +4,7 @@
 //! becomes a rule. It may therefore use floating point, and data that only this server has.
 
 mod baseline_view;
+mod bulk_transfer;
 mod clustering;
 mod consolidation;
 mod contrast;
@@ -13,6 +14,7 @@ mod generalization;
 mod labeling;
 mod partition;
 mod protocol_evidence;
+mod sources;
 mod start_up;
 
 use flooddrop_core::{PacketHeader, Prefix, protocol};
@@ -23,9 +25,10 @@ pub(crate) use protocol_evidence::{find_evidence, is_later_udp_fragment};
 pub(crate) use start_up::{START_UP_FLOOD_MS, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
+use bulk_transfer::exempt_bulk_transfers;
 use covering::Covering;
-use labeling::{Labels, label_headers};
-use protocol_evidence::{exempt_bulk_transfers, find_evident_floods};
+use labeling::{Labels, label_headers, relabel_flood_parts};
+use protocol_evidence::find_evident_floods;
 
 /// Fewer headers make no candidate.
 pub(crate) const MIN_CLUSTER_SIZE: usize = 4;
@@ -80,7 +83,8 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
             .copied()
             .filter(|header| is_evident(&mut &**header)),
     );
-    exempt_bulk_transfers(&mut labels, &input.baseline);
+    relabel_flood_parts(&mut labels, input);
+    exempt_bulk_transfers(&mut labels, input);
 
     let mut covering = Covering::new(input, &input.baseline, &labels.ordinary);
     covering.cover_headers(&labels.unusual, Comparison::Site);

@@ -1,10 +1,9 @@
 //! What the protocols themselves say about traffic, without a baseline.
 
-use flooddrop_core::tcp_flags::{ACK, CWR, ECE, FIN, PSH, RST, SYN};
+use flooddrop_core::tcp_flags::{ACK, CWR, ECE, FIN, RST, SYN};
 use flooddrop_core::{Family, Fragment, PacketHeader, Prefix, protocol};
 
-use super::labeling::Labels;
-use super::{BaselineView, MiningInput, WeightedHeader, count_distinct, get_class};
+use super::{MiningInput, WeightedHeader, count_distinct};
 use crate::region::{RangeField, Region};
 use crate::thresholds::get_host_prefix;
 
@@ -15,14 +14,7 @@ const REFLECTION_PORTS: [u16; 24] = [
 ];
 const DNS_PORT: u16 = 53;
 const NTP_PORT: u16 = 123;
-/// Packets of at least this IP length carry bulk data.
-const LARGE_LENGTH: u16 = 1000;
 const MIN_HEADER_COUNT: usize = 16;
-/// A transfer has at most about this many sources.
-const MAX_BULK_SOURCE_COUNT: usize = 64;
-const MAX_BULK_PORT_COUNT: usize = 16;
-/// Nearly every path carries packets of this IP length.
-const MIN_PATH_MTU: u32 = 1350;
 
 /// A kind of packet that is suspicious in quantity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,100 +170,4 @@ pub(super) fn find_evident_floods<'a>(
         }
     }
     floods
-}
-
-/// Relabels bulk transfers as ordinary: large data packets from a few sources to one address.
-///
-/// A transfer's source, port, TTL and window are constant, so it is unlike the baseline. But they
-/// are constant in every connection, and so are no evidence of a flood.
-pub(super) fn exempt_bulk_transfers(labels: &mut Labels, baseline: &BaselineView) {
-    let get_service = |header: &&PacketHeader| {
-        (
-            get_class(header),
-            header.dst_addr,
-            header.dst_port.min(1024),
-        )
-    };
-    let mut large = super::select_headers(&labels.unusual, |header| {
-        header.length >= LARGE_LENGTH
-            && header.fragment() == Fragment::None
-            && header
-                .get_tcp_flags()
-                .is_none_or(|flags| flags & !(PSH | ECE | CWR) == ACK)
-            && find_evidence(header).is_none()
-    });
-    large.sort_by_key(get_service);
-    for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
-        if !has_few_connections(group) || !has_full_segments(group) {
-            continue;
-        }
-        let is_in_transfer = |header: &&PacketHeader| {
-            get_service(header) == get_service(&group[0])
-                && group.iter().any(|large| large.src_addr == header.src_addr)
-        };
-        let service_count = labels
-            .unusual
-            .iter()
-            .filter(|header| is_in_transfer(header))
-            .count();
-        if group.len() * 10 >= service_count * 7 && is_bulk_service(group, baseline) {
-            labels.ordinary.extend(
-                labels
-                    .unusual
-                    .extract_if(.., |header| is_in_transfer(header)),
-            );
-        }
-    }
-}
-
-/// Returns whether `headers` have few sources, and their addresses or ports repeat.
-fn has_few_connections(headers: &[&PacketHeader]) -> bool {
-    let source_count = count_distinct(headers, |header| header.src_addr);
-    let port_count = count_distinct(headers, |header| header.src_port);
-    source_count <= MAX_BULK_SOURCE_COUNT
-        && (source_count * 10 <= headers.len() * 9
-            || port_count <= MAX_BULK_PORT_COUNT.min(headers.len() / 2))
-}
-
-/// Returns whether `headers` fill the path's MTU with data that varies between their sources.
-fn has_full_segments(headers: &[&PacketHeader]) -> bool {
-    let hull = Region::from_headers(headers);
-    let (lengths, payloads) = (
-        hull.get_range(RangeField::Length),
-        hull.get_range(RangeField::Payload),
-    );
-    let repeats_payload = headers[0].protocol == protocol::TCP
-        && payloads.is_exact()
-        && payloads.min != 0
-        && count_distinct(headers, |header| header.src_addr) > 2;
-    (lengths.is_exact() || lengths.max >= MIN_PATH_MTU) && !repeats_payload
-}
-
-/// Returns whether `headers` are TCP, or of a service that normally has packets of their length.
-fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
-    if headers[0].protocol == protocol::TCP {
-        return true;
-    }
-    // Many sources with a new port in every packet are not a few connections.
-    let connection_count = count_distinct(headers, |header| (header.src_addr, header.src_port));
-    if connection_count * 10 > headers.len() * 9
-        && count_distinct(headers, |header| header.src_addr) > 4
-    {
-        return false;
-    }
-    let hull = Region::from_headers(headers);
-    let service = hull.build_service();
-    let same_length = service.with_range(RangeField::Length, hull.get_range(RangeField::Length));
-    let count_established = |region: &Region| {
-        baseline
-            .select_established(&super::baseline_view::select_samples(
-                &baseline.samples,
-                |header| region.contains_shape(header),
-            ))
-            .len()
-    };
-    RangeField::PORTS
-        .iter()
-        .any(|field| hull.get_range(*field).is_exact())
-        && count_established(&same_length) * 10 > count_established(&service)
 }

@@ -1,9 +1,10 @@
 //! Mines floods that are as old as the history, and so have no baseline to differ from.
 
-use flooddrop_core::{PacketHeader, protocol};
+use flooddrop_core::{Fragment, PacketHeader, protocol, tcp_flags};
 
 use super::baseline_view::{BaselineView, select_samples};
 use super::covering::Covering;
+use super::generalization::extrapolate_region;
 use super::labeling::{Labels, label_headers};
 use super::partition::list_partitions;
 use super::protocol_evidence::{
@@ -11,10 +12,15 @@ use super::protocol_evidence::{
 };
 use super::{MiningInput, select_headers};
 use crate::query::{Candidate, Comparison};
+use crate::region::{RangeField, extend_range};
 use crate::thresholds::get_host_prefix;
 
 /// Once the history is this long, what has been in it from the start is taken as legitimate.
 pub(crate) const START_UP_FLOOD_MS: u64 = 60_000;
+/// Packets that legitimate traffic has too must be 1 in this many of a flood's headers.
+const MAX_VECTOR_RATIO: usize = 7;
+/// The options of every common stack's SYN are longer than this.
+const MAX_PADDING_BYTES: u64 = 11;
 
 /// Returns candidates for the floods with protocol evidence. If `has_history`, only for those that
 /// the history has no time without.
@@ -36,9 +42,15 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .chain(&covered_floods)
         .filter(|flood| flood.headers[0].protocol == protocol::UDP)
         .collect();
-    let fragments = select_headers(&shared, |header| {
+    let mut fragments = select_headers(&shared, |header| {
         is_later_udp_fragment(header) && fragmented.iter().any(|flood| is_victim(flood, header))
     });
+    let replies = || fragmented.iter().flat_map(|flood| &flood.headers);
+    if fragments.len() * MAX_VECTOR_RATIO < replies().count()
+        && replies().all(|header| header.fragment() == Fragment::None)
+    {
+        fragments.clear();
+    }
     if floods.is_empty() && fragments.is_empty() {
         return Vec::new();
     }
@@ -55,23 +67,57 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             .any(|flood| is_victim(flood, header))
     }));
 
-    let mut headers: Vec<_> = floods
-        .iter()
-        .flat_map(|flood| remove_legitimate_headers(flood, &shared, &bystanders))
-        .collect();
-    headers.extend(fragments);
+    let (mut handshakes, mut others) = (Vec::<&PacketHeader>::new(), fragments);
+    for flood in &floods {
+        let headers = remove_legitimate_headers(flood, &shared, &bystanders);
+        if flood.kind == EvidenceKind::Handshake {
+            handshakes.extend(headers);
+        } else {
+            others.extend(find_longer_variants(&headers, &shared));
+            others.extend(headers);
+        }
+    }
     let mut covering = Covering::new(input, &bystanders, &[]);
+    covering.cover_headers(&others, Comparison::NoBaseline);
+    // Only their quantity makes handshakes suspicious, so a small vector is the victim's own clients.
+    covering.min_vector_size = handshakes.len() / MAX_VECTOR_RATIO;
     // The hull of SYNs and RSTs would hold every ACK, and no baseline is there to object.
-    let get_handshake_flags = |header: &&PacketHeader| {
-        (find_evidence(header) == Some(EvidenceKind::Handshake)).then_some(header.tcp_flags)
-    };
-    headers.sort_by_key(get_handshake_flags);
-    for group in
-        headers.chunk_by(|left, right| get_handshake_flags(left) == get_handshake_flags(right))
-    {
-        covering.cover_headers(group, Comparison::NoBaseline);
+    handshakes.sort_by_key(|header| header.tcp_flags);
+    for group in handshakes.chunk_by(|left, right| left.tcp_flags == right.tcp_flags) {
+        if group.len() >= covering.min_vector_size {
+            covering.cover_headers(group, Comparison::NoBaseline);
+        }
     }
     covering.into_candidates()
+}
+
+/// Returns the SYNs of `shared` that differ from the `invalid` ones only by a few more bytes, if they
+/// are too many to be legitimate. A flood with random lengths has both.
+fn find_longer_variants<'a>(
+    invalid: &[&PacketHeader],
+    shared: &[&'a PacketHeader],
+) -> Vec<&'a PacketHeader> {
+    let syns = select_headers(invalid, |header| {
+        header.get_tcp_flags() == Some(tcp_flags::SYN)
+    });
+    if syns.is_empty() {
+        return Vec::new();
+    }
+    let region = extrapolate_region(&syns);
+    let lengths = extend_range(
+        RangeField::Length,
+        region.get_range(RangeField::Length),
+        MAX_PADDING_BYTES,
+    );
+    let region = region.with_range(RangeField::Length, lengths);
+    let variants = select_headers(shared, |header| {
+        region.contains(header) && find_evidence(header) == Some(EvidenceKind::Handshake)
+    });
+    if variants.len() < syns.len() {
+        Vec::new()
+    } else {
+        variants
+    }
 }
 
 /// Returns whether `flood` had about its present share, or was rising, when the history began.
@@ -95,7 +141,8 @@ fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
     let current_share = current_count as f64 / input.local_traffic.len().max(1) as f64;
     let is_steady =
         current_count > 0 && early_count as f64 >= 0.6 * current_share * early_total as f64;
-    early_count >= 3 && (is_steady || early_total * 8 <= baseline.count_local_samples())
+    let max_early_total = (baseline.count_local_samples() / 8).max(baseline.totals.count_oldest(1));
+    early_count >= 3 && (is_steady || early_total <= max_early_total)
 }
 
 /// Returns the headers of `flood` without the victim's legitimate packets of the same kind.

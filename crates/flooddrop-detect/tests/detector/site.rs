@@ -223,16 +223,19 @@ impl TestSite {
                 "servers disagree in round {round}"
             );
         }
-        let is_urgent = decisions.iter().any(|decision| decision.start_next_round);
+        for new_rule in &decisions[0].new_rules {
+            self.install_rule(RuleId::Local, SiteId(0), new_rule.clone());
+        }
+        let mut is_urgent = decisions.iter().any(|decision| decision.start_next_round);
+        for detector in &mut self.detectors {
+            is_urgent |= detector.propose_queries(now);
+        }
         self.next_round_ms = now.as_millis()
             + if is_urgent {
                 EXTRA_ROUND_MS
             } else {
                 ROUND_INTERVAL_MS
             };
-        for new_rule in &decisions[0].new_rules {
-            self.install_rule(RuleId::Local, SiteId(0), new_rule.clone());
-        }
         self.decisions.push(decisions[0].clone());
     }
 

@@ -100,6 +100,7 @@ fn corrupt_summaries_and_baselines_never_cause_a_panic() {
                 detector.build_summary(site.now, round),
             ]);
             detector.handle_merged(site.now, round, &merged, &site.table);
+            detector.propose_queries(site.now);
         }
     }
     assert!(

@@ -182,9 +182,7 @@ impl<'a> Site<'a> {
     ) {
         let now = convert_time(time_s);
         let mut decision = server.handle_merged(now, round, merged, log.is_full());
-        if std::mem::take(&mut decision.start_next_round) {
-            server.request_s = server.request_s.min(time_s + REQUEST_DELAY_S);
-        }
+        let starts_round = std::mem::take(&mut decision.start_next_round);
         let decision = (round, decision);
         if decision != self.last_decision {
             self.local_rules
@@ -196,6 +194,9 @@ impl<'a> Site<'a> {
         }
         // This also repairs a server that missed an earlier round.
         server.set_local_rules(now, &self.local_rules.table.rules);
+        if server.detector.propose_queries(now) || starts_round {
+            server.request_s = server.request_s.min(time_s + REQUEST_DELAY_S);
+        }
     }
 
     fn record_snapshot(&mut self, time_s: f64) {

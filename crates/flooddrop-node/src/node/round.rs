@@ -137,6 +137,10 @@ impl Node {
                 .detector
                 .handle_merged(now, round, &summary.traffic, &rules);
             self.apply_decision(round, decision);
+            self.collect_local_changes();
+            if self.detector.propose_queries(now) {
+                self.site.request_round(now);
+            }
             self.publish_local_rules();
         }
         self.run_maintenance();

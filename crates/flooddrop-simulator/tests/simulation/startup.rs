@@ -3,8 +3,8 @@
 use flooddrop_core::{Action, Author};
 use flooddrop_log::Operation;
 use flooddrop_node::{EnforcementLevel, OverrideScope, OverrideTarget};
-use flooddrop_simulator::traffic::build_trusted_source;
-use flooddrop_simulator::{Cut, DiskFault, Fault, Simulation};
+use flooddrop_simulator::traffic::{Flood, Vector, build_trusted_source};
+use flooddrop_simulator::{Cut, DiskFault, Fault, FleetConfig, Simulation};
 
 use crate::fixture::{SECOND, Script, start_fleet};
 
@@ -133,4 +133,32 @@ fn restarts_during_a_flood_keep_the_ids_of_the_local_rules() {
         assert_eq!(fleet.list_automatic_ids(host, true), expected_ids);
     }
     fleet.assert_promises();
+}
+
+/// The burst is too short for a rule, and stays in the baseline.
+#[test]
+fn short_burst_at_start_up_does_not_immunize_a_flood() {
+    for seed in 0..4 {
+        let mut fleet = Simulation::new(FleetConfig {
+            seed,
+            site_count: 1,
+            servers_per_site: 3,
+            ..FleetConfig::default()
+        });
+        fleet
+            .run_until(3 * SECOND, |fleet| {
+                (0..3).all(|host| fleet.get_status(host).is_ready)
+            })
+            .unwrap();
+        let flood = Flood::new(2, Vector::Ntp, [0]);
+        let burst = fleet.start_flood(Flood {
+            pps_per_site: 620_000,
+            ..flood.clone()
+        });
+        fleet.run_for(SECOND / 50);
+        fleet.stop_flood(burst);
+        fleet.run_for(8 * SECOND);
+        let flood = fleet.start_flood(flood);
+        fleet.wait_until_dropped(0..3, flood, 3 * SECOND);
+    }
 }
