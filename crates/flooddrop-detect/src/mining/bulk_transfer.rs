@@ -1,0 +1,170 @@
+//! Recognizes bulk transfers, which are unlike the baseline and yet legitimate.
+
+use flooddrop_core::tcp_flags::{ACK, CWR, ECE, PSH};
+use flooddrop_core::{Fragment, PacketHeader, protocol};
+
+use super::baseline_view::{BaselineView, select_samples};
+use super::labeling::Labels;
+use super::sources::MAX_CLIENT_COUNT;
+use super::{MiningInput, count_distinct, find_evidence, get_class};
+use crate::region::{FIRST_EPHEMERAL_PORT, RangeField, Region};
+
+/// Packets of at least this IP length carry bulk data.
+const LARGE_LENGTH: u16 = 1000;
+/// The most source ports of a transfer, or the most sources of one whose ports never repeat.
+const MAX_STREAM_COUNT: usize = 16;
+/// Nearly every path carries packets of this IP length.
+const MIN_PATH_MTU: u32 = 1350;
+/// This many independent hosts do not change in the same way at the same time.
+const MIN_IMITATED_CLIENT_COUNT: usize = 3;
+
+/// Relabels bulk transfers as ordinary: large data packets from a few sources to one address.
+///
+/// A transfer's source, port, TTL and window are constant, so it is unlike the baseline. But they
+/// are constant in every connection, and so are no evidence of a flood.
+pub(super) fn exempt_bulk_transfers(labels: &mut Labels, input: &MiningInput) {
+    let get_service = |header: &&PacketHeader| {
+        (
+            get_class(header),
+            header.dst_addr,
+            header.dst_port.min(1024),
+        )
+    };
+    let mut large = super::select_headers(&labels.unusual, |header| {
+        header.length >= LARGE_LENGTH
+            && header.fragment() == Fragment::None
+            && header
+                .get_tcp_flags()
+                .is_none_or(|flags| flags & !(PSH | ECE | CWR) == ACK)
+            && find_evidence(header).is_none()
+    });
+    large.sort_by_key(get_service);
+    for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
+        if !has_few_connections(group) || !has_full_segments(group) {
+            continue;
+        }
+        let is_in_transfer = |header: &&PacketHeader| {
+            get_service(header) == get_service(&group[0])
+                && group.iter().any(|large| large.src_addr == header.src_addr)
+        };
+        let service_count = labels
+            .unusual
+            .iter()
+            .filter(|header| is_in_transfer(header))
+            .count();
+        if group.len() * 10 >= service_count * 7
+            && is_bulk_service(group, &input.baseline)
+            && !imitates_clients(group, input)
+        {
+            labels.ordinary.extend(
+                labels
+                    .unusual
+                    .extract_if(.., |header| is_in_transfer(header)),
+            );
+        }
+    }
+}
+
+/// Returns whether `headers` have few sources, and their addresses or ports repeat.
+fn has_few_connections(headers: &[&PacketHeader]) -> bool {
+    let source_count = count_distinct(headers, |header| header.src_addr);
+    let port_count = count_distinct(headers, |header| header.src_port);
+    source_count <= MAX_CLIENT_COUNT
+        && (source_count <= MAX_STREAM_COUNT.min(headers.len() * 9 / 10)
+            || count_connections(headers) * 10 <= headers.len() * 9
+            || port_count <= MAX_STREAM_COUNT.min(headers.len() / 2))
+}
+
+/// Returns whether `headers` fill the path's MTU with data that varies between their sources.
+fn has_full_segments(headers: &[&PacketHeader]) -> bool {
+    let hull = Region::from_headers(headers);
+    let (lengths, payloads) = (
+        hull.get_range(RangeField::Length),
+        hull.get_range(RangeField::Payload),
+    );
+    let repeats_payload = headers[0].protocol == protocol::TCP
+        && payloads.is_exact()
+        && payloads.min != 0
+        && count_distinct(headers, |header| header.src_addr) > 2;
+    (lengths.is_exact() || lengths.max >= MIN_PATH_MTU) && !repeats_payload
+}
+
+/// Returns whether `headers` are TCP, or of a service that normally has packets of their length.
+fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
+    if headers[0].protocol == protocol::TCP {
+        return true;
+    }
+    // Many sources with a new port in every packet are not a few connections.
+    if count_connections(headers) * 10 > headers.len() * 9
+        && count_distinct(headers, |header| header.src_addr) > 4
+    {
+        return false;
+    }
+    let hull = Region::from_headers(headers);
+    let service = hull.build_service();
+    let same_length = service.with_range(RangeField::Length, hull.get_range(RangeField::Length));
+    let count_established = |region: &Region| {
+        baseline
+            .select_established(&select_samples(&baseline.samples, |header| {
+                region.contains_shape(header)
+            }))
+            .len()
+    };
+    RangeField::PORTS
+        .iter()
+        .any(|field| hull.get_range(*field).is_exact())
+        && count_established(&same_length) * 10 > count_established(&service)
+}
+
+fn count_connections(headers: &[&PacketHeader]) -> usize {
+    count_distinct(headers, |header| (header.src_addr, header.src_port))
+}
+
+/// Returns whether `headers` bear the addresses of several established clients of their destination,
+/// and differ from those clients' packets in a way that new connections do not.
+fn imitates_clients(headers: &[&PacketHeader], input: &MiningInput) -> bool {
+    let mut sources: Vec<_> = headers.iter().map(|header| header.src_addr).collect();
+    sources.sort_unstable();
+    let is_from_clients = |header: &PacketHeader| {
+        header.dst_addr == headers[0].dst_addr
+            && get_class(header) == get_class(headers[0])
+            && header.length >= LARGE_LENGTH
+            && sources.binary_search(&header.src_addr).is_ok()
+    };
+    let samples = input
+        .baseline
+        .select_established(&select_samples(&input.baseline.samples, is_from_clients));
+    let known: Vec<_> = samples.iter().map(|sample| sample.header).collect();
+    if count_distinct(&known, |header| header.src_addr) < MIN_IMITATED_CLIENT_COUNT {
+        return false;
+    }
+    // `headers` were selected for being unusual, so they may be one connection among many.
+    let shared = input.site_traffic.iter().map(|weighted| weighted.header);
+    let current: Vec<_> = shared.filter(|header| is_from_clients(header)).collect();
+    let (hull, known_hull) = (Region::from_headers(headers), Region::from_headers(&known));
+    let has_new_values = |field: RangeField| {
+        let (range, known_range) = (hull.get_range(field), known_hull.get_range(field));
+        let count = current
+            .iter()
+            .filter(|header| range.contains(field.get_value(header)))
+            .count();
+        (range.max < known_range.min || range.min > known_range.max) && count * 2 > current.len()
+    };
+    // Each new connection has an ephemeral port of its own.
+    let has_one_new_port = |field: RangeField| {
+        let mut ports: Vec<_> = current
+            .iter()
+            .map(|header| field.get_value(header))
+            .filter(|port| known.iter().all(|header| field.get_value(header) != *port))
+            .map(|port| port.max(FIRST_EPHEMERAL_PORT - 1))
+            .collect();
+        ports.sort_unstable();
+        ports
+            .chunk_by(PartialEq::eq)
+            .any(|run| run.len() * 10 >= ports.len() * 9 && run.len() * 3 > current.len() * 2)
+    };
+    [RangeField::Ttl, RangeField::Window]
+        .into_iter()
+        .any(has_new_values)
+        || RangeField::PORTS.into_iter().any(has_one_new_port)
+}
