@@ -62,11 +62,15 @@ impl Pool {
         while cell > self.last_cell {
             cell = self.permute(cell);
         }
-        if self.cell_bits == 0 {
-            return self.first + u128::from(cell);
-        }
+        self.select_cell_value(cell)
+    }
+
+    #[inline]
+    fn select_cell_value(&self, cell: u64) -> u128 {
         let low_bits = (cell ^ self.key).wrapping_mul(MULTIPLIER);
-        self.first + ((u128::from(cell) << 64 | u128::from(low_bits)) >> (64 - self.cell_bits))
+        let shift = 64 - self.cell_bits;
+        let low_half = cell.unbounded_shl(self.cell_bits) | low_bits.unbounded_shr(shift);
+        self.first + (u128::from(cell.unbounded_shr(shift)) << 64 | u128::from(low_half))
     }
 
     /// The vectorized form of [`Self::get_value`], for a range that is a prefix of at most 2^32 values:
