@@ -6,13 +6,12 @@ use bytemuck::Zeroable;
 use flooddrop_core::PacketHeader;
 
 use crate::pattern::WORD_COUNT;
-use crate::simd::Kernel;
+use crate::simd::{Kernel, prefetch_elements};
 use crate::store::{CompiledRule, Rank, Slot, VACANT_RANK};
 
 /// The number of packets that an 8-bit index can address.
 pub(crate) const CHUNK_LENGTH: usize = 256;
 
-pub(crate) const LINE_BYTES: usize = 64;
 /// The number of loop iterations between a prefetch and the use of its data.
 pub(crate) const PREFETCH_DISTANCE: usize = 16;
 
@@ -54,11 +53,9 @@ impl HeaderPrefetcher {
 
     /// Prefetches only 16 headers: more at once would fill the miss queue and stall.
     #[inline(always)]
-    pub(crate) fn prefetch_group(&mut self, kernel: impl Kernel) {
+    pub(crate) fn prefetch_group(&mut self) {
         if !self.0.is_empty() {
-            for offset in (0..16 * size_of::<PacketHeader>()).step_by(LINE_BYTES) {
-                kernel.prefetch_line(self.0.start.wrapping_byte_add(offset));
-            }
+            prefetch_elements(self.0.start, 16);
             self.0.start = self.0.start.wrapping_add(16);
         }
     }
@@ -85,17 +82,18 @@ impl<T> DerefMut for Column<T> {
     }
 }
 
-/// The 32-bit words of a chunk's headers. Each 16 bytes are transposed on first use.
+/// The 32-bit words of a chunk's headers. They are transposed on first use.
 #[derive(Zeroable)]
 pub(crate) struct HeaderColumns {
-    parts: [[Column<u32>; 4]; WORD_COUNT / 4],
-    is_transposed: [bool; WORD_COUNT / 4],
+    words: [Column<u32>; WORD_COUNT],
+    /// Bit `n` is set if `words[n]` is valid.
+    valid_word_set: u32,
 }
 
 impl HeaderColumns {
     #[inline(always)]
     pub(crate) fn clear(&mut self) {
-        self.is_transposed = [false; _];
+        self.valid_word_set = 0;
     }
 
     /// Returns the word at `word_index` of `headers`, which are the same since [`Self::clear`].
@@ -106,37 +104,52 @@ impl HeaderColumns {
         headers: &[PacketHeader],
         word_index: usize,
     ) -> &Column<u32> {
-        let (part_index, columns) = (word_index / 4, &mut self.parts[word_index / 4]);
-        if !std::mem::replace(&mut self.is_transposed[part_index], true) {
-            kernel.run_vectorized(
-                #[inline(always)]
-                || transpose_part(kernel, bytemuck::cast_slice(headers), part_index, columns),
-            );
+        if self.valid_word_set >> word_index & 1 == 0 {
+            // IPv4 rules need only the last word of an address.
+            if matches!(word_index, 3 | 7) {
+                kernel.run_vectorized(
+                    #[inline(always)]
+                    || self.transpose_part::<1>(kernel, headers, word_index / 4),
+                );
+            } else {
+                kernel.run_vectorized(
+                    #[inline(always)]
+                    || self.transpose_part::<4>(kernel, headers, word_index / 4),
+                );
+            }
         }
-        &columns[word_index % 4]
+        &self.words[word_index]
     }
-}
 
-#[inline(always)]
-fn transpose_part(
-    kernel: impl Kernel,
-    headers: &[[[u32; 4]; WORD_COUNT / 4]],
-    part_index: usize,
-    columns: &mut [Column<u32>; 4],
-) {
-    let (groups, remainder) = headers[..headers.len().min(CHUNK_LENGTH)].as_chunks::<8>();
-    for (group_index, group) in groups.iter().enumerate() {
-        let mut rows = [[0; 4]; 8];
-        for (row, header) in rows.iter_mut().zip(group) {
-            *row = header[part_index];
+    /// Transposes the last `COUNT` words of the 16 bytes at `part_index` of each header.
+    #[inline(always)]
+    fn transpose_part<const COUNT: usize>(
+        &mut self,
+        kernel: impl Kernel,
+        headers: &[PacketHeader],
+        part_index: usize,
+    ) {
+        let first_word_index = 4 * part_index + 4 - COUNT;
+        self.valid_word_set |= ((1 << COUNT) - 1) << first_word_index;
+        let columns = &mut self.words[first_word_index..][..COUNT];
+        let headers: &[[[u32; 4]; WORD_COUNT / 4]] = bytemuck::cast_slice(headers);
+        let (groups, remainder) = headers[..headers.len().min(CHUNK_LENGTH)].as_chunks::<8>();
+        for (group_index, group) in groups.iter().enumerate() {
+            let mut rows = [[0; 4]; 8];
+            for (row, header) in rows.iter_mut().zip(group) {
+                *row = header[part_index];
+            }
+            for (column, words) in columns
+                .iter_mut()
+                .zip(&kernel.transpose_words(rows)[4 - COUNT..])
+            {
+                column.as_chunks_mut().0[group_index] = *words;
+            }
         }
-        for (column, words) in columns.iter_mut().zip(&kernel.transpose_words(rows)) {
-            column.as_chunks_mut().0[group_index] = *words;
-        }
-    }
-    for (index, header) in (8 * groups.len()..).zip(remainder) {
-        for (column, word) in columns.iter_mut().zip(header[part_index]) {
-            column[index] = word;
+        for (index, header) in (8 * groups.len()..).zip(remainder) {
+            for (column, &word) in columns.iter_mut().zip(&header[part_index][4 - COUNT..]) {
+                column[index] = word;
+            }
         }
     }
 }
@@ -200,7 +213,7 @@ impl Matches {
 /// The indices of some packets of a chunk.
 #[derive(Zeroable)]
 pub(crate) struct PacketList {
-    indices: [u8; 2 * CHUNK_LENGTH + 8],
+    indices: [u8; CHUNK_LENGTH + PREFETCH_DISTANCE],
     length: usize,
 }
 
@@ -229,42 +242,16 @@ impl PacketList {
     /// is a result of [`count_lanes`].
     #[inline(always)]
     pub(crate) fn select_packets(&mut self, kernel: impl Kernel, values: &[u32]) {
-        self.clear();
-        if has_nonzero_lane(values) {
-            self.append_packets(
-                values,
-                #[inline(always)]
-                |group| !kernel.find_equal_lanes(group, 0),
-            );
-        }
-    }
-
-    #[inline(always)]
-    pub(crate) fn clear(&mut self) {
-        self.length = 0;
-    }
-
-    /// Appends the lanes that `select_lanes` returns for each 8 `values`. None is in the list yet.
-    #[inline(always)]
-    pub(crate) fn append_packets(
-        &mut self,
-        values: &[u32],
-        select_lanes: impl Fn(&[u32; 8]) -> u8,
-    ) {
-        let (mut length, mut first_indices) = (self.length, 0_u64);
+        let (mut length, mut first_indices) = (0, 0_u64);
+        let is_any_selected = values.iter().fold(0, |union, value| union | value) != 0;
+        let values = if is_any_selected { values } else { &[] };
         for group in values.as_chunks().0 {
-            let lane_set = select_lanes(group);
+            let lane_set = !kernel.find_zero_lanes(group);
             let indices = u64::from_le_bytes(BIT_POSITIONS[usize::from(lane_set)]) | first_indices;
-            self.indices[length % (2 * CHUNK_LENGTH)..][..8]
-                .copy_from_slice(&indices.to_le_bytes());
+            self.indices[length % CHUNK_LENGTH..][..8].copy_from_slice(&indices.to_le_bytes());
             length += lane_set.count_ones() as usize;
             first_indices = first_indices.wrapping_add(u64::from_le_bytes([8; 8]));
         }
         self.length = length;
     }
-}
-
-#[inline(always)]
-pub(crate) fn has_nonzero_lane(values: &[u32]) -> bool {
-    values.iter().fold(0, |union, value| union | value) != 0
 }

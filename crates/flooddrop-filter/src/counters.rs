@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use flooddrop_core::Verdict;
 use parking_lot::RwLock;
 
-use crate::simd::Kernel;
+use crate::simd::prefetch_line;
 use crate::slot_array::{PageCache, SlotArray};
 use crate::store::Slot;
 
@@ -168,7 +168,7 @@ impl ShardWriter {
     #[inline(always)]
     pub(crate) fn add_to_rules(
         &mut self,
-        kernel: impl Kernel,
+
         increments: impl Iterator<Item = RuleIncrement>,
     ) -> Counter {
         let (mut find_counter, mut sum) = (self.rule_pages.create_lookup(), Counter::default());
@@ -180,8 +180,8 @@ impl ShardWriter {
         } in increments
         {
             if let Some(counter) = later_slot.and_then(&find_counter) {
-                kernel.prefetch_line(counter);
-                kernel.prefetch_line(
+                prefetch_line(counter);
+                prefetch_line(
                     std::ptr::from_ref(counter)
                         .wrapping_add(1)
                         .wrapping_byte_sub(1),

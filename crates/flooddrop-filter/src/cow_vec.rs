@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const GROUP_LENGTH: usize = 64;
+const GROUP_LENGTH: usize = 16;
 
 /// Returns a number that no other call in this process returns.
 pub(crate) fn generate_version() -> u64 {

@@ -41,9 +41,9 @@ impl Enforcer {
             .select_packets(kernel, &matches.generations[..lane_count]);
         let mut totals = Totals {
             dropped: if snapshot.is_large() {
-                self.count_matches::<true>(kernel, classification)
+                self.count_matches::<true>(classification)
             } else {
-                self.count_matches::<false>(kernel, classification)
+                self.count_matches::<false>(classification)
             },
             ..Totals::default()
         };
@@ -66,7 +66,7 @@ impl Enforcer {
             totals.dropped = Counter::default();
             let mut cached_ticks = None;
             for (index, later_index) in self.matched_packets.iter_with_lookahead() {
-                rate_limiters.prefetch_limiter(kernel, matches.slots[later_index]);
+                rate_limiters.prefetch_limiter(matches.slots[later_index]);
                 let (header, rank) = (&headers[index], matches.ranks[index]);
                 let is_observed = snapshot.is_observed(rank, header);
                 let is_passed = is_observed
@@ -101,7 +101,6 @@ impl Enforcer {
     #[inline(never)]
     fn count_matches<const SHOULD_PREFETCH: bool>(
         &mut self,
-        kernel: impl Kernel,
         classification: Classification<'_>,
     ) -> Counter {
         let (
@@ -121,7 +120,7 @@ impl Enforcer {
                 later_slot: SHOULD_PREFETCH.then(|| matches.slots[later_index]),
             },
         );
-        let mut sum = self.counters.add_to_rules(kernel, increments);
+        let mut sum = self.counters.add_to_rules(increments);
         for hot in hot_rules {
             let increment = Counter::from_packets(weight, hot.packet_count, hot.byte_count);
             self.counters

@@ -68,7 +68,7 @@ impl HotRules {
                 *mismatch = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;
             }
             for &condition in &rule.conditions {
-                search.header_prefetcher.prefetch_group(search.kernel);
+                search.header_prefetcher.prefetch_group();
                 condition.mark_mismatches(
                     &search.get_header_words(condition.word_index)[..],
                     mismatches,

@@ -7,68 +7,73 @@ use arc_swap::ArcSwap;
 
 use crate::snapshot::Snapshot;
 
-/// With two, one descheduled reader does not force the writer to clone a snapshot.
-pub(crate) const STANDBY_COUNT: usize = 2;
+/// The second standby appears when a descheduled reader first holds the other. It then spares the
+/// writer further clones.
+const MAX_STANDBY_COUNT: usize = 2;
+/// Keeping a second standby current costs time, so it is freed if it was not needed for this long.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The writer waits this long per rule for a reader, which is a fraction of the time of a clone.
-const WAIT_NS_PER_RULE: u64 = 2;
+const WAIT_NS_PER_RULE: u64 = 1;
 
-/// Snapshots that were published earlier, the most recent last. Readers may still hold them.
 #[derive(Default)]
 pub(crate) struct Publisher {
+    /// Snapshots that were published earlier, the most recent last. Readers may still hold them.
     standbys: Vec<Arc<Snapshot>>,
+    /// When a reader last held the most recent standby at the start of an edit.
+    last_conflict: Option<Instant>,
 }
 
 impl Publisher {
     /// Publishes the result of `edit` on a copy of the snapshot in `published`.
-    pub(crate) fn publish_edit<R>(
+    pub(crate) fn publish_edit(
         &mut self,
         published: &ArcSwap<Snapshot>,
-        edit: impl FnOnce(&mut Snapshot) -> R,
-    ) -> R {
+        edit: impl FnOnce(&mut Snapshot),
+    ) {
         let current = published.load_full();
         let mut next = self.take_standby(&current).unwrap_or_default();
         let snapshot = Arc::get_mut(&mut next).expect("no reader can acquire a standby");
         snapshot.copy_changes(&current);
-        let result = edit(snapshot);
+        edit(snapshot);
         published.store(next);
-        if self.standbys.len() == STANDBY_COUNT {
-            self.standbys.remove(0);
-        }
-        self.standbys.resize_with(STANDBY_COUNT - 1, Arc::default);
         self.standbys.push(current);
-        result
+        self.last_conflict
+            .take_if(|time| time.elapsed() > SPARE_TIMEOUT);
+        let max_count = self.last_conflict.map_or(1, |_| MAX_STANDBY_COUNT);
+        self.standbys
+            .drain(..self.standbys.len().saturating_sub(max_count));
     }
 
-    /// Returns the standbys that no reader holds.
-    pub(crate) fn iter_unused_standbys(&mut self) -> impl Iterator<Item = &mut Snapshot> {
-        self.standbys.iter_mut().filter_map(Arc::get_mut)
-    }
-
-    /// Brings the unused standbys up to date, which frees the memory that only they refer to.
+    /// Brings the standbys that no reader holds up to date, while the changes are in the cache.
+    /// That also frees the memory that only they refer to.
     pub(crate) fn update_standbys(&mut self, current: &Snapshot) {
-        self.iter_unused_standbys()
-            .for_each(|standby| standby.copy_changes(current));
+        for standby in self.standbys.iter_mut().filter_map(Arc::get_mut) {
+            standby.copy_changes(current);
+        }
+    }
+
+    /// Waits briefly until no reader holds the most recent standby, and returns it if so.
+    pub(crate) fn wait_for_standby(&mut self, current: &Snapshot) -> Option<&mut Snapshot> {
+        let timeout =
+            Duration::from_nanos(WAIT_NS_PER_RULE * current.index.get_rule_count() as u64);
+        let (standby, mut start) = (self.standbys.last_mut()?, None);
+        while Arc::strong_count(standby) > 1
+            && start.get_or_insert_with(Instant::now).elapsed() < timeout
+        {
+            std::hint::spin_loop();
+        }
+        Arc::get_mut(standby)
     }
 
     /// Prefers the most recent standby, whose directories may still be in the workers' caches.
     fn take_standby(&mut self, current: &Snapshot) -> Option<Arc<Snapshot>> {
-        self.wait_for_readers(current, 1);
+        if self.wait_for_standby(current).is_none() && !self.standbys.is_empty() {
+            self.last_conflict = Some(Instant::now());
+        }
         let index = self
             .standbys
             .iter_mut()
             .rposition(|standby| Arc::get_mut(standby).is_some())?;
         Some(self.standbys.remove(index))
-    }
-
-    /// Waits briefly until `unused_count` standbys have no reader.
-    pub(crate) fn wait_for_readers(&mut self, current: &Snapshot, unused_count: usize) {
-        let timeout =
-            Duration::from_nanos(WAIT_NS_PER_RULE * current.index.get_rule_count() as u64);
-        let mut start = None;
-        while self.iter_unused_standbys().count() < unused_count
-            && start.get_or_insert_with(Instant::now).elapsed() < timeout
-        {
-            std::hint::spin_loop();
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use crate::simd::Kernel;
+use crate::simd::prefetch_line;
 use crate::slot_array::SlotArray;
 use crate::store::Slot;
 
@@ -41,9 +41,9 @@ impl RateLimiters {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_limiter(&self, kernel: impl Kernel, slot: Slot) {
+    pub(crate) fn prefetch_limiter(&self, slot: Slot) {
         if let Some(limiter) = self.next_admissions.get(slot) {
-            kernel.prefetch_line(limiter);
+            prefetch_line(limiter);
         }
     }
 

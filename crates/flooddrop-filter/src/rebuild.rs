@@ -7,7 +7,6 @@ use rand::rngs::SmallRng;
 
 use crate::SharedState;
 use crate::index::Index;
-use crate::publisher::STANDBY_COUNT;
 use crate::store::RuleStore;
 
 /// The thread takes the writer's lock after a pass that found at most this many changed rules.
@@ -26,8 +25,8 @@ pub(crate) fn spawn_rebuild(shared: &Arc<SharedState>, id: u64) -> io::Result<()
 struct Replacement {
     rules: RuleStore,
     index: Index,
-    /// A copy of `index` for each standby snapshot.
-    copies: [Index; STANDBY_COUNT],
+    /// A copy of `index` for the standby snapshot.
+    standby_index: Index,
     rng: SmallRng,
 }
 
@@ -41,9 +40,7 @@ impl Replacement {
                     .replace_rule(slot, old_rule, new_rule, &mut self.rng);
                 change_count += 1;
             });
-        self.copies
-            .iter_mut()
-            .for_each(|copy| copy.copy_changes(&self.index));
+        self.standby_index.copy_changes(&self.index);
         change_count
     }
 }
@@ -61,7 +58,7 @@ fn rebuild_index(shared: &Weak<SharedState>, id: u64) -> Option<()> {
     let mut replacement = Replacement {
         index: Index::build(&current_rules, &mut rng),
         rules: current_rules.clone(),
-        copies: Default::default(),
+        standby_index: Index::default(),
         rng,
     };
     // The first pass also clones the index, which takes time even if no rule has changed.
@@ -83,13 +80,8 @@ fn publish_replacement(shared: &SharedState, id: u64, replacement: &mut Replacem
         replacement.follow_rules(&snapshot.rules);
         mem::swap(&mut snapshot.index, &mut replacement.index);
     });
-    publisher.wait_for_readers(&shared.published.load(), STANDBY_COUNT);
-    for (standby, copy) in publisher
-        .iter_unused_standbys()
-        .zip(&mut replacement.copies)
-    {
-        mem::swap(&mut standby.index, copy);
-    }
+    let standby = publisher.wait_for_standby(&shared.published.load())?;
+    mem::swap(&mut standby.index, &mut replacement.standby_index);
     Some(())
 }
 

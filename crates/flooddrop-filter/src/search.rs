@@ -10,11 +10,13 @@ use bytemuck::Zeroable;
 use flooddrop_core::{Family, PacketHeader};
 
 use crate::chunk::{
-    CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, LINE_BYTES, Matches, PREFETCH_DISTANCE,
-    PacketList, convert_to_mask, count_lanes, has_nonzero_lane,
+    CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PREFETCH_DISTANCE, PacketList,
+    convert_to_mask, count_lanes,
 };
-use crate::index::{Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
-use crate::simd::Kernel;
+use crate::index::{
+    Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table, split_segment,
+};
+use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
 
 const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
@@ -27,7 +29,6 @@ pub(crate) struct Buffers {
     pub(crate) header_columns: HeaderColumns,
     hashes: Column<u32>,
     descriptors: Column<Descriptor>,
-    length_classes: Column<u32>,
     segment_indices: Column<u32>,
     /// The entries that each packet has yet to scan, as word offsets in its segment. The end is zero
     /// for a packet that is finished with the table.
@@ -94,11 +95,19 @@ impl<'a, K: Kernel> Search<'a, K> {
 
     /// Each step returns whether it has selected a packet for the next.
     fn search_table<const SHOULD_PREFETCH: bool>(&mut self, table: &Table, matches: &mut Matches) {
-        if run_step!(self.find_buckets(table, matches))
-            && run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
+        if !run_step!(self.find_buckets(table, matches)) {
+            return;
+        }
+        // For a few packets, the loops over all lanes cost more than mispredictions and cache misses.
+        let max_scalar_count = self.headers.len() / if SHOULD_PREFETCH { 64 } else { 10 };
+        if self.buffers.selection.as_slice().len() <= max_scalar_count.max(1) {
+            run_step!(self.search_each_packet(table, matches, |_, _| 0));
+        } else if run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
             && run_step!(self.test_candidates(matches))
         {
-            run_step!(self.finish_scans(table, matches));
+            let get_start =
+                |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
+            run_step!(self.search_each_packet(table, matches, get_start));
         }
     }
 
@@ -115,7 +124,7 @@ impl<'a, K: Kernel> Search<'a, K> {
         let hashes = &mut buffers.hashes[..count_lanes(self.headers.len())];
         let (mixer, min_rank) = (table.hasher.mixer, table.min_rank);
         for (position, (word_index, mask)) in table.hasher.iter_masks().enumerate() {
-            self.header_prefetcher.prefetch_group(self.kernel);
+            self.header_prefetcher.prefetch_group();
             let words = buffers
                 .header_columns
                 .get_words(self.kernel, self.headers, word_index);
@@ -128,7 +137,7 @@ impl<'a, K: Kernel> Search<'a, K> {
                 *hash = mixer.mix_word(state, word & mask);
             }
         }
-        self.header_prefetcher.prefetch_group(self.kernel);
+        self.header_prefetcher.prefetch_group();
         // Decided packets all read bucket 0, so they cause no cache miss.
         for (hash, &rank) in hashes.iter_mut().zip(matches.ranks.iter()) {
             *hash = KeyHasher::finish_hash(*hash & convert_to_mask(min_rank < rank));
@@ -146,22 +155,17 @@ impl<'a, K: Kernel> Search<'a, K> {
             &buffers.hashes[..lane_count],
             &mut buffers.descriptors,
         );
-        self.header_prefetcher.prefetch_group(self.kernel);
+        self.header_prefetcher.prefetch_group();
         for lane in 0..lane_count {
             let is_hit = buffers.descriptors[lane].may_contain(buffers.hashes[lane]);
             buffers.selection_masks[lane] =
                 convert_to_mask(is_hit & (min_rank < matches.ranks[lane]));
         }
-        if !has_nonzero_lane(&buffers.selection_masks[..lane_count]) {
-            return false;
-        }
-        self.header_prefetcher.prefetch_group(self.kernel);
-        self.locate_buckets(&table.buckets);
-        true
+        self.header_prefetcher.prefetch_group();
+        self.update_selection()
     }
 
-    /// Computes the entries that each packet scans, and selects the packets that have any. They are
-    /// listed by bucket length, which makes the branches of the scan predictable.
+    /// Computes the entries that each selected packet scans.
     #[inline(always)]
     fn locate_buckets(&mut self, buckets: &Buckets) {
         let (buffers, lane_count) = (&mut *self.buffers, count_lanes(self.headers.len()));
@@ -177,15 +181,6 @@ impl<'a, K: Kernel> Search<'a, K> {
             buffers.segment_indices[lane] = (buffers.hashes[lane] & bucket_mask) >> segment_shift;
             buffers.starts[lane] = start * ENTRY_WORDS as u32;
             buffers.ends[lane] = (start + length) * ENTRY_WORDS as u32;
-            buffers.length_classes[lane] = classify_length(length);
-        }
-        buffers.selection.clear();
-        for class in 1..=classify_length(max_length) {
-            buffers.selection.append_packets(
-                &buffers.length_classes[..lane_count],
-                #[inline(always)]
-                |group| self.kernel.find_equal_lanes(group, class),
-            );
         }
         if max_length == Descriptor::OVERFLOW_LENGTH {
             cold_path();
@@ -203,13 +198,14 @@ impl<'a, K: Kernel> Search<'a, K> {
     /// that have one.
     #[inline(always)]
     fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) -> bool {
+        self.locate_buckets(&table.buckets);
         let (kernel, headers, rules, buffers) =
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
         let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
         let first_lanes = buffers.selection.iter_indices().take(PREFETCH_DISTANCE);
         let prefetch_bucket = |segment_index: u32, start: u32, end: u32| {
             if SHOULD_PREFETCH && let Some(segment) = segments.get(segment_index as usize) {
-                prefetch_words(kernel, segment, start as usize..end as usize);
+                prefetch_words(segment, start as usize..end as usize);
             }
         };
         for lane in first_lanes {
@@ -225,7 +221,7 @@ impl<'a, K: Kernel> Search<'a, K> {
                 buffers.starts[later],
                 buffers.ends[later],
             );
-            kernel.prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
+            prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
             let digest = kernel.compute_digest(&layout, &headers[lane]);
             let segment = &*segments[buffers.segment_indices[lane] as usize];
             let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
@@ -243,10 +239,10 @@ impl<'a, K: Kernel> Search<'a, K> {
                 let is_candidate = start + index as usize * ENTRY_WORDS < end;
                 let rule =
                     rules.get_rule(select_unpredictable(is_candidate, slot, Matches::NO_SLOT));
-                kernel.prefetch_line(rule);
+                prefetch_line(rule);
                 // Most IPv6 rules need the extension, which is on the second line.
                 let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
-                kernel.prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
+                prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
             }
         }
         for lane in 0..count_lanes(headers.len()) {
@@ -280,19 +276,24 @@ impl<'a, K: Kernel> Search<'a, K> {
         self.update_selection()
     }
 
-    /// Tests all remaining candidates of one packet after another. It skips the entries of other
-    /// hashes, which could all be false candidates: digests seldom cover the key.
+    /// Tests the candidates of one selected packet after another, from the entry at `get_start` on.
+    /// It skips those of other hashes, which could all be false: digests seldom cover the key.
     #[inline(always)]
-    fn finish_scans(&mut self, table: &Table, matches: &mut Matches) {
+    fn search_each_packet(
+        &mut self,
+        table: &Table,
+        matches: &mut Matches,
+        get_start: impl Fn(&Buffers, usize) -> usize,
+    ) {
         const BLOCK_LENGTH: usize = u64::BITS as usize;
         let (kernel, rules, buffers) = (self.kernel, self.rules, &*self.buffers);
         'packets: for lane in buffers.selection.iter_indices() {
             let (header, hash) = (&self.headers[lane], buffers.hashes[lane]);
             let digest = kernel.compute_digest(&table.digest_layout, header);
-            let segment = &table.buckets.get_segments()[buffers.segment_indices[lane] as usize];
-            let (entries, sort_keys) = table.buckets.get_segment(hash);
-            let [start, end] = [buffers.starts[lane], buffers.ends[lane]]
-                .map(|offset| offset as usize / ENTRY_WORDS);
+            let segment = table.buckets.get_segment(hash);
+            let (entries, sort_keys) = split_segment(segment);
+            let Range { start, end } = table.buckets.locate_bucket(hash);
+            let start = start.max(get_start(buffers, lane));
             for first in (start..end).step_by(BLOCK_LENGTH) {
                 let (length, mut entry_set) = (BLOCK_LENGTH.min(end - first), 0);
                 for offset in (0..length).step_by(SCAN_WIDTH) {
@@ -323,23 +324,16 @@ fn get_entries(segment: &[u32], word_offset: usize) -> &[Entry; SCAN_WIDTH] {
     bytemuck::cast_ref(words.expect("the range has SCAN_WORDS words"))
 }
 
-/// Returns the number of scans that `length` entries take, up to 4.
-#[inline(always)]
-#[expect(clippy::cast_possible_truncation, reason = "SCAN_WIDTH is 8")]
-fn classify_length(length: u32) -> u32 {
-    length.div_ceil(SCAN_WIDTH as u32).min(4)
-}
-
 /// Prefetches the lines that a scan of `range` reads.
 #[inline(always)]
-fn prefetch_words(kernel: impl Kernel, segment: &[u32], range: Range<usize>) {
+fn prefetch_words(segment: &[u32], range: Range<usize>) {
     let mut address = segment.as_ptr().wrapping_add(range.start);
     let end = segment.as_ptr().wrapping_add(range.end);
-    kernel.prefetch_line(address);
+    prefetch_line(address);
     for _ in 0..MAX_PREFETCHED_SCANS {
-        kernel.prefetch_line(address.wrapping_byte_add(LINE_BYTES));
+        prefetch_line(address.wrapping_byte_add(LINE_BYTES));
         address = address.wrapping_add(SCAN_WORDS);
-        kernel.prefetch_line(address);
+        prefetch_line(address);
         if address >= end {
             break;
         }

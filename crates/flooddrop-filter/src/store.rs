@@ -8,7 +8,7 @@ use crate::cow_vec::CowVec;
 use crate::pattern::{PackedPattern, Pattern};
 
 /// A change copies one page: 2 kB.
-const PAGE_LENGTH: usize = 16;
+const PAGE_LENGTH: usize = 8;
 
 /// The index of a rule in the store. It is the same for all versions of the rule.
 pub(crate) type Slot = u32;

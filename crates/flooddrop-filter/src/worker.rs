@@ -111,6 +111,21 @@ impl Worker {
             verdicts.len(),
             "frames and verdicts differ in length"
         );
+        for (frames, verdicts) in frames
+            .chunks(CHUNK_LENGTH)
+            .zip(verdicts.chunks_mut(CHUNK_LENGTH))
+        {
+            self.classify_frame_chunk(link_type, frames, verdicts, samples);
+        }
+    }
+
+    fn classify_frame_chunk(
+        &mut self,
+        link_type: LinkType,
+        frames: &[impl AsRef<[u8]>],
+        verdicts: &mut [Verdict],
+        samples: &mut Vec<Sample>,
+    ) {
         let mut headers = std::mem::take(&mut self.parsed_headers);
         headers.clear();
         for (index, frame) in frames.iter().enumerate() {

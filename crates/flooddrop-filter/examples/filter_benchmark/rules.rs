@@ -11,6 +11,7 @@ use flooddrop_core::{
 };
 use flooddrop_filter::Filter;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 const REFLECTION_PORTS: [u32; 16] = [
@@ -42,6 +43,10 @@ pub(crate) enum Shape {
     Ipv6Prefixes,
     /// Overlapping ranges on four fields, and no exact value.
     Ranges,
+    /// A victim or its prefix, and three to six random conditions on any fields.
+    RandomFields,
+    /// An access control list: clustered prefixes or wildcards, and ports or port ranges.
+    Firewall,
 }
 
 pub(crate) struct RuleSet {
@@ -178,6 +183,8 @@ impl RuleSet {
                 matcher.dst_addr = Some(self.generate_prefix(24));
             }
             Shape::Ipv6Prefixes => matcher.src_addr = Some(self.generate_prefix(24)),
+            Shape::RandomFields => matcher = self.generate_random_fields(),
+            Shape::Firewall => matcher = self.generate_firewall_match(),
             Shape::Ranges => {
                 for (field, limit) in [
                     (Field::SrcPort, 60_000),
@@ -261,6 +268,83 @@ impl RuleSet {
             Field::Ttl,
             has_ttl.then(|| ValueRange::exact(self.rng.random_range(32..250))),
         );
+        matcher
+    }
+
+    fn generate_random_fields(&mut self) -> Match {
+        let length = self.select_value(&[32, 32, 32, 30, 28, 24, 22]);
+        let mut matcher = Match::from_destination(self.draw_victim().truncate(length));
+        let limits = [
+            (Field::Protocol, 0),
+            (Field::SrcPort, 65_000),
+            (Field::DstPort, 65_000),
+            (Field::Length, 1400),
+            (Field::Ttl, 230),
+            (Field::TcpWindow, 65_000),
+            (Field::PayloadPrefix, 1 << 31),
+        ];
+        let count = self.rng.random_range(3..=6);
+        for &(field, limit) in limits.sample(&mut self.rng, count) {
+            let min = self.rng.random_range(0..=limit);
+            let range = match field {
+                Field::Protocol => ValueRange::exact(protocol::TCP.into()),
+                _ => ValueRange::new(min, min + self.select_value(&[0, 0, 3, 20])),
+            };
+            matcher.set_range(field, Some(range));
+        }
+        matcher
+    }
+
+    fn generate_firewall_match(&mut self) -> Match {
+        let mut matcher = Match::default();
+        let [destination_length, source_length] = self.select_value(&[
+            [32, 0],
+            [32, 32],
+            [32, 24],
+            [32, 16],
+            [28, 24],
+            [24, 32],
+            [24, 24],
+            [16, 32],
+            [0, 32],
+        ]);
+        let network = self.rng.random_range(0..300_u128).pow(2) * 40_503;
+        let source = Prefix::new(
+            Family::V4,
+            network << 112 | self.rng.random::<u128>() >> 16,
+            source_length,
+        );
+        matcher.dst_addr = Some(self.draw_victim().truncate(destination_length));
+        matcher.src_addr = Some(source);
+        let number = self.select_value(&[
+            Some(protocol::TCP),
+            Some(protocol::TCP),
+            Some(protocol::UDP),
+            None,
+        ]);
+        matcher.set_range(
+            Field::Protocol,
+            number.map(|number| ValueRange::exact(number.into())),
+        );
+        let port = self.rng.random_range(1..60_000);
+        let ranges = [
+            (port, port),
+            (port, port),
+            (port, port + 100),
+            (22, 22),
+            (443, 443),
+            (0, 1023),
+            (1024, 65_535),
+        ];
+        for (field, probability) in [(Field::DstPort, 0.9), (Field::SrcPort, 0.2)] {
+            let (min, max) = self.select_value(&ranges);
+            matcher.set_range(
+                field,
+                self.rng
+                    .random_bool(probability)
+                    .then_some(ValueRange::new(min, max)),
+            );
+        }
         matcher
     }
 

@@ -63,7 +63,7 @@ pub(crate) fn measure_traces(
             ),
             None => (
                 "searched".to_owned(),
-                rule_set.search_worst_trace(&filter, options.get_short_header_count() / 2),
+                rule_set.search_worst_trace(&mut worker, options.get_short_header_count() / 2),
             ),
         };
         check_first_verdicts(rule_set, &headers, &measure_pass(&mut worker, &headers).1)?;

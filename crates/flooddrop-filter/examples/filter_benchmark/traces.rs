@@ -5,7 +5,7 @@ use std::time::Instant;
 use clap::ValueEnum;
 use flooddrop_core::tcp_flags::{ACK, PSH, SYN};
 use flooddrop_core::{Field, Match, PacketHeader, Verdict, protocol};
-use flooddrop_filter::{Filter, WorkerConfig};
+use flooddrop_filter::Worker;
 use rand::RngExt;
 
 use crate::rules::RuleSet;
@@ -126,17 +126,16 @@ impl RuleSet {
         header
     }
 
-    /// Searches for the headers that `filter` classifies most slowly, with a genetic algorithm
+    /// Searches for the headers that `worker` classifies most slowly, with a genetic algorithm
     /// whose fitness is the measured time, and returns a trace of them.
     pub(crate) fn search_worst_trace(
         &mut self,
-        filter: &Filter,
+        worker: &mut Worker,
         header_count: usize,
     ) -> Vec<PacketHeader> {
         // Large, so that the trace also causes cache misses.
         const POPULATION_SIZE: usize = 1 << 15;
         const GENERATION_COUNT: usize = 5;
-        let mut worker = filter.create_worker(WorkerConfig::default());
         let mut measure_time = |header: PacketHeader| {
             let start = Instant::now();
             worker.classify(&[header; 16], &mut [Verdict::Pass; 16], &mut Vec::new());

@@ -10,15 +10,18 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 
 use super::digest::Entry;
 use crate::cow_vec::{CowVec, generate_version};
+use crate::simd::prefetch_elements;
 use crate::store::{Rank, Slot};
 
 /// The number of entries that a scan tests at once.
 pub(crate) const SCAN_WIDTH: usize = 8;
 pub(crate) const ENTRY_WORDS: usize = size_of::<Entry>() / 4;
-/// Lets a scan that starts at the end of the entries stay within the segment.
+const RECORD_WORDS: usize = size_of::<(Entry, SortKey)>() / 4;
+/// Keeps a scan of the last entries within a short segment. Elsewhere the sort keys do that.
 const PADDING: [u32; SCAN_WIDTH * ENTRY_WORDS] = [0; _];
+const _: () = assert!(!PADDING.len().is_multiple_of(RECORD_WORDS));
 /// A new table's mean number of entries per segment is between this and twice this.
-const MIN_SEGMENT_LENGTH: usize = 32;
+const MIN_SEGMENT_LENGTH: usize = 16;
 
 /// What a scan does not read of an entry.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -29,15 +32,31 @@ pub(crate) struct SortKey {
 }
 
 /// The entries of some consecutive buckets, sorted by bucket and rank; their [`SortKey`]s; and
-/// [`PADDING`].
+/// possibly [`PADDING`].
 pub(crate) type Segment = [u32];
 
 #[inline]
-fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
-    let words = &segment[..segment.len() - PADDING.len()];
-    let entry_count = size_of_val(words) / size_of::<(Entry, SortKey)>();
+pub(crate) fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
+    let is_padded = !segment.len().is_multiple_of(RECORD_WORDS);
+    let words = &segment[..segment.len() - usize::from(is_padded) * PADDING.len()];
+    let entry_count = words.len() / RECORD_WORDS;
     let (entries, sort_keys) = words.split_at(entry_count * ENTRY_WORDS);
     (cast_slice(entries), cast_slice(sort_keys))
+}
+
+/// Concatenates the parts of a segment's entries, and those of its sort keys.
+fn build_segment(entries: &[&[Entry]], sort_keys: &[&[SortKey]]) -> Arc<Segment> {
+    let entry_count: usize = entries.iter().map(|part| part.len()).sum();
+    // A constant capacity lets the allocator return the same cached memory each time.
+    let mut words = Vec::with_capacity(256.max(entry_count * RECORD_WORDS));
+    let entry_words = entries.iter().map(|part| cast_slice(part));
+    for part in entry_words.chain(sort_keys.iter().map(|part| cast_slice(part))) {
+        words.extend_from_slice(part);
+    }
+    if entry_count * size_of::<SortKey>() < size_of_val(&PADDING) {
+        words.extend(PADDING);
+    }
+    words.into()
 }
 
 /// A bucket in the directory. From the high bits: the union of the 12-bit tags of its hashes, its
@@ -144,7 +163,7 @@ impl Buckets {
                 records.next_if(|record| get_bucket(record) >> segment_shift == index)
             })
             .unzip();
-            Arc::from([cast_slice(&entries), cast_slice(&sort_keys), &PADDING].concat())
+            build_segment(&[&entries], &[&sort_keys])
         });
         let mut buckets = Self {
             directory: vec![Descriptor::default(); bucket_count],
@@ -178,18 +197,26 @@ impl Buckets {
     }
 
     #[inline]
-    pub(crate) fn get_segment(&self, hash: u32) -> (&[Entry], &[SortKey]) {
-        split_segment(&self.get_segments()[self.get_bucket_index(hash) >> self.segment_shift])
+    pub(crate) fn get_segment(&self, hash: u32) -> &Segment {
+        &self.get_segments()[self.get_bucket_index(hash) >> self.segment_shift]
     }
 
     /// Returns the indices, in its segment, of the entries in the bucket of `hash`.
+    #[inline]
     pub(crate) fn locate_bucket(&self, hash: u32) -> Range<usize> {
-        let bucket_index = self.get_bucket_index(hash);
-        let descriptor = self.directory[bucket_index];
+        let descriptor = self.directory[self.get_bucket_index(hash)];
         if let length @ 1..Descriptor::OVERFLOW_LENGTH = descriptor.get_length() {
             return descriptor.get_start() as usize..(descriptor.get_start() + length) as usize;
         }
-        let (_, sort_keys) = self.get_segment(hash);
+        self.search_segment(hash)
+    }
+
+    /// The form of [`Self::locate_bucket`] for a bucket whose descriptor has no start.
+    fn search_segment(&self, hash: u32) -> Range<usize> {
+        let (bucket_index, (_, sort_keys)) = (
+            self.get_bucket_index(hash),
+            split_segment(self.get_segment(hash)),
+        );
         let find_start =
             |index| sort_keys.partition_point(|key| self.get_bucket_index(key.hash) < index);
         find_start(bucket_index)..find_start(bucket_index + 1)
@@ -219,9 +246,16 @@ impl Buckets {
         *self = Self::new(records.collect());
     }
 
+    /// Overlaps the cache misses of searching and copying the segment of `hash`.
+    fn prefetch_segment(&self, hash: u32) {
+        let segment = self.get_segment(hash);
+        prefetch_elements(segment.as_ptr(), segment.len().min(512));
+    }
+
     pub(super) fn insert_entry(&mut self, entry: Entry, sort_key: SortKey) {
+        self.prefetch_segment(sort_key.hash);
         let bucket = self.locate_bucket(sort_key.hash);
-        let sort_keys = &self.get_segment(sort_key.hash).1[bucket.clone()];
+        let sort_keys = &split_segment(self.get_segment(sort_key.hash)).1[bucket.clone()];
         let index = bucket.start + sort_keys.partition_point(|key| key.rank <= sort_key.rank);
         self.statistics.hash_count +=
             usize::from(sort_keys.iter().all(|key| key.hash != sort_key.hash));
@@ -235,7 +269,11 @@ impl Buckets {
         if self.count_entries(hash) == 0 {
             return false;
         }
-        let (bucket, (entries, sort_keys)) = (self.locate_bucket(hash), self.get_segment(hash));
+        self.prefetch_segment(hash);
+        let (bucket, (entries, sort_keys)) = (
+            self.locate_bucket(hash),
+            split_segment(self.get_segment(hash)),
+        );
         let mut indices = bucket
             .clone()
             .filter(|&index| sort_keys[index].hash == hash);
@@ -257,18 +295,17 @@ impl Buckets {
         new_entries: &[Entry],
         new_sort_keys: &[SortKey],
     ) {
-        let (entries, sort_keys) = self.get_segment(hash);
-        let parts: [&[u32]; 7] = [
-            cast_slice(&entries[..range.start]),
-            cast_slice(new_entries),
-            cast_slice(&entries[range.end..]),
-            cast_slice(&sort_keys[..range.start]),
-            cast_slice(new_sort_keys),
-            cast_slice(&sort_keys[range.end..]),
-            &PADDING,
-        ];
+        let (entries, sort_keys) = split_segment(self.get_segment(hash));
+        let segment = build_segment(
+            &[&entries[..range.start], new_entries, &entries[range.end..]],
+            &[
+                &sort_keys[..range.start],
+                new_sort_keys,
+                &sort_keys[range.end..],
+            ],
+        );
         let segment_index = self.get_bucket_index(hash) >> self.segment_shift;
-        *self.segments.get_mut(segment_index) = parts.concat().into();
+        *self.segments.get_mut(segment_index) = segment;
         self.write_descriptors(segment_index);
     }
 
@@ -328,7 +365,7 @@ mod tests {
         for (entry, sort_key) in [4, 2, 6].map(build_record) {
             buckets.insert_entry(entry, sort_key);
         }
-        let sort_keys = &buckets.get_segment(0).1[buckets.locate_bucket(0)];
+        let sort_keys = &split_segment(buckets.get_segment(0)).1[buckets.locate_bucket(0)];
         assert!(sort_keys.iter().map(|key| key.rank).eq(1..=6));
     }
 }

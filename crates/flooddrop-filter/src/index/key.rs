@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Dimension, Point, Region, WORD_COUNT};
 
 /// A rule that overlaps more cells than this does not fit the key.
-pub(super) const MAX_CELL_COUNT: u32 = 48;
+pub(super) const MAX_CELL_COUNT: u32 = 64;
 
 /// Returns the number of cells of `2^shift` values that `min..=max` overlaps. Any number above
 /// [`MAX_CELL_COUNT`] is returned as one above it.

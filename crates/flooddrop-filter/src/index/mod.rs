@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use crate::pattern::Region;
 use crate::store::{ALLOW_RANK, CompiledRule, Rank, RuleStore, Slot};
 use buckets::SortKey;
-pub(crate) use buckets::{Buckets, Descriptor, ENTRY_WORDS, SCAN_WIDTH};
+pub(crate) use buckets::{Buckets, Descriptor, ENTRY_WORDS, SCAN_WIDTH, split_segment};
 use cost::Candidate;
 pub(crate) use digest::{Digest, DigestLayout, Entry};
 use key::Key;
@@ -192,8 +192,9 @@ impl Index {
             || self
                 .iter_tables()
                 .any(|table| table.buckets.is_overloaded());
+        let growth = (rule_count as f32 / initial_rule_count.max(1) as f32).clamp(1.0, 8.0);
         // Each condition on edit_count bounds the CPU time of rebuilds per edit.
-        if cost > 3.0 * initial_cost + 20.0 * cost::TABLE_COST {
+        if cost > 3.0 * growth * initial_cost + 20.0 * cost::TABLE_COST {
             Condition::Degraded
         } else if is_slower && edit_count > rule_count / 64
             || !(initial_rule_count / 3..=initial_rule_count * 3).contains(&rule_count)

@@ -4,6 +4,8 @@
 //! until all rules are covered. Then unions of two keys are added, and keys are removed, wherever
 //! that lowers the cost of the slowest packets.
 
+use std::rc::Rc;
+
 use rand::rngs::SmallRng;
 
 use super::cost::{Candidate, HIT_COST, PROBE_COST, REPLICATION_COST, TABLE_COST, select_table};
@@ -45,6 +47,9 @@ struct Placement {
     /// Zero if the rule does not fit the key.
     cell_count: u32,
 }
+
+/// A key, and each sampled rule under it.
+type PlannedTable = (Key, Rc<[Placement]>);
 
 /// The bounds of each sampled rule in one dimension, and a random value between them.
 type Column = Vec<[u32; 3]>;
@@ -268,34 +273,29 @@ impl Sample {
         best
     }
 
-    fn improve_keys(&self, keys: &[Key]) -> Vec<Key> {
-        let mut tables: Vec<_> = keys
-            .iter()
-            .map(|key| (*key, self.place_rules(key)))
-            .collect();
+    fn improve_keys(&self, initial_keys: &[Key]) -> Vec<Key> {
+        let build_table = |key: &Key| (*key, Rc::from(self.place_rules(key)));
+        let mut tables: Vec<PlannedTable> = initial_keys.iter().map(build_table).collect();
         let mut best_cost = self.estimate_total_cost(&tables);
-        let mut is_improvement = |tables: &[_]| {
-            let cost = self.estimate_total_cost(tables);
-            let is_lower = cost < best_cost;
-            best_cost = cost.min(best_cost);
-            is_lower
+        let mut try_replacement = |old_keys: &[Key], new_table: Option<PlannedTable>| {
+            let retained = tables.iter().filter(|(key, _)| !old_keys.contains(key));
+            let trial: Vec<_> = retained.cloned().chain(new_table).collect();
+            let cost = self.estimate_total_cost(&trial);
+            if cost < best_cost {
+                (best_cost, tables) = (cost, trial);
+            }
         };
-        for (index, key) in keys.iter().enumerate().take(MAX_COMBINED_KEY_COUNT) {
-            for union in keys[..index].iter().map(|other| key.compute_union(other)) {
-                let placements = self.place_rules(&union);
-                if placements.iter().any(|placement| placement.cell_count > 0) {
-                    tables.push((union, placements));
-                    if !is_improvement(&tables) {
-                        tables.pop();
-                    }
+        for (index, &key) in initial_keys.iter().enumerate().take(MAX_COMBINED_KEY_COUNT) {
+            for &other in &initial_keys[..index] {
+                let union = build_table(&key.compute_union(&other));
+                if union.1.iter().any(|placement| placement.cell_count > 0) {
+                    try_replacement(&[union.0], Some(union.clone()));
+                    try_replacement(&[union.0, key, other], Some(union));
                 }
             }
         }
-        for index in (0..tables.len()).rev() {
-            let table = tables.remove(index);
-            if !is_improvement(&tables) {
-                tables.insert(index, table);
-            }
+        for &key in initial_keys.iter().rev() {
+            try_replacement(&[key], None);
         }
         tables.into_iter().map(|(key, _)| key).collect()
     }
@@ -306,7 +306,7 @@ impl Sample {
         clippy::cast_sign_loss,
         reason = "lengths are positive, and are meant to round down"
     )]
-    fn estimate_total_cost(&self, tables: &[(Key, Vec<Placement>)]) -> f32 {
+    fn estimate_total_cost(&self, tables: &[PlannedTable]) -> f32 {
         let mut histograms: Vec<_> = tables
             .iter()
             .map(|_| Histogram::new(2 * self.size))

@@ -9,6 +9,23 @@ use flooddrop_core::PacketHeader;
 use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
 use crate::pattern::PackedPattern;
 
+#[cfg(target_arch = "x86_64")]
+pub(crate) use x86::prefetch_line;
+
+/// Stable Rust has no prefetch instruction for other processors.
+#[cfg(not(target_arch = "x86_64"))]
+pub(crate) fn prefetch_line<T>(_address: *const T) {}
+
+pub(crate) const LINE_BYTES: usize = 64;
+
+/// Prefetches the `count` elements at `first`.
+#[inline(always)]
+pub(crate) fn prefetch_elements<T>(first: *const T, count: usize) {
+    for offset in (0..count * size_of::<T>()).step_by(LINE_BYTES) {
+        prefetch_line(first.wrapping_byte_add(offset));
+    }
+}
+
 pub(crate) trait Kernel: Copy {
     /// Calls `function` from a function that is compiled for this kernel's instruction set. Only
     /// code that is inlined into `function` benefits.
@@ -22,14 +39,10 @@ pub(crate) trait Kernel: Copy {
     /// Returns a bit for each of `entries` that `digest` matches.
     fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8;
 
-    /// Returns a bit for each of `lanes` that equals `value`.
-    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8;
+    /// Returns a bit for each of `lanes` that is zero.
+    fn find_zero_lanes(self, lanes: &[u32; 8]) -> u8;
 
     fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4];
-
-    /// Starts to load the cache line at `address`, if the kernel can. Any address is allowed.
-    #[inline(always)]
-    fn prefetch_line<T>(self, _address: *const T) {}
 }
 
 /// A computation that is written once for all kernels.

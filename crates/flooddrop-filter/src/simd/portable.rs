@@ -57,8 +57,8 @@ impl Kernel for Portable {
     }
 
     #[inline]
-    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
-        collect_bits(lanes, |lane| *lane == value)
+    fn find_zero_lanes(self, lanes: &[u32; 8]) -> u8 {
+        collect_bits(lanes, |lane| *lane == 0)
     }
 }
 

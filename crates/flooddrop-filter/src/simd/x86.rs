@@ -30,6 +30,25 @@ const KEY_BYTE_SET: u32 = (1 << (2 * KEY_LENGTH)) - 1;
 const DIGEST_SHUFFLE: [i8; 16] = [1, 3, 5, 7, 9, 11, 1, 3, 5, 7, 9, 11, -1, -1, -1, -1];
 const DIGEST_COMPLEMENTS: [i8; 16] = [0, 0, 0, 0, 0, 0, -1, -1, -1, -1, -1, -1, 0, 0, 0, 0];
 
+/// Each byte with its low 4 bits moved to the even positions, and its high 4 bits to the odd ones.
+/// That undoes the order in which AVX2 packs the halves of its vectors.
+static INTERLEAVED_NIBBLES: [u8; 256] = {
+    let (mut table, mut byte) = ([0; 256], 1_usize);
+    while byte < 256 {
+        let position = byte.trailing_zeros();
+        table[byte] = table[byte & (byte - 1)] | 1 << (position % 4 * 2 + position / 4);
+        byte += 1;
+    }
+    table
+};
+
+/// Starts to load the cache line at `address`, which need not be valid.
+#[inline(always)]
+pub(crate) fn prefetch_line<T>(address: *const T) {
+    // SAFETY: every x86-64 processor has the instruction. It has no effect and never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
 /// Proof that the processor has the features of [`run_with_avx2`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Avx2(());
@@ -51,12 +70,6 @@ fn run_with_avx2<R>(function: impl FnOnce() -> R) -> R {
 }
 
 impl Kernel for Avx2 {
-    #[inline(always)]
-    fn prefetch_line<T>(self, address: *const T) {
-        // SAFETY: a prefetch has no effect on the program, and never faults.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
-    }
-
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         // SAFETY: `self` proves processor support.
@@ -110,13 +123,12 @@ impl Kernel for Avx2 {
                 *pair = _mm256_subs_epu8(_mm256_broadcastsi128_si256(cast(digest)), *pair);
             }
             // Saturation keeps a lane that is not zero from becoming zero.
-            let packed = _mm256_packs_epi16(
+            _mm256_packs_epi16(
                 _mm256_packs_epi16(excess[0], excess[1]),
                 _mm256_packs_epi16(excess[2], excess[3]),
-            );
-            _mm256_permutevar8x32_epi32(packed, cast([0, 4, 1, 5, 2, 6, 3, 7]))
+            )
         };
-        self.find_equal_lanes(&cast(lanes), 0)
+        INTERLEAVED_NIBBLES[usize::from(self.find_zero_lanes(&cast(lanes)))]
     }
 
     #[inline(always)]
@@ -152,10 +164,10 @@ impl Kernel for Avx2 {
     }
 
     #[inline(always)]
-    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
+    fn find_zero_lanes(self, lanes: &[u32; 8]) -> u8 {
         // SAFETY: `self` proves processor support.
         unsafe {
-            let is_equal = _mm256_cmpeq_epi32(cast(*lanes), cast([value; 8]));
+            let is_equal = _mm256_cmpeq_epi32(cast(*lanes), _mm256_setzero_si256());
             _mm256_movemask_ps(_mm256_castsi256_ps(is_equal)).to_le_bytes()[0]
         }
     }
@@ -182,11 +194,6 @@ fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
 }
 
 impl Kernel for Avx512 {
-    #[inline(always)]
-    fn prefetch_line<T>(self, address: *const T) {
-        self.0.prefetch_line(address);
-    }
-
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         // SAFETY: `self` proves processor support.
@@ -224,7 +231,7 @@ impl Kernel for Avx512 {
     }
 
     #[inline(always)]
-    fn find_equal_lanes(self, lanes: &[u32; 8], value: u32) -> u8 {
-        self.0.find_equal_lanes(lanes, value)
+    fn find_zero_lanes(self, lanes: &[u32; 8]) -> u8 {
+        self.0.find_zero_lanes(lanes)
     }
 }
