@@ -76,6 +76,7 @@ impl<S: MergeableSummary> Site<S> {
             ),
             inbox: Inbox::default(),
             events: VecDeque::new(),
+            are_events_deferred: false,
         };
         Ok(Self {
             context,
@@ -86,6 +87,7 @@ impl<S: MergeableSummary> Site<S> {
     /// Handles a datagram from the site's UDP socket. A refused one is counted by its cause.
     pub fn handle_datagram(&mut self, now: MonotonicTime, datagram: &[u8]) {
         self.context.now = now;
+        self.context.are_events_deferred = false;
         if let Err(cause) = self.dispatch_datagram(datagram) {
             self.context.transport.counters.record_refusal(cause);
         }
@@ -127,7 +129,7 @@ impl<S: MergeableSummary> Site<S> {
     /// was descheduled requests what it has already been sent.
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         let deadline = self.poll_timeout();
-        if now < deadline {
+        if std::mem::take(&mut self.context.are_events_deferred) || now < deadline {
             return;
         }
         let lateness = now - deadline;
@@ -144,6 +146,9 @@ impl<S: MergeableSummary> Site<S> {
     /// Returns when to call [`handle_timeout`](Self::handle_timeout). If that time has been reached,
     /// call it without waiting for a timer tick: the site is waiting for this server.
     pub fn poll_timeout(&self) -> MonotonicTime {
+        if self.context.are_events_deferred {
+            return self.context.now;
+        }
         self.exchange
             .poll_timeout()
             .unwrap_or_else(|| self.context.clock.next_start_time())
@@ -156,6 +161,9 @@ impl<S: MergeableSummary> Site<S> {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<SiteEvent<S>> {
+        if self.context.are_events_deferred {
+            return None;
+        }
         if self.context.membership.take_change() {
             return Some(SiteEvent::MembersChanged);
         }

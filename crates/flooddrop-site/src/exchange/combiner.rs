@@ -319,6 +319,7 @@ impl CombinerExchange {
         for member in rank_servers(header.round + 1, recipients) {
             result.send_fragments(context, member, ALL_FRAGMENTS);
         }
+        context.are_events_deferred = true;
         self.accept_result(context, result, merge);
     }
 }

@@ -21,6 +21,9 @@ pub(crate) struct Context<S> {
     pub(crate) clock: RoundClock,
     pub(crate) inbox: Inbox,
     pub(crate) events: VecDeque<SiteEvent<S>>,
+    /// Withholds `events` until the next input. A combiner's caller thus sends the result before it
+    /// spends milliseconds on it, which every other server would wait for.
+    pub(crate) are_events_deferred: bool,
 }
 
 /// The merge of the contributions to one round.
