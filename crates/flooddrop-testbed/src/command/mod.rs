@@ -8,8 +8,8 @@ mod run;
 
 use std::process::ExitCode;
 
+use flooddrop_net::host::register_termination_signals;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::launcher::ExecArguments;
 use crate::testbed_agent::TestbedAgentArguments;
@@ -105,14 +105,10 @@ fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
 
 /// Returns `None`, and drops `future`, if SIGINT or SIGTERM arrives first.
 async fn cancel_on_signal<T>(future: impl Future<Output = T>) -> anyhow::Result<Option<T>> {
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
+    let termination = register_termination_signals()?;
     Ok(tokio::select! {
         result = future => Some(result),
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
+        () = termination => None,
     })
 }
 

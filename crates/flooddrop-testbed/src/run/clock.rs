@@ -1,12 +1,11 @@
 //! The time of a run. All processes share the system clock; a node's emulated skew is not in it.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
+
+use flooddrop_net::host::read_system_unix_ms;
 
 pub(crate) fn read_unix_s() -> f64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_secs_f64()
+    read_system_unix_ms() as f64 / 1e3
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
