@@ -19,6 +19,9 @@ pub(super) enum Condition {
     Healthy,
     /// This fault action hits a random third of the site as the flood starts.
     ThirdFails(&'static str),
+    /// The same for the third with the relays and the next combiners. That third's traffic is lost,
+    /// so a flood of 7.5 times the threshold leaves 5 times.
+    DutyHoldersFail(&'static str),
     DatagramLoss,
     Ramp,
     NoBaseline,
@@ -37,7 +40,7 @@ pub(super) struct Case {
     pub(super) fleet_target_ms: f64,
 }
 
-pub(super) const CASES: [Case; 12] = [
+pub(super) const CASES: [Case; 14] = [
     Case::new("5x", 5.0, Condition::Healthy, 250.0, 750.0),
     Case::new("50x", 50.0, Condition::Healthy, 250.0, 750.0),
     Case::new(
@@ -51,6 +54,20 @@ pub(super) const CASES: [Case; 12] = [
         "third_paused",
         5.0,
         Condition::ThirdFails("pause"),
+        500.0,
+        1000.0,
+    ),
+    Case::new(
+        "duty_holders_killed",
+        7.5,
+        Condition::DutyHoldersFail("kill"),
+        500.0,
+        1000.0,
+    ),
+    Case::new(
+        "duty_holders_paused",
+        7.5,
+        Condition::DutyHoldersFail("pause"),
         500.0,
         1000.0,
     ),
@@ -189,6 +206,10 @@ impl Case {
                     format!("site = {site}\nservers = {:?}", servers.into_vec()),
                 )
             }
+            Condition::DutyHoldersFail(action) => (
+                action,
+                format!("site = {site}\nduty_holders = {}", servers_per_site / 3),
+            ),
             Condition::LeaderKilled => ("kill", r#"replicas = "leader""#.to_owned()),
             _ => return String::new(),
         };

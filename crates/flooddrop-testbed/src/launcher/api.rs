@@ -33,6 +33,12 @@ pub(crate) struct NodeStatus {
     pub(crate) packets_passed: u64,
     pub(crate) packets_dropped: u64,
     pub(crate) site_member_count: Option<usize>,
+    pub(crate) site_status: Option<SiteStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct SiteStatus {
+    pub(crate) round: u64,
 }
 
 #[derive(Clone)]

@@ -11,6 +11,7 @@ use flooddrop_net::{Cut, Selector};
 use rustix::process::Signal;
 use walkdir::WalkDir;
 
+use super::duty_holders::select_duty_holders;
 use crate::launcher::Fleet;
 use crate::record::HostRecord;
 use crate::scenario::{FaultAction, FaultTarget, Scenario};
@@ -122,9 +123,36 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn resolve_target(&self, fleet: &Fleet, target: &FaultTarget) -> Option<Vec<usize>> {
-        if let FaultTarget::Nodes(nodes) = target {
-            return Some(nodes.clone());
+        match *target {
+            FaultTarget::Nodes(ref nodes) => Some(nodes.clone()),
+            FaultTarget::Leader => self.find_leader(fleet).await,
+            FaultTarget::DutyHolders { site, count } => {
+                self.find_duty_holders(fleet, site, count).await
+            }
         }
+    }
+
+    /// Returns `None` if no agent of `site` answers, or if some are on other hosts.
+    async fn find_duty_holders(
+        &self,
+        fleet: &Fleet,
+        site: usize,
+        count: usize,
+    ) -> Option<Vec<usize>> {
+        let mut agents: Vec<_> = self.scenario.topology.get_site_agents(site).collect();
+        if !agents.iter().all(|node| self.local_nodes.contains(node)) {
+            return None;
+        }
+        agents.retain(|&node| !self.has_fault(node, |action| action != FaultAction::Partition));
+        let status = fleet.fetch_statuses(agents.get(..1)?).await[0];
+        let get_server = |node: &usize| fleet.manifest.nodes[*node].server_id;
+        let servers: Vec<_> = agents.iter().map(get_server).collect();
+        let holders = select_duty_holders(&servers, status.site_status?.round, count);
+        agents.retain(|node| holders.contains(&get_server(node)));
+        Some(agents)
+    }
+
+    async fn find_leader(&self, fleet: &Fleet) -> Option<Vec<usize>> {
         let mut replicas = self.list_local_replicas();
         replicas.retain(|&node| !self.is_paused(node));
         let statuses = fleet.fetch_statuses(&replicas).await;
@@ -212,6 +240,9 @@ impl<'a> FaultInjector<'a> {
         let nodes = match &self.scenario.faults[fault_index].target {
             FaultTarget::Nodes(nodes) => nodes.clone(),
             FaultTarget::Leader => self.list_local_replicas(),
+            FaultTarget::DutyHolders { site, .. } => {
+                self.scenario.topology.get_site_agents(*site).collect()
+            }
         };
         for node in nodes
             .into_iter()

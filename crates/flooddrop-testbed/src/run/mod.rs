@@ -4,6 +4,7 @@ mod churn;
 mod churn_rule;
 mod clock;
 mod directory;
+mod duty_holders;
 mod fault_injector;
 mod host;
 mod placement;

@@ -44,6 +44,11 @@ pub(crate) enum FaultTarget {
     Nodes(Vec<usize>),
     /// The replica that leads when the fault starts.
     Leader,
+    /// The agents that hold the duties of `site`, or are next in rank, when the fault starts.
+    DutyHolders {
+        site: usize,
+        count: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -65,11 +70,11 @@ impl Fault {
         }
     }
 
-    /// Returns the outage if its nodes are known before the run, as all agents' are.
+    /// Returns the outage if its nodes are known before the run.
     pub(crate) fn get_scheduled_outage(&self) -> Option<Outage> {
         match &self.target {
             FaultTarget::Nodes(nodes) => Some(self.build_outage(nodes)),
-            FaultTarget::Leader => None,
+            FaultTarget::Leader | FaultTarget::DutyHolders { .. } => None,
         }
     }
 }
@@ -89,6 +94,7 @@ pub(super) struct FaultTable {
     action: Spanned<FaultAction>,
     site: Option<Number>,
     servers: Option<Spanned<IndexList>>,
+    duty_holders: Option<Number>,
     replicas: Option<Spanned<ReplicaSelection>>,
     duration_s: Option<Number>,
     backup_at_s: Option<Number>,
@@ -150,6 +156,18 @@ impl FaultTable {
         };
         let read_site = |site| read_count("fault.site", site, 0..=topology.site_count - 1);
         let site: Option<usize> = self.site.as_ref().map(read_site).transpose()?;
+        if let Some(count) = &self.duty_holders {
+            let key = "fault.duty_holders";
+            let (Some(site), None, None) = (site, &self.servers, &self.replicas) else {
+                return Err(KeyError::new(
+                    key,
+                    count,
+                    "requires `site`, and cannot be combined with `servers` or `replicas`",
+                ));
+            };
+            let count = read_count(key, count, 1..=topology.get_site_agents(site).len())?;
+            return Ok(FaultTarget::DutyHolders { site, count });
+        }
         match (site, &self.servers, &self.replicas) {
             (Some(site), None, None) => {
                 let nodes = topology
