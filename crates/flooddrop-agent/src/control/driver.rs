@@ -14,7 +14,8 @@ use flooddrop_site::{SiteConfig, Transmit};
 use tokio::sync::{mpsc, oneshot};
 
 use super::client::Job;
-use super::sflow;
+use super::sender::send_datagrams;
+use super::sflow::SflowReceiver;
 use super::socket::DatagramSocket;
 use super::traffic::{RateMeter, TRAFFIC_INTERVAL};
 use crate::context::AgentContext;
@@ -38,6 +39,7 @@ pub(super) struct NodeDriver {
     steps: Vec<Step>,
     reply_senders: HashMap<RequestId, oneshot::Sender<Reply>>,
     sample_buffer: Vec<Sample>,
+    sflow: SflowReceiver,
     rate_meter: RateMeter,
     next_maintenance_at: MonotonicTime,
 }
@@ -84,6 +86,7 @@ impl NodeDriver {
             steps: Vec::new(),
             reply_senders: HashMap::new(),
             sample_buffer: Vec::new(),
+            sflow: SflowReceiver::new(),
             rate_meter: RateMeter::default(),
             next_maintenance_at: MonotonicTime::ZERO + TRAFFIC_INTERVAL,
             context,
@@ -122,11 +125,11 @@ impl NodeDriver {
         self.context.samples.take_samples(&mut self.sample_buffer);
         add_samples(&self.sample_buffer);
         sflow_socket.read_datagrams(|payload, source| {
-            add_samples(&sflow::convert_datagram(
-                &self.context,
-                payload,
-                source.ip(),
-            ));
+            add_samples(
+                &self
+                    .sflow
+                    .convert_datagram(&self.context, payload, source.ip()),
+            );
         });
     }
 
@@ -200,9 +203,10 @@ impl NodeDriver {
     }
 
     fn route_outputs(&mut self) {
+        let mut transmits = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Datagram(transmit) => self.send_datagram(&transmit),
+                Output::Datagram(transmit) => transmits.push(transmit),
                 Output::Link(command) => self.links.execute_command(command),
                 Output::Storage(command) => self.queue_write(command),
                 Output::Apply(events) => self.steps.push(Step::Apply(events)),
@@ -219,20 +223,19 @@ impl NodeDriver {
                 }
             }
         }
+        if !transmits.is_empty() {
+            self.send_transmits(&transmits);
+        }
     }
 
-    fn send_datagram(&self, transmit: &Transmit) {
+    fn send_transmits(&self, transmits: &[Transmit]) {
         let counters = &self.context.counters;
-        counters.site_datagrams_sent.add_count(1);
-        counters.site_bytes_sent.add_count(transmit.payload.len());
-        // The exchange tolerates loss, so a full socket buffer is not waited for.
-        if self
-            .site_sender
-            .send_to(&transmit.payload, transmit.destination)
-            .is_err()
-        {
-            counters.site_send_errors.add_count(1);
-        }
+        let lengths = transmits.iter().map(|transmit| transmit.payload.len());
+        counters.site_datagrams_sent.add_count(transmits.len());
+        counters.site_bytes_sent.add_count(lengths.sum());
+        counters
+            .site_send_errors
+            .add_count(send_datagrams(&self.site_sender, transmits));
     }
 
     fn queue_write(&mut self, command: StorageCommand) {

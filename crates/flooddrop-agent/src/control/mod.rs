@@ -3,8 +3,12 @@
 
 mod client;
 mod driver;
+mod sender;
 mod sflow;
+mod sflow_drops;
 mod socket;
+mod subsampler;
+mod timer;
 mod traffic;
 
 use std::sync::Arc;
@@ -20,6 +24,8 @@ pub(crate) use self::client::{ControlClient, ControlStopped};
 pub(crate) use self::driver::ControlOutputs;
 use self::driver::NodeDriver;
 use self::socket::DatagramSocket;
+pub(crate) use self::subsampler::Subsampler;
+use self::timer::Timer;
 pub(crate) use self::traffic::{TRAFFIC_INTERVAL, TrafficPoint, TrafficSeries};
 use crate::AgentError;
 use crate::agent::bind_address;
@@ -41,6 +47,7 @@ pub(crate) struct ControlLoop {
     site_socket: DatagramSocket,
     sflow_socket: DatagramSocket,
     listener: Listener,
+    timer: Timer,
     jobs: mpsc::Receiver<Job>,
     driver: NodeDriver,
 }
@@ -71,6 +78,7 @@ impl ControlLoop {
                 site_socket.clone_sender()?,
                 outputs,
             )?,
+            timer: Timer::new()?,
             site_socket,
             jobs,
             context,
@@ -78,19 +86,13 @@ impl ControlLoop {
     }
 
     pub(crate) async fn run_loop(mut self) {
-        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.driver.flush_outputs();
             let deadline = self.driver.get_deadline();
-            if timer.deadline() != deadline.into() {
-                timer.as_mut().reset(deadline.into());
-            }
             let input = tokio::select! {
                 () = self.site_socket.wait_until_readable() => Input::SiteReadable,
                 () = self.sflow_socket.wait_until_readable() => Input::SampleBacklog,
-                () = &mut timer => Input::Timeout,
-                // The timer rounds up to the next millisecond.
-                () = tokio::task::yield_now(), if deadline <= Instant::now() => Input::Timeout,
+                () = self.timer.sleep_until(deadline) => Input::Timeout,
                 () = self.context.samples.wait_for_backlog() => Input::SampleBacklog,
                 event = self.driver.wait_for_link_event() => Input::Link(event),
                 connection = self.listener.accept() => Input::Connection(Box::new(connection)),

@@ -2,8 +2,10 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
 
 use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 /// The kernel limits this to `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -11,12 +13,22 @@ const MAX_DATAGRAM_BYTES: usize = 65_536;
 /// A busy socket must leave time for the timers and the other sockets.
 const MAX_DATAGRAMS_PER_READ: usize = 1024;
 
+/// Registers `descriptor` with the current runtime, for reading only. With interest in writing, each
+/// datagram that is sent would end a wait.
+#[expect(
+    deprecated,
+    reason = "the replacement is unsafe, and `OwnedFd` meets its contract"
+)]
+pub(super) fn register_reader(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    AsyncFd::with_interest(descriptor, Interest::READABLE)
+}
+
 /// Tokio's own socket trusts its cached readiness, so after a stall it would let a timer run before
 /// the datagrams that arrived in time.
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
     /// The same socket, used only to wait. `None` if a datagram must not wake the thread.
-    registration: Option<tokio::net::UdpSocket>,
+    registration: Option<AsyncFd<OwnedFd>>,
     buffer: Box<[u8]>,
     has_backlog: bool,
 }
@@ -28,7 +40,7 @@ impl DatagramSocket {
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         Ok(Self {
-            registration: Some(tokio::net::UdpSocket::from_std(socket.try_clone()?)?),
+            registration: Some(register_reader(socket.try_clone()?.into())?),
             socket,
             buffer: vec![0; MAX_DATAGRAM_BYTES].into(),
             has_backlog: false,
@@ -50,13 +62,10 @@ impl DatagramSocket {
         if self.has_backlog {
             tokio::task::yield_now().await;
         } else if let Some(registration) = &self.registration
-            && registration.readable().await.is_ok()
+            && let Ok(mut readiness) = registration.readable().await
         {
-            // This clears the readiness, which the next datagram sets again.
-            drop(
-                registration
-                    .try_io::<()>(Interest::READABLE, || Err(io::ErrorKind::WouldBlock.into())),
-            );
+            // The next datagram sets the readiness again.
+            readiness.clear_ready();
         } else {
             std::future::pending::<()>().await;
         }

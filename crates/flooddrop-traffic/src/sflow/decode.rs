@@ -6,7 +6,7 @@ use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Family, Field, PacketHeader};
 
 use super::{
-    ADDRESS_IPV4, ADDRESS_IPV6, ADDRESS_UNKNOWN, Datagram, FORMAT_FLOW_SAMPLE,
+    ADDRESS_IPV4, ADDRESS_IPV6, ADDRESS_UNKNOWN, Datagram, DropReport, FORMAT_FLOW_SAMPLE,
     FORMAT_FLOW_SAMPLE_EXPANDED, FORMAT_SAMPLED_HEADER, FORMAT_SAMPLED_IPV4, FORMAT_SAMPLED_IPV6,
     FlowSample, HEADER_ETHERNET, HEADER_IPV4, HEADER_IPV6, HEADER_MPLS, VERSION,
 };
@@ -54,8 +54,13 @@ pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
     for _ in 0..sample_count {
         let (format, body) = (reader.read_word()?, reader.read_opaque()?);
         if matches!(format, FORMAT_FLOW_SAMPLE | FORMAT_FLOW_SAMPLE_EXPANDED) {
-            match decode_flow_sample(format, body) {
-                Ok(Some(sample)) if sample.sampling_rate > 0 => datagram.samples.push(sample),
+            match decode_flow_sample(format, body, datagram.samples.len()) {
+                Ok(Some((sample, report))) if sample.sampling_rate > 0 => {
+                    datagram.samples.push(sample);
+                    if report.drop_count > 0 {
+                        datagram.drop_reports.push(report);
+                    }
+                }
                 _ => datagram.skipped_sample_count += 1,
             }
         }
@@ -63,17 +68,28 @@ pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
     Ok(datagram)
 }
 
-fn decode_flow_sample(format: u32, bytes: &[u8]) -> Result<Option<FlowSample>, SflowError> {
-    // The source ID and the two interfaces take one word each, or two in the expanded format.
-    let identifier_bytes = if format == FORMAT_FLOW_SAMPLE_EXPANDED {
-        8
-    } else {
-        4
-    };
+fn decode_flow_sample(
+    format: u32,
+    bytes: &[u8],
+    sample_index: usize,
+) -> Result<Option<(FlowSample, DropReport)>, SflowError> {
     let mut reader = XdrReader::new(bytes);
-    let _sequence_number_and_source = reader.read_bytes(4 + identifier_bytes)?;
-    let [sampling_rate, _sample_pool, _drops] = reader.read_words()?;
-    let _interfaces = reader.read_bytes(2 * identifier_bytes)?;
+    let [sequence_number, source] = reader.read_words()?;
+    // The source ID and the two interfaces take one word each, or two in the expanded format.
+    let (source_id, interface_bytes) = if format == FORMAT_FLOW_SAMPLE_EXPANDED {
+        ([source, reader.read_word()?], 8)
+    } else {
+        ([source >> 24, source & 0x00ff_ffff], 4)
+    };
+    let [sampling_rate, sample_pool, drop_count] = reader.read_words()?;
+    let report = DropReport {
+        sample_index,
+        source_id,
+        sequence_number,
+        sample_pool,
+        drop_count,
+    };
+    let _interfaces = reader.read_bytes(2 * interface_bytes)?;
     let (mut raw_header, mut decoded_header) = (None, None);
     for _ in 0..reader.read_word()? {
         let (format, body) = (reader.read_word()?, reader.read_opaque()?);
@@ -87,9 +103,15 @@ fn decode_flow_sample(format: u32, bytes: &[u8]) -> Result<Option<FlowSample>, S
             break;
         }
     }
-    Ok(raw_header.or(decoded_header).map(|header| FlowSample {
-        header,
-        sampling_rate,
+    let header = raw_header.or(decoded_header);
+    Ok(header.map(|header| {
+        (
+            FlowSample {
+                header,
+                sampling_rate,
+            },
+            report,
+        )
     }))
 }
 

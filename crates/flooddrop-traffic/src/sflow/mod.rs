@@ -41,6 +41,21 @@ pub struct FlowSample {
     pub sampling_rate: u32,
 }
 
+/// The counters of a flow sample whose exporter has dropped samples. They wrap around.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DropReport {
+    /// The index of the sample in [`Datagram::samples`].
+    pub sample_index: usize,
+    /// The type and the index of the data source.
+    pub source_id: [u32; 2],
+    /// Increases by 1 with each flow sample that the data source sends.
+    pub sequence_number: u32,
+    /// The total of the packets that could have been sampled.
+    pub sample_pool: u32,
+    /// The total of the samples that were dropped for lack of resources.
+    pub drop_count: u32,
+}
+
 /// A decoded datagram.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Datagram {
@@ -52,6 +67,8 @@ pub struct Datagram {
     pub sequence_number: u32,
     /// The flow samples that hold an IP packet.
     pub samples: Vec<FlowSample>,
+    /// One report for each of `samples` whose `drops` field is not zero.
+    pub drop_reports: Vec<DropReport>,
     /// The other flow samples: not IP, malformed, or with a sampling rate of zero.
     pub skipped_sample_count: usize,
 }

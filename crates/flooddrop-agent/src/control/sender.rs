@@ -1,0 +1,95 @@
+//! Sends site datagrams, with one system call for all fragments to one recipient.
+
+use std::io::IoSlice;
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+
+use flooddrop_site::Transmit;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+
+/// Keeps one call within the 64 KiB of a UDP length field.
+const MAX_SEGMENT_COUNT: usize = 40;
+
+/// Sends `transmits` in order, and returns how many of them `socket` did not accept. The exchange
+/// tolerates loss, so a full socket buffer is not waited for.
+pub(super) fn send_datagrams(socket: &UdpSocket, mut transmits: &[Transmit]) -> usize {
+    let mut error_count = 0;
+    while !transmits.is_empty() {
+        let segments;
+        (segments, transmits) = transmits.split_at(count_segments(transmits));
+        // The kernel refuses to segment if the path's MTU is smaller than a datagram.
+        if segments.len() == 1 || send_segments(socket, segments).is_err() {
+            for transmit in segments {
+                let result = socket.send_to(&transmit.payload, transmit.destination);
+                error_count += usize::from(result.is_err());
+            }
+        }
+    }
+    error_count
+}
+
+/// Returns how many leading `transmits` have one destination and one length. The last of them may
+/// be shorter.
+fn count_segments(transmits: &[Transmit]) -> usize {
+    let first = &transmits[0];
+    let followers = transmits.array_windows().take_while(|[previous, next]| {
+        next.destination == first.destination
+            && previous.payload.len() == first.payload.len()
+            && next.payload.len() <= first.payload.len()
+    });
+    1 + followers.take(MAX_SEGMENT_COUNT - 1).count()
+}
+
+/// Uses UDP segmentation offload. Each of `segments` is still its own datagram on the wire.
+fn send_segments(socket: &UdpSocket, segments: &[Transmit]) -> nix::Result<usize> {
+    let payloads: Vec<_> = segments
+        .iter()
+        .map(|transmit| IoSlice::new(&transmit.payload))
+        .collect();
+    let segment_bytes = u16::try_from(payloads[0].len()).map_err(|_| nix::Error::EMSGSIZE)?;
+    sendmsg(
+        socket.as_raw_fd(),
+        &payloads,
+        &[ControlMessage::UdpGsoSegments(&segment_bytes)],
+        MsgFlags::empty(),
+        Some(&SockaddrStorage::from(segments[0].destination)),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn each_transmit_arrives_as_one_datagram_at_its_destination() {
+        let [sender, receivers @ ..] = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let mut lengths = vec![(0_usize, 100); MAX_SEGMENT_COUNT + 2];
+        lengths.extend([
+            (0, 1400),
+            (0, 1400),
+            (0, 9),
+            (0, 9),
+            (1, 9),
+            (1, 10),
+            (0, 10),
+        ]);
+        let transmits: Vec<_> = (0..)
+            .zip(&lengths)
+            .map(|(byte, &(receiver_index, length))| Transmit {
+                destination: receivers[receiver_index].local_addr().unwrap(),
+                payload: vec![byte; length],
+            })
+            .collect();
+        assert_eq!(send_datagrams(&sender, &transmits), 0);
+        for (transmit, (receiver_index, _)) in transmits.iter().zip(lengths) {
+            let (receiver, mut buffer) = (&receivers[receiver_index], [0; 4096]);
+            receiver
+                .set_read_timeout(Some(Duration::from_secs(10)))
+                .unwrap();
+            let length = receiver.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..length], transmit.payload);
+        }
+    }
+}
