@@ -45,8 +45,9 @@ fn format_case(kind: &str, options: &TrialOptions) -> String {
 }
 
 fn compare_throughput(options: &TrialOptions) -> Result<Value> {
-    let [value, peer_value] =
-        measure_medians(options, |report| report.deliveries_per_server_core_s)?;
+    let [value, peer_value] = measure_medians(options, |report| {
+        report.deliveries_per_server_core_s.unwrap_or(f64::NAN)
+    })?;
     Ok(json!({
         "case": format_case("throughput", options), "unit": "deliveries per server core-second",
         "value": value, "peer_value": peer_value, "advantage": value / peer_value,

@@ -24,6 +24,9 @@ use flooddrop_replica::run_replica;
 enum Command {
     /// Runs one trial of the rule log, and prints its report as JSON.
     Run(trial::TrialOptions),
+    /// Runs one trial of etcd, and prints its report as JSON.
+    #[cfg(feature = "etcd")]
+    RunEtcd(trial::TrialOptions),
     /// Runs the rule log and etcd alternately, and prints the comparison as JSON.
     #[cfg(feature = "etcd")]
     Compare(trial::TrialOptions),
@@ -42,13 +45,16 @@ enum Command {
     },
 }
 
+fn print_report(report: &report::Report) -> anyhow::Result<()> {
+    println!("{}", serde_json::to_string(report)?);
+    Ok(())
+}
+
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Run(options) => {
-            let report = trial::run_trial(&options, rule_log::start_system)?;
-            println!("{}", serde_json::to_string(&report)?);
-            Ok(())
-        }
+        Command::Run(options) => print_report(&trial::run_trial(&options, rule_log::start_system)?),
+        #[cfg(feature = "etcd")]
+        Command::RunEtcd(options) => print_report(&trial::run_trial(&options, etcd::start_system)?),
         #[cfg(feature = "etcd")]
         Command::Compare(options) => comparison::run_comparison(&options),
         Command::Replica { config_file } => run_replica(ReplicaConfig::load(&config_file)?),

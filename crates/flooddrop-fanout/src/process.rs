@@ -83,6 +83,14 @@ impl ChildProcess {
         )?)
     }
 
+    /// Gives the main thread the lowest scheduling priority.
+    pub(crate) fn lower_priority(&self) -> Result<()> {
+        Ok(rustix::process::setpriority_process(
+            Some(Pid::from_child(&self.child)),
+            19,
+        )?)
+    }
+
     /// Returns the user and system time of all threads, also after the process was killed.
     pub(crate) fn read_cpu_time_s(&self) -> Result<f64> {
         let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.child.id()))?;

@@ -62,8 +62,8 @@ pub(crate) struct Report {
     replica_cores: f64,
     relay_cores: f64,
     subscriber_cores: f64,
-    /// Saved writes times subscribers, per CPU second of replicas and relays.
-    pub(crate) deliveries_per_server_core_s: f64,
+    /// Saved writes times subscribers, per CPU second of replicas and relays, if that is known.
+    pub(crate) deliveries_per_server_core_s: Option<f64>,
     replica_peak_memory_mib: Option<u64>,
 }
 
@@ -164,9 +164,9 @@ impl Measurements {
             replica_cores,
             relay_cores,
             subscriber_cores,
-            deliveries_per_server_core_s: ((saved_count * subscriber_count) as f64
-                / (replica_time_s + relay_time_s))
-                .round(),
+            deliveries_per_server_core_s: (!options.process_per_site).then(|| {
+                ((saved_count * subscriber_count) as f64 / (replica_time_s + relay_time_s)).round()
+            }),
             replica_peak_memory_mib: self.replica_peak_memory_mib,
         }
     }

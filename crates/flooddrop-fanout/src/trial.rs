@@ -59,6 +59,16 @@ pub(crate) struct TrialOptions {
     /// How long a pause or a partition lasts.
     #[arg(long, default_value_t = 10)]
     pub(crate) fault_duration_s: u64,
+    /// Runs each site but the first in one process, which keeps its socket buffers in one core's
+    /// cache. Off because the relays' CPU time then counts as the subscribers'. Use it when the
+    /// subscribers saturate the machine; see journal/fan-out.md.
+    #[arg(long)]
+    pub(crate) process_per_site: bool,
+    /// Verifies each signature once per process, which saves each subscriber 60 microseconds per
+    /// batch. Off because real servers cannot. Use it when the subscribers saturate the
+    /// machine; see journal/fan-out.md.
+    #[arg(long)]
+    pub(crate) share_signature_checks: bool,
     /// Prints the replicas' logs.
     #[arg(long)]
     pub(crate) verbose: bool,
@@ -197,6 +207,10 @@ pub(crate) fn run_trial(
     // Beside the executable, because the default temporary directory may ignore fsync.
     let directory = tempfile::tempdir_in(std::env::current_exe()?.with_file_name(""))?;
     let (mut system, mut writer) = start_system(options, directory.path())?;
+    // Subscribers would have hosts of their own, so they must not preempt the servers.
+    for worker in system.workers.iter().filter(|worker| !worker.is_server) {
+        worker.process.lower_priority()?;
+    }
     let workers_started_at = read_clock();
     system.collect_receipts(writer.last_revision)?;
     let startup_duration = read_clock().saturating_sub(workers_started_at);

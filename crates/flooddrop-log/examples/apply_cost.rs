@@ -12,9 +12,11 @@ use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 
 const LIVE_RULE_COUNT: u32 = 100_000;
-const BATCH_COUNT: u32 = 8000;
-/// 25 ms of 3,000 operations a second.
-const BATCH_LENGTH: u32 = 75;
+const BATCH_COUNT: u32 = 1000;
+/// 100 ms of 3,000 operations a second.
+const BATCH_LENGTH: u32 = 300;
+/// Enough copies of the state that none stays in the cache, as on a server that does other work.
+const COLD_SUBSCRIBER_COUNT: u32 = 32;
 
 fn measure_cpu_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     let read_clock =
@@ -47,7 +49,7 @@ fn run_churn(
     let (mut records, mut total) = (Vec::new(), Duration::ZERO);
     for batch_index in 0..BATCH_COUNT {
         let mut command = Command {
-            time_ms: machine.state().time_ms() + 25,
+            time_ms: machine.state().time_ms() + 100,
             ..Command::default()
         };
         for index in 0..BATCH_LENGTH {
@@ -112,6 +114,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         subscriber.apply_record(&snapshot)
     })?;
     let records = run_churn(&mut machine, &mut random)?;
+    let mut cold_subscribers = vec![LogState::default(); COLD_SUBSCRIBER_COUNT as usize];
+    let mut apply_to_all = |record| {
+        let mut subscribers = cold_subscribers.iter_mut();
+        subscribers.try_for_each(|subscriber| subscriber.apply_record(record).map(drop))
+    };
+    apply_to_all(&snapshot)?;
+    print_cpu_time(
+        "subscriber with cold caches, per operation",
+        BATCH_COUNT * BATCH_LENGTH * COLD_SUBSCRIBER_COUNT,
+        || records.iter().try_for_each(apply_to_all),
+    )?;
     print_cpu_time(
         "subscriber, per operation",
         BATCH_COUNT * BATCH_LENGTH,

@@ -16,6 +16,7 @@ use flooddrop_net::{LinkDriver, Listener, Network, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, Sleep};
 
+use super::shared_verifier::SharedVerifier;
 use crate::churn::{SavedWrite, Write, WriteQueue};
 use crate::receipts::Recorder;
 
@@ -27,6 +28,7 @@ pub(crate) struct SubscriberSettings {
     pub(super) config_file: PathBuf,
     /// Fixed, so failover gets no help from the membership protocol.
     pub(super) members: Vec<Endpoint>,
+    pub(super) shares_signature_checks: bool,
     /// False for a server that only talks inside its site, which spares it reading the conditions.
     pub(super) needs_emulation: bool,
 }
@@ -47,10 +49,14 @@ impl ConnectedClient {
             .take_if(|_| !settings.needs_emulation);
         let credentials = node.load_credentials()?;
         let network = Network::new(&node, &credentials)?;
+        let mut verifier = credentials.build_stream_verifier();
+        if settings.shares_signature_checks {
+            verifier = Arc::new(SharedVerifier(verifier));
+        }
         let config = ClientConfig {
             identity: node.identity,
             replicas: node.replicas,
-            verifier: credentials.build_stream_verifier(),
+            verifier,
             seed: rand::random(),
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };
@@ -70,6 +76,14 @@ impl ConnectedClient {
         MonotonicTime::ZERO + self.origin.elapsed()
     }
 
+    /// Frames that have arrived come first, or a late timer would find their sender silent.
+    fn handle_timeout(&mut self) {
+        while let Some(event) = self.driver.poll_event() {
+            self.client.handle_link_event(self.read_time(), event);
+        }
+        self.client.handle_timeout(self.read_time());
+    }
+
     /// Runs the client until its next event. Cancel-safe.
     async fn wait_for_event(&mut self) -> ClientEvent {
         loop {
@@ -85,7 +99,7 @@ impl ConnectedClient {
             }
             tokio::select! {
                 biased;
-                () = &mut self.timer => self.client.handle_timeout(self.read_time()),
+                () = &mut self.timer => self.handle_timeout(),
                 event = self.driver.next_event() => self.client.handle_link_event(self.read_time(), event),
                 connection = self.listener.accept() => self.driver.adopt_connection(connection),
             }

@@ -2,6 +2,7 @@
 //! every path has the full WAN delay.
 
 mod client;
+mod shared_verifier;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -95,8 +96,11 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
             members.iter().map(|member| member.identity.server),
         );
         for (rank, server) in ranked_servers.into_iter().enumerate() {
-            let (is_relay, is_fault_target) = (rank < RELAY_COUNT, site == 0);
+            let is_fault_target = site == 0;
+            let has_site_process = options.process_per_site && !is_fault_target;
+            let is_relay = rank < RELAY_COUNT && !has_site_process;
             let process_index = match (is_relay, is_fault_target) {
+                _ if has_site_process => site,
                 (true, _) => (site * RELAY_COUNT + rank) % core_count,
                 (false, true) => rank % core_count.div_ceil(4),
                 (false, false) => (site + rank) % core_count.min(subscribers.len().div_ceil(16)),
@@ -107,6 +111,7 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
                 .push(SubscriberSettings {
                     config_file: subscribers[server.0 as usize].config_file.clone(),
                     members: members.clone(),
+                    shares_signature_checks: options.share_signature_checks,
                     needs_emulation: has_partition || rank < POSSIBLE_RELAY_COUNT,
                 });
         }
@@ -208,6 +213,7 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
     let settings = SubscriberSettings {
         config_file: writer_host.config_file.clone(),
         members: Vec::new(),
+        shares_signature_checks: false,
         needs_emulation: true,
     };
     let token = fleet.token.into();
