@@ -39,6 +39,7 @@ impl EncodedRule {
     }
 
     /// Like [`Self::from_slice`], but shares `buffer`, of which `bytes` must be a part.
+    #[inline]
     pub(crate) fn from_shared(buffer: &Arc<Bytes>, bytes: &[u8]) -> Result<Self, FormatError> {
         let offset = bytes.as_ptr().addr() - buffer.as_ptr().addr();
         let (Ok(offset), Ok(length)) = (offset.try_into(), bytes.len().try_into()) else {
@@ -155,6 +156,7 @@ impl EncodedRule {
     }
 }
 
+#[inline]
 fn decode_origin(bytes: &[u8]) -> Result<Origin, FormatError> {
     decode_prefix(bytes).map(|((_, _, origin), _): (Header, _)| origin)
 }

@@ -57,8 +57,19 @@ impl<Value> PagedMap<Value> {
     }
 
     fn find_page(&self, key: u64) -> Result<usize, usize> {
-        self.pages
-            .binary_search_by_key(&(key / KEYS_PER_PAGE), |page| page.number)
+        let number = key / KEYS_PER_PAGE;
+        // Most keys are recent, and a recent page is rarely empty, so first assume that none is.
+        let distance = self
+            .pages
+            .last()
+            .map_or(0, |last| last.number.wrapping_sub(number));
+        let index = usize::try_from(distance)
+            .ok()
+            .and_then(|distance| (0..self.pages.len()).nth_back(distance));
+        match index {
+            Some(index) if self.pages[index].number == number => Ok(index),
+            _ => self.pages.binary_search_by_key(&number, |page| page.number),
+        }
     }
 
     /// Returns the index of the slot of `key`, or else where that slot would be inserted.
@@ -74,6 +85,14 @@ impl<Value> PagedMap<Value> {
 
     pub(crate) fn get(&self, key: u64) -> Option<&Value> {
         self.slots[self.find_slot(key).ok()?].as_ref()
+    }
+
+    /// Returns the values of those `keys` that are present. Each step is done for all keys before
+    /// the next, so that their cache misses overlap.
+    pub(crate) fn get_many(&self, keys: Vec<u64>) -> Vec<&Value> {
+        let indexes = keys.into_iter().filter_map(|key| self.find_slot(key).ok());
+        let slots: Vec<_> = indexes.map(|index| &self.slots[index]).collect();
+        slots.into_iter().filter_map(Option::as_ref).collect()
     }
 
     pub(crate) fn insert(&mut self, key: u64, value: Value) -> Option<Value> {

@@ -147,8 +147,10 @@ impl RuleTable {
 
     /// Loads what changing the rules `ids` will access. These loads are independent of each other,
     /// so their cache misses overlap, which those of the changes themselves do not.
-    pub(crate) fn prefetch_rules(&self, ids: &[RuleId]) {
-        for rule in ids.iter().filter_map(|id| self.rules.get(id.number())) {
+    pub(crate) fn prefetch_rules(&self, ids: impl Iterator<Item = RuleId>) {
+        let mut numbers = Vec::with_capacity(ids.size_hint().1.unwrap_or(0));
+        numbers.extend(ids.map(RuleId::number));
+        for rule in self.rules.get_many(numbers) {
             rule.prefetch_reference_count();
         }
     }

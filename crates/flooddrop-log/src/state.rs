@@ -12,7 +12,7 @@ use crate::format::append_value;
 use crate::{AppliedChange, Change, Cursor, EncodedRule, RuleTable, Suppression};
 
 /// Few enough that what they access stays in the level 1 cache.
-const CHANGES_PER_PREFETCH: usize = 64;
+const CHANGES_PER_PREFETCH: usize = 128;
 
 /// The parts of a [`LogState`] that few batches change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,13 +97,11 @@ impl LogState {
     /// Applies `changes` at log time `time_ms`, and fills in their revisions and previous versions.
     pub(crate) fn apply_changes(&mut self, changes: &mut [AppliedChange], time_ms: u64) {
         self.time_ms = time_ms;
-        let mut ids = Vec::with_capacity(CHANGES_PER_PREFETCH);
         for group in changes.chunks_mut(CHANGES_PER_PREFETCH) {
             let changes = group.iter().map(|applied| &applied.change);
             let replacements = changes.filter(|change| !matches!(change, Change::Create(_)));
-            ids.clear();
-            ids.extend(replacements.filter_map(Change::get_rule_id));
-            self.rules.prefetch_rules(&ids);
+            self.rules
+                .prefetch_rules(replacements.filter_map(Change::get_rule_id));
             for applied in group {
                 applied.previous = self.apply_change(&applied.change);
                 applied.revision = self.revision();
