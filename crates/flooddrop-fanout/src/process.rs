@@ -83,12 +83,11 @@ impl ChildProcess {
         )?)
     }
 
-    /// Gives the main thread the lowest scheduling priority.
+    /// Raises the main thread's nice value by 5, which leaves it a third of its weight.
     pub(crate) fn lower_priority(&self) -> Result<()> {
-        Ok(rustix::process::setpriority_process(
-            Some(Pid::from_child(&self.child)),
-            19,
-        )?)
+        let pid = Some(Pid::from_child(&self.child));
+        let nice_value = rustix::process::getpriority_process(pid)? + 5;
+        Ok(rustix::process::setpriority_process(pid, nice_value)?)
     }
 
     /// Returns the user and system time of all threads, also after the process was killed.

@@ -105,24 +105,27 @@ pub(crate) fn decode_changes(
     let buffer = Arc::new(record.clone());
     let (change_count, mut remainder): (usize, _) = decode_prefix(strip_version(bytes)?)?;
     let mut changes = Vec::with_capacity(change_count.min(remainder.len()));
-    for _ in 0..change_count {
-        let change;
-        (change, remainder) = match remainder {
-            [tag @ (CREATE_TAG | UPDATE_TAG), body @ ..] => {
-                let (rule, remainder) = decode_prefix(body)?;
-                let rule = EncodedRule::from_shared(&buffer, rule)?;
-                match *tag {
-                    CREATE_TAG => (Change::Create(rule), remainder),
-                    _ => (Change::Update(rule), remainder),
-                }
-            }
-            _ => decode_prefix(remainder)?,
-        };
+    let mut push_change = |change| {
         changes.push(AppliedChange {
             revision: Revision::default(),
             change,
             previous: None,
         });
+    };
+    for _ in 0..change_count {
+        if let [tag @ (CREATE_TAG | UPDATE_TAG), body @ ..] = remainder {
+            let rule;
+            (rule, remainder) = decode_prefix(body)?;
+            let rule = EncodedRule::from_shared(&buffer, rule)?;
+            push_change(match *tag {
+                CREATE_TAG => Change::Create(rule),
+                _ => Change::Update(rule),
+            });
+        } else {
+            let change;
+            (change, remainder) = decode_prefix(remainder)?;
+            push_change(change);
+        }
     }
     match remainder.len() {
         0 => Ok(changes),

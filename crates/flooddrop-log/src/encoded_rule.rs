@@ -42,14 +42,16 @@ impl EncodedRule {
     #[inline]
     pub(crate) fn from_shared(buffer: &Arc<Bytes>, bytes: &[u8]) -> Result<Self, FormatError> {
         let offset = bytes.as_ptr().addr() - buffer.as_ptr().addr();
-        let (Ok(offset), Ok(length)) = (offset.try_into(), bytes.len().try_into()) else {
-            return Self::from_slice(bytes);
+        let origin = decode_origin(bytes)?;
+        let (buffer, offset, length) = match (offset.try_into(), bytes.len().try_into()) {
+            (Ok(offset), Ok(length)) => (Arc::clone(buffer), offset, Some(length)),
+            _ => (Self::copy_bytes(bytes, origin).buffer, 0, None),
         };
         Ok(Self {
-            origin: decode_origin(bytes)?,
-            buffer: Arc::clone(buffer),
+            buffer,
             offset,
-            length: Some(length),
+            length,
+            origin,
         })
     }
 

@@ -229,7 +229,7 @@ mod tests {
         let live_bytes: usize = expected.values().map(|rule| rule.bytes().len()).sum();
         for state in [&replica, &subscriber] {
             assert!(state.rules().iter().eq(expected.values()));
-            assert!(count_allocated_bytes(state) < live_bytes * 8 / 5);
+            assert!(count_allocated_bytes(state) < live_bytes * 5 / 4 + (256 << 10));
             assert_eq!(
                 DigestTree::new(state, &[]).compute_root(state),
                 tree.compute_root(&replica)

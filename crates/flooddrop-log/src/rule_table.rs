@@ -14,9 +14,10 @@ use crate::paged_map::PagedMap;
 
 /// The rules that share one buffer once they are repacked.
 const RULES_PER_BUFFER: usize = 256;
-/// The bytes of rules that are repacked for each byte of records. The records that the table keeps
-/// allocated total at most its rules' bytes divided by this.
-const REPACK_RATIO: usize = 2;
+/// One sweep lasts for this many bytes of records, and [`SWEEP_BYTES_PER_RULE`] more for each rule.
+/// The table keeps only the records of the last sweep allocated.
+const MIN_SWEEP_BYTES: usize = 256 << 10;
+const SWEEP_BYTES_PER_RULE: usize = 20;
 /// What a record's allocation takes besides its changes.
 const RECORD_OVERHEAD_BYTES: usize = 256;
 
@@ -30,8 +31,8 @@ pub struct RuleTable {
     automatic_index: BTreeSet<(Prefix, u64)>,
     /// The number of the ID at which the sweep continues.
     next_repacked_number: u64,
-    /// How many more bytes were repacked than [`REPACK_RATIO`] required.
-    repack_surplus_bytes: usize,
+    /// The bytes of records for which the sweep has yet to advance.
+    unswept_bytes: usize,
 }
 
 impl PartialEq for RuleTable {
@@ -155,22 +156,21 @@ impl RuleTable {
         }
     }
 
-    /// Advances the sweep after a record of `record_bytes`, at most to the end of the table.
+    /// Advances the sweep after a record of `record_bytes`.
     pub(crate) fn repack_rules(&mut self, record_bytes: usize) {
-        let required_bytes = (record_bytes + RECORD_OVERHEAD_BYTES) * REPACK_RATIO;
-        while self.repack_surplus_bytes < required_bytes {
+        let sweep_bytes = MIN_SWEEP_BYTES + self.len() * SWEEP_BYTES_PER_RULE;
+        let step_bytes = sweep_bytes / (self.len() / RULES_PER_BUFFER + 1);
+        self.unswept_bytes =
+            sweep_bytes.min(self.unswept_bytes + record_bytes + RECORD_OVERHEAD_BYTES);
+        while let Some(unswept_bytes) = self.unswept_bytes.checked_sub(step_bytes) {
+            self.unswept_bytes = unswept_bytes;
             let mut rules = Vec::with_capacity(RULES_PER_BUFFER);
             let mut remaining = self.rules.iter_mut_from(self.next_repacked_number);
             rules.extend(remaining.by_ref().take(RULES_PER_BUFFER));
-            let next_number = remaining.next().map(|rule| rule.decode_id().number());
-            self.repack_surplus_bytes += rules.iter().map(|rule| rule.bytes().len()).sum::<usize>();
+            self.next_repacked_number =
+                remaining.next().map_or(0, |rule| rule.decode_id().number());
             EncodedRule::repack_rules(rules);
-            self.next_repacked_number = next_number.unwrap_or(0);
-            if next_number.is_none() {
-                break;
-            }
         }
-        self.repack_surplus_bytes = self.repack_surplus_bytes.saturating_sub(required_bytes);
     }
 
     /// Adds a rule and returns its previous version.
