@@ -94,6 +94,11 @@ impl ConnectedClient {
                 return event;
             }
             let deadline = self.origin + (self.client.poll_timeout() - MonotonicTime::ZERO);
+            // The timer would round up to the next millisecond.
+            if deadline <= Instant::now() {
+                self.handle_timeout();
+                continue;
+            }
             if deadline != self.timer.deadline() {
                 self.timer.as_mut().reset(deadline);
             }

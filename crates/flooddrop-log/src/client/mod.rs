@@ -29,6 +29,10 @@ use crate::message::{Access, Advertisement};
 use crate::{AppliedChange, Cursor, FeedStatistics, LogState, Reply};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval while ticks arrive. A tick in its last [`EARLY_MAINTENANCE_WINDOW`] starts the
+/// maintenance, which then needs no wake-up of its own.
+const CONNECTED_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const EARLY_MAINTENANCE_WINDOW: Duration = Duration::from_millis(110);
 /// The interval while the last tick's age is in [`FAILOVER_TICK_AGES`].
 const FAILOVER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILOVER_TICK_AGES: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
@@ -270,14 +274,13 @@ impl LogClient {
             if self.is_maintenance_deferred {
                 self.next_maintenance_at = now + STALL_THRESHOLD;
             } else {
-                let is_failing_over = self
-                    .last_tick_at
-                    .is_some_and(|time| FAILOVER_TICK_AGES.contains(&(now - time)));
                 self.next_maintenance_at = now
-                    + if is_failing_over {
-                        FAILOVER_MAINTENANCE_INTERVAL
-                    } else {
-                        MAINTENANCE_INTERVAL
+                    + match self.last_tick_at.map(|time| now - time) {
+                        Some(age) if age < FAILOVER_TICK_AGES.start => {
+                            CONNECTED_MAINTENANCE_INTERVAL
+                        }
+                        Some(age) if age < FAILOVER_TICK_AGES.end => FAILOVER_MAINTENANCE_INTERVAL,
+                        _ => MAINTENANCE_INTERVAL,
                     };
                 self.upstreams.detect_failures(now, &self.state);
                 self.update_links(now);

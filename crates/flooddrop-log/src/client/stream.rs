@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, MonotonicTime};
 
-use super::{ClientEvent, LogClient};
+use super::{ClientEvent, EARLY_MAINTENANCE_WINDOW, LogClient};
 use crate::attestation::{Attestation, Statement};
 use crate::format::decode;
 use crate::message::UpstreamMessage;
@@ -171,6 +171,11 @@ impl LogClient {
             self.feed.publish_tick(now, &self.state, frame);
         }
         self.upstreams.record_progress(now, connection);
+        if !self.is_maintenance_deferred
+            && now + EARLY_MAINTENANCE_WINDOW >= self.next_maintenance_at
+        {
+            self.next_maintenance_at = self.next_maintenance_at.min(now);
+        }
         let was_connected = self.is_connected(now);
         self.last_tick_at = Some(now);
         Ok(!was_connected)

@@ -9,7 +9,7 @@ use crate::request::Priority;
 
 /// The longest time between commands. It is the resolution of expiry.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The interval at [`FULL_BATCHING_RATE_PER_S`], unless the commit latency permits a longer one.
+/// The longest interval once [`FULL_BATCH_LENGTH`] requests are queued.
 const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The cost of a batch this long is mostly that of its changes, so it gains nothing by waiting.
 const FULL_BATCH_LENGTH: usize = 1024;
@@ -22,8 +22,8 @@ const FULL_BATCHING_RATE_PER_S: f64 = 3000.0;
 const RATE_TIME_CONSTANT_S: f64 = 0.25;
 /// A pause in arrivals ends a batch early: the writers may all be waiting for their replies.
 const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
-/// Batching may always add this fraction of the commit latency, and twice that at full load.
-const COMMIT_LATENCY_DIVISOR: u32 = 4;
+/// Batching may always add this fraction of the commit latency.
+const COMMIT_LATENCY_DIVISOR: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -57,11 +57,10 @@ impl Pacer {
         } else {
             TICK_INTERVAL
         };
-        let permitted_delay = FULL_BATCH_INTERVAL.min(self.commit_latency / COMMIT_LATENCY_DIVISOR);
-        let interval = FULL_BATCH_INTERVAL
-            .mul_f64(load * load)
+        let interval = TICK_INTERVAL
+            .mul_f64(load.powi(3))
             .min(until_pause)
-            .max(permitted_delay.mul_f64(1.0 + load));
+            .max(self.commit_latency / COMMIT_LATENCY_DIVISOR);
         self.last_batch_at + interval.min(limit)
     }
 
