@@ -110,8 +110,8 @@ impl Filter {
     pub fn classify(&self, headers: &[PacketHeader]) -> Vec<Verdict> {
         let snapshot = self.0.published.load();
         let mut verdicts = Vec::with_capacity(headers.len());
-        snapshot.find_slots(headers, |header, slot| {
-            let rule = slot.map(|slot| snapshot.describe_match(slot, header));
+        snapshot.find_slots(headers, |index, slot| {
+            let rule = slot.map(|slot| snapshot.describe_match(slot, &headers[index]));
             verdicts.push(rule.map_or(Verdict::Pass, RuleMatch::get_verdict));
         });
         verdicts
@@ -120,22 +120,43 @@ impl Filter {
     /// Classifies a header that an exporter sampled, and counts it as `weight` packets. Returns
     /// `None` for an allowlisted header.
     pub fn classify_sample(&self, header: &PacketHeader, weight: u32) -> Option<Sample> {
+        let mut sample = None;
+        self.classify_samples(&[*header], &[weight], |found| sample = Some(found));
+        sample
+    }
+
+    /// The faster form of [`Self::classify_sample`] for many `headers`, each with one of `weights`.
+    /// It calls `consume`, which must not use this filter, with each sample.
+    ///
+    /// # Panics
+    ///
+    /// If `weights` is shorter than `headers`.
+    pub fn classify_samples(
+        &self,
+        headers: &[PacketHeader],
+        weights: &[u32],
+        mut consume: impl FnMut(Sample),
+    ) {
         // Locked first, so that the shard never sees an older snapshot after a newer one.
         let mut counters = self.0.sample_counters.lock();
         let counters = counters.get_or_insert_with(|| self.0.counters.create_writer());
-        let snapshot = self.0.published.load();
-        let increment = Counter::from_packets(weight, 1, header.length.into());
-        let rule = snapshot.find_slot(header).map(|slot| {
-            counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
-            snapshot.describe_match(slot, header)
+        let (snapshot, mut totals) = (self.0.published.load(), Totals::default());
+        snapshot.find_slots(headers, |index, slot| {
+            let (header, weight) = (&headers[index], weights[index]);
+            let increment = Counter::from_packets(weight, 1, header.length.into());
+            let rule = slot.map(|slot| {
+                counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
+                snapshot.describe_match(slot, header)
+            });
+            let verdict = rule.map_or(Verdict::Pass, RuleMatch::get_verdict);
+            let is_allowed = rule.is_some_and(|rule| rule.action == Action::Allow);
+            let is_observed = rule.is_some_and(|rule| rule.is_observed);
+            totals.add_packets(increment, is_allowed, is_observed, verdict);
+            worker::build_sample(header, weight, rule, verdict)
+                .into_iter()
+                .for_each(&mut consume);
         });
-        let verdict = rule.map_or(Verdict::Pass, RuleMatch::get_verdict);
-        let mut totals = Totals::default();
-        let is_allowed = rule.is_some_and(|rule| rule.action == Action::Allow);
-        let is_observed = rule.is_some_and(|rule| rule.is_observed);
-        totals.add_packets(increment, is_allowed, is_observed, verdict);
         counters.add_totals(&totals);
-        worker::build_sample(header, weight, rule, verdict)
     }
 
     /// Returns the traffic that the live rule `id` has decided, over all its versions.

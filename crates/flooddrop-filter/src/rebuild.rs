@@ -1,7 +1,9 @@
 //! Rebuilds a large index on a temporary thread, while the writer keeps editing the old one.
 
 use std::sync::{Arc, Weak};
-use std::{io, mem, thread};
+use std::thread::{self, Thread};
+use std::time::Duration;
+use std::{io, mem};
 
 use rand::rngs::SmallRng;
 
@@ -14,11 +16,20 @@ const MAX_FINAL_CHANGE_COUNT: usize = 16;
 /// If the rules change as fast as the thread follows, it takes the lock after this many passes.
 const MAX_PASS_COUNT: usize = 64;
 
-/// Starts the thread. It gives up as soon as the writer's `rebuild_id` differs from `id`.
-pub(crate) fn spawn_rebuild(shared: &Arc<SharedState>, id: u64) -> io::Result<()> {
+/// Starts a thread that rebuilds the index after `delay`, or once it is unparked. It gives up as soon
+/// as it is not the writer's `rebuild_thread`.
+pub(crate) fn spawn_rebuild(shared: &Arc<SharedState>, delay: Duration) -> io::Result<Thread> {
     let shared = Arc::downgrade(shared);
     let builder = thread::Builder::new().name("filter-rebuild".to_owned());
-    builder.spawn(move || rebuild_index(&shared, id)).map(drop)
+    let handle = builder.spawn(move || {
+        thread::park_timeout(delay);
+        rebuild_index(&shared)
+    })?;
+    Ok(handle.thread().clone())
+}
+
+fn is_current_thread(thread: &Thread) -> bool {
+    thread.id() == thread::current().id()
 }
 
 /// An index, and the rules that it holds.
@@ -46,15 +57,20 @@ impl Replacement {
 }
 
 /// Copies the published rules to `rules`. Returns `None` if the rebuild is no longer needed.
-fn fetch_rules(shared: &Weak<SharedState>, id: u64, rules: &mut RuleStore) -> Option<()> {
+fn fetch_rules(shared: &Weak<SharedState>, rules: &mut RuleStore) -> Option<()> {
     let shared = shared.upgrade()?;
-    rules.copy_changes(&shared.published.load().rules);
-    (shared.writer.lock().rebuild_id == Some(id)).then_some(())
+    let is_needed = shared
+        .writer
+        .lock()
+        .rebuild_thread
+        .as_ref()
+        .is_some_and(is_current_thread);
+    is_needed.then(|| rules.copy_changes(&shared.published.load().rules))
 }
 
-fn rebuild_index(shared: &Weak<SharedState>, id: u64) -> Option<()> {
+fn rebuild_index(shared: &Weak<SharedState>) -> Option<()> {
     let (mut current_rules, mut rng) = (RuleStore::default(), rand::make_rng());
-    fetch_rules(shared, id, &mut current_rules)?;
+    fetch_rules(shared, &mut current_rules)?;
     let mut replacement = Replacement {
         index: Index::build(&current_rules, &mut rng),
         rules: current_rules.clone(),
@@ -63,18 +79,20 @@ fn rebuild_index(shared: &Weak<SharedState>, id: u64) -> Option<()> {
     };
     // The first pass also clones the index, which takes time even if no rule has changed.
     for pass_index in 0..MAX_PASS_COUNT {
-        fetch_rules(shared, id, &mut current_rules)?;
+        fetch_rules(shared, &mut current_rules)?;
         if replacement.follow_rules(&current_rules) <= MAX_FINAL_CHANGE_COUNT && pass_index > 0 {
             break;
         }
     }
     // The old indexes end up in `replacement`, so they are freed after the lock is released.
-    publish_replacement(&*shared.upgrade()?, id, &mut replacement)
+    publish_replacement(&*shared.upgrade()?, &mut replacement)
 }
 
-fn publish_replacement(shared: &SharedState, id: u64, replacement: &mut Replacement) -> Option<()> {
+fn publish_replacement(shared: &SharedState, replacement: &mut Replacement) -> Option<()> {
     let mut writer = shared.writer.lock();
-    writer.rebuild_id.take_if(|current_id| *current_id == id)?;
+    writer
+        .rebuild_thread
+        .take_if(|thread| is_current_thread(thread))?;
     let publisher = &mut writer.publisher;
     publisher.publish_edit(&shared.published, |snapshot| {
         replacement.follow_rules(&snapshot.rules);
@@ -121,9 +139,10 @@ mod tests {
             (0..800).map(|id| FilterChange::Remove(RuleId::Global(id))),
             &filter.0,
         );
-        assert!(writer.rebuild_id.is_some() && assess_condition() == Condition::Outdated);
+        assert!(assess_condition() == Condition::Outdated);
+        writer.rebuild_thread.as_ref().unwrap().unpark();
         drop(writer);
-        while filter.0.writer.lock().rebuild_id.is_some() {
+        while filter.0.writer.lock().rebuild_thread.is_some() {
             thread::yield_now();
         }
         assert!(assess_condition() == Condition::Current);

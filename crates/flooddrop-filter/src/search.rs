@@ -19,6 +19,8 @@ use crate::index::{
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
 
+/// A round tests one candidate of each packet. Any further ones are tested packet by packet.
+const MAX_ROUND_COUNT: usize = 2;
 const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
 /// The processor's own prefetcher covers the rest of a longer bucket.
 const MAX_PREFETCHED_SCANS: usize = 5;
@@ -99,16 +101,26 @@ impl<'a, K: Kernel> Search<'a, K> {
             return;
         }
         // For a few packets, the loops over all lanes cost more than mispredictions and cache misses.
-        let max_scalar_count = self.headers.len() / if SHOULD_PREFETCH { 64 } else { 10 };
-        if self.buffers.selection.as_slice().len() <= max_scalar_count.max(1) {
-            run_step!(self.search_each_packet(table, matches, |_, _| 0));
-        } else if run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
-            && run_step!(self.test_candidates(matches))
-        {
-            let get_start =
-                |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
-            run_step!(self.search_each_packet(table, matches, get_start));
+        let max_scalar_count = self.headers.len() / if SHOULD_PREFETCH { 32 } else { 10 };
+        let is_sparse =
+            |search: &Self| search.buffers.selection.as_slice().len() <= max_scalar_count.max(1);
+        if is_sparse(self) {
+            return run_step!(self.search_each_packet(table, matches, |_, _| 0));
         }
+        run_step!(self.locate_buckets(&table.buckets));
+        for _ in 0..MAX_ROUND_COUNT {
+            if !(run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
+                && run_step!(self.test_candidates(matches)))
+            {
+                return;
+            }
+            if is_sparse(self) {
+                break;
+            }
+        }
+        let get_start =
+            |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
+        run_step!(self.search_each_packet(table, matches, get_start));
     }
 
     #[inline(always)]
@@ -198,7 +210,6 @@ impl<'a, K: Kernel> Search<'a, K> {
     /// that have one.
     #[inline(always)]
     fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) -> bool {
-        self.locate_buckets(&table.buckets);
         let (kernel, headers, rules, buffers) =
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
         let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
@@ -247,6 +258,7 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
         for lane in 0..count_lanes(headers.len()) {
             buffers.starts[lane] += (buffers.entry_indices[lane] + 1) * ENTRY_WORDS as u32;
+            buffers.ends[lane] &= buffers.selection_masks[lane];
             buffers.selection_masks[lane] =
                 convert_to_mask(buffers.starts[lane] <= buffers.ends[lane]);
         }
@@ -263,8 +275,12 @@ impl<'a, K: Kernel> Search<'a, K> {
             let rule = rules.get_rule(buffers.candidates.slots[lane]);
             buffers.candidates.ranks[lane] = rule.rank;
             buffers.candidates.generations[lane] = rule.generation;
-            buffers.mismatches[lane] = kernel.compare_key(&rule.pattern, &headers[lane])
-                | u32::from(!rule.pattern.matches_remainder(&headers[lane]));
+            let (pattern, header) = (&rule.pattern, &headers[lane]);
+            buffers.mismatches[lane] = if pattern.matches_remainder(header) {
+                kernel.compare_key(pattern, header)
+            } else {
+                1
+            };
         }
         for lane in 0..count_lanes(headers.len()) {
             let mismatch_mask = convert_to_mask(buffers.mismatches[lane] != 0);

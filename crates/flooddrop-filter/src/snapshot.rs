@@ -20,21 +20,21 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// Calls `consume` with each header and the slot of its deciding rule, for a caller that has no
+    /// Calls `consume` with the index of each header and the slot of its deciding rule, for a caller that has no
     /// worker.
     pub(crate) fn find_slots(
         &self,
         headers: &[PacketHeader],
-        mut consume: impl FnMut(&PacketHeader, Option<Slot>),
+        mut consume: impl FnMut(usize, Option<Slot>),
     ) {
         thread_local! {
             static CLASSIFIER: RefCell<Classifier> = RefCell::default();
         }
         CLASSIFIER.with_borrow_mut(|classifier| {
-            for chunk in headers.chunks(CHUNK_LENGTH) {
+            for (chunk_index, chunk) in headers.chunks(CHUNK_LENGTH).enumerate() {
                 let matches = classifier.classify_chunk(self, chunk).matches;
-                for (index, header) in chunk.iter().enumerate() {
-                    consume(header, matches.get_slot(index));
+                for index in 0..chunk.len() {
+                    consume(chunk_index * CHUNK_LENGTH + index, matches.get_slot(index));
                 }
             }
         });

@@ -2,14 +2,17 @@
 
 use std::borrow::Borrow;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
+use std::thread::Thread;
+use std::time::Duration;
 
 use flooddrop_core::{Action, FilterChange, Rule, RuleId};
 use hashbrown::HashTable;
+use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use crate::SharedState;
-use crate::cow_vec::generate_version;
 use crate::index::{Condition, Index};
 use crate::modes::ModeMap;
 use crate::publisher::Publisher;
@@ -19,6 +22,10 @@ use crate::store::{CompiledRule, RuleStore, Slot, decode_action};
 
 /// The writer rebuilds an index of up to this many rules by itself, in well under a millisecond.
 const MAX_FOREGROUND_RULE_COUNT: usize = 64;
+
+/// A rebuild that is not urgent waits. New rules often mean a new flood, whose first seconds need
+/// the processor for detection.
+const REBUILD_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
 
 /// The slot of each live rule. IDs are stored only in the [`RuleStore`].
 #[derive(Default)]
@@ -69,8 +76,8 @@ impl SlotMap {
 
 pub(crate) struct Writer {
     pub(crate) publisher: Publisher,
-    /// Identifies the background rebuild that is in progress.
-    pub(crate) rebuild_id: Option<u64>,
+    /// The thread whose index is to replace the published one.
+    pub(crate) rebuild_thread: Option<Thread>,
     slots: SlotMap,
     last_generation: u32,
     rng: SmallRng,
@@ -80,7 +87,7 @@ impl Default for Writer {
     fn default() -> Self {
         Self {
             publisher: Publisher::default(),
-            rebuild_id: None,
+            rebuild_thread: None,
             slots: SlotMap::default(),
             last_generation: 0,
             rng: rand::make_rng(),
@@ -88,7 +95,19 @@ impl Default for Writer {
     }
 }
 
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.cancel_rebuild();
+    }
+}
+
 impl Writer {
+    fn cancel_rebuild(&mut self) {
+        if let Some(thread) = self.rebuild_thread.take() {
+            thread.unpark();
+        }
+    }
+
     pub(crate) fn find_slot(&self, id: RuleId, published: &Snapshot) -> Option<Slot> {
         self.slots.find_slot(id, &published.rules)
     }
@@ -184,23 +203,29 @@ impl Transaction<'_> {
         let is_usable = self.edit_budget > 0
             && match self.snapshot.index.assess_condition() {
                 Condition::Current => true,
-                Condition::Outdated => self.try_start_rebuild(),
+                Condition::Outdated => {
+                    let delay = self.writer.rng.random_range(REBUILD_DELAYS);
+                    self.try_start_rebuild(delay)
+                }
+                Condition::Slow => self.try_start_rebuild(Duration::ZERO),
                 Condition::Degraded => false,
             };
         if !is_usable {
-            self.writer.rebuild_id = None;
+            self.writer.cancel_rebuild();
             self.snapshot.index = Index::build(&self.snapshot.rules, &mut self.writer.rng);
         }
     }
 
-    /// Returns whether a background rebuild is now in progress.
-    fn try_start_rebuild(&mut self) -> bool {
-        if self.writer.rebuild_id.is_none()
-            && self.snapshot.index.get_rule_count() > MAX_FOREGROUND_RULE_COUNT
-        {
-            let id = generate_version();
-            self.writer.rebuild_id = spawn_rebuild(self.shared, id).is_ok().then_some(id);
+    /// Returns whether a background rebuild is now scheduled. With no `delay`, it starts at once.
+    fn try_start_rebuild(&mut self, delay: Duration) -> bool {
+        if self.snapshot.index.get_rule_count() <= MAX_FOREGROUND_RULE_COUNT {
+            return false;
         }
-        self.writer.rebuild_id.is_some()
+        match &self.writer.rebuild_thread {
+            Some(thread) if delay.is_zero() => thread.unpark(),
+            Some(_) => {}
+            None => self.writer.rebuild_thread = spawn_rebuild(self.shared, delay).ok(),
+        }
+        self.writer.rebuild_thread.is_some()
     }
 }

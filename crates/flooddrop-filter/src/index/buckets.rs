@@ -21,7 +21,7 @@ const RECORD_WORDS: usize = size_of::<(Entry, SortKey)>() / 4;
 const PADDING: [u32; SCAN_WIDTH * ENTRY_WORDS] = [0; _];
 const _: () = assert!(!PADDING.len().is_multiple_of(RECORD_WORDS));
 /// A new table's mean number of entries per segment is between this and twice this.
-const MIN_SEGMENT_LENGTH: usize = 16;
+const MIN_SEGMENT_LENGTH: usize = 24;
 
 /// What a scan does not read of an entry.
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -134,7 +134,7 @@ fn select_digest_layout(
             _ => get_first_cell(index + 1).draw_point(rng),
         };
         // The remaining pairs stand for hash collisions.
-        if number % 64 > 1 {
+        if number % 32 != 1 {
             key.copy_bits(&mut point, &cell.min);
         }
         (point, cell)

@@ -4,10 +4,12 @@
 //! every table.
 
 use super::SCAN_WIDTH;
+use super::digest::WINDOW_COUNT;
 use super::key::Key;
+use crate::pattern::{DIMENSION_COUNT, LENGTH_DIMENSION, PORT_DIMENSION};
 
 /// Hashing a packet for one table.
-pub(super) const PROBE_COST: f32 = 10.0;
+pub(super) const PROBE_COST: f32 = 12.0;
 /// Starting the scan of a bucket.
 pub(super) const HIT_COST: f32 = 20.0;
 pub(super) const TABLE_COST: f32 = PROBE_COST + HIT_COST;
@@ -16,6 +18,22 @@ pub(super) const REPLICATION_COST: f32 = 16.0;
 
 /// To avoid a bucket of this length, a rule takes a finer key even if that needs more entries.
 const LONG_BUCKET_LENGTH: usize = 2 * SCAN_WIDTH;
+
+/// Returns the cost of one entry under `key`, if the rules constrain the dimensions in
+/// `dimension_set`. Bytes that neither the key nor a digest can cover cause false candidates.
+pub(super) fn estimate_entry_cost(key: &Key, dimension_set: u32) -> f32 {
+    let count_bytes = |dimension: usize| {
+        let max_count = if dimension == LENGTH_DIMENSION { 1 } else { 2 };
+        (dimension_set >> dimension & 1) * ((key.get_shift(dimension) + 5) / 8).min(max_count)
+    };
+    let address_counts =
+        [0..4, 4..PORT_DIMENSION].map(|words| words.map(count_bytes).sum::<u32>().min(2));
+    let byte_count: u32 = (PORT_DIMENSION..DIMENSION_COUNT)
+        .map(count_bytes)
+        .chain(address_counts)
+        .sum();
+    1.0 + (byte_count as usize).saturating_sub(WINDOW_COUNT).min(3) as f32
+}
 
 /// A table that a rule fits.
 #[derive(Clone, Copy)]

@@ -6,10 +6,13 @@ use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
 
 use super::key::Key;
-use crate::pattern::{DIMENSIONS, LENGTH_DIMENSION, Point, Region};
+use crate::pattern::{
+    DIMENSION_COUNT, DIMENSIONS, FLAGS_DIMENSION, LENGTH_DIMENSION, PORT_DIMENSION, Point, Region,
+    TTL_DIMENSION,
+};
 use crate::store::Slot;
 
-const WINDOW_COUNT: usize = 6;
+pub(super) const WINDOW_COUNT: usize = 6;
 
 /// The value of each window, then their complements, then four zeros.
 pub(crate) type Digest = [u8; 16];
@@ -43,11 +46,14 @@ impl Window {
             mask: u16::MAX,
             shift: 3,
         };
-        let bytes = DIMENSIONS
-            .iter()
-            .enumerate()
-            .flat_map(|(dimension, definition)| {
-                let masks = definition
+        // Among equally good windows the first is selected, so the commonest fields of rules come first.
+        let common = [TTL_DIMENSION, FLAGS_DIMENSION];
+        let others = (PORT_DIMENSION..DIMENSION_COUNT).chain(0..PORT_DIMENSION);
+        let bytes = common
+            .into_iter()
+            .chain(others.filter(move |dimension| !common.contains(dimension)))
+            .flat_map(|dimension| {
+                let masks = DIMENSIONS[dimension]
                     .get_max_value()
                     .to_le_bytes()
                     .into_iter()
@@ -119,6 +125,7 @@ impl DigestLayout {
                 (bits.sum(), 1 << 30)
             })
             .collect();
+        let mut selected_set = 0_u64;
         Self::from_windows(array::from_fn(|_| {
             let sum_weights = |index: &usize| -> u64 {
                 pairs
@@ -128,12 +135,14 @@ impl DigestLayout {
             };
             let best = (0..candidates.len())
                 .rev()
+                .filter(|index| selected_set >> index & 1 == 0)
                 .max_by_key(sum_weights)
                 .unwrap_or(0);
             for (set, weight) in &mut pairs {
                 *weight >>= 3 * (*set >> best & 1);
                 *set &= !(1 << best);
             }
+            selected_set |= 1 << best;
             candidates[best]
         }))
     }

@@ -79,7 +79,9 @@ pub(crate) enum Condition {
     Current,
     /// The rules differ from those that the keys were selected for.
     Outdated,
-    /// A search costs several times as much as after the last build.
+    /// A search costs much more than after the last build.
+    Slow,
+    /// A search costs so much that the index must not be published.
     Degraded,
 }
 
@@ -188,15 +190,18 @@ impl Index {
             edit_count,
         } = self.history;
         let cost = self.estimate_cost();
-        let is_slower = cost > 1.2 * initial_cost
-            || self
-                .iter_tables()
-                .any(|table| table.buckets.is_overloaded());
+        let is_overloaded = self
+            .iter_tables()
+            .any(|table| table.buckets.is_overloaded());
         let growth = (rule_count as f32 / initial_rule_count.max(1) as f32).clamp(1.0, 8.0);
         // Each condition on edit_count bounds the CPU time of rebuilds per edit.
         if cost > 3.0 * growth * initial_cost + 20.0 * cost::TABLE_COST {
             Condition::Degraded
-        } else if is_slower && edit_count > rule_count / 64
+        } else if (is_overloaded || cost > 1.5 * initial_cost + 6.0 * cost::TABLE_COST)
+            && edit_count > rule_count / 256
+        {
+            Condition::Slow
+        } else if cost > 1.2 * initial_cost && edit_count > rule_count / 64
             || !(initial_rule_count / 3..=initial_rule_count * 3).contains(&rule_count)
             || edit_count > 8 * rule_count + 1000
         {

@@ -8,7 +8,10 @@ use std::rc::Rc;
 
 use rand::rngs::SmallRng;
 
-use super::cost::{Candidate, HIT_COST, PROBE_COST, REPLICATION_COST, TABLE_COST, select_table};
+use super::cost::{
+    Candidate, HIT_COST, PROBE_COST, REPLICATION_COST, TABLE_COST, estimate_entry_cost,
+    select_table,
+};
 use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
 
@@ -59,9 +62,13 @@ struct Sample {
     columns: [Column; DIMENSION_COUNT],
     /// The shifts to try in each dimension.
     shifts: [Vec<u32>; DIMENSION_COUNT],
+    /// The dimensions that each rule constrains.
+    dimension_sets: Vec<u32>,
     size: usize,
     /// The number of rules that each sampled rule stands for.
     scale: f32,
+    /// The cost of one entry of a sampled rule.
+    replica_cost: f32,
 }
 
 /// The rules of a sample that are in buckets of up to `max_length` entries under `key`.
@@ -76,15 +83,16 @@ struct Cover {
 /// Returns the keys for `rule_count` rules, of which `regions` is a uniform sample.
 pub(super) fn select_keys(regions: &[Region], rule_count: usize, rng: &mut SmallRng) -> Vec<Key> {
     let scale = rule_count as f32 / regions.len() as f32;
+    let replica_cost = REPLICATION_COST / regions.len() as f32;
     let points: Vec<_> = regions
         .iter()
         .map(|region| region.draw_point(rng))
         .collect();
     let mut uncovered: Vec<_> = regions.iter().zip(&points).collect();
-    let whole_sample = Sample::new(&uncovered, scale);
+    let whole_sample = Sample::new(&uncovered, scale, replica_cost);
     let mut keys = Vec::new();
     while !uncovered.is_empty() {
-        let sample = Sample::new(&uncovered, scale);
+        let sample = Sample::new(&uncovered, scale, replica_cost);
         let cover = sample.find_best_cover();
         let placements = sample.place_rules(&cover.key);
         let mut lengths = sample.estimate_lengths(&placements);
@@ -139,7 +147,7 @@ fn select_shifts(rules: &[(&Region, &Point)], dimension: usize) -> Vec<u32> {
 }
 
 impl Sample {
-    fn new(rules: &[(&Region, &Point)], scale: f32) -> Self {
+    fn new(rules: &[(&Region, &Point)], scale: f32, replica_cost: f32) -> Self {
         let shifts: [_; DIMENSION_COUNT] =
             std::array::from_fn(|dimension| select_shifts(rules, dimension));
         let columns = std::array::from_fn(|dimension| {
@@ -162,8 +170,13 @@ impl Sample {
         Self {
             columns,
             shifts,
+            dimension_sets: rules
+                .iter()
+                .map(|(region, _)| region.compute_dimension_set())
+                .collect(),
             size: rules.len(),
             scale,
+            replica_cost,
         }
     }
 
@@ -241,9 +254,15 @@ impl Sample {
     /// Returns the cheapest cover by `key`, over the powers of two as its `max_length`.
     fn evaluate_key(&self, key: Key, placements: &[Placement]) -> Cover {
         let mut classes = [Load::default(); 32];
-        for (cell_count, length) in self.estimate_lengths(placements) {
+        for ((cell_count, length), &dimension_set) in
+            self.estimate_lengths(placements).zip(&self.dimension_sets)
+        {
             let exponent = (length.to_bits() >> (f32::MANTISSA_DIGITS - 1)) - 127;
-            classes[exponent as usize % 32].add_load(Load::from_rule(cell_count, length));
+            classes[exponent as usize % 32].add_load(Load::from_rule(
+                cell_count,
+                length,
+                dimension_set,
+            ));
         }
         // A longer key lets fewer packets reach a bucket.
         let hit_cost = TABLE_COST * 8.0 / (8 + key.count_bits()) as f32;
@@ -259,8 +278,8 @@ impl Sample {
                 continue;
             }
             load.add_load(class);
-            let cost = ((load.estimate_table_cost() + hit_cost) * self.size as f32
-                + REPLICATION_COST * load.entry_count)
+            let cost = ((load.estimate_table_cost(&key) + hit_cost) * self.size as f32
+                + self.replica_cost * self.size as f32 * load.entry_count)
                 / load.rule_count;
             if cost < best.cost {
                 best = Cover {
@@ -280,21 +299,30 @@ impl Sample {
         let mut try_replacement = |old_keys: &[Key], new_table: Option<PlannedTable>| {
             let retained = tables.iter().filter(|(key, _)| !old_keys.contains(key));
             let trial: Vec<_> = retained.cloned().chain(new_table).collect();
+            if trial
+                .iter()
+                .map(|(key, _)| key)
+                .eq(tables.iter().map(|(key, _)| key))
+            {
+                return;
+            }
             let cost = self.estimate_total_cost(&trial);
             if cost < best_cost {
                 (best_cost, tables) = (cost, trial);
             }
         };
+        let mut tried_keys = initial_keys.to_vec();
         for (index, &key) in initial_keys.iter().enumerate().take(MAX_COMBINED_KEY_COUNT) {
             for &other in &initial_keys[..index] {
                 let union = build_table(&key.compute_union(&other));
                 if union.1.iter().any(|placement| placement.cell_count > 0) {
+                    tried_keys.push(union.0);
                     try_replacement(&[union.0], Some(union.clone()));
                     try_replacement(&[union.0, key, other], Some(union));
                 }
             }
         }
-        for &key in initial_keys.iter().rev() {
+        for key in tried_keys.into_iter().rev() {
             try_replacement(&[key], None);
         }
         tables.into_iter().map(|(key, _)| key).collect()
@@ -311,7 +339,8 @@ impl Sample {
             .iter()
             .map(|_| Histogram::new(2 * self.size))
             .collect();
-        let mut cell_counts = Vec::with_capacity(self.size);
+        let mut dimension_sets = vec![0; tables.len()];
+        let (mut assignments, mut entry_count) = (Vec::with_capacity(self.size), 0);
         for rule_index in 0..self.size {
             let get_candidate = |index: usize| {
                 let (_, placements) = &tables[index];
@@ -328,25 +357,26 @@ impl Sample {
             };
             let placement = tables[index].1[rule_index];
             histograms[index].add_count(placement.hash, placement.cell_count);
-            cell_counts.push(placement.cell_count);
+            dimension_sets[index] |= self.dimension_sets[rule_index];
+            assignments.push(index);
+            entry_count += placement.cell_count;
         }
         // The point of each rule stands for a packet that matches nothing.
-        let (mut power_sum, mut entry_count) = (0.0, 0);
-        for (rule_index, cell_count) in cell_counts.into_iter().enumerate() {
-            let (mut scan_count, mut hit_count) = (0, 0);
-            for ((_, placements), histogram) in tables.iter().zip(&histograms) {
-                let length = histogram.get_count(placements[rule_index].hash);
-                scan_count += length;
-                hit_count += length.min(1);
+        let mut packet_costs = vec![0.0; self.size];
+        for (index, (key, placements)) in tables.iter().enumerate() {
+            let entry_cost = self.scale * estimate_entry_cost(key, dimension_sets[index]);
+            for ((cost, placement), &own_index) in
+                packet_costs.iter_mut().zip(&**placements).zip(&assignments)
+            {
+                let length = histograms[index].get_count(placement.hash);
+                let other_count = length - placement.cell_count * u32::from(own_index == index);
+                *cost += length.min(1) as f32 * HIT_COST + other_count as f32 * entry_cost;
             }
-            power_sum += ((scan_count - cell_count) as f32 * self.scale
-                + hit_count as f32 * HIT_COST)
-                .powi(4);
-            entry_count += cell_count;
         }
+        let power_sum: f32 = packet_costs.iter().map(|cost: &f32| cost.powi(4)).sum();
         (power_sum / self.size as f32).powf(0.25)
             + PROBE_COST * tables.len() as f32
-            + REPLICATION_COST * entry_count as f32 / self.size as f32
+            + self.replica_cost * entry_count as f32
     }
 }
 
@@ -356,15 +386,17 @@ struct Load {
     rule_count: f32,
     entry_count: f32,
     squared_length_sum: f32,
+    dimension_set: u32,
 }
 
 impl Load {
     #[inline]
-    fn from_rule(cell_count: u32, bucket_length: f32) -> Self {
+    fn from_rule(cell_count: u32, bucket_length: f32, dimension_set: u32) -> Self {
         let rule_count = cell_count.min(1) as f32;
         Self {
             rule_count,
             entry_count: cell_count as f32,
+            dimension_set: dimension_set * cell_count.min(1),
             squared_length_sum: rule_count * bucket_length * bucket_length,
         }
     }
@@ -372,11 +404,14 @@ impl Load {
     #[inline]
     fn add_load(&mut self, other: Self) {
         self.rule_count += other.rule_count;
+        self.dimension_set |= other.dimension_set;
         self.entry_count += other.entry_count;
         self.squared_length_sum += other.squared_length_sum;
     }
 
-    fn estimate_table_cost(&self) -> f32 {
-        TABLE_COST + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
+    fn estimate_table_cost(&self, key: &Key) -> f32 {
+        TABLE_COST
+            + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
+                * estimate_entry_cost(key, self.dimension_set)
     }
 }

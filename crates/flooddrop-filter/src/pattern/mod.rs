@@ -12,7 +12,8 @@ use flooddrop_core::{Field, Match, PacketHeader, protocol};
 pub(crate) use conditions::{WordCondition, compute_conditions};
 pub(crate) use packed::{KEY_LENGTH, PackedPattern, extract_key};
 pub(crate) use region::{
-    DIMENSION_COUNT, DIMENSIONS, Dimension, LENGTH_DIMENSION, Point, Region, WORD_COUNT,
+    DIMENSION_COUNT, DIMENSIONS, Dimension, FLAGS_DIMENSION, LENGTH_DIMENSION, PORT_DIMENSION,
+    Point, Region, TTL_DIMENSION, WORD_COUNT,
 };
 
 /// The bits of [`PacketHeader::attributes`] that have a meaning.

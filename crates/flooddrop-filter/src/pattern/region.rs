@@ -12,10 +12,13 @@ use super::AddressBounds;
 /// The number of 32-bit words in a header.
 pub(crate) const WORD_COUNT: usize = 12;
 pub(crate) const DIMENSION_COUNT: usize = 17;
+/// The first dimension after the addresses.
+pub(crate) const PORT_DIMENSION: usize = 8;
 pub(crate) const LENGTH_DIMENSION: usize = 10;
 pub(super) const PROTOCOL_DIMENSION: usize = 13;
+pub(crate) const TTL_DIMENSION: usize = 14;
 /// The dimensions before this one are whole fields or parts of addresses.
-pub(super) const FLAGS_DIMENSION: usize = 15;
+pub(crate) const FLAGS_DIMENSION: usize = 15;
 pub(super) const ATTRIBUTES_DIMENSION: usize = 16;
 
 /// The low `bit_count` bits at `byte_offset` of a header. They are within one 32-bit word.
@@ -109,6 +112,15 @@ impl Region {
 
     pub(crate) fn draw_point(&self, rng: &mut SmallRng) -> Point {
         array::from_fn(|index| rng.random_range(self.min[index]..=self.max[index]))
+    }
+
+    /// Returns a bit for each dimension in which the region excludes a value.
+    pub(crate) fn compute_dimension_set(&self) -> u32 {
+        let is_constrained =
+            |index: usize| self.max[index] - self.min[index] < DIMENSIONS[index].get_max_value();
+        (0..DIMENSION_COUNT)
+            .map(|index| u32::from(is_constrained(index)) << index)
+            .sum()
     }
 
     /// Returns the base-2 logarithm of the number of values in `dimension`, rounded up.

@@ -78,6 +78,8 @@ impl Kernel for Avx2 {
 
     #[inline(always)]
     fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
+        // Read before the vectors, or the compiler extracts the flags from them, which is slower.
+        let flag_mismatch = pattern.compute_flag_mismatch(header);
         let [minima, spans]: [__m256i; 2] = cast(pattern.get_range_vectors());
         let [destination, source, fields]: [__m128i; 3] = cast(*header);
         // SAFETY: `self` proves processor support.
@@ -88,7 +90,7 @@ impl Kernel for Avx2 {
             let excess = _mm256_subs_epu16(_mm256_sub_epi16(key, minima), spans);
             let is_inside = _mm256_cmpeq_epi8(excess, _mm256_setzero_si256());
             !_mm256_movemask_epi8(is_inside).cast_unsigned() & KEY_BYTE_SET
-                | u32::from(pattern.compute_flag_mismatch(header))
+                | u32::from(flag_mismatch)
         }
     }
 
