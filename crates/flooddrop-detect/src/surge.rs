@@ -10,6 +10,8 @@ use crate::volume::scale_count;
 
 /// So few baseline samples are stray packets, not a service.
 const MAX_STRAY_SAMPLE_COUNT: u64 = 2;
+/// A service varies up to this percentage of its normal rate without a surge.
+const MAX_NORMAL_PERCENT: u64 = 130;
 /// Slices that avoid the baseline cannot hold this many times the excess that they leave.
 const MIN_COVERED_RATIO: u64 = 6;
 /// The expected number of baseline samples in the largest empty slice that a search finds.
@@ -61,7 +63,7 @@ pub(crate) fn may_be_surge(
             || matcher.src_addr.is_some() && counted.candidate.has_few_clients
     });
     baseline.unmatched_count > MAX_STRAY_SAMPLE_COUNT
-        && rest_pps.saturating_sub(own.unmatched_pps.saturating_mul(2))
+        && rest_pps.saturating_sub(scale_count(own.unmatched_pps, MAX_NORMAL_PERCENT, 100))
             > covered_pps / MIN_COVERED_RATIO
         && (selects_clients
             || scale_count(baseline.unmatched_count, get_pps(counted), rest_pps)

@@ -163,6 +163,11 @@ fn find_significant_window(counted: &CountedCandidate) -> Option<usize> {
     let baseline_pps = collateral
         .rate_pps
         .saturating_add(collateral.resolution_pps);
+    let [.., recent_rate, longest_rate] = counted.counts.matched_rates;
+    // Traffic that has just stopped needs no rule, and its service no longer shows a surge.
+    if recent_rate.packets < longest_rate.packets / 2 {
+        return None;
+    }
     counted.counts.matched_rates.iter().position(|rate| {
         let bits_per_sample = compute_log2(
             rate.packets

@@ -116,8 +116,12 @@ fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
         && count_established(&same_length) * 10 > count_established(&service)
 }
 
+/// Counts TCP and UDP connections by port, and tunnels by the start of their header.
 fn count_connections(headers: &[&PacketHeader]) -> usize {
-    count_distinct(headers, |header| (header.src_addr, header.src_port))
+    count_distinct(headers, |header| match header.protocol {
+        protocol::TCP | protocol::UDP => (header.src_addr, header.src_port.into()),
+        _ => (header.src_addr, header.payload_prefix),
+    })
 }
 
 /// Returns whether `headers` bear the addresses of several established clients of their destination,

@@ -2,7 +2,7 @@
 
 use flooddrop_core::{PacketHeader, ValueRange};
 
-use super::{BaselineSample, count_distinct};
+use super::{BaselineSample, count_distinct, get_protocol_interval};
 use crate::region::{
     BitPattern, Dimension, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, extend_range,
     get_width,
@@ -13,6 +13,8 @@ use crate::region::{
 const MARGIN_FACTOR: u64 = 8;
 /// Lengths above the usual MTU are too rare to count toward the width of the field.
 const USUAL_MAX_LENGTH: u64 = 1500;
+/// Nearly every Internet path is shorter.
+const MAX_HOP_COUNT: u8 = 30;
 
 /// Returns a region that very likely holds the distribution of `headers`. Constant fields stay
 /// constant, because the rule will meet traffic that this site has never seen.
@@ -27,6 +29,15 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
             round_range(field, extend_range(field, range, margin)),
         );
     }
+    let [min, max] = get_protocol_interval(headers[0].protocol).map(u32::from);
+    let protocols = region.get_range(RangeField::Protocol);
+    region = region.with_range(
+        RangeField::Protocol,
+        ValueRange::new(protocols.min.max(min), protocols.max.min(max)),
+    );
+    if has_several_initial_ttls(headers) {
+        region = region.with_range(RangeField::Ttl, RangeField::Ttl.get_full_range());
+    }
     if count_distinct(headers, |header| header.tcp_flags) > 2 {
         region = region.with_pattern(MaskField::Flags, BitPattern::ANY);
     }
@@ -38,14 +49,21 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
     }
 }
 
+/// Returns whether `headers` come from hosts with at least two of the initial TTLs 64, 128 and 255.
+/// A few more then usually have the third.
+fn has_several_initial_ttls(headers: &[&PacketHeader]) -> bool {
+    let mut ttls: Vec<_> = headers.iter().map(|header| header.ttl).collect();
+    ttls.sort_unstable();
+    ttls.windows(2)
+        .any(|pair| pair[1] - pair[0] > MAX_HOP_COUNT)
+}
+
 /// Rounds a `range` so wide that it says nothing about a flood to all values of `field`.
 fn round_range(field: RangeField, range: ValueRange) -> ValueRange {
     let (width, full_range) = (get_width(range), field.get_full_range());
     let is_unconstrained = match field {
         RangeField::Length => width * 10 > USUAL_MAX_LENGTH * 9,
-        RangeField::Protocol => width * 10 > get_width(full_range) * 9,
-        // Hosts with two of the initial TTLs 64, 128 and 255 usually include a few with the third.
-        RangeField::Ttl => width > 64,
+        RangeField::Protocol | RangeField::Ttl => width * 10 > get_width(full_range) * 9,
         _ => width * 4 > get_width(full_range) * 3,
     };
     if !is_unconstrained {

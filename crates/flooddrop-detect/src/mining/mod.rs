@@ -17,7 +17,8 @@ mod protocol_evidence;
 mod sources;
 mod start_up;
 
-use flooddrop_core::{PacketHeader, Prefix, protocol};
+use flooddrop_core::protocol::{ICMP, ICMPV6, TCP, UDP};
+use flooddrop_core::{PacketHeader, Prefix};
 
 pub(crate) use baseline_view::{BaselineSample, BaselineView};
 pub(crate) use consolidation::consolidate_rules;
@@ -112,14 +113,20 @@ fn limit_candidates(candidates: impl Iterator<Item = Candidate>) -> Vec<Candidat
 /// Returns a number that is equal for headers with the same set of fields and fragment state.
 #[inline]
 pub(crate) fn get_class(header: &PacketHeader) -> u16 {
-    let has_own_fields = matches!(
-        header.protocol,
-        protocol::TCP | protocol::UDP | protocol::ICMP | protocol::ICMPV6
-    );
-    u16::from_be_bytes([
-        header.attributes,
-        if has_own_fields { header.protocol } else { 0 },
-    ])
+    u16::from_be_bytes([header.attributes, get_protocol_interval(header.protocol)[0]])
+}
+
+/// Returns the adjacent protocols that have the same fields as `number`. A range that reached past
+/// them would match packets that mining has not compared it with.
+#[inline]
+const fn get_protocol_interval(number: u8) -> [u8; 2] {
+    match number {
+        0 | ICMP | TCP | UDP | ICMPV6 => [number, number],
+        _ if number < TCP => [ICMP + 1, TCP - 1],
+        _ if number < UDP => [TCP + 1, UDP - 1],
+        _ if number < ICMPV6 => [UDP + 1, ICMPV6 - 1],
+        _ => [ICMPV6 + 1, u8::MAX],
+    }
 }
 
 /// Returns the headers of each class, the largest class first.
