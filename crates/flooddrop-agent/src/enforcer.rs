@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use flooddrop_core::Action;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{Event, EventKind};
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +21,8 @@ use crate::storage::{MarkFile, WriteTicket};
 const MAX_QUEUED_STEPS: usize = 16_384;
 /// A slow disk delays a change from the log until the control thread's first input after this.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(50);
+/// An import enters the filter this many rules at a time, so that a local rule waits only for one slice.
+const IMPORT_SLICE_LENGTH: usize = 4096;
 
 pub(crate) enum Step {
     /// Holds the later steps until this write has been attempted.
@@ -30,7 +33,40 @@ pub(crate) enum Step {
     Reply(Box<dyn FnOnce() + Send>),
 }
 
+const fn concerns_one_rule(event: &Event) -> bool {
+    !matches!(
+        event.kind,
+        EventKind::Policy(_) | EventKind::Snapshot { .. }
+    )
+}
+
+const fn is_global_rule_change(event: &Event) -> bool {
+    event.revision.is_some() && concerns_one_rule(event)
+}
+
+/// Returns whether `events` may take effect in slices. They must only change global rules, and
+/// install no allowlist entry after a rule that drops.
+fn is_divisible(events: &[Event]) -> bool {
+    let drop_flags = events.iter().filter_map(|event| match &event.kind {
+        EventKind::Create(entry) | EventKind::Update(entry) => {
+            Some(entry.rule.decode_match().0 != Action::Allow)
+        }
+        _ => None,
+    });
+    events.iter().all(is_global_rule_change) && drop_flags.is_sorted()
+}
+
 impl Step {
+    /// Returns whether a later change of the local rules may run before this step.
+    fn is_independent_of_local_rules(&self) -> bool {
+        !matches!(self, Self::Apply(events) if !events.iter().all(is_global_rule_change))
+    }
+
+    fn changes_only_local_rules(&self) -> bool {
+        let is_local = |event: &Event| event.revision.is_none() && concerns_one_rule(event);
+        matches!(self, Self::Apply(events) if events.iter().all(is_local))
+    }
+
     fn creates_local_rule(&self) -> bool {
         let is_local_creation =
             |event: &Event| event.revision.is_none() && matches!(event.kind, EventKind::Create(_));
@@ -43,6 +79,8 @@ impl Step {
 struct StepQueue {
     /// Each step, with the time at which it stops waiting for the disk.
     steps: VecDeque<(Instant, Step)>,
+    /// The remainder of the import in progress. It precedes `steps`.
+    import: std::vec::IntoIter<Event>,
     written: WriteTicket,
     is_closed: bool,
 }
@@ -69,10 +107,30 @@ impl StepQueue {
     }
 
     fn poll_step(&mut self, now: Instant) -> Option<Step> {
-        let is_runnable = self.has_runnable_step(now);
-        self.steps
-            .pop_front_if(|_| is_runnable)
-            .map(|(_, step)| step)
+        let index = if self.import.len() > 0 {
+            let Some(index) = self.find_overtaking_step() else {
+                let slice = self.import.by_ref().take(IMPORT_SLICE_LENGTH).collect();
+                if self.import.len() == 0 {
+                    // Frees the import's buffer.
+                    self.import = std::vec::IntoIter::default();
+                }
+                return Some(Step::Apply(slice));
+            };
+            index
+        } else {
+            self.has_runnable_step(now).then_some(0)?
+        };
+        self.steps.remove(index).map(|(_, step)| step)
+    }
+
+    /// Returns the index of a change of the local rules that may run before the earlier steps.
+    fn find_overtaking_step(&self) -> Option<usize> {
+        let mut steps = self.steps.iter();
+        let index = steps.position(|(_, step)| !step.is_independent_of_local_rules())?;
+        self.steps[index]
+            .1
+            .changes_only_local_rules()
+            .then_some(index)
     }
 }
 
@@ -153,6 +211,11 @@ impl Enforcer {
                 Step::WriteMark(mark) => counters
                     .storage_errors
                     .add_count(mark_file.write_mark(&mark).is_err().into()),
+                Step::Apply(events)
+                    if events.len() > IMPORT_SLICE_LENGTH && is_divisible(&events) =>
+                {
+                    self.queue.lock().import = events.into_iter();
+                }
                 Step::Apply(events) => {
                     context
                         .filter
@@ -198,6 +261,46 @@ mod tests {
         queue.push_steps(now, steps);
         assert_eq!(count_runnable_steps(&mut queue, now), 0);
         queue
+    }
+
+    fn build_events(id: RuleId, count: usize) -> Vec<Event> {
+        let Step::Apply(events) = build_creation(id) else {
+            unreachable!()
+        };
+        vec![events[0].clone(); count]
+    }
+
+    #[test]
+    fn only_a_local_rule_overtakes_an_import() {
+        let (now, mut queue) = (Instant::now(), StepQueue::default());
+        queue.import = build_events(RuleId::Global(1), IMPORT_SLICE_LENGTH + 1).into_iter();
+        let mixed_events = [RuleId::Global(3), RuleId::Local(2)].map(|id| build_events(id, 2));
+        let batches = [
+            build_events(RuleId::Global(2), 2),
+            build_events(RuleId::Local(1), 3),
+            mixed_events.concat(),
+            build_events(RuleId::Local(3), 5),
+        ];
+        queue.push_steps(now, batches.map(Step::Apply).into());
+        let lengths: Vec<_> = std::iter::from_fn(|| match queue.poll_step(now)? {
+            Step::Apply(events) => Some(events.len()),
+            _ => None,
+        })
+        .collect();
+        assert_eq!(lengths, [3, IMPORT_SLICE_LENGTH, 1, 2, 4, 5]);
+    }
+
+    #[test]
+    fn import_with_an_allowlist_entry_after_a_drop_rule_is_atomic() {
+        let mut events = build_events(RuleId::Global(1), 3);
+        let mut allow_rule = build_rule(RuleId::Global(2), "src_addr=192.0.2.2");
+        allow_rule.action = Action::Allow;
+        events[1].kind = EventKind::Create(EnforcedRule {
+            rule: (&allow_rule).into(),
+            is_observed: false,
+        });
+        assert!(!is_divisible(&events));
+        assert!(is_divisible(&events[1..]));
     }
 
     #[test]
