@@ -37,7 +37,7 @@ pub(crate) const LOG_SCENARIOS: [Scenario; 7] = [
     reboot_majority,
     cut_first_node,
     pause_first_node,
-    kill_first_node,
+    kill_two_leaders,
     restart_each_node,
 ];
 
@@ -128,6 +128,21 @@ fn kill_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
         random.random(),
         || sleep_ms(4000),
     );
+}
+
+/// Kills the leader, and then its successor as soon as that leads.
+fn kill_two_leaders(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+    let seed = random.random();
+    let kill_replica = |node, action: &dyn Fn()| {
+        restart_nodes(fleet, &[node], Signal::KILL, Disk::Intact, seed, action);
+    };
+    let find_successor = || replicas[1..].iter().find(|&&node| fleet.is_leader(node));
+    kill_replica(replicas[0], &|| {
+        fleet.wait_for_recovery("another replica leads", || find_successor().is_some());
+        kill_replica(*find_successor().unwrap_or(&replicas[1]), &|| {
+            sleep_ms(3000);
+        });
+    });
 }
 
 fn pause_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {

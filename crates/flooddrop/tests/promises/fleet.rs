@@ -196,6 +196,11 @@ impl Fleet {
         self.call_api(node, "GET", path, None)
     }
 
+    pub(crate) fn is_leader(&self, node: usize) -> bool {
+        self.get_json(node, "/v1/status")
+            .is_some_and(|status| status["is_leader"] == true)
+    }
+
     pub(crate) fn is_ready(&self, node: usize) -> bool {
         self.get_json(node, "/readyz").is_some()
     }

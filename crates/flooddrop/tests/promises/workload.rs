@@ -104,11 +104,7 @@ fn run_phases(fleet: &Fleet, duration: Duration, random: &mut SmallRng) {
 fn list_replicas_from_leader(fleet: &Fleet, random: &mut SmallRng) -> Vec<usize> {
     let mut replicas: Vec<_> = REPLICAS.collect();
     replicas.shuffle(random);
-    replicas.sort_by_cached_key(|&node| {
-        fleet
-            .get_json(node, "/v1/status")
-            .is_none_or(|status| status["is_leader"] != true)
-    });
+    replicas.sort_by_cached_key(|&node| !fleet.is_leader(node));
     replicas
 }
 
