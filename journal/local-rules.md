@@ -84,3 +84,15 @@ and every server counts candidates on its own history, so a restarted server nee
 
 One core of a busy 8-core VM, best of 9, with 104,096 global and 4,096 local rules: start-up 88 ms; listing all rules
 10 ms; renewing all 4,096, 6 ms; a publisher's check of all 4,096, 2.4 ms per round. Creating all 4,096 took 37 ms (one run).
+
+## A restart changed the site's rule IDs
+
+A restarted server enforces the global rule from its disk, so its first round renewed that rule and made a local copy, milliseconds before repair
+would have fetched its peers' rule. The later of two equal rules wins, so the whole site changed IDs, and an ID that an operator had just read gave 404.
+A server now makes no copy while the round shows a peer with a later decision.
+
+## Overrides are synced
+
+No agent file was synced, which is right for what the log or a peer can supply. An override of one server has no other copy, and was lost on power loss after a 200.
+It shared a file with the tombstones, which is rewritten at every merge during detection, on the thread that global rules wait for. So it has its own file, and only that is synced.
+Refusing an override on a failed disk was rejected: it is the operator's way to stop drops. It applies at once, and the reply says whether it is durable.

@@ -19,7 +19,7 @@ rules, the verdicts on about 65 packets, and its events. A phase lasts about 6 s
 | One site | A SYN or NTP flood of 2.4 Mpps as sFlow, with an allowlist edit. One of: a rolling restart; an agent killed, paused or cut off; a disk fault in the cut-off site; a cut-off agent restarted with an intact and then an old disk |
 | The next site | An agent is killed, and returns rebooted, wiped, corrupted or restored |
 | The third site | A flood whose local or global rule the operator withdraws |
-| The log | One of: the leader killed, paused or cut off; three followers killed; three to five rebooted; a rolling restart; two disks damaged while two other replicas are stale and the fifth is paused |
+| The log | One of: the leader paused or cut off; the leader killed, and (added after the runs below) its successor too; three followers killed; three to five rebooted; a rolling restart; two disks damaged while two other replicas are stale and the fifth is paused |
 
 Cuts are two-way or one-way. A seed selects the faults, but does not reproduce thread timing.
 
@@ -120,7 +120,7 @@ By reading the code and the journals; none of these was run again.
 
 | change | verdict |
 | --- | --- |
-| Simulator, P3: a leader failure restarts the 5 s for a server that is still catching up | **Less strict: it narrows P3.** The condition is tight, since the server must have applied nothing newer than its last disruption, and the manual states it. The 5.05 to 7 s remain a miss of the unconditional 5 s. `check_convergence` has no such exception, at a 40 ms round trip; but after the loss of a majority its 5 s start only once a majority is ready |
+| Simulator, P3: a leader failure restarts the 5 s for a server that is still catching up | **Less strict: it narrows P3.** (Since reverted: `leaderless-reads.md`.) The condition is tight, since the server must have applied nothing newer than its last disruption, and the manual states it. The 5.05 to 7 s remain a miss of the unconditional 5 s. `check_convergence` has no such exception, at a 40 ms round trip; but after the loss of a majority its 5 s start only once a majority is ready |
 | Simulator, P4: a server whose peers are behind its mark drops nothing | Accepted. Anything else could break P5, and the server reports that it is not ready |
 | Simulator, P4: a withdrawal restarts the 3 s | Accepted. The operator asked for the traffic to pass |
 | Simulator: under a one-way cut, TCP stalls after 10 segments | Accepted: TCP without acknowledgements stops at its congestion window. A busy connection's window is larger, so a longer one-way flow is no longer simulated. It was changed together with another fix, so it may hide a failure |

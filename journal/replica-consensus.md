@@ -24,10 +24,26 @@ connection, so they never queue behind a snapshot; and the state machine has its
 
 ## Timeouts
 
-The election timeout is 600 to 1,000 ms, and the lease 1,000 ms. Computed, a failover is the lease, the shortest of four
+The election timeout is 600 to 1,000 ms, and the lease 1,000 ms. Computed, a failover with only these timers is the lease, the shortest of four
 election timeouts, and four round trips (pre-vote, vote, the first acknowledgement that starts the new lease, the agents'
 retry), then the commit and its delivery: about 2.9 s. We measured 3.1 to 3.4 s. An earlier trial with 450 to 750 ms
 failed over sooner, but that lease is under two round trips on a 400 ms path, and 5 s leaves room.
+
+## Campaigning when the lease ends
+
+That election timeout is idle time. Its purpose is to avoid split votes, which openraft does not have: within a term, a greater node ID displaces a lesser
+one. So each follower now starts one pre-vote 20 ms after its lease, plus 60 ms for each follower with a greater ID. openraft's timer remains as the fallback.
+The slowest proposal across a leader's SIGKILL or SIGSTOP, at 3,000 operations/s, 10 faults a cell, side by side on the 32-core VM during a simulator sweep:
+
+| round trip | random timeout | at the end of the lease |
+| --- | --- | --- |
+| 200 ms | 3.10-3.51 s | 2.52-2.63 s |
+| 300 ms | 3.89-4.20 s | 3.26-3.35 s |
+
+The cost: a leader that stalls is replaced after 1.0 s, not 1.6 s. An election now takes about 1.8 s at 300 ms (computed), inside the simulator's model of
+up to 2 s; before, it took up to 2.7 s, so the model had been optimistic.
+
+## Heartbeats
 
 openraft also uses `heartbeat_interval` as the timeout of a heartbeat's response. From its source: at 100 ms, every response
 over this WAN would count as failed, and a leader whose lease had lapsed could not renew it by heartbeats. So that setting is
@@ -54,3 +70,15 @@ Over 12 minutes at 3,000 operations/s on a shared 8-core VM, the largest replica
 minutes and 140 MB at the end, while the rules grew by 1.3%. With `MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=131072` it went
 from 74 MB at minute 2 to 77 MB at minute 7, and stayed there to minute 10. So over 40% of it is freed memory that glibc
 keeps, and the drift is probably fragmentation. The default run is too short to show that it stops.
+
+The 30-minute soak then showed a replica still growing. Its 150 writes a second take that long to fill what is bounded by size: 12 MB of history, and the entries between two
+compactions. To reach every bound we ran the benchmark for 27 minutes at 3,000 operations/s, with the product's `mmap` threshold, and with a temporary patch that gave every write an
+`Idempotency-Key`. The 500,000 remembered keys are the largest structure, and are full after 3 minutes. The largest replica, on a busy 8-core VM:
+
+| minute | 1 | 3 | 5 | 10 | 15 | 20 | 25 | 27 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| resident, MB | 92 | 161 | 180 | 199 | 217 | 218 | 221 | 221 |
+| rules, thousands | 131 | 132 | 132 | 133 | 134 | 134 | 136 | 136 |
+
+From minute 5 to 15 it gained 3.7 MB a minute, which looked like a leak. It was glibc's arenas: the process had eight of about 10 MB each, one for each worker thread, and `malloc_stats` at minute 16 showed 205 MB held, constant, and
+143 to 166 MB in use. One sample, at minute 4, caught a compaction: 223 MB, and 72 MB on disk. The data directory was otherwise at most 51 MB.

@@ -8,7 +8,7 @@ never reusing IDs is not enough.
 | --- | --- |
 | Remember every request and every ended rule | Unbounded: 260 million requests a day at full churn |
 | A session and a sequence number for each agent | Needs order, but requests change routes and are reordered by priority. Not built |
-| Each request states the position and log time that its author had seen | Chosen. The log refuses what is over 20 s old, so it keeps replies and tombstones for only 20 s |
+| Each request states the position and log time that its author had seen | Chosen. The log refuses what is over 20 s old (a proposal, 5 s), so it keeps replies and tombstones for only 20 s |
 
 Details that matter:
 
@@ -49,6 +49,14 @@ been run. Three bugs were planted, one at a time, and each was found:
 - **Validating each rule on receipt** would have stopped an older agent at the first rule with a new action.
   It now checks the header only, and treats the rest as a match for nothing if it cannot decode it.
 
-**Not built: a signed stream.** Relays build snapshots, so signatures would have to cover a hash of the whole
-state, updated on every server for every change. Without them a compromised agent can falsify the rules of
-its own site, where it can already forge summaries.
+## A rule saved 12.2 s after its flood
+
+We guessed that a partition had delayed the proposal. The trace shows otherwise: the log was without a usable majority from 1.1 s after the flood, every host
+then lost power, and the rule was committed 0.6 s after the restart, when no agent was connected. So it came from an entry that a leader had appended before the outage.
+
+No design can discard such an entry, since the old leader may have acknowledged it. If the new leader's process outlived the outage, its clock expires the rule with the next
+entry. If not, the rule keeps its remaining TTL, like every other: log time omits the time when all replicas are down. Adding the wall clock's difference was rejected, because one wrong
+clock could then expire an operator's rules, allowlist entries included. The checker now bounds the time of the append, by the same 12 s, and covers renewals too.
+
+The guess did point at a real gap, which the simulator's TTLs of 3 to 6 s had hidden. A proposal was accepted for its TTL, up to 20 s, so at the default TTL a partition
+could deliver one 25 s after its flood. The limit is now 5 s.

@@ -25,15 +25,17 @@ Seeds change meaning with the code, so they are not listed.
 | P5 | A server enforced a peer's newer allowlist without advancing its mark, since only a fully enforcing server wrote one. Its disk was then rolled back to the mark, looked valid, and lacked an entry that it had honored. Found by a second sweep, which was stopped about three quarters through | An existing mark also follows a peer's allowlist |
 | P2 | A server resumed after a long pause, judged the tally in its socket, and its site published a rule 12 s after the flood had ended. Found by the same sweep | After a gap of 2 s between rounds, tallies are ignored for 50 ms |
 
-A third sweep, at f7e0dc2, passed 99,998 of 100,000 seeds. Both failures are open. Seed 96,216: one of two sites derived no rule for a flood
-that returned to an earlier victim; the cause is not known. Seed 86,746: a rule was committed 12.2 s after its flood, just after the log's partition healed,
-presumably from a delayed proposal. The log accepts those for 20 s, so either that limit or the checker's must change; we changed neither.
+A third sweep, at f7e0dc2, passed 99,998 of 100,000 seeds. Both were diagnosed on that code:
+
+- Seed 86,746 committed a rule 12.2 s after its flood (`rule-lifecycle.md`).
+- In seed 96,216 a site restarted without a baseline 19 ms before an NTP flood ended. Each server kept 4 of its samples, of 115 in the oldest segment: too few for a rule or for a change point
+  (6 bits, of 13 required), but more than the 2 that mining ignores. When the flood returned, every pass labelled 1,500 of its headers as ordinary.
 
 ## Counterexamples that changed a promise's conditions
 
 | promise | what happened | condition |
 | --- | --- | --- |
-| P3 | Two leader failures in a row, or one just after a reconnection, at a 300 ms round trip: 5.05 to 7 s. Two elections of up to 2 s and the handshakes cannot fit | A leader failure restarts the 5 s for a server that was still catching up. One failure must still fit |
+| P3 | Two leader failures in a row, or one just after a reconnection, at a 300 ms round trip: 5.05 to 7 s. Two elections of up to 2 s and the handshakes cannot fit | At first, a leader failure restarted the 5 s. That was the wrong conclusion, and the condition is gone (`leaderless-reads.md`) |
 | P4 | A server lost its disk, and its only enforcing peers were behind its high-water mark. Their allowlist could lack an entry that it had already honored | P5 wins: it drops nothing until a peer or the log reaches the mark |
 | P4 | With `suppress_s = 0`, a withdrawal let the flood pass until the next round | A withdrawal restarts the 3 s |
 
