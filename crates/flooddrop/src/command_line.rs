@@ -32,6 +32,16 @@ pub(crate) struct CommandLine {
     connection: ConnectionOptions,
 }
 
+#[derive(Debug, clap::Args)]
+struct NodeOptions {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Only check that this release can read the configuration and the keys
+    #[arg(long)]
+    check: bool,
+}
+
 #[derive(Debug, Subcommand)]
 enum Command {
     #[command(flatten)]
@@ -48,20 +58,12 @@ enum Command {
     Init(InitCommand),
     /// Run the agent of one edge server
     #[command(after_help = "Example:\n  flooddrop agent --config /etc/flooddrop/agent/agent.toml")]
-    Agent {
-        /// The agent's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    Agent(NodeOptions),
     /// Run one replica of the rule log
     #[command(
         after_help = "Example:\n  flooddrop replica --config /etc/flooddrop/replica/replica.toml"
     )]
-    Replica {
-        /// The replica's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    Replica(NodeOptions),
     /// Wait until this host's agent or replica is ready
     #[command(after_help = "Example:\n  flooddrop wait --config /etc/flooddrop/agent/agent.toml")]
     Wait(WaitCommand),
@@ -101,9 +103,21 @@ impl CommandLine {
             Command::Client(command) => command.execute(&self.connection, self.output)?,
             Command::Analyze(command) => command.execute(self.output)?,
             Command::Init(command) => command.execute(self.output)?,
-            Command::Agent { config } => flooddrop_agent::run_agent(AgentConfig::load(&config)?)?,
-            Command::Replica { config } => {
-                flooddrop_replica::run_replica(ReplicaConfig::load(&config)?)?;
+            Command::Agent(options) => {
+                let config = AgentConfig::load(&options.config)?;
+                if options.check {
+                    config.node.load_credentials()?;
+                } else {
+                    flooddrop_agent::run_agent(config)?;
+                }
+            }
+            Command::Replica(options) => {
+                let config = ReplicaConfig::load(&options.config)?;
+                if options.check {
+                    config.node.load_credentials()?;
+                } else {
+                    flooddrop_replica::run_replica(config)?;
+                }
             }
             Command::Wait(command) => command.execute()?,
             Command::Log(command) => return command.execute(),

@@ -201,6 +201,7 @@ fn the_keys_of_a_host_give_read_only_access_to_its_agent() {
             .output()
             .unwrap()
     };
+    expect_success(run_on_host("agent --check --config"));
     expect_success(run_on_host("wait --config"));
     assert!(
         expect_success(run_on_host("status --agent-config")).contains("site1-server0 at site1")
