@@ -144,8 +144,8 @@ impl AttackTracker {
         self.history.search_entries(search).await
     }
 
-    /// Reads the attacks from before this process, once. Returns an end for each attack that has
-    /// none in the history.
+    /// Reads the attacks from before this process, once. Returns the last known step of each attack
+    /// that has no end in the history.
     async fn load_earlier_attacks(&self) -> &[AttackNotification] {
         let load = async || {
             let (entries, peer_records) = tokio::join!(
@@ -210,7 +210,11 @@ impl AttackTracker {
                 candidates.push(record.report.clone());
             }
             unfinished.push(AttackNotification {
-                kind: AttackEventKind::Ended,
+                kind: if peer_record.unwrap_or(record).is_active {
+                    AttackEventKind::Updated
+                } else {
+                    AttackEventKind::Ended
+                },
                 report: peer_record.unwrap_or(record).report.clone(),
                 is_webhook_sender: peer_records.is_none(),
             });

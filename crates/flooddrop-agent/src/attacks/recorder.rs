@@ -61,6 +61,12 @@ impl<'a> AttackRecorder<'a> {
         mut notifications: mpsc::Receiver<Box<AttackNotification>>,
     ) -> Result<(), ControlStopped> {
         let unfinished = self.tracker.load_earlier_attacks().await;
+        for end in unfinished
+            .iter()
+            .filter(|step| step.kind == AttackEventKind::Ended)
+        {
+            self.record_step(end.kind, end.report.clone(), false);
+        }
         let mut resumption_timer = std::pin::pin!(sleep(RESUMPTION_TIMEOUT));
         let mut is_resuming = true;
         let mut poll_timer = interval(POLL_INTERVAL);
@@ -102,14 +108,21 @@ impl<'a> AttackRecorder<'a> {
 
     fn end_unfinished_attacks(&mut self, unfinished: &[AttackNotification]) {
         self.tracker.resumptions.lock().set_candidates(Vec::new());
-        for end in unfinished {
+        for end in unfinished
+            .iter()
+            .filter(|step| step.kind != AttackEventKind::Ended)
+        {
             if !self
                 .tracker
                 .resumptions
                 .lock()
                 .is_resumed(end.report.attack.id)
             {
-                self.record_step(end.kind, end.report.clone(), end.is_webhook_sender);
+                self.record_step(
+                    AttackEventKind::Ended,
+                    end.report.clone(),
+                    end.is_webhook_sender,
+                );
             }
         }
     }
