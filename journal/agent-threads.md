@@ -51,7 +51,7 @@ thread, so its worst latency is an upper bound. With 100,000 rules, listing and 
 
 **An import of 100,000 rules is a miss:** 187 to 254 ms in six runs. Parsing is off the control thread, but the import is one atomic batch, and every agent
 applies it in one step. A profile split the receiving agent's time in thirds: control (decoding each rule several times, and allocation), the filter update, and JSON
-with the history. Removing it needs a log client that applies a batch incrementally and a filter that can publish a local rule during a bulk build. Neither is built.
+with the history. Removing it needs a log client that applies a batch incrementally and a filter that can publish a local rule during a bulk build. `local-rules.md` has the later fix.
 
 ## Memory
 

@@ -70,6 +70,9 @@ a short TTL, a leader failure delayed the renewal and the site passed the flood 
 rule that no local rule overlaps creates a local copy. Without the copy, 1 of 2,000 seeds fails. The copy is not made for
 a rule that the collateral guard holds, and ends if the guard holds the rule later.
 
+"Overlaps" was too weak, as 1 of 90,000 seeds showed. Another site's rule overlapped the local one without covering it, and the filter reported only the global rule. So
+the local rule was neither renewed nor replaced, and both expired during an outage of the log. A renewal now renews a local rule that covers the global one, or else makes the copy.
+
 ## A peer's allowlist and baseline
 
 A wiped server in a cut-off site needs an allowlist before it may drop. A second transfer protocol for 200,000 entries
@@ -96,3 +99,20 @@ A server now makes no copy while the round shows a peer with a later decision.
 No agent file was synced, which is right for what the log or a peer can supply. An override of one server has no other copy, and was lost on power loss after a 200.
 It shared a file with the tombstones, which is rewritten at every merge during detection, on the thread that global rules wait for. So it has its own file, and only that is synced.
 Refusing an override on a failed disk was rejected: it is the operator's way to stop drops. It applies at once, and the reply says whether it is durable.
+On a VM whose power loss discards unsynced writes, the old build lost a confirmed override and the new one kept it (one run each).
+
+## A local rule overtakes an import
+
+An import of 100,000 rules is one batch, and a flood that began meanwhile waited for it. We expected the node's decoding to be the cause, but a profile put more of the time in the filter's one atomic step.
+The table has the time from a flood's first sFlow sample to its local rule, for the slowest of 12 floods that start 90 ms apart during the import. There were three runs of each, on a 32-core VM, with a temporary script.
+
+| variant | ms |
+| --- | --- |
+| No import | 95, 101, 102 |
+| Before | 180, 246, 410 |
+| The node decodes no operator's rule (measured with a new filter and rule table, not alone) | 193, 277, 413 |
+| The filter also takes slices of 4,096, and a local rule runs between two | 105, 109, 110 |
+
+The cost: the import takes 0.41 to 0.48 s to enter the filter, since slices forgo its bulk build (260 to 326 ms of CPU, against 121 to 141 ms, on a busy 8-core VM).
+Each slice ends at a revision of the log, and replies wait for the last. An import with an allowlist entry after a drop rule is not sliced, and neither is a snapshot.
+Splitting the import in the log was rejected on paper: a server that is cut off midway would keep half of it.

@@ -122,10 +122,6 @@ impl LocalRules {
         self.rules.get(self.index.get(matcher)?)
     }
 
-    pub(crate) fn has_overlapping_rule(&self, matcher: &Match) -> bool {
-        self.index.iter_overlapping(matcher).next().is_some()
-    }
-
     /// Returns the rules that cover `matcher` or that it covers.
     pub(crate) fn iter_nested(&self, matcher: &Match) -> impl Iterator<Item = &LocalRule> {
         self.index

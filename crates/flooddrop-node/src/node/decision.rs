@@ -141,7 +141,9 @@ impl Node {
         // An attacked site must not depend on the log: the global rule expires if its renewal is
         // delayed, and a server that has just rebooted does not enforce it. A copy by a server
         // that is behind would replace its peers' rule under a new ID.
-        if !self.local_rules.has_overlapping_rule(&rule.matcher) && !self.is_behind_site() {
+        if let Some(covering_id) = self.find_covering_rule(&rule.matcher, rule.action) {
+            self.local_rules.renew_rule(self.now, covering_id);
+        } else if !self.is_behind_site() {
             let evidence = rule.evidence.as_deref().cloned().unwrap_or_default();
             let twin = NewRule {
                 matcher: rule.matcher.clone(),
@@ -174,7 +176,8 @@ impl Node {
         if !is_permitted(state, &self.suppressions, &matcher) {
             return;
         }
-        let replaced_ids = if action == Action::Drop {
+        // A copy leaves the site's own rules in place, since the collateral guard may yet end it.
+        let replaced_ids = if action == Action::Drop && reason.is_none() {
             self.list_covered_rules(&matcher)
         } else {
             Vec::new()

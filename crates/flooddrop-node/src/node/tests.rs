@@ -256,6 +256,33 @@ fn held_rule_is_observed_and_gets_no_local_twin() {
     }
 }
 
+/// The filter may report only the global rule, which expires if the log is unavailable.
+#[test]
+fn renewal_of_a_global_rule_keeps_a_local_rule_that_covers_it() {
+    let overlapping = "dst_addr=2001:db8::/112 protocol=udp".parse().unwrap();
+    for (matcher, expected_length) in [(overlapping, 128), (build_match(9998, 127), 127)] {
+        let mut node = create_node(0);
+        decide_rules(&mut node, 1, [matcher]);
+        let global_id = node.log_state().rules().iter().next().unwrap().decode_id();
+        let ttl = node.log_state().policy().rule_ttl;
+        node.begin_input(MonotonicTime::ZERO + ttl / 2);
+        node.apply_decision(
+            2,
+            Decision {
+                renewals: vec![global_id],
+                ..Decision::default()
+            },
+        );
+        node.begin_input(MonotonicTime::ZERO + ttl);
+        let matches: Vec<_> = node
+            .local_rules
+            .iter()
+            .map(|entry| &entry.rule.matcher)
+            .collect();
+        assert_eq!(matches, [&build_match(9999, expected_length)]);
+    }
+}
+
 #[test]
 fn attack_is_observed_while_an_override_disables_its_rule() {
     for disables_all in [false, true] {
