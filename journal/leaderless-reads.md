@@ -51,6 +51,12 @@ The model's election time is unchanged (0.4 to 2 s), so this is the gain of the 
 | Before | 4 of 20,000 |
 | After | 0 of 40,000 |
 
+## Writes through a follower
+
+We then added the missing fault, a leader that no agent can reach. P3 held, but 13 of 90,000 seeds broke P5: such a site could neither publish a rule nor
+save an operator's write, while it reported itself connected. A follower now admits the request and forwards it to the leader. No reply has to come back,
+because the follower applies the entry itself and so computes the same reply. Agents still prefer the leader.
+
 ## What no design can remove
 
 If a leader applies a change and fails before any follower hears of the commit, the followers cannot tell that entry from one that will be discarded.

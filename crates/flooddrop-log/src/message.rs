@@ -17,7 +17,7 @@ pub(crate) enum Access {
     None,
     /// Replicas without a leader. Another relay would do no better.
     Leaderless,
-    /// A current follower: the stream, but no requests.
+    /// A current follower, which forwards requests to the leader.
     Follower,
     /// The leader.
     Leader,

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::consensus::{Raft, RaftMetrics, has_caught_up, has_live_leader};
 use crate::replica::ReplicaContext;
+use crate::transport::{Peers, Request};
 use crate::types::Payload;
 
 const MAX_QUEUED_JOBS: usize = 64;
@@ -60,6 +61,7 @@ impl ServiceHandle {
 pub(crate) struct LogService {
     server: LogServer,
     links: LinkDriver,
+    peers: Peers,
     jobs: mpsc::Receiver<Job>,
     connections: mpsc::Receiver<Connection>,
     clock_origin: Instant,
@@ -110,6 +112,7 @@ impl LogService {
         let service = Self {
             server,
             links: LinkDriver::new(context.network.clone(), Service::Log),
+            peers: context.peers.clone(),
             jobs,
             connections,
             clock_origin: Instant::now(),
@@ -143,6 +146,13 @@ impl LogService {
             while let Some(command) = self.server.poll_command(self.read_clock()) {
                 let write = raft.client_write_many([Payload(command)], WriteOption::default());
                 write_results.push(write.await?);
+            }
+            while let Some(requests) = self.server.poll_forwarded_requests() {
+                let leader = metrics.borrow_watched().current_leader;
+                if let Some(Ok(peer)) = leader.map(|id| self.peers.get_peer(id.server)) {
+                    // The request is queued at once, and its response has no content.
+                    drop(peer.send_request(&Request::Forward(requests)));
+                }
             }
             while let Some(command) = self.server.poll_link_command() {
                 self.links.execute_command(command);

@@ -45,6 +45,8 @@ pub(crate) enum ConsensusMessage {
         is_match: bool,
         is_voter: bool,
     },
+    /// Agents' requests, from a follower to the leader.
+    Forward { term: u64, requests: Bytes },
 }
 
 #[derive(Default)]
@@ -96,6 +98,8 @@ pub(crate) struct Replica {
     pub(crate) applied_length: usize,
     /// Present on the leader.
     followers: Option<BTreeMap<HostIndex, FollowerProgress>>,
+    /// The sender of the last accepted append.
+    leader: Option<HostIndex>,
     /// The leader, and the length to acknowledge after the next fsync.
     pending_acknowledgement: Option<(HostIndex, usize)>,
     /// The time of each unconfirmed poll of the replicas, and the log rank that a majority of the
@@ -120,6 +124,7 @@ impl Replica {
             server,
             applied_length: 0,
             followers: None,
+            leader: None,
             pending_acknowledgement: None,
             quorum_reads: Vec::new(),
             needs_sync: false,
@@ -195,6 +200,13 @@ impl Replica {
             Input::Synced => self.complete_sync(now, disk),
             Input::Datagram(_) => {}
         }
+        while let Some(requests) = self.server.poll_forwarded_requests() {
+            let message = ConsensusMessage::Forward {
+                term: disk.term,
+                requests,
+            };
+            self.outbox.extend(self.leader.zip(Some(message)));
+        }
         while let Some(command) = self.server.poll_command(now) {
             disk.entries.push(Entry {
                 term: disk.term,
@@ -213,10 +225,15 @@ impl Replica {
         sender: HostIndex,
         message: ConsensusMessage,
     ) {
-        let (ConsensusMessage::Append { term, .. } | ConsensusMessage::Acknowledge { term, .. }) =
-            message;
+        let (ConsensusMessage::Append { term, .. }
+        | ConsensusMessage::Acknowledge { term, .. }
+        | ConsensusMessage::Forward { term, .. }) = message;
         self.adopt_term(now, disk, term);
         match message {
+            ConsensusMessage::Forward { requests, .. } => self
+                .server
+                .handle_forwarded_requests(now, &requests)
+                .expect("a follower encoded the requests"),
             ConsensusMessage::Append {
                 start,
                 previous_term,
@@ -238,6 +255,7 @@ impl Replica {
                         false,
                     );
                 }
+                self.leader = Some(sender);
                 let end = start + entries.len();
                 for (index, entry) in (start..).zip(entries) {
                     if disk

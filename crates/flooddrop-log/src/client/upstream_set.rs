@@ -101,11 +101,12 @@ impl UpstreamSet {
         self.upstreams
             .iter()
             .filter(|upstream| {
-                upstream.get_access() == Access::Leader && (upstream.is_replica() || !is_relayed)
+                upstream.get_access() >= Access::Follower && (upstream.is_replica() || !is_relayed)
             })
             // The failure of the selected upstream is detected soonest.
             .max_by_key(|upstream| {
                 (
+                    upstream.get_access(),
                     Some(upstream.connection) == self.selected,
                     upstream.is_replica(),
                 )

@@ -1,4 +1,4 @@
-//! The leader's requests between their arrival and their commit.
+//! A replica's requests between their arrival and their commit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -57,13 +57,13 @@ impl Admission {
     pub(super) fn admit_request(
         &mut self,
         now: MonotonicTime,
-        address: ReplyAddress,
+        address: Option<ReplyAddress>,
         priority: Priority,
         submission: Submission,
     ) -> Result<(), Refusal> {
         if let Some(original) = self.pending.get_mut(&submission.request_id) {
-            original.addresses.retain(|other| *other != address);
-            original.addresses.insert(0, address);
+            original.addresses.retain(|other| Some(*other) != address);
+            original.addresses.splice(..0, address);
             original.addresses.truncate(MAX_REPLY_ADDRESSES);
             return Ok(());
         }
@@ -77,7 +77,7 @@ impl Admission {
         self.pending.insert(
             submission.request_id,
             PendingRequest {
-                addresses: vec![address],
+                addresses: address.into_iter().collect(),
                 usage_key,
                 byte_count,
                 admitted_at: now,

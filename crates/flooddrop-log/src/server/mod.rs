@@ -1,6 +1,7 @@
 //! A replica's side of the log: serves subscribers, admits requests, and issues and applies commands.
 
 mod admission;
+mod forwarding;
 mod pacer;
 
 use std::collections::BTreeMap;
@@ -71,7 +72,8 @@ pub struct ServerStatistics {
 
 /// The rule log on one replica, without I/O or consensus.
 ///
-/// After each call that takes `now`, drain [`Self::poll_command`] and [`Self::poll_link_command`].
+/// After each call that takes `now`, drain [`Self::poll_command`],
+/// [`Self::poll_forwarded_requests`] and [`Self::poll_link_command`].
 pub struct LogServer {
     config: ServerConfig,
     machine: StateMachine,
@@ -85,7 +87,9 @@ pub struct LogServer {
     /// The state includes every entry that was committed before this time.
     read_time: Option<MonotonicTime>,
     leader_since: Option<MonotonicTime>,
-    leadership_count: u64,
+    /// Whether this replica is a follower with a live leader.
+    is_forwarding: bool,
+    route_generation: u64,
     /// A log time, and a local time at which it had been reached.
     clock_anchor: (u64, MonotonicTime),
     last_applied_at: Option<MonotonicTime>,
@@ -108,7 +112,8 @@ impl LogServer {
             is_serving: true,
             read_time: None,
             leader_since: None,
-            leadership_count: 0,
+            is_forwarding: false,
+            route_generation: 0,
             clock_anchor: (config.start_unix_ms, now),
             last_applied_at: None,
             next_tick_at: now,
@@ -137,7 +142,7 @@ impl LogServer {
     pub fn set_leader(&mut self, now: MonotonicTime, is_leader: bool) {
         if is_leader != self.leader_since.is_some() {
             self.leader_since = is_leader.then_some(now);
-            self.leadership_count += u64::from(is_leader);
+            self.route_generation += u64::from(is_leader);
             (self.admission, self.pacer) = Default::default();
             self.update_advertisement(now);
         }
@@ -200,8 +205,8 @@ impl LogServer {
             }
             return;
         };
-        // A follower does not answer: its advertisement makes the sender repeat the request elsewhere.
-        if self.leader_since.is_some() {
+        // Without a leader there is no answer: a later advertisement makes the sender repeat the request.
+        if self.leader_since.is_some() || self.is_forwarding {
             let address = ReplyAddress {
                 connection,
                 relay_connection: request.relay_connection,
@@ -246,11 +251,21 @@ impl LogServer {
             .ok_or_else(|| {
                 RefusalKind::Unauthorized.with_message("the operation needs the operator's token")
             })?;
+        self.queue_submission(now, Some(address), &operation, submission)
+    }
+
+    fn queue_submission(
+        &mut self,
+        now: MonotonicTime,
+        address: Option<ReplyAddress>,
+        operation: &Operation,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
         let priority = operation.get_priority();
         self.admission
             .admit_request(now, address, priority, submission)?;
         let rules = self.state().rules();
-        let is_new_flood = match &operation {
+        let is_new_flood = match operation {
             Operation::Propose(proposal) => rules.find_covering(&proposal.matcher).is_none(),
             _ => false,
         };
@@ -267,6 +282,8 @@ impl LogServer {
         committed_submission: Option<&Submission>,
     ) {
         match reply {
+            // The follower that forwarded the request counts it.
+            _ if addresses.is_empty() => {}
             Ok(_) => self.statistics.saved_request_count += 1,
             Err(refusal) => {
                 *self
@@ -434,10 +451,16 @@ impl LogServer {
             None if is_current => Access::Follower,
             _ => Access::Leaderless,
         };
+        let was_forwarding = std::mem::replace(&mut self.is_forwarding, access == Access::Follower);
+        if was_forwarding && !self.is_forwarding {
+            // The leader has failed, and may have lost the forwarded requests.
+            self.admission = Admission::default();
+            self.route_generation += 1;
+        }
         let advertisement = Advertisement {
             access,
             is_current,
-            route_generation: self.leadership_count,
+            route_generation: self.route_generation,
             catch_up_cursor: (access == Access::Leaderless).then(|| self.state().cursor()),
         };
         self.feed

@@ -70,6 +70,32 @@ async fn leader_that_reaches_one_follower_does_not_block_an_election() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn agent_that_cannot_reach_the_leader_writes_through_a_follower() {
+    let cluster = Cluster::start(3).await;
+    let [leader] = cluster
+        .list_from_leader()
+        .await
+        .map(|index| Selector::Server(cluster.load_config(index).node.identity.server));
+    let agent_file = &cluster.fleet.write_files().hosts[0].config_file;
+    let agent = flooddrop_config::AgentConfig::load(agent_file)
+        .unwrap()
+        .node
+        .identity
+        .server;
+    let cuts = vec![Cut {
+        inside: vec![leader],
+        outside: Some(vec![Selector::Server(agent)]),
+        direction: Direction::Both,
+    }];
+    cluster.fleet.set_conditions(&Conditions {
+        cuts,
+        ..Conditions::default()
+    });
+    cluster.save_rules(10).await;
+    cluster.check_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_hands_over_before_it_shuts_down() {
     let mut cluster = Cluster::start(3).await;
     let [leader, followers @ ..] = cluster.list_from_leader::<3>().await;

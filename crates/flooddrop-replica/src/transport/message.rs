@@ -21,6 +21,8 @@ pub(crate) enum Request {
         request: RaftRequest,
     },
     GetReport,
+    /// Agents' requests, from a follower to the leader.
+    Forward(Bytes),
     /// Asks the leader to admit `node_id` as a learner. `epoch` is set if the sender runs Raft.
     Join {
         node_id: NodeId,
@@ -62,6 +64,7 @@ pub(crate) enum Response {
     },
     State(ExportedState),
     Installed,
+    Forwarded,
 }
 
 /// An [`AppendResult`] on the wire. openraft's own serializable form drops the conflict hint, and a
@@ -123,7 +126,8 @@ impl Request {
             Self::Raft {
                 request: RaftRequest::Append(_),
                 ..
-            } => (Channel::Bulk, Duration::from_secs(30)),
+            }
+            | Self::Forward(_) => (Channel::Bulk, Duration::from_secs(30)),
             Self::Raft {
                 request: RaftRequest::Snapshot { .. },
                 ..

@@ -70,6 +70,13 @@ async fn handle_request(
             member.handle_request(request).await?
         }
         Request::GetReport => Response::Report(state.build_report()?),
+        Request::Forward(requests) => {
+            let service = state.get_member()?.service();
+            service
+                .run_job(move |server, now| server.handle_forwarded_requests(now, &requests))
+                .await??;
+            Response::Forwarded
+        }
         Request::Join { node_id, .. } if node_id.server != sender => {
             bail!("server {sender} cannot join as node {node_id}")
         }

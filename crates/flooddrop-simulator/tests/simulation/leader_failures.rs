@@ -1,4 +1,4 @@
-//! P3 and late proposals while the log has no leader.
+//! P3 and late proposals while the log has no leader, or a site cannot reach it.
 
 use std::time::Duration;
 
@@ -58,6 +58,17 @@ fn rebooted_server_passes_its_barrier_through_followers_alone() {
     fleet.inject_fault(Fault::Restart(0));
     fleet.run_for(3 * SECOND);
     assert!(fleet.enforces_rule(0, id));
+    fleet.assert_promises();
+}
+
+#[test]
+fn site_that_reaches_only_followers_publishes_and_writes() {
+    let mut fleet = start_fleet();
+    fleet.inject_fault(Fault::Partition(Cut::between(0..6, fleet.find_leader())));
+    let flood = fleet.start_syn_flood();
+    fleet.wait_until_dropped(0..18, flood, 2 * SECOND);
+    let id = fleet.save_idle_rule();
+    fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
     fleet.assert_promises();
 }
 
