@@ -22,10 +22,9 @@ pub(crate) const UNMATCHED_WINDOW_INDEX: usize = 2;
 struct CompiledCandidate {
     destination: Region,
     aggregate: Region,
-    /// Covers `regions`. `None` if there are none.
     reference: Option<Region>,
     service: Option<Region>,
-    /// Covers `reference` and `service`.
+    /// Covers `reference`, `service` and `regions`.
     bounds: Option<Region>,
     regions: Vec<Region>,
 }
@@ -34,8 +33,7 @@ impl CompiledCandidate {
     fn new(candidate: &Candidate) -> Self {
         let regions: Vec<_> = candidate.matches.iter().map(Region::from_match).collect();
         let join = |hull: Region, region: Region| hull.join(&region);
-        let reference = candidate.reference.iter().map(Region::from_match);
-        let reference = reference.chain(regions.iter().copied()).reduce(join);
+        let reference = candidate.reference.as_ref().map(Region::from_match);
         let service = candidate.build_service();
         Self {
             destination: Region::from_match(&Match::from_destination(candidate.destination)),
@@ -125,7 +123,7 @@ fn count_reference_sample(
     let header = entry.header;
     let has_shape = |region: &Region| region.contains_shape(&header);
     let is_in_reference = candidate.reference.as_ref().is_some_and(has_shape);
-    if !is_in_reference || !candidate.regions.iter().any(has_shape) {
+    if !candidate.regions.iter().any(has_shape) {
         let baseline = if candidate.destination.contains_destination(&header) {
             &mut counts.at_destination
         } else {

@@ -24,7 +24,7 @@ pub(crate) enum QueryKind {
     Guard,
     /// Are these signatures floods?
     Signature,
-    /// May these wider matches replace existing rules?
+    /// May these wider matches replace existing rules, or these narrower ones a held rule?
     Consolidation,
     /// Which rules are still matching, and do these destinations have excess?
     Survey,
@@ -61,7 +61,7 @@ pub(crate) struct Candidate {
     pub(crate) is_refined: bool,
     /// Whether a few source addresses sent half of the mined headers.
     pub(crate) has_few_clients: bool,
-    /// The rule under examination in a guard query.
+    /// The rule under examination in a guard query, or the held rule that `matches` are parts of.
     pub(crate) rule: Option<RuleId>,
     /// The share of the destination's packets that the author of `rule` expected it to match.
     pub(crate) accepted_collateral_ppm: u32,

@@ -348,6 +348,26 @@ impl Region {
         }
     }
 
+    /// Adds the condition of `other` on `dimension`. Returns `None` if no value meets both.
+    pub(crate) fn intersect_condition(self, other: &Self, dimension: Dimension) -> Option<Self> {
+        match dimension {
+            Dimension::Range(field) => {
+                let (left, right) = (self.get_range(field), other.get_range(field));
+                let (min, max) = (left.min.max(right.min), left.max.min(right.max));
+                (min <= max).then(|| self.with_range(field, ValueRange::new(min, max)))
+            }
+            Dimension::Mask(field) => {
+                let (left, right) = (self.get_pattern(field), other.get_pattern(field));
+                ((left.value ^ right.value) & left.mask & right.mask == 0).then(|| {
+                    self.with_pattern(
+                        field,
+                        BitPattern::new(left.value | right.value, left.mask | right.mask),
+                    )
+                })
+            }
+        }
+    }
+
     /// Returns whether `header` meets the condition on `dimension`.
     pub(crate) fn contains_value(&self, dimension: Dimension, header: &PacketHeader) -> bool {
         match dimension {

@@ -11,7 +11,7 @@ use crate::anomaly::AnomalyScorer;
 use crate::baseline::History;
 use crate::counting::{count_baseline, measure_rates};
 use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, Interest, SampledHeader};
-use crate::mining::{find_evidence, is_later_udp_fragment};
+use crate::mining::may_have_evidence;
 use crate::query::{Query, Tally};
 use crate::recent::RecentSamples;
 use crate::region::Region;
@@ -110,8 +110,7 @@ impl LocalSamples {
         if suspect_end_time.is_some() && self.scorer.is_rare(header) {
             interest = Interest::NewShape;
         } else if suspect_end_time.is_some_and(|end_time| now < end_time)
-            || self.is_starting_up
-                && (find_evidence(header).is_some() || is_later_udp_fragment(header))
+            || self.is_starting_up && may_have_evidence(header)
         {
             interest = interest.max(Interest::Suspect);
         }

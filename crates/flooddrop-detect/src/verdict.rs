@@ -27,6 +27,8 @@ pub(crate) const MIN_ATTACK_SAMPLE_COUNT: u64 = 24;
 const MIN_RULE_SAMPLE_COUNT: u64 = 5;
 /// A smaller part of an attack than 1 in this many gets no rule, unless it is a flood by itself.
 const MAX_ATTACK_TO_RULE_RATIO: u64 = 1000;
+/// The same for all new parts together. More rules for so small a remainder only risk collateral.
+const MAX_ATTACK_TO_REMAINDER_RATIO: u64 = 400;
 /// A rule matches at least this many times the traffic that it matched in the baseline.
 const MIN_GROWTH_RATIO: u64 = 8;
 
@@ -230,7 +232,9 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         let excess = excess_rates[window_index];
         let window_index = window_index.max(find_significant_window(counted)?);
         let rate = counted.counts.matched_rates[window_index];
-        let is_negligible = rate.packets < excess.packets / MAX_ATTACK_TO_RULE_RATIO
+        let remainder_pps = excess_rates[window_index].packets - dropped_rate.packets;
+        let is_negligible = (rate.packets < excess.packets / MAX_ATTACK_TO_RULE_RATIO
+            || remainder_pps < dropped_rate.packets / MAX_ATTACK_TO_REMAINDER_RATIO)
             && thresholds.get_load_percent(rate.scale_by(4, 1), &destination) == 0;
         let collateral = get_collateral(counted);
         // A part that is a flood by itself gets a fair share beside any larger one.
@@ -280,7 +284,7 @@ fn build_rules(counted: &CountedCandidate, evidence: &Evidence) -> Vec<NewRule> 
         .collect()
 }
 
-/// Accepts the wider replacements for existing rules that the baseline allows.
+/// Accepts the replacements for existing rules that the baseline allows.
 pub(crate) fn judge_consolidation(
     candidates: &[CountedCandidate],
     thresholds: &Thresholds,
@@ -291,7 +295,7 @@ pub(crate) fn judge_consolidation(
         let (destination, victim) = (counted.candidate.destination, counted.candidate.aggregate);
         let (collateral, rate) = (counted.estimate_collateral(), counted.counts.dropped_rate);
         if thresholds.is_protected(&destination)
-            && rate.sample_count >= MIN_RULE_SAMPLE_COUNT
+            && (rate.sample_count >= MIN_RULE_SAMPLE_COUNT || counted.candidate.rule.is_some())
             && collateral.is_acceptable(50 / candidates.len() as u64)
         {
             let limits = thresholds.resolve_destination(&destination);

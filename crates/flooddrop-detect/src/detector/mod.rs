@@ -285,9 +285,6 @@ impl Detector {
                     let hold = self.guard.record_query(now, candidate);
                     self.apply_hold(hold, decision);
                 }
-                for counts in &mut tally.candidates {
-                    counts.counterexamples.truncate(1);
-                }
             }
             QueryKind::Survey => {
                 self.last_survey_time = now;

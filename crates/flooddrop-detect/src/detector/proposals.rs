@@ -11,7 +11,7 @@ use crate::excess::{MAX_SUSPECT_COUNT, find_suspects};
 use crate::header_sample::Interest;
 use crate::mining::{
     BaselineSample, BaselineView, MiningInput, START_UP_FLOOD_MS, WeightedHeader,
-    consolidate_rules, mine_candidates, mine_without_baseline,
+    consolidate_rules, limit_candidates, mine_candidates, mine_without_baseline, narrow_rule,
 };
 use crate::pool::{HEADER_RETENTION, PooledHeader};
 use crate::query::{Candidate, Query, QueryKind};
@@ -256,6 +256,28 @@ impl Detector {
                 ..query
             },
         ));
+    }
+
+    /// Proposes the parts of the held rules of `refused` that spare this site's traffic, if this
+    /// server has the mining duty.
+    pub(super) fn propose_narrowing(
+        &mut self,
+        round: Round,
+        refused: &[&Candidate],
+        decision: &mut Decision,
+    ) {
+        if round.merged.miner.server != self.config.server
+            || refused.is_empty()
+            || !self.schedule.allows_urgent_query(round.now)
+        {
+            return;
+        }
+        let baseline = self.build_baseline_view(round.now);
+        let candidates = limit_candidates(refused.iter().filter_map(|candidate| {
+            narrow_rule(&round.rules.get_rule(candidate.rule?)?, &baseline)
+        }));
+        decision.start_next_round |=
+            self.propose_query(round.now, QueryKind::Consolidation, true, candidates);
     }
 
     /// Proposes fewer, wider rules in place of `active_rules`, if this server has the mining duty.

@@ -32,7 +32,7 @@ impl Detector {
         decision: &mut Decision,
     ) {
         let candidates = pair_counts(query, tally, round.merged.site_rate);
-        if matches!(kind, QueryKind::Signature | QueryKind::Consolidation) {
+        if kind != QueryKind::Survey {
             for counted in candidates.iter().filter(|counted| is_contradicted(counted)) {
                 self.pool.add_counterexamples(round.now, counted);
             }
@@ -44,6 +44,15 @@ impl Detector {
                 decision
                     .new_rules
                     .extend(judge_consolidation(&candidates, &self.thresholds));
+                let refused: Vec<_> = candidates
+                    .iter()
+                    .filter(|counted| counted.candidate.rule.is_some() && is_contradicted(counted))
+                    .map(|counted| counted.candidate)
+                    .collect();
+                if !refused.is_empty() {
+                    self.schedule.record_verdict(round.now, false);
+                    self.propose_narrowing(round, &refused, decision);
+                }
             }
             QueryKind::Survey => {
                 self.synchronize_holds(round, tally, decision);
@@ -94,6 +103,7 @@ impl Detector {
         candidates: &[CountedCandidate],
         decision: &mut Decision,
     ) {
+        let mut held = Vec::new();
         for counted in candidates {
             let Some(id) = counted.candidate.rule else {
                 continue;
@@ -102,6 +112,7 @@ impl Detector {
             let is_held = collateral.is_excessive(counted.candidate.accepted_collateral_ppm.into());
             self.apply_guard_verdict(round, id, is_held, decision);
             if is_held {
+                held.push(counted.candidate);
                 let (victim, excess) = (counted.candidate.destination, Volume::default());
                 let limits = self.thresholds.resolve_destination(&victim);
                 let mut evidence = counted.build_evidence(victim, excess, &limits, &collateral);
@@ -123,6 +134,7 @@ impl Detector {
                     .record_observation(round.now, round.number, observation, false);
             }
         }
+        self.propose_narrowing(round, &held, decision);
     }
 
     /// Adopts the holds that this server missed, and keeps their alerts open.

@@ -1,20 +1,22 @@
 //! Recognizes bulk transfers, which are unlike the baseline and yet legitimate.
 
 use flooddrop_core::tcp_flags::{ACK, CWR, ECE, PSH};
-use flooddrop_core::{Fragment, PacketHeader, protocol};
+use flooddrop_core::{Fragment, PacketHeader, ValueRange, protocol};
 
 use super::baseline_view::{BaselineView, select_samples};
 use super::labeling::Labels;
 use super::sources::MAX_CLIENT_COUNT;
 use super::{MiningInput, count_distinct, find_evidence, get_class};
-use crate::region::{FIRST_EPHEMERAL_PORT, RangeField, Region};
+use crate::region::{BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region};
 
 /// Packets of at least this IP length carry bulk data.
 const LARGE_LENGTH: u16 = 1000;
+/// The IP length of an IPv6 packet with the longest TCP header and no data.
+const MAX_ACK_LENGTH: u16 = 100;
 /// The most source ports of a transfer, or the most sources of one whose ports never repeat.
 const MAX_STREAM_COUNT: usize = 16;
 /// Nearly every path carries packets of this IP length.
-const MIN_PATH_MTU: u32 = 1350;
+const MIN_PATH_MTU: u32 = 1330;
 /// This many independent hosts do not change in the same way at the same time.
 const MIN_IMITATED_CLIENT_COUNT: usize = 3;
 
@@ -33,13 +35,14 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, input: &MiningInput) {
     let mut large = super::select_headers(&labels.unusual, |header| {
         header.length >= LARGE_LENGTH
             && header.fragment() == Fragment::None
-            && header
-                .get_tcp_flags()
-                .is_none_or(|flags| flags & !(PSH | ECE | CWR) == ACK)
+            && header.get_tcp_flags().is_none_or(|flags| {
+                flags & !(PSH | ECE | CWR) == ACK && (header.tcp_window != 0 || header.ttl == 0)
+            })
             && find_evidence(header).is_none()
     });
     large.sort_by_key(get_service);
     for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
+        let group = &remove_stray_clients(group);
         if !has_few_connections(group) || !has_full_segments(group) {
             continue;
         }
@@ -65,12 +68,71 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, input: &MiningInput) {
     }
 }
 
+/// Relabels the acknowledgements of a few downloads from an established service as ordinary.
+pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
+    let get_service =
+        |header: &&PacketHeader| (get_class(header), header.dst_addr, header.dst_port);
+    let is_acknowledgement = |header: &PacketHeader| {
+        header.get_tcp_flags() == Some(ACK)
+            && header.length <= MAX_ACK_LENGTH
+            && header.tcp_window != 0
+    };
+    let mut headers = super::select_headers(&labels.unusual, is_acknowledgement);
+    headers.sort_by_key(get_service);
+    for group in headers.chunk_by(|left, right| get_service(left) == get_service(right)) {
+        let group = &remove_stray_clients(group);
+        if count_distinct(group, |header| header.src_addr)
+            > (2 * MAX_STREAM_COUNT).min(group.len() * 4 / 5)
+        {
+            continue;
+        }
+        let shape = Region::from_headers(group).with_pattern(MaskField::Source, BitPattern::ANY);
+        let shape = [RangeField::SrcPort, RangeField::Window]
+            .into_iter()
+            .fold(shape, |shape, field| {
+                shape.with_range(field, field.get_full_range())
+            });
+        let samples = select_samples(&input.baseline.samples, |header| shape.contains(header));
+        if input.baseline.select_established(&samples).len() > 2 {
+            labels
+                .ordinary
+                .extend(labels.unusual.extract_if(.., |header| {
+                    is_acknowledgement(header) && get_service(&&**header) == get_service(&group[0])
+                }));
+        }
+    }
+}
+
+/// Returns `headers` without the sources that occur once, if those are a small minority.
+fn remove_stray_clients<'a>(headers: &[&'a PacketHeader]) -> Vec<&'a PacketHeader> {
+    let mut sorted = headers.to_vec();
+    sorted.sort_unstable_by_key(|header| header.src_addr);
+    let runs = sorted.chunk_by(|left, right| left.src_addr == right.src_addr);
+    let repeated: Vec<_> = runs
+        .filter(|run| run.len() > 1)
+        .flatten()
+        .copied()
+        .collect();
+    if repeated.len() * 4 >= headers.len() * 3 {
+        repeated
+    } else {
+        sorted
+    }
+}
+
 /// Returns whether `headers` have few sources, and their addresses or ports repeat.
 fn has_few_connections(headers: &[&PacketHeader]) -> bool {
     let source_count = count_distinct(headers, |header| header.src_addr);
     let port_count = count_distinct(headers, |header| header.src_port);
+    // The stacks of many hosts do not all have one window.
+    let has_one_window = count_distinct(headers, |header| header.tcp_window) == 1;
+    let max_source_count = if has_one_window {
+        MAX_STREAM_COUNT
+    } else {
+        MAX_CLIENT_COUNT
+    };
     source_count <= MAX_CLIENT_COUNT
-        && (source_count <= MAX_STREAM_COUNT.min(headers.len() * 9 / 10)
+        && (source_count <= max_source_count.min(headers.len() * 9 / 10)
             || count_connections(headers) * 10 <= headers.len() * 9
             || port_count <= MAX_STREAM_COUNT.min(headers.len() / 2))
 }
@@ -89,7 +151,7 @@ fn has_full_segments(headers: &[&PacketHeader]) -> bool {
     (lengths.is_exact() || lengths.max >= MIN_PATH_MTU) && !repeats_payload
 }
 
-/// Returns whether `headers` are TCP, or of a service that normally has packets of their length.
+/// Returns whether `headers` are TCP, or of a service that normally has large packets.
 fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
     if headers[0].protocol == protocol::TCP {
         return true;
@@ -101,8 +163,15 @@ fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
         return false;
     }
     let hull = Region::from_headers(headers);
-    let service = hull.build_service();
-    let same_length = service.with_range(RangeField::Length, hull.get_range(RangeField::Length));
+    // One connection has two constant ports, of which either may be the service's.
+    let [first, second] = RangeField::PORTS;
+    let mut services = [(first, second), (second, first)]
+        .into_iter()
+        .filter(|(service_field, _)| hull.get_range(*service_field).is_exact())
+        .map(|(_, field)| {
+            hull.build_service()
+                .with_range(field, field.get_full_range())
+        });
     let count_established = |region: &Region| {
         baseline
             .select_established(&select_samples(&baseline.samples, |header| {
@@ -110,10 +179,11 @@ fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
             }))
             .len()
     };
-    RangeField::PORTS
-        .iter()
-        .any(|field| hull.get_range(*field).is_exact())
-        && count_established(&same_length) * 10 > count_established(&service)
+    let lengths = ValueRange::new(LARGE_LENGTH.into(), u16::MAX.into());
+    services.any(|service| {
+        count_established(&service.with_range(RangeField::Length, lengths)) * 10
+            > count_established(&service)
+    })
 }
 
 /// Counts TCP and UDP connections by port, and tunnels by the start of their header.

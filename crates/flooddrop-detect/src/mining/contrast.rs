@@ -4,7 +4,7 @@ use flooddrop_core::PacketHeader;
 
 use super::BaselineSample;
 use super::sources::has_few_clients;
-use crate::region::{Dimension, MaskField};
+use crate::region::{Dimension, MaskField, RangeField};
 
 const MAX_HEADER_COUNT: usize = 256;
 const MAX_BASELINE_COUNT: usize = 768;
@@ -42,8 +42,12 @@ impl Contrast {
 /// Which intervals are of interest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ContrastGoal {
-    /// Any difference in a field other than the destination.
+    /// Any difference in a field other than the addresses.
     ShapeDifference,
+    /// The same without the TTL, which depends on where the clients are.
+    PacketDifference,
+    /// Any difference in the destination.
+    DestinationDifference,
     /// An interval of any field with much of the baseline and few current headers.
     BaselineConcentration,
 }
@@ -75,17 +79,18 @@ pub(super) fn find_contrast(
         .map(|header| (**header, [1, 0]))
         .chain(legitimate.map(|sample| (*sample.header, [0, 1])))
         .collect();
-    let is_shape = goal == ContrastGoal::ShapeDifference;
+    let is_shape = !matches!(goal, ContrastGoal::BaselineConcentration);
     let mut best: Option<Contrast> = None;
     let mut values = Vec::with_capacity(labeled.len());
-    // Any few clients can be separated from any others by address, so that is no exclusion.
-    let ignored_dimension = if is_shape {
-        Some(Dimension::DESTINATION)
-    } else {
-        has_few_clients(headers).then_some(Dimension::Mask(MaskField::Source))
+    let is_compared = |dimension: &Dimension| match (goal, dimension) {
+        (ContrastGoal::DestinationDifference, _) => *dimension == Dimension::DESTINATION,
+        (ContrastGoal::PacketDifference, Dimension::Range(RangeField::Ttl)) => false,
+        (_, Dimension::Mask(MaskField::Destination)) => !is_shape,
+        // Any few clients can be separated from any others by address, so that is no exclusion.
+        (_, Dimension::Mask(MaskField::Source)) => !is_shape && !has_few_clients(headers),
+        _ => true,
     };
-    for dimension in Dimension::iter_all().filter(|dimension| Some(*dimension) != ignored_dimension)
-    {
+    for dimension in Dimension::iter_all().filter(is_compared) {
         values.clear();
         values.extend(labeled.iter().map(|(header, counts)| ValueCount {
             key: dimension.get_key(header),
@@ -98,19 +103,6 @@ pub(super) fn find_contrast(
             }
             next.key == kept.key
         });
-        let mut totals = totals;
-        // A busy client is no evidence: a surge may have new ones. Only their number counts.
-        if is_shape && dimension == Dimension::Mask(MaskField::Source) {
-            for value in &mut values {
-                value.counts = value.counts.map(|count| count.min(1));
-            }
-            totals = [0, 1].map(|set| {
-                values
-                    .iter()
-                    .map(|value| f64::from(value.counts[set]))
-                    .sum()
-            });
-        }
         for (current_weight, baseline_weight) in WEIGHTS
             .into_iter()
             .filter(|(weight, _)| is_shape || *weight < 0.0)

@@ -15,6 +15,8 @@ const MIN_FLOOD_SHARE: f64 = 0.0007;
 const MAX_EXCLUSION_COUNT: usize = 40;
 /// Excluding one value of a narrower range loses too much of the flood.
 const MIN_WIDTH_FOR_VALUE: u64 = 200;
+/// Among more samples, one copy does not make a value significant.
+const MAX_DEDUPLICATED_COUNT: usize = 256;
 
 const SERVICE_FIELDS: [RangeField; 3] = [
     RangeField::Protocol,
@@ -150,6 +152,15 @@ impl Part<'_> {
         fields: &[RangeField],
         accepts_single: bool,
     ) -> Option<(RangeField, u32)> {
+        // A counterexample may be one of the miner's own samples, and is then no repetition.
+        let is_copy = |sample: &&BaselineSample| {
+            sample.remote_weight.is_some()
+                && samples.len() <= MAX_DEDUPLICATED_COUNT
+                && samples
+                    .iter()
+                    .any(|other| other.remote_weight.is_none() && other.header == sample.header)
+        };
+        let distinct_samples: Vec<_> = samples.iter().filter(|sample| !is_copy(sample)).collect();
         let mut best = None;
         let mut best_count = 0;
         for &field in fields {
@@ -157,7 +168,7 @@ impl Part<'_> {
             if width < MIN_WIDTH_FOR_VALUE && field != RangeField::Protocol || width == 1 {
                 continue;
             }
-            let mut values: Vec<_> = samples
+            let mut values: Vec<_> = distinct_samples
                 .iter()
                 .map(|sample| field.get_value(sample.header))
                 .filter(|value| self.region.get_range(field).contains(*value))
@@ -242,13 +253,13 @@ impl Part<'_> {
             && unacceptable.iter().any(|sample| sample.segment < 8)
             && self.region.has_wide_payload_range();
         exclude_value(established, &SERVICE_FIELDS, false)
+            .or_else(|| exclude_value(unacceptable, &RangeField::ALL, false))
             .or_else(|| self.exclude_interval(established, 0))
             // New samples are mostly the flood's own, unless they are a cluster within it.
             .or_else(|| {
                 self.exclude_interval(&self.samples, 80)
                     .filter(|_| self.samples.len() > established.len())
             })
-            .or_else(|| exclude_value(unacceptable, &RangeField::ALL, false))
             .or_else(|| exclude_value(&self.nearby_samples, &SERVICE_FIELDS, false))
             .or_else(|| exclude_value(unacceptable, &[RangeField::DstPort], is_sparse))
     }

@@ -2,7 +2,7 @@
 
 use flooddrop_core::{PacketHeader, ValueRange};
 
-use super::{BaselineSample, count_distinct, get_protocol_interval};
+use super::{BaselineSample, count_distinct, get_protocol_interval, select_headers};
 use crate::region::{
     BitPattern, Dimension, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, extend_range,
     get_width,
@@ -13,6 +13,8 @@ use crate::region::{
 const MARGIN_FACTOR: u64 = 8;
 /// Lengths above the usual MTU are too rare to count toward the width of the field.
 const USUAL_MAX_LENGTH: u64 = 1500;
+/// Among fewer headers, a single one may stand for a large part of a flood.
+const MIN_TRIMMED_HEADER_COUNT: usize = 64;
 /// Nearly every Internet path is shorter.
 const MAX_HOP_COUNT: u8 = 30;
 
@@ -47,6 +49,26 @@ pub(super) fn extrapolate_region(headers: &[&PacketHeader]) -> Region {
         2..10 => region.with_shorter_source(2),
         _ => region,
     }
+}
+
+/// Returns `headers` without the one that by itself doubles the range of a field, if there is one.
+pub(super) fn remove_outlier<'a>(headers: &[&'a PacketHeader]) -> Option<Vec<&'a PacketHeader>> {
+    RangeField::ALL
+        .into_iter()
+        .filter(|_| headers.len() >= MIN_TRIMMED_HEADER_COUNT)
+        .find_map(|field| {
+            let mut values: Vec<_> = headers
+                .iter()
+                .map(|header| field.get_value(header))
+                .collect();
+            values.sort_unstable();
+            let inner = ValueRange::new(values[1], values[values.len() - 2]);
+            let limit = extend_range(field, inner, get_width(inner));
+            Some(select_headers(headers, |header| {
+                limit.contains(field.get_value(header))
+            }))
+            .filter(|kept| kept.len() < headers.len())
+        })
 }
 
 /// Returns whether `headers` come from hosts with at least two of the initial TTLs 64, 128 and 255.

@@ -1,21 +1,27 @@
 //! Separates the headers that are unlike all of a site's legitimate traffic from those that are like it.
 //!
 //! This is a decision tree that splits only where the two distributions differ significantly, and
-//! ignores the destination. A surge of an ordinary service has no such split, at any address.
+//! ignores the addresses. A surge of an ordinary service has no such split, at any address.
 
 use flooddrop_core::PacketHeader;
 
 use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
 use super::contrast::{ContrastGoal, find_contrast};
 use super::generalization::extrapolate_region;
-use super::sources::find_source_networks;
-use super::{MiningInput, get_class, group_by_class};
-use crate::region::{BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, get_width};
+use super::sources::{MIN_NETWORK_LENGTH, find_source_networks, remove_short_source};
+use super::{get_class, group_by_class};
+use crate::region::{
+    BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region, extend_range, get_width,
+};
 
 /// Bounds the CPU time of one pass. Headers that remain undecided are taken as ordinary.
 const MAX_SPLIT_COUNT: usize = 48;
 /// The bounding box of fewer headers covers too little of their distribution.
-const MIN_HULL_HEADER_COUNT: usize = 12;
+pub(super) const MIN_HULL_HEADER_COUNT: usize = 12;
+/// Clients that move from another site are at most this many hops nearer or farther.
+const MAX_DETOUR_HOP_COUNT: u64 = 10;
+/// A flood's network has at least this many times its share of the baseline.
+const MIN_NETWORK_GROWTH_RATIO: usize = 16;
 
 /// Headers by their resemblance to the baseline.
 #[derive(Debug, Default)]
@@ -24,9 +30,10 @@ pub(super) struct Labels<'a> {
     pub(super) ordinary: Vec<&'a PacketHeader>,
 }
 
-/// Adds each of `headers` to one of the lists of `labels`.
+/// Adds each of `headers` to one of the lists of `labels`. `goal` says which differences count.
 pub(super) fn label_headers<'a>(
     headers: &[&'a PacketHeader],
+    goal: ContrastGoal,
     baseline: &BaselineView,
     labels: &mut Labels<'a>,
 ) {
@@ -37,39 +44,10 @@ pub(super) fn label_headers<'a>(
             baseline,
             class_samples: &class_samples,
             labels,
+            goal,
             split_count: 0,
         };
         tree.label_node(&class_headers, &class_samples);
-    }
-}
-
-/// Relabels the smaller part of a flood that happens to overlap a service of other addresses.
-pub(super) fn relabel_flood_parts(labels: &mut Labels, input: &MiningInput) {
-    let get_service = |header: &PacketHeader| {
-        let ports = [header.src_port, header.dst_port]
-            .map(|port| u32::from(port).min(FIRST_EPHEMERAL_PORT));
-        (header.dst_addr, get_class(header), ports)
-    };
-    let flood = labels.unusual.iter().chain(&input.covered_headers);
-    let mut services: Vec<_> = flood.map(|header| get_service(header)).collect();
-    services.sort_unstable();
-    for run in services
-        .chunk_by(PartialEq::eq)
-        .filter(|run| run.len() >= MIN_HULL_HEADER_COUNT)
-    {
-        let is_in_service = |header: &PacketHeader| get_service(header) == run[0];
-        let overlap = super::select_headers(&labels.ordinary, is_in_service);
-        if !(1..run.len()).contains(&overlap.len()) {
-            continue;
-        }
-        let samples = select_samples(&input.baseline.samples, is_in_service);
-        if input.baseline.select_established(&samples).is_empty() {
-            labels.unusual.extend(
-                labels
-                    .ordinary
-                    .extract_if(.., |header| is_in_service(header)),
-            );
-        }
     }
 }
 
@@ -77,6 +55,7 @@ struct Tree<'a, 'b> {
     baseline: &'b BaselineView<'b>,
     class_samples: &'b [BaselineSample<'b>],
     labels: &'b mut Labels<'a>,
+    goal: ContrastGoal,
     split_count: usize,
 }
 
@@ -88,7 +67,7 @@ impl<'a> Tree<'a, '_> {
             4..MIN_HULL_HEADER_COUNT => Some(extrapolate_region(headers)),
             _ => Some(Region::from_headers(headers)),
         };
-        let hull = hull.map(|hull| remove_client_condition(hull, headers));
+        let hull = hull.map(|hull| self.remove_client_conditions(hull, headers));
         let mut inside = select_samples(samples, |header| {
             hull.as_ref().is_none_or(|hull| hull.contains_shape(header))
         });
@@ -108,7 +87,7 @@ impl<'a> Tree<'a, '_> {
         }
         self.split_count += 1;
         let contrast = (self.split_count <= MAX_SPLIT_COUNT)
-            .then(|| find_contrast(headers, &established, ContrastGoal::ShapeDifference))
+            .then(|| find_contrast(headers, &established, self.goal))
             .flatten()
             .or_else(|| self.find_contrast_with_oldest(headers, &established));
         if let Some(contrast) = contrast {
@@ -132,14 +111,44 @@ impl<'a> Tree<'a, '_> {
         }
     }
 
-    /// Labels the headers from networks that have none of the `established` samples as unusual. No
-    /// single interval separates several networks from a few samples between them.
+    /// Removes the conditions of `hull` that only reflect which clients sent `headers`.
+    fn remove_client_conditions(&self, mut hull: Region, headers: &[&PacketHeader]) -> Region {
+        if self.goal == ContrastGoal::PacketDifference {
+            let ttls = extend_range(
+                RangeField::Ttl,
+                hull.get_range(RangeField::Ttl),
+                MAX_DETOUR_HOP_COUNT,
+            );
+            hull = remove_short_source(hull).with_range(RangeField::Ttl, ttls);
+        }
+        let source_count = super::count_distinct(headers, |header| header.src_addr);
+        if source_count >= headers.len().min(super::MIN_SOURCE_COUNT)
+            && hull.get_pattern(MaskField::Source).mask.leading_ones() >= MIN_NETWORK_LENGTH
+        {
+            hull
+        } else {
+            hull.with_pattern(MaskField::Source, BitPattern::ANY)
+        }
+    }
+
+    /// Labels the headers from networks that have almost none of the `established` samples as unusual.
     fn label_by_source(&mut self, headers: &[&'a PacketHeader], established: &[BaselineSample]) {
         let mut networks = find_source_networks(headers);
         networks.retain(|network| {
-            !established
+            let region = Region::from_header(headers[0]).with_pattern(MaskField::Source, *network);
+            let header_count = headers
                 .iter()
-                .any(|sample| network.matches(sample.header.src_addr))
+                .filter(|header| network.matches(header.src_addr))
+                .count();
+            let sample_count = established
+                .iter()
+                .filter(|sample| {
+                    sample.remote_weight.is_none() && network.matches(sample.header.src_addr)
+                })
+                .count();
+            !(self.goal == ContrastGoal::PacketDifference && region.has_short_source())
+                && sample_count * headers.len() * MIN_NETWORK_GROWTH_RATIO
+                    <= header_count * established.len()
         });
         let (unusual, ordinary): (Vec<_>, Vec<_>) = headers.iter().copied().partition(|header| {
             networks
@@ -166,7 +175,7 @@ impl<'a> Tree<'a, '_> {
             .copied()
             .collect();
         (self.split_count <= MAX_SPLIT_COUNT && oldest.len() * 2 < samples.len())
-            .then(|| find_contrast(headers, &oldest, ContrastGoal::ShapeDifference))
+            .then(|| find_contrast(headers, &oldest, self.goal))
             .flatten()
     }
 
@@ -187,16 +196,6 @@ impl<'a> Tree<'a, '_> {
             .count();
         neighbor_count as f64
             > 4.0 * estimate_local_count(&self.baseline.select_established(&inside)) + 1.0
-    }
-}
-
-/// Removes the source condition of `hull` if it only reflects that `headers` have few clients.
-fn remove_client_condition(hull: Region, headers: &[&PacketHeader]) -> Region {
-    let source_count = super::count_distinct(headers, |header| header.src_addr);
-    if source_count >= headers.len().min(super::MIN_SOURCE_COUNT) {
-        hull
-    } else {
-        hull.with_pattern(MaskField::Source, BitPattern::ANY)
     }
 }
 

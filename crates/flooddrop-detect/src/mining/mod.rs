@@ -3,6 +3,7 @@
 //! Mining is a heuristic and decides nothing: the whole site counts each candidate before it
 //! becomes a rule. It may therefore use floating point, and data that only this server has.
 
+mod alternatives;
 mod baseline_view;
 mod bulk_transfer;
 mod clustering;
@@ -12,8 +13,10 @@ mod covering;
 mod exclusion;
 mod generalization;
 mod labeling;
+mod narrowing;
 mod partition;
 mod protocol_evidence;
+mod relabeling;
 mod sources;
 mod start_up;
 
@@ -22,14 +25,17 @@ use flooddrop_core::{PacketHeader, Prefix};
 
 pub(crate) use baseline_view::{BaselineSample, BaselineView};
 pub(crate) use consolidation::consolidate_rules;
-pub(crate) use protocol_evidence::{find_evidence, is_later_udp_fragment};
+pub(crate) use narrowing::narrow_rule;
+pub(crate) use protocol_evidence::{find_evidence, may_have_evidence};
 pub(crate) use start_up::{START_UP_FLOOD_MS, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
-use bulk_transfer::exempt_bulk_transfers;
+use bulk_transfer::{exempt_bulk_transfers, exempt_downloads};
+use contrast::ContrastGoal;
 use covering::Covering;
-use labeling::{Labels, label_headers, relabel_flood_parts};
+use labeling::{Labels, label_headers};
 use protocol_evidence::find_evident_floods;
+use relabeling::{relabel_flood_parts, relabel_moved_clients};
 
 /// Fewer headers make no candidate.
 pub(crate) const MIN_CLUSTER_SIZE: usize = 4;
@@ -66,7 +72,12 @@ pub(crate) struct MiningInput<'a> {
 pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     let mut labels = Labels::default();
     for headers in &input.header_groups {
-        label_headers(headers, &input.baseline, &mut labels);
+        label_headers(
+            headers,
+            ContrastGoal::ShapeDifference,
+            &input.baseline,
+            &mut labels,
+        );
     }
     // A SYN flood may have the exact shape of other addresses' SYNs, but a surge is not all SYNs.
     let floods = find_evident_floods(&labels.ordinary, input);
@@ -84,8 +95,10 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
             .copied()
             .filter(|header| is_evident(&mut &**header)),
     );
+    relabel_moved_clients(&mut labels, input);
     relabel_flood_parts(&mut labels, input);
     exempt_bulk_transfers(&mut labels, input);
+    exempt_downloads(&mut labels, input);
 
     let mut covering = Covering::new(input, &input.baseline, &labels.ordinary);
     covering.cover_headers(&labels.unusual, Comparison::Site);
@@ -94,7 +107,7 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
 }
 
 /// Returns the first `candidates` that fit in one query.
-fn limit_candidates(candidates: impl Iterator<Item = Candidate>) -> Vec<Candidate> {
+pub(crate) fn limit_candidates(candidates: impl Iterator<Item = Candidate>) -> Vec<Candidate> {
     let mut match_count = 0;
     let fits_in_query = |candidate: &Candidate| {
         match_count += candidate.matches.len();

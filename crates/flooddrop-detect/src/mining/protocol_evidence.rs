@@ -25,7 +25,7 @@ pub(crate) enum EvidenceKind {
     Handshake,
     /// A large reply from a service that is used for amplification.
     Reflection,
-    /// A DNS reply beyond the classic size limit. Most replies to a resolver are smaller.
+    /// A DNS reply at or beyond the classic size limit of 512 B. Most replies to a resolver are smaller.
     LargeDnsReply,
 }
 
@@ -48,7 +48,7 @@ impl EvidenceKind {
             Self::Handshake => (|header| header.protocol == protocol::TCP, 40),
             Self::LargeDnsReply => (
                 |header| header.protocol == protocol::UDP && header.src_port == DNS_PORT,
-                85,
+                55,
             ),
         };
         let (mut sample_count, mut total_weight, mut evident_weight) = (0, 0, 0);
@@ -91,7 +91,7 @@ pub(crate) fn find_evidence(header: &PacketHeader) -> Option<EvidenceKind> {
         return None;
     }
     match header.src_port {
-        DNS_PORT => (transport_length > 520).then_some(EvidenceKind::LargeDnsReply),
+        DNS_PORT => (header.length > 500).then_some(EvidenceKind::LargeDnsReply),
         NTP_PORT => (transport_length > 128).then_some(EvidenceKind::Reflection),
         port => REFLECTION_PORTS
             .contains(&port)
@@ -103,6 +103,14 @@ pub(crate) fn find_evidence(header: &PacketHeader) -> Option<EvidenceKind> {
 #[inline]
 pub(crate) fn is_later_udp_fragment(header: &PacketHeader) -> bool {
     header.fragment() == Fragment::Later && header.protocol == protocol::UDP
+}
+
+/// Returns whether mining without a baseline has a use for `header`.
+#[inline]
+pub(crate) fn may_have_evidence(header: &PacketHeader) -> bool {
+    find_evidence(header).is_some()
+        || is_later_udp_fragment(header)
+        || header.protocol == protocol::UDP && header.src_port == DNS_PORT
 }
 
 /// Returns whether `headers`, whose hull is `hull`, all go from one amplifying service to one address.

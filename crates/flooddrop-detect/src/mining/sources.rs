@@ -8,6 +8,8 @@ use crate::region::{BitPattern, MaskField, Region};
 
 /// The odds against chance, in bits, that make a group of addresses a network.
 const MIN_NETWORK_BITS: usize = 24;
+/// A shorter prefix is a region of the world, from which legitimate traffic may shift to a site.
+pub(super) const MIN_NETWORK_LENGTH: u32 = 7;
 /// Fewer addresses may lie in a quarter of their network by chance.
 const MIN_SPANNING_ADDRESS_COUNT: usize = 10;
 /// Tunnels and transfers have at most about this many sources.
@@ -48,11 +50,24 @@ fn search_subtree(addresses: &[u128], known_length: u32, networks: &mut Vec<BitP
         addresses.split_at(addresses.partition_point(|address| address << length >> 127 == 0));
     let inner_count: usize = <[_; 2]>::from(halves)
         .into_iter()
-        .map(|half| search_subtree(half, length + 1, networks))
+        .map(|half| {
+            // A few other clients nearby do not make a network less dense.
+            let is_dominant = half.len() * 8 > addresses.len() * 7;
+            search_subtree(
+                half,
+                if is_dominant {
+                    known_length
+                } else {
+                    length + 1
+                },
+                networks,
+            )
+        })
         .sum();
     let empty_bits = length.saturating_sub(known_length) as usize;
     if inner_count * 4 > addresses.len() * 3
         || empty_bits < 3
+        || length < MIN_NETWORK_LENGTH
         || (addresses.len() - 1) * empty_bits < MIN_NETWORK_BITS
     {
         return inner_count;
@@ -88,18 +103,4 @@ pub(super) fn remove_short_source(region: Region) -> Region {
     } else {
         region
     }
-}
-
-/// Returns the parts of `region` that lie in `networks`, or all of it if there are none.
-pub(super) fn restrict_to_networks(region: Region, networks: &[BitPattern]) -> Vec<Region> {
-    if networks.is_empty() {
-        return vec![region];
-    }
-    let source = region.get_pattern(MaskField::Source);
-    networks
-        .iter()
-        .filter(|network| (network.value ^ source.value) & network.mask & source.mask == 0)
-        .map(|network| BitPattern::new(network.value | source.value, network.mask | source.mask))
-        .map(|source| region.with_pattern(MaskField::Source, source))
-        .collect()
 }

@@ -1,8 +1,9 @@
 //! Mines floods that are as old as the history, and so have no baseline to differ from.
 
-use flooddrop_core::{Fragment, PacketHeader, protocol, tcp_flags};
+use flooddrop_core::{Fragment, PacketHeader, ValueRange, protocol, tcp_flags};
 
 use super::baseline_view::{BaselineView, select_samples};
+use super::contrast::ContrastGoal;
 use super::covering::Covering;
 use super::generalization::extrapolate_region;
 use super::labeling::{Labels, label_headers};
@@ -12,7 +13,7 @@ use super::protocol_evidence::{
 };
 use super::{MiningInput, select_headers};
 use crate::query::{Candidate, Comparison};
-use crate::region::{RangeField, extend_range};
+use crate::region::{RangeField, Region, extend_range, get_width};
 use crate::thresholds::get_host_prefix;
 
 /// Once the history is this long, what has been in it from the start is taken as legitimate.
@@ -74,6 +75,9 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             handshakes.extend(headers);
         } else {
             others.extend(find_longer_variants(&headers, &shared));
+            if flood.kind == EvidenceKind::LargeDnsReply {
+                others.extend(find_shorter_replies(&headers, &shared));
+            }
             others.extend(headers);
         }
     }
@@ -120,6 +124,34 @@ fn find_longer_variants<'a>(
     }
 }
 
+/// Returns the DNS replies of `shared` that continue the lengths of the `large` ones downward, at the
+/// same density. A resolver's own replies are either far denser or far sparser.
+fn find_shorter_replies<'a>(
+    large: &[&PacketHeader],
+    shared: &[&'a PacketHeader],
+) -> Vec<&'a PacketHeader> {
+    let lengths = Region::from_headers(large).get_range(RangeField::Length);
+    let region = extrapolate_region(large);
+    // A step holds 16 replies at that density.
+    let step = u32::try_from(16 * get_width(lengths) / large.len() as u64)
+        .unwrap_or(u32::MAX)
+        .max(1);
+    let (mut replies, mut end) = (Vec::new(), lengths.min);
+    while end > 0 {
+        let interval = region.with_range(
+            RangeField::Length,
+            ValueRange::new(end.saturating_sub(step), end - 1),
+        );
+        let headers = select_headers(shared, |header| interval.contains(header));
+        if !(3..=40).contains(&headers.len()) {
+            break;
+        }
+        replies.extend(headers);
+        end = end.saturating_sub(step);
+    }
+    replies
+}
+
 /// Returns whether `flood` had about its present share, or was rising, when the history began.
 fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
     let is_in_flood = |header: &PacketHeader| {
@@ -152,7 +184,12 @@ fn remove_legitimate_headers<'a>(
     bystanders: &BaselineView,
 ) -> Vec<&'a PacketHeader> {
     let mut labels = Labels::default();
-    label_headers(&flood.headers, bystanders, &mut labels);
+    label_headers(
+        &flood.headers,
+        ContrastGoal::ShapeDifference,
+        bystanders,
+        &mut labels,
+    );
     if !labels.ordinary.is_empty() && labels.unusual.len() >= labels.ordinary.len() {
         return labels.unusual;
     }
