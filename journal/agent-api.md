@@ -16,7 +16,9 @@ answered, and asks another server too after 750 ms of silence. Only the drill-do
 Lag is measured against the replicas' revision, polled at the same instants as the sites. The asking server's own revision is up to a second newer than the cached
 reports, and would show a false lag of 3,000 revisions under full churn. Traffic series are summed by the age of each point, so clock skew does not matter.
 
-Measured only on small fleets: 0.5 ms for `/v1/fleet` with 2 sites, and the dashboard on 8. The browser test's 300 sites are one real site repeated in the reply.
+On 300 real sites of one agent, on an 8-core machine with a load average near 30, the first `status` took 4.0 s and reported 24 healthy sites as timed out: one thread
+makes all 300 connections. The timeout now grows by 10 ms per site. The same run printed 332 lines, so the overview scrolled away, and said "0 missing" beside a dead site.
+`status` now lists the worst 24 sites, and the servers of an unreachable site count as missing.
 
 ## History
 
@@ -24,6 +26,35 @@ An embedded database would index by address, but would add a write to several in
 a few times per incident. The history is append-only checksummed segments instead. Writing costs 0.15% of a core at that rate, and a search that matches nothing reads
 100,000 entries in 53 to 68 ms (`benchmarks/run agent`). Attacks, automatic rules, operators' changes and policy each have their own size limit, because with one shared limit minutes of churn
 would evict every attack.
+
+## Events
+
+An agent retains 120,000 events. As structs they took a ring of their own and kept every ended rule alive. Now each 256 are encoded and compressed with LZ4, and a reader decompresses
+them outside the lock. Reading them back from the history would need no memory, but a stalled disk would then break `/v1/events`.
+`benchmarks/run agent cost` at 2,995 changes/s and 100,000 rules, range over 6 agents, one run each on a busy 8-core machine:
+
+| events | resident | peak | history thread | filter and storage thread |
+| --- | --- | --- | --- | --- |
+| Structs | 81-82 MB | 85-86 MB | 0.18-0.21% | 2.0-2.4% |
+| Compressed | 67-72 MB | 71-74 MB | 0.16-0.18% | 1.9-2.3% |
+
+The second build also decodes only a rule's header to choose its history category, and has two unrelated changes to the log. The CPU differences are within the noise.
+The history's files are not compressed: within the same size limit, that would only lengthen a search.
+
+## Commands
+
+`benchmarks/run agent commands` and `endpoints`, 100,000 rules, three alternating runs on a 32-core VM, in seconds:
+
+| command | before | after | change |
+| --- | --- | --- | --- |
+| `rule withdraw`, 10,000 IDs | 25-30 | 0.26-0.31 | One batch, not one commit after another. Without the log, each ID had also waited 9 s |
+| `rule import --skip-existing` | 1.3-2.6 | 1.0-1.2 | Typed rules, not JSON trees |
+| `rule export` | 0.86-1.1 | 0.64-0.72 | The same |
+| `rule list` | 1.3-1.4 | 0.81-0.93 | Over 1,000 rows are padded without the table library |
+| Text search, by HTTP | 0.16-0.24 | 0.11-0.16 | One string per match, not one per field |
+| Key rotation step, 18,000 hosts | 3.6-4.2 | 4.9-5.4 | None of mine; the credentials gained the stream keys in between |
+
+The 156 s once recorded for a rotation predates the skipping of unchanged files. Classifying 400,000 packets went from 0.26-0.37 s to 0.35-0.36 s; I did not profile it.
 
 ## Traps
 

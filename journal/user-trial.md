@@ -36,6 +36,8 @@ change, and was not timed again.
 
 ## Not fixed
 
+[Attack records](attack-records.md) has the later fixes for attacks. The rule's mode, the site names and the server count were fixed with them.
+
 - A change of mode or override during an attack changes its listed status, but sends no webhook and adds no `attack_updated` entry.
 - After a withdrawal, the attack is listed as `ended, mitigated` while the suppressed flood continues.
 - An agent that is killed during a flood lists it under a new attack ID.
