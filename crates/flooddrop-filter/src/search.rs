@@ -19,8 +19,6 @@ use crate::index::{
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
 
-/// A round tests one candidate of each packet. Any further ones are tested packet by packet.
-const MAX_ROUND_COUNT: usize = 2;
 const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
 /// The processor's own prefetcher covers the rest of a longer bucket.
 const MAX_PREFETCHED_SCANS: usize = 5;
@@ -102,25 +100,17 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
         // For a few packets, the loops over all lanes cost more than mispredictions and cache misses.
         let max_scalar_count = self.headers.len() / if SHOULD_PREFETCH { 32 } else { 10 };
-        let is_sparse =
-            |search: &Self| search.buffers.selection.as_slice().len() <= max_scalar_count.max(1);
-        if is_sparse(self) {
+        if self.buffers.selection.as_slice().len() <= max_scalar_count.max(1) {
             return run_step!(self.search_each_packet(table, matches, |_, _| 0));
         }
         run_step!(self.locate_buckets(&table.buckets));
-        for _ in 0..MAX_ROUND_COUNT {
-            if !(run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
-                && run_step!(self.test_candidates(matches)))
-            {
-                return;
-            }
-            if is_sparse(self) {
-                break;
-            }
+        if run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
+            && run_step!(self.test_candidates(matches))
+        {
+            let get_start =
+                |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
+            run_step!(self.search_each_packet(table, matches, get_start));
         }
-        let get_start =
-            |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
-        run_step!(self.search_each_packet(table, matches, get_start));
     }
 
     #[inline(always)]
@@ -258,7 +248,6 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
         for lane in 0..count_lanes(headers.len()) {
             buffers.starts[lane] += (buffers.entry_indices[lane] + 1) * ENTRY_WORDS as u32;
-            buffers.ends[lane] &= buffers.selection_masks[lane];
             buffers.selection_masks[lane] =
                 convert_to_mask(buffers.starts[lane] <= buffers.ends[lane]);
         }

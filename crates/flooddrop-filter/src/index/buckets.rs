@@ -202,7 +202,7 @@ impl Buckets {
     }
 
     /// Returns the indices, in its segment, of the entries in the bucket of `hash`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn locate_bucket(&self, hash: u32) -> Range<usize> {
         let descriptor = self.directory[self.get_bucket_index(hash)];
         if let length @ 1..Descriptor::OVERFLOW_LENGTH = descriptor.get_length() {
@@ -212,6 +212,7 @@ impl Buckets {
     }
 
     /// The form of [`Self::locate_bucket`] for a bucket whose descriptor has no start.
+    #[inline(never)]
     fn search_segment(&self, hash: u32) -> Range<usize> {
         let (bucket_index, (_, sort_keys)) = (
             self.get_bucket_index(hash),

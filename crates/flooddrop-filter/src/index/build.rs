@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::buckets::{Buckets, SortKey};
-use super::cost::{Candidate, select_table};
+use super::cost::{Candidate, iter_finer_keys, select_table};
 use super::key::{Key, KeyHasher};
 use super::plan::{Histogram, select_keys, select_sample_size};
 use super::{DigestLayout, Table};
@@ -54,6 +54,10 @@ fn assign_rules(
         .iter()
         .map(|key| (key, KeyHasher::new(key, rng), Histogram::new(slots.len())))
         .collect();
+    let finer_keys: Vec<Vec<_>> = keys
+        .iter()
+        .map(|key| iter_finer_keys(key, keys.iter()).collect())
+        .collect();
     slots.retain(|&slot| {
         let region = rules.get_rule(slot).pattern.compute_region();
         let get_candidate = |index: usize| {
@@ -63,7 +67,11 @@ fn assign_rules(
                 bucket_length: lengths.get_count(hasher.hash_point(key, &region.min)) as usize,
             })
         };
-        let Some(index) = select_table(&tables, |(key, ..)| key, get_candidate) else {
+        let Some(index) = select_table(
+            keys.len(),
+            |index| finer_keys[index].iter().copied(),
+            get_candidate,
+        ) else {
             return true;
         };
         let (key, hasher, lengths) = &mut tables[index];

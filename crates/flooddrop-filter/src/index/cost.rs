@@ -4,35 +4,21 @@
 //! every table.
 
 use super::SCAN_WIDTH;
-use super::digest::WINDOW_COUNT;
 use super::key::Key;
-use crate::pattern::{DIMENSION_COUNT, LENGTH_DIMENSION, PORT_DIMENSION};
 
 /// Hashing a packet for one table.
 pub(super) const PROBE_COST: f32 = 12.0;
 /// Starting the scan of a bucket.
-pub(super) const HIT_COST: f32 = 20.0;
-pub(super) const TABLE_COST: f32 = PROBE_COST + HIT_COST;
-/// The memory and update time of one more entry for every rule.
-pub(super) const REPLICATION_COST: f32 = 16.0;
+pub(super) const HIT_COST: f32 = 40.0;
+/// A table that half of the packets hit.
+pub(super) const TABLE_COST: f32 = PROBE_COST + HIT_COST / 2.0;
+/// A rule takes a finer key if that needs at most this many times the entries.
+const MAX_REFINEMENT_FACTOR: u32 = 4;
 
-/// To avoid a bucket of this length, a rule takes a finer key even if that needs more entries.
-const LONG_BUCKET_LENGTH: usize = 2 * SCAN_WIDTH;
-
-/// Returns the cost of one entry under `key`, if the rules constrain the dimensions in
-/// `dimension_set`. Bytes that neither the key nor a digest can cover cause false candidates.
-pub(super) fn estimate_entry_cost(key: &Key, dimension_set: u32) -> f32 {
-    let count_bytes = |dimension: usize| {
-        let max_count = if dimension == LENGTH_DIMENSION { 1 } else { 2 };
-        (dimension_set >> dimension & 1) * ((key.get_shift(dimension) + 5) / 8).min(max_count)
-    };
-    let address_counts =
-        [0..4, 4..PORT_DIMENSION].map(|words| words.map(count_bytes).sum::<u32>().min(2));
-    let byte_count: u32 = (PORT_DIMENSION..DIMENSION_COUNT)
-        .map(count_bytes)
-        .chain(address_counts)
-        .sum();
-    1.0 + (byte_count as usize).saturating_sub(WINDOW_COUNT).min(3) as f32
+/// Returns the cost of the memory and the update time of `entries_per_rule`. It rises steeply where
+/// a rule would take more than 320 bytes in all.
+pub(super) fn estimate_replication_cost(entries_per_rule: f32) -> f32 {
+    11.0 * entries_per_rule + 100.0 * (entries_per_rule - 4.7).max(0.0)
 }
 
 /// A table that a rule fits.
@@ -52,34 +38,48 @@ impl Candidate {
     }
 }
 
-/// Returns the index of the table to insert a rule into, if it fits any of `tables`.
-#[inline]
-pub(super) fn select_table<T>(
-    tables: &[T],
-    get_key: impl Fn(&T) -> &Key,
-    get_candidate: impl Fn(usize) -> Option<Candidate>,
-) -> Option<usize> {
-    let get_candidate = |index| Some((index, get_candidate(index)?));
-    let (index, cheapest) = select_cheapest((0..tables.len()).filter_map(get_candidate))?;
-    // A packet in the finer cell scans both buckets, so balancing their lengths gains nothing.
-    let finer = (0..tables.len())
-        .filter(|&other| get_key(&tables[other]).refines(get_key(&tables[index])))
-        .filter_map(get_candidate)
-        .filter(|(_, other)| {
-            cheapest.bucket_length >= LONG_BUCKET_LENGTH || other.cell_count <= cheapest.cell_count
-        });
-    Some(select_cheapest(finer).map_or(index, |(index, _)| index))
+/// Returns the indices of the `keys` that refine `key`.
+pub(super) fn iter_finer_keys<'a>(
+    key: &Key,
+    keys: impl Iterator<Item = &'a Key>,
+) -> impl Iterator<Item = usize> {
+    keys.enumerate()
+        .filter(|(_, other)| other.refines(key))
+        .map(|(index, _)| index)
 }
 
+/// Returns the index of the table to insert a rule into, if it fits any of `table_count`.
+/// `iter_finer_tables` returns [`iter_finer_keys`] for the table at an index.
 #[inline]
+pub(super) fn select_table<I: Iterator<Item = usize>>(
+    table_count: usize,
+    iter_finer_tables: impl FnOnce(usize) -> I,
+    get_candidate: impl Fn(usize) -> Option<Candidate>,
+) -> Option<usize> {
+    let (index, cheapest) = select_cheapest(0..table_count, &get_candidate)?;
+    // A packet in the finer cell scans both buckets, so balancing their lengths gains nothing.
+    let max_cell_count = MAX_REFINEMENT_FACTOR * cheapest.cell_count;
+    let finer = select_cheapest(iter_finer_tables(index), |other| {
+        get_candidate(other).filter(|candidate| candidate.cell_count <= max_cell_count)
+    });
+    Some(finer.map_or(index, |(index, _)| index))
+}
+
+#[inline(always)]
 fn select_cheapest(
-    mut candidates: impl Iterator<Item = (usize, Candidate)>,
+    indices: impl Iterator<Item = usize>,
+    get_candidate: impl Fn(usize) -> Option<Candidate>,
 ) -> Option<(usize, Candidate)> {
-    let mut best = candidates.next()?;
-    while best.1.estimate_cost() > Candidate::MIN_COST
-        && let Some(other) = candidates.next()
-    {
-        best = std::cmp::min_by_key(best, other, |(_, candidate)| candidate.estimate_cost());
+    let (mut best, mut best_cost) = (None, usize::MAX);
+    for index in indices {
+        if let Some(candidate) = get_candidate(index)
+            && candidate.estimate_cost() < best_cost
+        {
+            (best, best_cost) = (Some((index, candidate)), candidate.estimate_cost());
+            if best_cost == Candidate::MIN_COST {
+                break;
+            }
+        }
     }
-    Some(best)
+    best
 }

@@ -12,7 +12,7 @@ use crate::pattern::{
 };
 use crate::store::Slot;
 
-pub(super) const WINDOW_COUNT: usize = 6;
+const WINDOW_COUNT: usize = 6;
 
 /// The value of each window, then their complements, then four zeros.
 pub(crate) type Digest = [u8; 16];

@@ -75,14 +75,6 @@ impl Key {
         iter_set_bits(self.dimension_set).map(|dimension| (dimension, self.shifts[dimension]))
     }
 
-    pub(super) fn compute_union(&self, other: &Self) -> Self {
-        other
-            .iter_shifts()
-            .fold(*self, |union, (dimension, shift)| {
-                union.with_shift(dimension, shift.min(self.shifts[dimension]))
-            })
-    }
-
     /// Returns whether this key has the dimensions of `other`, each at most one bit shorter, and more.
     #[inline]
     pub(super) fn refines(&self, other: &Self) -> bool {

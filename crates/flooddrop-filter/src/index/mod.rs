@@ -158,11 +158,12 @@ impl Index {
                 new_rule.pattern.compute_region(),
                 self.get_tables_mut(new_rule.rank),
             );
-            match cost::select_table(
-                tables,
-                |table| &table.key,
-                |index| tables[index].build_candidate(&region),
-            ) {
+            let iter_finer = |index: usize| {
+                cost::iter_finer_keys(&tables[index].key, tables.iter().map(|table| &table.key))
+            };
+            match cost::select_table(tables.len(), iter_finer, |index| {
+                tables[index].build_candidate(&region)
+            }) {
                 Some(index) => tables[index].insert_rule(&region, slot, new_rule.rank),
                 None => tables.push(build::build_table(
                     Key::from_region(&region),

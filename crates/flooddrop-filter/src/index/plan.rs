@@ -1,22 +1,23 @@
 //! Selects the keys of the tables from a sample of the rules.
 //!
 //! It is a weighted set cover. Hill climbing finds the key with the lowest cost per covered rule,
-//! until all rules are covered. Then unions of two keys are added, and keys are removed, wherever
+//! until all rules are covered. Then keys are extended, added and removed, wherever
 //! that lowers the cost of the slowest packets.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use rand::rngs::SmallRng;
 
 use super::cost::{
-    Candidate, HIT_COST, PROBE_COST, REPLICATION_COST, TABLE_COST, estimate_entry_cost,
+    Candidate, HIT_COST, PROBE_COST, TABLE_COST, estimate_replication_cost, iter_finer_keys,
     select_table,
 };
 use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
 
-/// Unions are tried among the first keys only, which bounds the time of a selection.
-const MAX_COMBINED_KEY_COUNT: usize = 8;
+/// Only the first keys are extended, which bounds the time of a selection.
+const MAX_EXTENDED_KEY_COUNT: usize = 8;
 
 /// A smaller share than an eighth could not tell a bucket of 8 rules from one of 30.
 pub(super) fn select_sample_size(rule_count: usize) -> usize {
@@ -62,13 +63,9 @@ struct Sample {
     columns: [Column; DIMENSION_COUNT],
     /// The shifts to try in each dimension.
     shifts: [Vec<u32>; DIMENSION_COUNT],
-    /// The dimensions that each rule constrains.
-    dimension_sets: Vec<u32>,
     size: usize,
     /// The number of rules that each sampled rule stands for.
     scale: f32,
-    /// The cost of one entry of a sampled rule.
-    replica_cost: f32,
 }
 
 /// The rules of a sample that are in buckets of up to `max_length` entries under `key`.
@@ -83,16 +80,15 @@ struct Cover {
 /// Returns the keys for `rule_count` rules, of which `regions` is a uniform sample.
 pub(super) fn select_keys(regions: &[Region], rule_count: usize, rng: &mut SmallRng) -> Vec<Key> {
     let scale = rule_count as f32 / regions.len() as f32;
-    let replica_cost = REPLICATION_COST / regions.len() as f32;
     let points: Vec<_> = regions
         .iter()
         .map(|region| region.draw_point(rng))
         .collect();
     let mut uncovered: Vec<_> = regions.iter().zip(&points).collect();
-    let whole_sample = Sample::new(&uncovered, scale, replica_cost);
+    let whole_sample = Sample::new(&uncovered, scale);
     let mut keys = Vec::new();
     while !uncovered.is_empty() {
-        let sample = Sample::new(&uncovered, scale, replica_cost);
+        let sample = Sample::new(&uncovered, scale);
         let cover = sample.find_best_cover();
         let placements = sample.place_rules(&cover.key);
         let mut lengths = sample.estimate_lengths(&placements);
@@ -147,7 +143,7 @@ fn select_shifts(rules: &[(&Region, &Point)], dimension: usize) -> Vec<u32> {
 }
 
 impl Sample {
-    fn new(rules: &[(&Region, &Point)], scale: f32, replica_cost: f32) -> Self {
+    fn new(rules: &[(&Region, &Point)], scale: f32) -> Self {
         let shifts: [_; DIMENSION_COUNT] =
             std::array::from_fn(|dimension| select_shifts(rules, dimension));
         let columns = std::array::from_fn(|dimension| {
@@ -170,13 +166,8 @@ impl Sample {
         Self {
             columns,
             shifts,
-            dimension_sets: rules
-                .iter()
-                .map(|(region, _)| region.compute_dimension_set())
-                .collect(),
             size: rules.len(),
             scale,
-            replica_cost,
         }
     }
 
@@ -254,15 +245,9 @@ impl Sample {
     /// Returns the cheapest cover by `key`, over the powers of two as its `max_length`.
     fn evaluate_key(&self, key: Key, placements: &[Placement]) -> Cover {
         let mut classes = [Load::default(); 32];
-        for ((cell_count, length), &dimension_set) in
-            self.estimate_lengths(placements).zip(&self.dimension_sets)
-        {
+        for (cell_count, length) in self.estimate_lengths(placements) {
             let exponent = (length.to_bits() >> (f32::MANTISSA_DIGITS - 1)) - 127;
-            classes[exponent as usize % 32].add_load(Load::from_rule(
-                cell_count,
-                length,
-                dimension_set,
-            ));
+            classes[exponent as usize % 32].add_load(Load::from_rule(cell_count, length));
         }
         // A longer key lets fewer packets reach a bucket.
         let hit_cost = TABLE_COST * 8.0 / (8 + key.count_bits()) as f32;
@@ -278,9 +263,8 @@ impl Sample {
                 continue;
             }
             load.add_load(class);
-            let cost = ((load.estimate_table_cost(&key) + hit_cost) * self.size as f32
-                + self.replica_cost * self.size as f32 * load.entry_count)
-                / load.rule_count;
+            let cost = (load.estimate_table_cost() + hit_cost) * self.size as f32 / load.rule_count
+                + estimate_replication_cost(load.entry_count / load.rule_count);
             if cost < best.cost {
                 best = Cover {
                     key,
@@ -292,38 +276,44 @@ impl Sample {
         best
     }
 
+    /// Extends each key by each prefix of the others, as a replacement and as a further key, and
+    /// removes keys, wherever that lowers the total cost.
     fn improve_keys(&self, initial_keys: &[Key]) -> Vec<Key> {
         let build_table = |key: &Key| (*key, Rc::from(self.place_rules(key)));
         let mut tables: Vec<PlannedTable> = initial_keys.iter().map(build_table).collect();
         let mut best_cost = self.estimate_total_cost(&tables);
-        let mut try_replacement = |old_keys: &[Key], new_table: Option<PlannedTable>| {
-            let retained = tables.iter().filter(|(key, _)| !old_keys.contains(key));
-            let trial: Vec<_> = retained.cloned().chain(new_table).collect();
-            if trial
-                .iter()
-                .map(|(key, _)| key)
-                .eq(tables.iter().map(|(key, _)| key))
-            {
-                return;
-            }
+        let mut try_splice = |tables: &mut Vec<_>, range: Range<usize>, new_table: Option<_>| {
+            let mut trial = tables.clone();
+            trial.splice(range, new_table);
             let cost = self.estimate_total_cost(&trial);
-            if cost < best_cost {
-                (best_cost, tables) = (cost, trial);
+            let is_lower = cost < best_cost;
+            if is_lower {
+                (best_cost, *tables) = (cost, trial);
             }
+            is_lower
         };
-        let mut tried_keys = initial_keys.to_vec();
-        for (index, &key) in initial_keys.iter().enumerate().take(MAX_COMBINED_KEY_COUNT) {
-            for &other in &initial_keys[..index] {
-                let union = build_table(&key.compute_union(&other));
-                if union.1.iter().any(|placement| placement.cell_count > 0) {
-                    tried_keys.push(union.0);
-                    try_replacement(&[union.0], Some(union.clone()));
-                    try_replacement(&[union.0, key, other], Some(union));
+        let mut prefixes: Vec<_> = initial_keys.iter().flat_map(Key::iter_shifts).collect();
+        prefixes.sort_unstable_by_key(|&(dimension, shift)| (dimension, u32::MAX - shift));
+        prefixes.dedup_by_key(|(dimension, _)| *dimension);
+        for index in 0..MAX_EXTENDED_KEY_COUNT {
+            for &(dimension, shift) in &prefixes {
+                let Some((key, _)) = tables
+                    .get(index)
+                    .filter(|(key, _)| key.get_shift(dimension) > shift)
+                else {
+                    continue;
+                };
+                let extended = build_table(&key.with_shift(dimension, shift));
+                let end = tables.len();
+                if extended.1.iter().any(|placement| placement.cell_count == 1)
+                    && !try_splice(&mut tables, index..index + 1, Some(extended.clone()))
+                {
+                    try_splice(&mut tables, end..end, Some(extended));
                 }
             }
         }
-        for key in tried_keys.into_iter().rev() {
-            try_replacement(&[key], None);
+        for index in (0..tables.len()).rev() {
+            try_splice(&mut tables, index..index + 1, None);
         }
         tables.into_iter().map(|(key, _)| key).collect()
     }
@@ -335,12 +325,16 @@ impl Sample {
         reason = "lengths are positive, and are meant to round down"
     )]
     fn estimate_total_cost(&self, tables: &[PlannedTable]) -> f32 {
+        let keys = tables.iter().map(|(key, _)| key);
+        let finer_keys: Vec<Vec<_>> = keys
+            .clone()
+            .map(|key| iter_finer_keys(key, keys.clone()).collect())
+            .collect();
         let mut histograms: Vec<_> = tables
             .iter()
             .map(|_| Histogram::new(2 * self.size))
             .collect();
-        let mut dimension_sets = vec![0; tables.len()];
-        let (mut assignments, mut entry_count) = (Vec::with_capacity(self.size), 0);
+        let mut cell_counts = Vec::with_capacity(self.size);
         for rule_index in 0..self.size {
             let get_candidate = |index: usize| {
                 let (_, placements) = &tables[index];
@@ -352,31 +346,34 @@ impl Sample {
                     bucket_length,
                 })
             };
-            let Some(index) = select_table(tables, |(key, _)| key, get_candidate) else {
+            let Some(index) = select_table(
+                tables.len(),
+                |index| finer_keys[index].iter().copied(),
+                get_candidate,
+            ) else {
                 return f32::INFINITY;
             };
             let placement = tables[index].1[rule_index];
             histograms[index].add_count(placement.hash, placement.cell_count);
-            dimension_sets[index] |= self.dimension_sets[rule_index];
-            assignments.push(index);
-            entry_count += placement.cell_count;
+            cell_counts.push(placement.cell_count);
         }
         // The point of each rule stands for a packet that matches nothing.
-        let mut packet_costs = vec![0.0; self.size];
-        for (index, (key, placements)) in tables.iter().enumerate() {
-            let entry_cost = self.scale * estimate_entry_cost(key, dimension_sets[index]);
-            for ((cost, placement), &own_index) in
-                packet_costs.iter_mut().zip(&**placements).zip(&assignments)
-            {
-                let length = histograms[index].get_count(placement.hash);
-                let other_count = length - placement.cell_count * u32::from(own_index == index);
-                *cost += length.min(1) as f32 * HIT_COST + other_count as f32 * entry_cost;
+        let (mut power_sum, mut entry_count) = (0.0, 0);
+        for (rule_index, cell_count) in cell_counts.into_iter().enumerate() {
+            let (mut scan_count, mut hit_count) = (0, 0);
+            for ((_, placements), histogram) in tables.iter().zip(&histograms) {
+                let length = histogram.get_count(placements[rule_index].hash);
+                scan_count += length;
+                hit_count += length.min(1);
             }
+            power_sum += ((scan_count - cell_count) as f32 * self.scale
+                + hit_count as f32 * HIT_COST)
+                .powi(4);
+            entry_count += cell_count;
         }
-        let power_sum: f32 = packet_costs.iter().map(|cost: &f32| cost.powi(4)).sum();
         (power_sum / self.size as f32).powf(0.25)
             + PROBE_COST * tables.len() as f32
-            + self.replica_cost * entry_count as f32
+            + estimate_replication_cost(entry_count as f32 / self.size as f32)
     }
 }
 
@@ -386,17 +383,15 @@ struct Load {
     rule_count: f32,
     entry_count: f32,
     squared_length_sum: f32,
-    dimension_set: u32,
 }
 
 impl Load {
     #[inline]
-    fn from_rule(cell_count: u32, bucket_length: f32, dimension_set: u32) -> Self {
+    fn from_rule(cell_count: u32, bucket_length: f32) -> Self {
         let rule_count = cell_count.min(1) as f32;
         Self {
             rule_count,
             entry_count: cell_count as f32,
-            dimension_set: dimension_set * cell_count.min(1),
             squared_length_sum: rule_count * bucket_length * bucket_length,
         }
     }
@@ -404,14 +399,11 @@ impl Load {
     #[inline]
     fn add_load(&mut self, other: Self) {
         self.rule_count += other.rule_count;
-        self.dimension_set |= other.dimension_set;
         self.entry_count += other.entry_count;
         self.squared_length_sum += other.squared_length_sum;
     }
 
-    fn estimate_table_cost(&self, key: &Key) -> f32 {
-        TABLE_COST
-            + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
-                * estimate_entry_cost(key, self.dimension_set)
+    fn estimate_table_cost(&self) -> f32 {
+        TABLE_COST + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
     }
 }

@@ -114,15 +114,6 @@ impl Region {
         array::from_fn(|index| rng.random_range(self.min[index]..=self.max[index]))
     }
 
-    /// Returns a bit for each dimension in which the region excludes a value.
-    pub(crate) fn compute_dimension_set(&self) -> u32 {
-        let is_constrained =
-            |index: usize| self.max[index] - self.min[index] < DIMENSIONS[index].get_max_value();
-        (0..DIMENSION_COUNT)
-            .map(|index| u32::from(is_constrained(index)) << index)
-            .sum()
-    }
-
     /// Returns the base-2 logarithm of the number of values in `dimension`, rounded up.
     pub(crate) fn count_free_bits(&self, dimension: usize) -> u32 {
         u32::BITS - (self.max[dimension] - self.min[dimension]).leading_zeros()
