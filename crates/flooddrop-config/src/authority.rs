@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use flooddrop_core::{Mode, RequestKey, Role, ServerId, SiteId};
+use flooddrop_core::{Mode, RequestKey, Role, ServerId, SiteId, StreamSigner};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -238,6 +238,8 @@ impl Authority {
             stream_public_keys: derive_keys(&|keys| {
                 SigningKey::from_seed(keys.derive_stream_seed()).get_public_key()
             }),
+            stream_server_key: Key(SigningKey::from_seed(self.active.derive_stream_seed())
+                .derive_server_key(node.identity.server)),
             token_hashes: TokenHashes {
                 operator: derive_keys(&|keys| TokenHashes::hash_token(&keys.token)),
                 read_only: derive_keys(&|keys| TokenHashes::hash_token(&keys.read_token)),

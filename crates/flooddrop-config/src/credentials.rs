@@ -78,6 +78,8 @@ pub struct Credentials {
     pub stream_signing_key: Option<Key>,
     /// The Ed25519 keys that verify the rule stream.
     pub stream_public_keys: Vec<Key>,
+    /// Lets replicas spare this server most signature checks. They derive it from their seed.
+    pub stream_server_key: Key,
     /// The valid API tokens.
     pub token_hashes: TokenHashes,
 }

@@ -46,6 +46,10 @@ pub(crate) struct TrialOptions {
     pub(crate) operations_per_s: u32,
     #[arg(long, default_value_t = 10)]
     pub(crate) duration_s: u64,
+    /// An unmeasured ramp to the rate. Thousands of subscribers otherwise touch gigabytes of new
+    /// memory in the first seconds, which is slow on a virtual machine.
+    #[arg(long, default_value_t = 0)]
+    pub(crate) warm_up_s: u16,
     /// The rate for 10 s around the start of the fault.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) burst_operations_per_s: Option<u32>,
@@ -64,11 +68,6 @@ pub(crate) struct TrialOptions {
     /// subscribers saturate the machine; see journal/fan-out.md.
     #[arg(long)]
     pub(crate) process_per_site: bool,
-    /// Verifies each signature once per process, which saves each subscriber 60 microseconds per
-    /// batch. Off because real servers cannot. Use it when the subscribers saturate the
-    /// machine; see journal/fan-out.md.
-    #[arg(long)]
-    pub(crate) share_signature_checks: bool,
     /// Prints the replicas' logs.
     #[arg(long)]
     pub(crate) verbose: bool,
@@ -85,6 +84,14 @@ impl TrialOptions {
 
     pub(crate) fn count_subscribers(&self) -> usize {
         usize::from(self.sites) * usize::from(self.servers_per_site)
+    }
+
+    /// Returns the offset of each write from the start of the warm-up.
+    fn iter_warm_up_offsets(&self) -> impl Iterator<Item = Duration> {
+        let write_count = u64::from(self.operations_per_s) * u64::from(self.warm_up_s) / 2;
+        let duration = Duration::from_secs(self.warm_up_s.into());
+        (0..write_count)
+            .map(move |index| duration.mul_f64((index as f64 / write_count as f64).sqrt()))
     }
 
     /// Returns the offset of each write from the start of the load.
@@ -215,6 +222,9 @@ pub(crate) fn run_trial(
     system.collect_receipts(writer.last_revision)?;
     let startup_duration = read_clock().saturating_sub(workers_started_at);
     std::thread::sleep(SETTLING_DURATION);
+    let (warm_up_start, offsets) = (read_clock(), options.iter_warm_up_offsets());
+    writer.run_churn(offsets.map(|offset| warm_up_start + offset), None)?;
+    system.collect_receipts(writer.last_revision)?;
 
     let (start, cpu_times_before) = (read_clock(), system.read_cpu_times()?);
     let (records, fault_ended_at) = system.run_load(&mut writer, options)?;

@@ -4,6 +4,7 @@
 use flooddrop_core::{Digest, Signature, StreamSigner, StreamVerifier};
 use serde::{Deserialize, Serialize};
 
+use crate::batch_code::hash_signed_digest;
 use crate::format::encode;
 use crate::{Cursor, RecordError};
 
@@ -21,8 +22,12 @@ pub(crate) enum Statement<'a> {
 }
 
 impl Statement<'_> {
+    fn compute_digest(&self) -> Digest {
+        blake3::hash(&encode(self)).into()
+    }
+
     pub(crate) fn compute_signature(&self, signer: &dyn StreamSigner) -> Signature {
-        signer.sign_digest(blake3::hash(&encode(self)).as_bytes())
+        signer.sign_digest(&self.compute_digest())
     }
 
     pub(crate) fn check_signature(
@@ -31,7 +36,7 @@ impl Statement<'_> {
         signature: &Signature,
     ) -> Result<(), RecordError> {
         verifier
-            .verify_signature(blake3::hash(&encode(self)).as_bytes(), signature)
+            .verify_signature(&self.compute_digest(), signature)
             .then_some(())
             .ok_or(RecordError::Unauthenticated)
     }
@@ -70,6 +75,12 @@ impl Attestation {
     ) -> Result<(), RecordError> {
         self.build_statement(running_hash)
             .check_signature(verifier, &self.signature)
+    }
+
+    /// Returns what the codes of this attestation's batch authenticate.
+    pub(crate) fn compute_signed_digest(&self, running_hash: &Digest) -> Digest {
+        let statement = self.build_statement(running_hash);
+        hash_signed_digest(&statement.compute_digest(), &self.signature)
     }
 
     const fn build_statement<'a>(&'a self, running_hash: &'a Digest) -> Statement<'a> {

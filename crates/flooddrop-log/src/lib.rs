@@ -7,6 +7,7 @@
 
 mod attestation;
 mod barrier;
+mod batch_code;
 mod change;
 mod client;
 mod command;

@@ -1,10 +1,11 @@
 //! The frames of the Log service. Replicas and relays speak the same protocol to their subscribers.
 
 use bytes::Bytes;
-use flooddrop_core::Signature;
+use flooddrop_core::{ServerId, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
+use crate::batch_code::BatchCode;
 use crate::format::{append_value, encode, serialize_bytes};
 use crate::{Cursor, LogState, Reply, Submission};
 
@@ -51,6 +52,8 @@ pub(crate) enum SubscriberMessage {
         id: u64,
         age_ms: u64,
     },
+    /// Asks a replica for a [`BatchCode`] for each of these servers, with every new batch.
+    Audience(Vec<ServerId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ pub(crate) enum UpstreamMessage<'a> {
         cursor: Cursor,
         signature: Signature,
     },
+    /// The codes for the next record.
+    Codes(Vec<BatchCode>),
 }
 
 /// Encodes a tick with the attestation of `state`, if it has one.

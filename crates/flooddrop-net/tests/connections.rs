@@ -240,6 +240,13 @@ fn agents_verify_the_stream_keys_of_adjacent_rotation_stages_and_cannot_sign() {
         assert!(agent.build_stream_signer().is_none());
     }
     assert!(!is_accepted(3, 1, &[1; 32]));
+    let [agent, replica] = &stages[0];
+    let server_key = replica
+        .build_stream_signer()
+        .unwrap()
+        .derive_server_key(original.agent.identity().server);
+    assert_eq!(agent.build_stream_verifier().server_key(), &server_key);
+    assert_ne!(replica.build_stream_verifier().server_key(), &server_key);
 }
 
 #[tokio::test]

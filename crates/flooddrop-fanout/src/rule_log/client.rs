@@ -16,7 +16,6 @@ use flooddrop_net::{LinkDriver, Listener, Network, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, Sleep};
 
-use super::shared_verifier::SharedVerifier;
 use crate::churn::{SavedWrite, Write, WriteQueue};
 use crate::receipts::Recorder;
 
@@ -28,7 +27,6 @@ pub(crate) struct SubscriberSettings {
     pub(super) config_file: PathBuf,
     /// Fixed, so failover gets no help from the membership protocol.
     pub(super) members: Vec<Endpoint>,
-    pub(super) shares_signature_checks: bool,
     /// False for a server that only talks inside its site, which spares it reading the conditions.
     pub(super) needs_emulation: bool,
 }
@@ -49,14 +47,10 @@ impl ConnectedClient {
             .take_if(|_| !settings.needs_emulation);
         let credentials = node.load_credentials()?;
         let network = Network::new(&node, &credentials)?;
-        let mut verifier = credentials.build_stream_verifier();
-        if settings.shares_signature_checks {
-            verifier = Arc::new(SharedVerifier(verifier));
-        }
         let config = ClientConfig {
             identity: node.identity,
             replicas: node.replicas,
-            verifier,
+            verifier: credentials.build_stream_verifier(),
             seed: rand::random(),
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };

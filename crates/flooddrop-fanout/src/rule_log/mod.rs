@@ -2,7 +2,6 @@
 //! every path has the full WAN delay.
 
 mod client;
-mod shared_verifier;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -103,7 +102,10 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
                 _ if has_site_process => site,
                 (true, _) => (site * RELAY_COUNT + rank) % core_count,
                 (false, true) => rank % core_count.div_ceil(4),
-                (false, false) => (site + rank) % core_count.min(subscribers.len().div_ceil(16)),
+                (false, false) => {
+                    (site * (servers_per_site - RELAY_COUNT) + rank)
+                        % core_count.min(subscribers.len().div_ceil(16))
+                }
             };
             groups
                 .entry((is_relay, is_fault_target, process_index))
@@ -111,7 +113,6 @@ fn spawn_workers(subscribers: &[ProvisionedHost], options: &TrialOptions) -> Res
                 .push(SubscriberSettings {
                     config_file: subscribers[server.0 as usize].config_file.clone(),
                     members: members.clone(),
-                    shares_signature_checks: options.share_signature_checks,
                     needs_emulation: has_partition || rank < POSSIBLE_RELAY_COUNT,
                 });
         }
@@ -213,7 +214,6 @@ pub(crate) fn start_system(options: &TrialOptions, directory: &Path) -> Result<(
     let settings = SubscriberSettings {
         config_file: writer_host.config_file.clone(),
         members: Vec::new(),
-        shares_signature_checks: false,
         needs_emulation: true,
     };
     let token = fleet.token.into();

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, StreamVerifier,
+    ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, ServerId,
+    StreamVerifier,
 };
 use serde::Serialize;
 
@@ -24,6 +25,7 @@ pub use self::topology::{RELAY_COUNT, RELAY_DUTY};
 use self::upstream::Upstream;
 use self::upstream_set::{Route, UpstreamSet};
 use crate::barrier::PendingBarrier;
+use crate::batch_code::BatchCode;
 use crate::feed::Feed;
 use crate::message::{Access, Advertisement};
 use crate::{AppliedChange, Cursor, FeedStatistics, LogState, Reply};
@@ -124,10 +126,15 @@ pub struct ClientStatus {
 /// After each call that takes `now`, drain [`Self::poll_link_command`] and [`Self::poll_event`].
 /// One link event applies at most one record, so [`Self::state`] then matches the events.
 pub struct LogClient {
+    server: ServerId,
     state: LogState,
     verifier: Arc<dyn StreamVerifier>,
     /// From this time on, a tick counts only if its signature is valid.
     next_verification_at: MonotonicTime,
+    /// For the next record, of this server and of its subscribers.
+    codes: Vec<BatchCode>,
+    /// The last audience that a replica was sent.
+    audience: Option<(ConnectionId, Vec<ServerId>)>,
     upstreams: UpstreamSet,
     feed: Feed,
     history_bytes: usize,
@@ -148,9 +155,12 @@ impl LogClient {
     /// Creates a client that continues from `state`, which is empty or was read from the disk.
     pub fn new(config: ClientConfig, state: LogState, now: MonotonicTime) -> Self {
         Self {
+            server: config.identity.server,
             state,
             verifier: config.verifier,
             next_verification_at: now,
+            codes: Vec::new(),
+            audience: None,
             upstreams: UpstreamSet::new(Topology::new(config.identity.server, config.replicas)),
             feed: Feed::new(Some(config.identity.site), config.history_bytes),
             history_bytes: config.history_bytes,
@@ -367,6 +377,7 @@ impl LogClient {
         self.upstreams
             .select_upstream(now, &self.state, has_subscribers, is_current);
         self.upstreams.update_connections(now, &self.state);
+        self.update_audience();
         let relay_route = self.upstreams.find_route(true);
         self.relay_route_generation += u64::from(relay_route != self.relay_route);
         self.relay_route = relay_route;

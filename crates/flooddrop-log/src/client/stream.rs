@@ -10,8 +10,9 @@ use flooddrop_core::{ConnectionId, MonotonicTime};
 
 use super::{ClientEvent, EARLY_MAINTENANCE_WINDOW, LogClient};
 use crate::attestation::{Attestation, Statement};
+use crate::batch_code::CodeVerifier;
 use crate::format::decode;
-use crate::message::UpstreamMessage;
+use crate::message::{SubscriberMessage, UpstreamMessage};
 use crate::{AppliedRecord, RecordError};
 
 /// A tick changes no rule, so its signature is checked only once none has been for this long.
@@ -58,6 +59,7 @@ impl LogClient {
                 needs_update |= self.handle_tick(now, connection, &attestation, frame)?;
             }
             UpstreamMessage::Tick { .. } => {}
+            UpstreamMessage::Codes(codes) => self.codes = codes,
             UpstreamMessage::Barriers {
                 ids,
                 cursor,
@@ -110,17 +112,27 @@ impl LogClient {
         frame: Option<Bytes>,
     ) -> Result<(), RecordError> {
         let previous_cursor = self.state.cursor();
-        let result = self
-            .state
-            .verify_and_apply_record(&record, Some(&*self.verifier));
+        let codes = std::mem::take(&mut self.codes);
+        let find_code = |server| codes.iter().find(|(other, _)| *other == server).copied();
+        let verifier = CodeVerifier {
+            code: find_code(self.server).map(|(_, code)| code),
+            verifier: &*self.verifier,
+        };
+        let result = self.state.verify_and_apply_record(&record, Some(&verifier));
         if result.is_ok() {
             self.next_verification_at = now + TICK_VERIFICATION_INTERVAL;
         }
         let cursor = self.state.cursor();
         match result {
             Ok(AppliedRecord::Batch(changes)) => {
-                self.feed
-                    .publish_batch(now, &self.state, previous_cursor, &record, frame);
+                self.feed.publish_batch(
+                    now,
+                    &self.state,
+                    previous_cursor,
+                    &record,
+                    frame,
+                    |server, _| Vec::from_iter(find_code(server)),
+                );
                 self.events.push_back(ClientEvent::Batch {
                     record,
                     cursor,
@@ -140,6 +152,23 @@ impl LogClient {
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// Tells the selected replica which servers need codes, if that has changed.
+    pub(super) fn update_audience(&mut self) {
+        let replica = self
+            .upstreams
+            .get_selected()
+            .filter(|upstream| upstream.is_replica());
+        let servers = self.feed.iter_subscribers().chain([self.server]);
+        let audience = replica.map(|replica| (replica.connection, servers.collect::<Vec<_>>()));
+        if audience != self.audience
+            && let Some((connection, servers)) = audience.clone()
+        {
+            self.upstreams
+                .send_message(connection, &SubscriberMessage::Audience(servers));
+        }
+        self.audience = audience;
     }
 
     /// Handles a tick at this server's position. Returns whether it made the server connected.

@@ -115,10 +115,12 @@ impl UpstreamSet {
     }
 
     pub(super) fn send_request(&mut self, connection: ConnectionId, request: RequestMessage) {
-        self.commands.push_back(LinkCommand::Send(
-            connection,
-            encode(&SubscriberMessage::Request(request)),
-        ));
+        self.send_message(connection, &SubscriberMessage::Request(request));
+    }
+
+    pub(super) fn send_message(&mut self, connection: ConnectionId, message: &SubscriberMessage) {
+        self.commands
+            .push_back(LinkCommand::Send(connection, encode(message)));
     }
 
     /// Sends `barrier` on each open connection for which `is_target` holds.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{ConnectionId, LinkCommand, MonotonicTime, PeerIdentity};
+use flooddrop_core::{ConnectionId, LinkCommand, MonotonicTime, PeerIdentity, ServerId};
 
 use super::history::{Continuation, FramedRecord, History};
 use crate::barrier::Barrier;
@@ -41,6 +41,8 @@ pub(super) struct Downstream {
     pub(super) subscription: Option<Subscription>,
     /// The unanswered barriers of the peer and, if it is a relay, of its site. Oldest first.
     pub(super) barriers: Vec<Barrier>,
+    /// The servers that a relay asks this replica to compute codes for.
+    pub(super) audience: Vec<ServerId>,
     pub(super) last_heard_at: MonotonicTime,
     pub(super) last_sent_at: MonotonicTime,
     bytes_since_flush: usize,
@@ -58,6 +60,7 @@ impl Downstream {
             peer,
             subscription: None,
             barriers: Vec::new(),
+            audience: Vec::new(),
             last_heard_at: now,
             last_sent_at: now,
             bytes_since_flush: 0,
@@ -71,8 +74,12 @@ impl Downstream {
 
     /// Returns whether the subscriber has been sent exactly the changes of `state`.
     pub(super) fn is_level_with(&self, state: &LogState) -> bool {
+        self.is_at(state.cursor())
+    }
+
+    pub(super) fn is_at(&self, cursor: Cursor) -> bool {
         self.subscription.as_ref().is_some_and(|subscription| {
-            subscription.transfer.is_none() && subscription.cursor == state.cursor()
+            subscription.transfer.is_none() && subscription.cursor == cursor
         })
     }
 

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, SiteId,
+    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, ServerId, SiteId,
 };
 use serde::Serialize;
 
 use self::downstream::{Downstream, Subscription};
 use self::history::History;
 use crate::barrier::Barrier;
+use crate::batch_code::{BatchCode, MAX_AUDIENCE_LENGTH};
 use crate::format::{decode, encode};
 use crate::message::{
     Advertisement, ReplyMessage, RequestMessage, SubscriberMessage, UpstreamMessage, encode_tick,
@@ -91,11 +92,7 @@ impl Feed {
     pub(crate) fn get_statistics(&self) -> FeedStatistics {
         FeedStatistics {
             connection_count: self.downstreams.len(),
-            subscriber_count: self
-                .downstreams
-                .values()
-                .filter(|downstream| downstream.subscription.is_some())
-                .count(),
+            subscriber_count: self.iter_subscribers().count(),
             ..self.statistics
         }
     }
@@ -142,6 +139,10 @@ impl Feed {
                         let barrier = Barrier { id, requested_at };
                         downstream.insert_barrier(barrier);
                         self.new_barrier = Some(barrier);
+                    }
+                    Ok(SubscriberMessage::Audience(servers)) => {
+                        downstream.audience =
+                            servers.iter().take(MAX_AUDIENCE_LENGTH).copied().collect();
                     }
                     Ok(SubscriberMessage::Request(request)) => {
                         return Some((connection, downstream.peer, request));
@@ -209,7 +210,8 @@ impl Feed {
     }
 
     /// Streams the batch that led from `previous` to `state`. A relay passes the `frame` that
-    /// carried all of `record`, which is then sent as it is.
+    /// carried all of `record`, which is then sent as it is. `get_codes` takes a subscriber and
+    /// its audience.
     pub(crate) fn publish_batch(
         &mut self,
         now: MonotonicTime,
@@ -217,19 +219,26 @@ impl Feed {
         previous: Cursor,
         record: &[u8],
         frame: Option<Bytes>,
+        get_codes: impl Fn(ServerId, &[ServerId]) -> Vec<BatchCode>,
     ) {
         self.history
             .push_batch(previous, state.cursor(), record, frame);
-        self.send_backlogs(now, state);
+        for downstream in self.downstreams.values_mut() {
+            if downstream.is_at(previous) && downstream.has_send_window() {
+                let codes = get_codes(downstream.peer.server, &downstream.audience);
+                if !codes.is_empty() {
+                    let frame = encode(&UpstreamMessage::Codes(codes));
+                    downstream.send_frame(now, frame, &mut self.commands);
+                }
+            }
+            self.statistics.sent_snapshot_count +=
+                downstream.send_backlog(now, state, &mut self.history, &mut self.commands);
+        }
     }
 
     /// Resynchronizes every subscriber after a snapshot replaced the state.
     pub(crate) fn publish_snapshot(&mut self, now: MonotonicTime, state: &LogState) {
         self.history.clear();
-        self.send_backlogs(now, state);
-    }
-
-    fn send_backlogs(&mut self, now: MonotonicTime, state: &LogState) {
         for downstream in self.downstreams.values_mut() {
             self.statistics.sent_snapshot_count +=
                 downstream.send_backlog(now, state, &mut self.history, &mut self.commands);
@@ -263,6 +272,13 @@ impl Feed {
     /// Returns the barrier that the last link event delivered.
     pub(crate) const fn take_new_barrier(&mut self) -> Option<Barrier> {
         self.new_barrier.take()
+    }
+
+    pub(crate) fn iter_subscribers(&self) -> impl Iterator<Item = ServerId> {
+        self.downstreams
+            .values()
+            .filter(|downstream| downstream.subscription.is_some())
+            .map(|downstream| downstream.peer.server)
     }
 
     pub(crate) fn iter_barriers(&self) -> impl Iterator<Item = Barrier> {

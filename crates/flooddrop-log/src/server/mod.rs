@@ -17,6 +17,7 @@ use serde::Serialize;
 use self::admission::{Admission, ReplyAddress};
 use self::pacer::{Pacer, TICK_INTERVAL};
 use crate::attestation::{Attestation, Statement};
+use crate::batch_code::compute_code;
 use crate::digest_tree::DigestTree;
 use crate::feed::Feed;
 use crate::format::{append_value, decode, encode};
@@ -24,8 +25,8 @@ use crate::message::{
     Access, Advertisement, ReplyMessage, RequestMessage, UpstreamMessage, encode_tick,
 };
 use crate::{
-    Command, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation, Refusal,
-    RefusalKind, Reply, StateMachine, Submission,
+    Command, Cursor, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation,
+    Refusal, RefusalKind, Reply, StateMachine, Submission,
 };
 
 /// A replica that has applied nothing for this long reports that it has no leader.
@@ -384,11 +385,9 @@ impl LogServer {
         }
         self.last_applied_at = Some(now);
         if let Some(record) = &applied.record {
-            let mut signed_record = record.to_vec();
-            append_value(&mut signed_record, &attestation);
-            self.feed
-                .publish_batch(now, state, previous, &signed_record, None);
+            self.publish_batch(now, previous, record, &attestation);
         }
+        let state = self.machine.state();
         if (command.submissions.is_empty() || now >= self.next_tick_at)
             && let Some(tick) = encode_tick(state)
         {
@@ -409,6 +408,29 @@ impl LogServer {
         }
         self.update_advertisement(now);
         Ok(())
+    }
+
+    fn publish_batch(
+        &mut self,
+        now: MonotonicTime,
+        previous: Cursor,
+        record: &[u8],
+        attestation: &Attestation,
+    ) {
+        let (state, signer) = (self.machine.state(), &self.config.signer);
+        let mut signed_record = record.to_vec();
+        append_value(&mut signed_record, attestation);
+        let digest = attestation.compute_signed_digest(state.running_hash());
+        let build_code = |server| {
+            (
+                server,
+                compute_code(&signer.derive_server_key(server), &digest),
+            )
+        };
+        self.feed
+            .publish_batch(now, state, previous, &signed_record, None, |_, audience| {
+                audience.iter().copied().map(build_code).collect()
+            });
     }
 
     fn sign_state(&mut self) -> Attestation {

@@ -9,9 +9,10 @@ use flooddrop_core::{
 };
 
 use super::*;
+use crate::batch_code::compute_code;
 use crate::digest_tree::DigestTree;
 use crate::format::{append_value, encode};
-use crate::message::{Access, Advertisement, ReplyMessage, SubscriberMessage};
+use crate::message::{Access, Advertisement, ReplyMessage};
 use crate::{
     Change, ClientConfig, Command, Effect, Genesis, LogState, Operation, Outcome, Request,
     RuleSpec, StateMachine,
@@ -117,6 +118,29 @@ fn a_batch_with_a_correct_running_hash_needs_a_signature_of_its_own() {
         assert_eq!(subscriber.receive_record(&record), expected);
     }
     assert_eq!(subscriber.client.state().rules().len(), 99);
+}
+
+#[test]
+fn a_code_stands_for_a_signature_only_under_the_server_key_and_for_its_own_batch() {
+    let original = build_signed_state();
+    let (mut subscriber, mut next) = (Subscriber::new(original.clone()), original.clone());
+    let mut record = next.finish_batch(original.cursor(), &[]).to_vec();
+    // The signature is invalid, so only the code can make the batch acceptable.
+    let attestation = sign_state(&next, RELAY_KEY);
+    append_value(&mut record, &attestation);
+    for (key, coded_attestation, expected) in [
+        (RELAY_KEY, attestation, REFUSED),
+        (REPLICA_KEY, sign_state(&next, REPLICA_KEY), REFUSED),
+        (REPLICA_KEY, sign_state(&original, RELAY_KEY), REFUSED),
+        (REPLICA_KEY, attestation, Ok(())),
+    ] {
+        let digest = coded_attestation.compute_signed_digest(next.running_hash());
+        let codes = vec![(subscriber.client.server, compute_code(&key.0, &digest))];
+        subscriber
+            .receive_message(&UpstreamMessage::Codes(codes))
+            .unwrap();
+        assert_eq!(subscriber.receive_record(&record), expected);
+    }
 }
 
 #[test]

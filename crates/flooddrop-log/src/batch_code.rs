@@ -1,0 +1,44 @@
+//! A replica's word to one server that a batch's signature is valid. Checking it takes two hashes
+//! instead of 60 microseconds; see `journal/stream-signature.md`.
+//!
+//! A relay names its subscribers to its replica, which sends a code for each ahead of every new
+//! batch. A missing or wrong code only makes the server check the signature.
+
+use flooddrop_core::{Digest, ServerId, Signature, StreamVerifier};
+
+/// The servers that one relay can ask codes for.
+pub(crate) const MAX_AUDIENCE_LENGTH: usize = 256;
+
+/// A message authentication code under the key that one server shares with the replicas.
+pub(crate) type BatchCode = (ServerId, [u8; 16]);
+
+/// Returns what a code authenticates. It includes the signature, which the server passes on.
+pub(crate) fn hash_signed_digest(digest: &Digest, signature: &Signature) -> Digest {
+    blake3::keyed_hash(digest, signature.0.as_flattened()).into()
+}
+
+pub(crate) fn compute_code(server_key: &[u8; 32], signed_digest: &Digest) -> [u8; 16] {
+    blake3::keyed_hash(server_key, signed_digest)
+        .as_bytes()
+        .as_chunks()
+        .0[0]
+}
+
+/// Accepts the signature that `code` vouches for, and any that `verifier` accepts.
+pub(crate) struct CodeVerifier<'a> {
+    pub(crate) code: Option<[u8; 16]>,
+    pub(crate) verifier: &'a dyn StreamVerifier,
+}
+
+impl StreamVerifier for CodeVerifier<'_> {
+    fn verify_signature(&self, digest: &Digest, signature: &Signature) -> bool {
+        self.code.is_some_and(|code| {
+            let expected = compute_code(self.server_key(), &hash_signed_digest(digest, signature));
+            u128::from_ne_bytes(code) == u128::from_ne_bytes(expected)
+        }) || self.verifier.verify_signature(digest, signature)
+    }
+
+    fn server_key(&self) -> &[u8; 32] {
+        self.verifier.server_key()
+    }
+}
