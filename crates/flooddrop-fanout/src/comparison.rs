@@ -85,6 +85,11 @@ pub(crate) fn run_comparison(options: &TrialOptions) -> Result<()> {
             operations_per_s: options.operations_per_s.div_ceil(30),
             ..options.clone()
         })?,
+        compare_latency(&TrialOptions {
+            sites: options.sites * 10,
+            operations_per_s: options.operations_per_s.div_ceil(3),
+            ..options.clone()
+        })?,
     ];
     println!("{}", json!({ "results": results }));
     Ok(())
