@@ -258,6 +258,7 @@ impl Node {
     /// Runs the timers that are due. Pass in waiting datagrams and samples first.
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         self.begin_input(now);
+        self.propose_due_queries();
         self.site.handle_timeout(now);
         if self.log.poll_timeout() <= now {
             self.log.handle_timeout(now);
@@ -273,7 +274,11 @@ impl Node {
     /// Returns when to call [`handle_timeout`](Self::handle_timeout). If that time has been reached,
     /// call it without waiting for a timer tick.
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let timeouts = [self.local_rules.next_expiry(), self.repair.poll_timeout()];
+        let timeouts = [
+            self.local_rules.next_expiry(),
+            self.repair.poll_timeout(),
+            self.detector.has_due_proposals().then_some(self.now),
+        ];
         timeouts.into_iter().flatten().fold(
             self.site.poll_timeout().min(self.log.poll_timeout()),
             MonotonicTime::min,

@@ -86,6 +86,7 @@ impl Node {
     }
 
     pub(super) fn contribute_summary(&mut self, round: u64) {
+        self.propose_due_queries();
         // A server that takes no decisions must not claim the mining duty.
         let traffic = match self.gate.level() {
             EnforcementLevel::None => Summary::default(),
@@ -138,12 +139,17 @@ impl Node {
                 .handle_merged(now, round, &summary.traffic, &rules);
             self.apply_decision(round, decision);
             self.collect_local_changes();
-            if self.detector.propose_queries(now) {
-                self.site.request_round(now);
-            }
             self.publish_local_rules();
         }
         self.run_maintenance();
+    }
+
+    /// Mining takes milliseconds, so it runs as an input of its own, after the round's new rules have
+    /// reached the filter.
+    pub(super) fn propose_due_queries(&mut self) {
+        if self.detector.has_due_proposals() && self.detector.propose_queries(self.now) {
+            self.site.request_round(self.now);
+        }
     }
 
     /// Takes the state of the enforcing peer that is furthest in the log, if the log is unreachable.
