@@ -72,7 +72,10 @@ impl AnomalyScorer {
         }
         self.sample_index = self.sample_index.wrapping_add(1);
         let mut alarms = 0_u32;
-        for (feature, index) in self.list_cell_indexes(header).into_iter().enumerate() {
+        let indexes = self.list_cell_indexes(header);
+        // The table is cold at each round. Reading the cells first overlaps their cache misses.
+        std::hint::black_box(indexes.map(|index| self.cells[index].score));
+        for (feature, index) in indexes.into_iter().enumerate() {
             let cell = &mut self.cells[index];
             let gap = self.sample_index.wrapping_sub(cell.last_sample_index);
             let surprise = i32::from(cell.normal_gap) - i32::from(compute_log2_eighths(gap.into()));
