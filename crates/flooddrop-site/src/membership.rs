@@ -45,6 +45,8 @@ pub(crate) struct Membership {
     next_probe_time: MonotonicTime,
     random: Xoshiro256PlusPlus,
     has_changed: bool,
+    /// Whether a result since the last probe has listed exactly the members.
+    has_confirmed_members: bool,
 }
 
 impl Membership {
@@ -59,6 +61,7 @@ impl Membership {
             next_probe_time: now,
             random: Xoshiro256PlusPlus::seed_from_u64(config.session_seed),
             has_changed: false,
+            has_confirmed_members: false,
         }
     }
 
@@ -158,6 +161,7 @@ impl Membership {
                 _ => unknown.push(server),
             }
         }
+        self.has_confirmed_members = unknown.is_empty() && contributors.len() == self.member_count;
         unknown.truncate(4 * ROSTER_ENTRIES_PER_DATAGRAM);
         if !unknown.is_empty()
             && let Some(contact) = self.find_contact(source)
@@ -234,6 +238,8 @@ impl Membership {
             .list_absent_contacts()
             .into_iter()
             .sample(&mut self.random, probe_count);
+        // Comparing equal member lists would only wake the peer.
+        let member = member.filter(|_| !std::mem::take(&mut self.has_confirmed_members));
         for contact in absent.into_iter().chain(member) {
             self.send_probe(transport, contact);
         }

@@ -22,6 +22,8 @@ use crate::context::AgentContext;
 use crate::enforcer::Step;
 use crate::storage::load_stored_state;
 
+const MAINTENANCE_SLACK: Duration = Duration::from_millis(100);
+
 /// The queues from the control thread to the API thread.
 pub(crate) struct ControlOutputs {
     pub(crate) attacks: mpsc::Sender<Box<AttackNotification>>,
@@ -97,15 +99,12 @@ impl NodeDriver {
         MonotonicTime::ZERO + self.clock_origin.elapsed()
     }
 
-    /// Returns when to call [`Self::handle_timeout`].
+    /// Returns when to call [`Self::handle_timeout`]. Maintenance waits for the node's next timeout,
+    /// which saves a wake-up.
     pub(super) fn get_deadline(&self) -> Instant {
+        let maintenance_deadline = self.next_maintenance_at + MAINTENANCE_SLACK;
         self.clock_origin
-            + Duration::from_micros(
-                self.node
-                    .poll_timeout()
-                    .min(self.next_maintenance_at)
-                    .as_micros(),
-            )
+            + (self.node.poll_timeout().min(maintenance_deadline) - MonotonicTime::ZERO)
     }
 
     pub(super) async fn wait_for_link_event(&mut self) -> LinkEvent {
@@ -166,9 +165,14 @@ impl NodeDriver {
     }
 
     pub(super) fn handle_timeout(&mut self) {
+        // Otherwise a thread that was descheduled finds an upstream silent whose frames are queued.
+        while let Some(event) = self.links.poll_event() {
+            self.handle_link_event(event);
+        }
         let now = self.read_clock();
         if now >= self.next_maintenance_at {
-            self.next_maintenance_at = now + TRAFFIC_INTERVAL;
+            self.next_maintenance_at =
+                self.next_maintenance_at.max(now - MAINTENANCE_SLACK) + TRAFFIC_INTERVAL;
             self.run_maintenance(now);
         }
         if now >= self.node.poll_timeout() {
