@@ -61,6 +61,22 @@ fn format_fault(at_s: u32, action: &str, keys: &[&str]) -> String {
     )
 }
 
+#[test]
+fn flood_is_stopped_when_a_duty_holder_is_paused() {
+    let directory = tempfile::tempdir().unwrap();
+    let pause = format_fault(12, "pause", &["site = 0", "duty_holders = 1"]);
+    let report = run_scenario(
+        directory.path(),
+        &[BASE_SCENARIO, SYN_FLOOD, &pause].concat(),
+        0,
+    );
+    let description = report["faults"][0]["description"].as_str().unwrap();
+    assert!(
+        description.starts_with("pause site0-server"),
+        "{description}"
+    );
+}
+
 /// Runs `flows` with a third of the attacked site killed as the flood starts.
 fn assert_flood_is_stopped(directory: &Path, flows: &str, minimum_dropped_fraction: f64) {
     let crash = format_fault(12, "kill", &["site = 0", "servers = 0"]);
