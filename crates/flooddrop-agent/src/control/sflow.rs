@@ -50,13 +50,13 @@ impl SflowReceiver {
             .sources
             .record_exporter(now, source, datagram.samples.len());
         let flow_samples = datagram.samples.iter();
-        let mut samples = flow_samples
-            .filter_map(|sample| {
-                context
-                    .filter
-                    .classify_sample(&sample.header, sample.sampling_rate)
-            })
-            .collect();
+        let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
+            .map(|sample| (sample.header, sample.sampling_rate))
+            .unzip();
+        let mut samples = Vec::with_capacity(headers.len());
+        context
+            .filter
+            .classify_samples(&headers, &weights, |sample| samples.push(sample));
         self.subsampler.thin_samples(now, &mut samples);
         samples
     }
