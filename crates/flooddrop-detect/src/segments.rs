@@ -51,6 +51,7 @@ pub(crate) struct SegmentSet(u16);
 
 impl SegmentSet {
     pub(crate) const EMPTY: Self = Self(0);
+    pub(crate) const OLD: Self = Self((1 << OLD_SEGMENT_COUNT) - 1);
     pub(crate) const ALL: Self = Self(u16::MAX);
 
     pub(crate) const fn intersect(self, other: Self) -> Self {

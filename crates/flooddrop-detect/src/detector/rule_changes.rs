@@ -12,6 +12,7 @@ use crate::guard::build_guard_candidate;
 use crate::mining::START_UP_FLOOD_MS;
 use crate::query::Query;
 use crate::region::Region;
+use crate::segments::SegmentSet;
 
 /// Examining a rule scans the history, in about 0.2 ms. This interval bounds that to 2% of a core.
 const RULE_SCAN_INTERVAL: Duration = Duration::from_millis(10);
@@ -93,8 +94,10 @@ impl Detector {
         if is_guarded && let Some(candidate) = build_guard_candidate(rule) {
             let query = Query::new(span_ms, true, vec![candidate]);
             let tally = self.samples.count_baseline(now, &query, usize::MAX);
-            let counted = pair_counts(&query, &tally, self.site_rate);
-            if counted[0].estimate_collateral().may_be_excessive() {
+            let mut counted = pair_counts(&query, &tally, self.site_rate)[0];
+            // One server's few samples can show an episode where the site's show none.
+            counted.established[0] = counted.established[0].unite(SegmentSet::OLD);
+            if counted.estimate_collateral().may_be_excessive() {
                 return self
                     .guard
                     .record_local_collateral(now, &query.candidates[0]);
