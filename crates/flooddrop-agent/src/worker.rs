@@ -13,7 +13,7 @@ use crate::context::AgentContext;
 use crate::control::Subsampler;
 use crate::sources::DataPlane;
 
-/// About 30 s of samples at 1 Mpps, and at least 1 s under any flood.
+/// About 30 s of samples at 1 Mpps, and at least 1 s under any flood, at 1 in 1,000.
 const MAX_QUEUED_SAMPLES: usize = 32_768;
 /// The control thread drains the queue before each input, so only a long queue has to wake it.
 const WAKE_SAMPLE_COUNT: usize = 2048;

@@ -17,6 +17,8 @@ use rand::{RngExt, SeedableRng};
 const UNMATCHED_SAMPLE_INTERVAL: Duration = Duration::from_micros(250);
 /// 1,000 samples/s for each bucket of rules.
 const MATCHED_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
+/// The limits rise in proportion for lighter samples: a low threshold needs its finer sampling.
+const REFERENCE_WEIGHT: u32 = 1000;
 const RULE_BUCKET_COUNT: usize = 16;
 /// The exponent rises by 1 for this many samples that are kept beyond the burst.
 const SAMPLES_PER_DOUBLING: u32 = 64;
@@ -61,8 +63,9 @@ impl Subsampler {
                 .min(sample.weight.max(1).leading_zeros());
             let is_kept = exponent == 0 || self.random.random::<u32>().leading_zeros() >= exponent;
             if is_kept {
+                let cost = interval * sample.weight.min(REFERENCE_WEIGHT) / REFERENCE_WEIGHT;
+                *bucket = now.max(*bucket) + cost;
                 sample.weight <<= exponent;
-                *bucket = now.max(*bucket) + interval;
             }
             is_kept
         });
@@ -81,13 +84,18 @@ mod tests {
     struct Simulation {
         subsampler: Subsampler,
         now: Instant,
+        weight: u32,
     }
 
     impl Simulation {
         fn new() -> Self {
             let now = Instant::now();
             let subsampler = Subsampler::new(now, Duration::from_millis(100), 1);
-            Self { subsampler, now }
+            Self {
+                subsampler,
+                now,
+                weight: WEIGHT,
+            }
         }
 
         /// Offers the samples/s of each rule in `rates` every 10 ms, and returns the kept samples.
@@ -99,7 +107,7 @@ mod tests {
             let build_samples = |&(rule, rate): &(_, usize)| {
                 let sample = Sample {
                     header: PacketHeader::default(),
-                    weight: WEIGHT,
+                    weight: self.weight,
                     rule,
                     verdict: Verdict::Pass,
                 };
@@ -125,6 +133,18 @@ mod tests {
             let ratio = packet_count / (5.0 * rate as f64 * f64::from(WEIGHT));
             assert!((0.97..1.03).contains(&ratio), "{rate}/s: {ratio}");
         }
+    }
+
+    #[test]
+    fn finer_sampling_is_kept_up_to_the_same_packet_rate() {
+        let mut simulation = Simulation {
+            weight: WEIGHT / 10,
+            ..Simulation::new()
+        };
+        assert_eq!(
+            simulation.offer_samples(1000, &[(None, 40_000)]).len(),
+            40_000
+        );
     }
 
     #[test]
