@@ -3,18 +3,18 @@
 //! Each step is one loop with independent iterations and almost no data-dependent branch. The loops
 //! that follow pointers only store what they find; vectorized loops over all lanes evaluate it.
 
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 use std::ops::Range;
 
 use bytemuck::Zeroable;
 use flooddrop_core::{Family, PacketHeader};
 
 use crate::chunk::{
-    CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PacketList, convert_to_mask,
-    count_lanes,
+    CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PREFETCH_DISTANCE, PacketList,
+    convert_to_mask, count_lanes,
 };
 use crate::index::{
-    Buckets, Descriptor, Digest, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table, split_segment,
+    Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table, split_segment,
 };
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
@@ -34,9 +34,8 @@ pub(crate) struct Buffers {
     /// for a packet that is finished with the table.
     starts: Column<u32>,
     ends: Column<u32>,
-    digests: Column<Digest>,
-    /// A bit for each of the entries at `starts` that the digest matches.
-    entry_sets: Column<u32>,
+    /// The index of each packet's candidate among the entries at `starts`. It is 32 for none.
+    entry_indices: Column<u32>,
     candidates: Matches,
     /// Zero if the packet matches its candidate.
     mismatches: Column<u32>,
@@ -105,12 +104,9 @@ impl<'a, K: Kernel> Search<'a, K> {
             return run_step!(self.search_each_packet(table, matches, |_, _| 0));
         }
         run_step!(self.locate_buckets(&table.buckets));
-        run_step!(self.compute_digests::<SHOULD_PREFETCH>(table));
-        if !run_step!(self.scan_buckets(&table.buckets)) {
-            return;
-        }
-        run_step!(self.read_candidates::<SHOULD_PREFETCH>(&table.buckets));
-        if run_step!(self.test_candidates(matches)) {
+        if run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
+            && run_step!(self.test_candidates(matches))
+        {
             let get_start =
                 |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
             run_step!(self.search_each_packet(table, matches, get_start));
@@ -200,73 +196,62 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
     }
 
+    /// Advances each selected packet past the first entry that its digest matches, and selects those
+    /// that have one.
     #[inline(always)]
-    fn compute_digests<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) {
-        let (kernel, headers, buffers) = (self.kernel, self.headers, &mut *self.buffers);
+    fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) -> bool {
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &mut *self.buffers);
         let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
-        for lane in buffers.selection.iter_indices() {
-            if SHOULD_PREFETCH {
-                let words = buffers.starts[lane] as usize..buffers.ends[lane] as usize;
-                prefetch_words(&segments[buffers.segment_indices[lane] as usize], words);
+        let first_lanes = buffers.selection.iter_indices().take(PREFETCH_DISTANCE);
+        let prefetch_bucket = |segment_index: u32, start: u32, end: u32| {
+            if SHOULD_PREFETCH && let Some(segment) = segments.get(segment_index as usize) {
+                prefetch_words(segment, start as usize..end as usize);
             }
-            prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
-            buffers.digests[lane] = kernel.compute_digest(&layout, &headers[lane]);
-        }
-    }
-
-    /// Advances each selected packet to the first entries of which its digest matches one, and
-    /// selects the packets that have such a candidate.
-    #[inline(always)]
-    fn scan_buckets(&mut self, buckets: &Buckets) -> bool {
-        let (kernel, segments, buffers) = (self.kernel, buckets.get_segments(), &mut *self.buffers);
-        for lane in buffers.selection.iter_indices() {
-            let (digest, segment) = (
-                buffers.digests[lane],
-                &*segments[buffers.segment_indices[lane] as usize],
+        };
+        for lane in first_lanes {
+            prefetch_bucket(
+                buffers.segment_indices[lane],
+                buffers.starts[lane],
+                buffers.ends[lane],
             );
+        }
+        for (lane, later) in buffers.selection.iter_with_lookahead() {
+            prefetch_bucket(
+                buffers.segment_indices[later],
+                buffers.starts[later],
+                buffers.ends[later],
+            );
+            prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
+            let digest = kernel.compute_digest(&layout, &headers[lane]);
+            let segment = &*segments[buffers.segment_indices[lane] as usize];
             let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
             while start + SCAN_WORDS < end
                 && kernel.match_entries(digest, get_entries(segment, start)) == 0
             {
                 start += SCAN_WORDS;
             }
-            buffers.entry_sets[lane] = kernel
-                .match_entries(digest, get_entries(segment, start))
-                .into();
-            buffers.starts[lane] = start as u32;
-        }
-        for lane in 0..count_lanes(self.headers.len()) {
-            let length =
-                buffers.ends[lane].saturating_sub(buffers.starts[lane]) / ENTRY_WORDS as u32;
-            buffers.selection_masks[lane] =
-                buffers.entry_sets[lane] & !(u32::MAX << length.min(SCAN_WIDTH as u32));
-        }
-        self.update_selection()
-    }
-
-    /// Takes the first candidate of each selected packet.
-    #[inline(always)]
-    fn read_candidates<const SHOULD_PREFETCH: bool>(&mut self, buckets: &Buckets) {
-        let (headers, rules, segments, buffers) = (
-            self.headers,
-            self.rules,
-            buckets.get_segments(),
-            &mut *self.buffers,
-        );
-        for lane in buffers.selection.iter_indices() {
-            let index = buffers.entry_sets[lane].trailing_zeros();
-            let end = buffers.starts[lane] + (index + 1) * ENTRY_WORDS as u32;
-            // The slot is the last word of an entry.
-            let slot = segments[buffers.segment_indices[lane] as usize][end as usize - 1];
-            (buffers.starts[lane], buffers.candidates.slots[lane]) = (end, slot);
+            let entries = get_entries(segment, start);
+            let index = u32::from(kernel.match_entries(digest, entries)).trailing_zeros();
+            let slot = entries[index as usize % SCAN_WIDTH].slot;
+            (buffers.starts[lane], buffers.entry_indices[lane]) = (start as u32, index);
+            buffers.candidates.slots[lane] = slot;
             if SHOULD_PREFETCH {
-                let rule = std::ptr::from_ref(rules.get_rule(slot));
+                let is_candidate = start + index as usize * ENTRY_WORDS < end;
+                let rule =
+                    rules.get_rule(select_unpredictable(is_candidate, slot, Matches::NO_SLOT));
                 prefetch_line(rule);
                 // Most IPv6 rules need the extension, which is on the second line.
                 let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
-                prefetch_line(rule.wrapping_byte_add(offset));
+                prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
             }
         }
+        for lane in 0..count_lanes(headers.len()) {
+            buffers.starts[lane] += (buffers.entry_indices[lane] + 1) * ENTRY_WORDS as u32;
+            buffers.selection_masks[lane] =
+                convert_to_mask(buffers.starts[lane] <= buffers.ends[lane]);
+        }
+        self.update_selection()
     }
 
     /// Selects the packets whose candidate does not match. The others are finished, because a bucket
@@ -288,10 +273,9 @@ impl<'a, K: Kernel> Search<'a, K> {
         }
         for lane in 0..count_lanes(headers.len()) {
             let mismatch_mask = convert_to_mask(buffers.mismatches[lane] != 0);
-            let selection_mask = convert_to_mask(buffers.selection_masks[lane] != 0);
-            buffers.candidates.ranks[lane] |= mismatch_mask | !selection_mask;
+            buffers.candidates.ranks[lane] |= mismatch_mask | !buffers.selection_masks[lane];
             buffers.selection_masks[lane] =
-                mismatch_mask & selection_mask & (buffers.ends[lane] ^ buffers.starts[lane]);
+                mismatch_mask & convert_to_mask(buffers.starts[lane] < buffers.ends[lane]);
         }
         matches.merge_candidates(&mut buffers.candidates, headers.len());
         self.update_selection()
