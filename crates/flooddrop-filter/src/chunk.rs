@@ -187,23 +187,6 @@ impl Matches {
         }
     }
 
-    /// Takes each of `candidates` that has a lower rank, and overwrites the candidates' ranks.
-    #[inline(always)]
-    pub(crate) fn merge_candidates(&mut self, candidates: &mut Self, packet_count: usize) {
-        // A single loop would compile to masked stores, which are very slow on AMD processors.
-        for lane in 0..count_lanes(packet_count) {
-            let rank = candidates.ranks[lane];
-            candidates.ranks[lane] = convert_to_mask(rank < self.ranks[lane]);
-            self.ranks[lane] = rank.min(self.ranks[lane]);
-        }
-        for lane in 0..count_lanes(packet_count) {
-            let mask = candidates.ranks[lane];
-            self.slots[lane] ^= (self.slots[lane] ^ candidates.slots[lane]) & mask;
-            self.generations[lane] ^=
-                (self.generations[lane] ^ candidates.generations[lane]) & mask;
-        }
-    }
-
     #[inline]
     pub(crate) fn get_slot(&self, packet_index: usize) -> Option<Slot> {
         Some(self.slots[packet_index]).filter(|slot| *slot != Self::NO_SLOT)

@@ -123,16 +123,6 @@ impl RuleCounter {
     }
 }
 
-/// Packets to add to the counter of one rule.
-#[derive(Clone, Copy)]
-pub(crate) struct RuleIncrement {
-    pub(crate) slot: Slot,
-    pub(crate) generation: u32,
-    pub(crate) increment: Counter,
-    /// The slot of a later increment, to prefetch.
-    pub(crate) later_slot: Option<Slot>,
-}
-
 #[derive(Default)]
 #[repr(align(64))]
 struct Shard {
@@ -164,39 +154,36 @@ impl ShardWriter {
             .add(generation, increment);
     }
 
-    /// Adds each of `increments` to its rule, and returns their sum.
     #[inline(always)]
+    pub(crate) fn prefetch_rules(&self, slots: impl Iterator<Item = Slot>) {
+        for counter in slots.filter_map(self.rule_pages.create_lookup()) {
+            let range = std::slice::from_ref(counter).as_ptr_range();
+            prefetch_line(range.start);
+            prefetch_line(range.end.wrapping_byte_sub(1));
+        }
+    }
+
+    /// Adds each of `increments` to the rule with its slot and generation.
+    #[inline(never)]
     pub(crate) fn add_to_rules(
         &mut self,
-
-        increments: impl Iterator<Item = RuleIncrement>,
-    ) -> Counter {
-        let (mut find_counter, mut sum) = (self.rule_pages.create_lookup(), Counter::default());
-        for RuleIncrement {
-            slot,
-            generation,
-            increment,
-            later_slot,
-        } in increments
-        {
-            if let Some(counter) = later_slot.and_then(&find_counter) {
-                prefetch_line(counter);
-                prefetch_line(
-                    std::ptr::from_ref(counter)
-                        .wrapping_add(1)
-                        .wrapping_byte_sub(1),
-                );
-            }
-            if let Some(counter) = find_counter(slot) {
-                counter.add(generation, increment);
-            } else {
-                self.rule_pages.load_page(&self.shard.rules, slot);
-                self.add_to_rule(slot, generation, increment);
-                find_counter = self.rule_pages.create_lookup();
-            }
-            sum += increment;
+        increments: &(impl Iterator<Item = (Slot, u32, Counter)> + Clone),
+    ) {
+        let mut increments = increments.clone();
+        // The inner loop has no call and a local iterator, so its values stay in registers.
+        loop {
+            let find_counter = self.rule_pages.create_lookup();
+            let is_uncached = |&(slot, generation, increment): &_| {
+                find_counter(slot)
+                    .map(|counter| counter.add(generation, increment))
+                    .is_none()
+            };
+            let Some((slot, generation, increment)) = increments.find(is_uncached) else {
+                return;
+            };
+            self.rule_pages.load_page(&self.shard.rules, slot);
+            self.add_to_rule(slot, generation, increment);
         }
-        sum
     }
 }
 

@@ -2,9 +2,9 @@
 
 use flooddrop_core::{Action, PacketHeader, Verdict};
 
-use crate::chunk::{PacketList, count_lanes};
+use crate::chunk::{CHUNK_LENGTH, Matches, PacketList, convert_to_mask, count_lanes};
 use crate::classifier::Classification;
-use crate::counters::{Counter, RuleIncrement, ShardWriter, Totals};
+use crate::counters::{Counter, ShardWriter, Totals};
 use crate::rate_limit::RateLimiters;
 use crate::simd::Kernel;
 use crate::snapshot::Snapshot;
@@ -13,15 +13,15 @@ use crate::store::{ALLOW_RANK, DROP_RANK, decode_action};
 pub(crate) struct Enforcer {
     counters: ShardWriter,
     packet_weight: u32,
-    matched_packets: PacketList,
+    selection: PacketList,
 }
 
 impl Enforcer {
     pub(crate) fn new(counters: ShardWriter, packet_weight: u32) -> Self {
         Self {
             counters,
-            packet_weight: packet_weight.max(1),
-            matched_packets: bytemuck::Zeroable::zeroed(),
+            packet_weight,
+            selection: bytemuck::Zeroable::zeroed(),
         }
     }
 
@@ -35,61 +35,32 @@ impl Enforcer {
         classification: Classification<'_>,
         verdicts: &mut [Verdict],
     ) {
-        let (weight, matches) = (self.packet_weight, classification.matches);
-        let lane_count = count_lanes(headers.len());
-        self.matched_packets
-            .select_packets(kernel, &matches.generations[..lane_count]);
-        let mut totals = Totals {
-            dropped: if snapshot.is_large() {
-                self.count_matches::<true>(classification)
-            } else {
-                self.count_matches::<false>(classification)
-            },
-            ..Totals::default()
-        };
-        let mut drop_count = 0;
+        self.count_matches(kernel, snapshot, classification, headers.len());
+        let Classification {
+            matches, lengths, ..
+        } = classification;
+        let is_enforced = snapshot.modes.is_all_enforced();
+        let is_drop = |rank| is_enforced & (rank == DROP_RANK);
         for (verdict, &rank) in verdicts.iter_mut().zip(matches.ranks.iter()) {
-            let is_drop = rank == DROP_RANK;
-            *verdict = if is_drop {
+            *verdict = if is_drop(rank) {
                 Verdict::Drop
             } else {
                 Verdict::Pass
             };
-            drop_count += u32::from(is_drop);
         }
-        // That is final in the usual case, in which every match is an enforced drop.
-        if u64::from(drop_count) * u64::from(weight) < totals.dropped.packets
-            || !snapshot.modes.is_all_enforced()
-        {
-            self.matched_packets
-                .select_packets(kernel, &matches.slots[..lane_count]);
-            totals.dropped = Counter::default();
-            let mut cached_ticks = None;
-            for (index, later_index) in self.matched_packets.iter_with_lookahead() {
-                rate_limiters.prefetch_limiter(matches.slots[later_index]);
-                let (header, rank) = (&headers[index], matches.ranks[index]);
-                let is_observed = snapshot.is_observed(rank, header);
-                let is_passed = is_observed
-                    || match decode_action(rank) {
-                        Action::Allow => true,
-                        Action::Drop => false,
-                        Action::RateLimit { pps } => rate_limiters.admit_packets(
-                            matches.slots[index],
-                            pps,
-                            weight,
-                            &mut cached_ticks,
-                        ),
-                    };
-                verdicts[index] = if is_passed {
-                    Verdict::Pass
-                } else {
-                    Verdict::Drop
-                };
-                let increment = Counter::from_packets(weight, 1, header.length.into());
-                totals.add_packets(increment, rank == ALLOW_RANK, is_observed, verdicts[index]);
-            }
+        let other_slots = &mut [0; CHUNK_LENGTH][..count_lanes(headers.len())];
+        let (mut drop_count, mut dropped_bytes) = (0, 0);
+        for (lane, other_slot) in other_slots.iter_mut().enumerate() {
+            let drop_mask = convert_to_mask(is_drop(matches.ranks[lane]));
+            drop_count += 1 & drop_mask;
+            dropped_bytes += lengths[lane] & drop_mask;
+            *other_slot = matches.slots[lane] & !drop_mask;
         }
-        let byte_count: u32 = classification.lengths[..headers.len()].iter().sum();
+        let weight = self.packet_weight;
+        self.selection.select_packets(kernel, other_slots);
+        let mut totals = self.decide_selection(snapshot, rate_limiters, headers, matches, verdicts);
+        totals.dropped += Counter::from_packets(weight, drop_count, dropped_bytes);
+        let byte_count: u32 = lengths[..headers.len()].iter().sum();
         totals.passed = Counter {
             packets: headers.len() as u64 * u64::from(weight) - totals.dropped.packets,
             bytes: u64::from(byte_count) * u64::from(weight) - totals.dropped.bytes,
@@ -97,36 +68,75 @@ impl Enforcer {
         self.counters.add_totals(&totals);
     }
 
-    /// Adds the matched packets to the counters of their rules, and returns their sum.
-    #[inline(never)]
-    fn count_matches<const SHOULD_PREFETCH: bool>(
+    /// Adds the matched packets to the counters of their rules.
+    #[inline(always)]
+    fn count_matches(
         &mut self,
+        kernel: impl Kernel,
+        snapshot: &Snapshot,
         classification: Classification<'_>,
-    ) -> Counter {
-        let (
-            weight,
-            Classification {
-                matches,
-                lengths,
-                hot_rules,
-            },
-        ) = (self.packet_weight, classification);
-        let increments = self.matched_packets.iter_with_lookahead().map(
-            #[inline(always)]
-            move |(index, later_index)| RuleIncrement {
-                slot: matches.slots[index],
-                generation: matches.generations[index],
-                increment: Counter::from_packets(weight, 1, lengths[index]),
-                later_slot: SHOULD_PREFETCH.then(|| matches.slots[later_index]),
-            },
-        );
-        let mut sum = self.counters.add_to_rules(increments);
+        packet_count: usize,
+    ) {
+        let (weight, selection) = (self.packet_weight, &mut self.selection);
+        let Classification {
+            matches,
+            lengths,
+            hot_rules,
+        } = classification;
+        selection.select_packets(kernel, &matches.generations[..count_lanes(packet_count)]);
+        if snapshot.is_large() {
+            self.counters
+                .prefetch_rules(selection.iter_indices().map(|lane| matches.slots[lane]));
+        }
+        self.counters
+            .add_to_rules(&selection.iter_indices().map(move |lane| {
+                (
+                    matches.slots[lane],
+                    matches.generations[lane],
+                    Counter::from_packets(weight, 1, lengths[lane]),
+                )
+            }));
         for hot in hot_rules {
             let increment = Counter::from_packets(weight, hot.packet_count, hot.byte_count);
             self.counters
                 .add_to_rule(hot.slot, hot.rule.generation, increment);
-            sum += increment;
         }
-        sum
+    }
+
+    /// Writes the verdicts of the selected packets, whose match is not simply an enforced drop, and
+    /// returns their totals.
+    fn decide_selection(
+        &self,
+        snapshot: &Snapshot,
+        rate_limiters: &RateLimiters,
+        headers: &[PacketHeader],
+        matches: &Matches,
+        verdicts: &mut [Verdict],
+    ) -> Totals {
+        let (weight, mut totals, mut cached_ticks) = (self.packet_weight, Totals::default(), None);
+        for (lane, later_lane) in self.selection.iter_with_lookahead() {
+            rate_limiters.prefetch_limiter(matches.slots[later_lane]);
+            let (header, rank) = (&headers[lane], matches.ranks[lane]);
+            let is_observed = snapshot.is_observed(rank, header);
+            let is_passed = is_observed
+                || match decode_action(rank) {
+                    Action::Allow => true,
+                    Action::Drop => false,
+                    Action::RateLimit { pps } => rate_limiters.admit_packets(
+                        matches.slots[lane],
+                        pps,
+                        weight,
+                        &mut cached_ticks,
+                    ),
+                };
+            verdicts[lane] = if is_passed {
+                Verdict::Pass
+            } else {
+                Verdict::Drop
+            };
+            let increment = Counter::from_packets(weight, 1, header.length.into());
+            totals.add_packets(increment, rank == ALLOW_RANK, is_observed, verdicts[lane]);
+        }
+        totals
     }
 }

@@ -13,6 +13,8 @@ pub(crate) struct ModeMap {
 
 impl ModeMap {
     pub(crate) fn new(default: Mode, prefixes: &[(Prefix, Mode)]) -> Self {
+        let is_uniform = prefixes.iter().all(|(_, mode)| *mode == default);
+        let prefixes = if is_uniform { &[] } else { prefixes };
         let intervals = [Family::V4, Family::V6].map(|family| {
             let mut sorted = prefixes.to_vec();
             sorted.retain(|(prefix, _)| prefix.family() == family);

@@ -13,9 +13,7 @@ use crate::chunk::{
     CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PREFETCH_DISTANCE, PacketList,
     convert_to_mask, count_lanes,
 };
-use crate::index::{
-    Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table, split_segment,
-};
+use crate::index::{Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
 
@@ -260,29 +258,40 @@ impl<'a, K: Kernel> Search<'a, K> {
     fn test_candidates(&mut self, matches: &mut Matches) -> bool {
         let (kernel, headers, rules, buffers) =
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        let mut remaining_tests = 0;
         for lane in buffers.selection.iter_indices() {
             let rule = rules.get_rule(buffers.candidates.slots[lane]);
             buffers.candidates.ranks[lane] = rule.rank;
             buffers.candidates.generations[lane] = rule.generation;
-            let (pattern, header) = (&rule.pattern, &headers[lane]);
-            buffers.mismatches[lane] = if pattern.matches_remainder(header) {
-                kernel.compare_key(pattern, header)
-            } else {
-                1
-            };
+            remaining_tests |= rule.pattern.get_remaining_tests();
+            buffers.mismatches[lane] = kernel.compare_key(&rule.pattern, &headers[lane]);
         }
-        for lane in 0..count_lanes(headers.len()) {
+        if remaining_tests != 0 {
+            for lane in buffers.selection.iter_indices() {
+                let pattern = &rules.get_rule(buffers.candidates.slots[lane]).pattern;
+                buffers.mismatches[lane] |= u32::from(!pattern.matches_remainder(&headers[lane]));
+            }
+        }
+        let (candidates, lane_count) = (&buffers.candidates, count_lanes(headers.len()));
+        for lane in 0..lane_count {
             let mismatch_mask = convert_to_mask(buffers.mismatches[lane] != 0);
-            buffers.candidates.ranks[lane] |= mismatch_mask | !buffers.selection_masks[lane];
+            let rank = candidates.ranks[lane] | mismatch_mask | !buffers.selection_masks[lane];
+            buffers.mismatches[lane] = convert_to_mask(rank >= matches.ranks[lane]);
+            matches.ranks[lane] = rank.min(matches.ranks[lane]);
             buffers.selection_masks[lane] =
-                mismatch_mask & convert_to_mask(buffers.starts[lane] < buffers.ends[lane]);
+                mismatch_mask & buffers.ends[lane].saturating_sub(buffers.starts[lane]);
         }
-        matches.merge_candidates(&mut buffers.candidates, headers.len());
+        // As part of the loop above, this would compile to masked stores, which are slow on AMD processors.
+        for lane in 0..lane_count {
+            let mask = buffers.mismatches[lane];
+            matches.slots[lane] = matches.slots[lane] & mask | candidates.slots[lane] & !mask;
+            matches.generations[lane] =
+                matches.generations[lane] & mask | candidates.generations[lane] & !mask;
+        }
         self.update_selection()
     }
 
     /// Tests the candidates of one selected packet after another, from the entry at `get_start` on.
-    /// It skips those of other hashes, which could all be false: digests seldom cover the key.
     #[inline(always)]
     fn search_each_packet(
         &mut self,
@@ -290,34 +299,31 @@ impl<'a, K: Kernel> Search<'a, K> {
         matches: &mut Matches,
         get_start: impl Fn(&Buffers, usize) -> usize,
     ) {
-        const BLOCK_LENGTH: usize = u64::BITS as usize;
-        let (kernel, rules, buffers) = (self.kernel, self.rules, &*self.buffers);
+        let (kernel, headers, rules, buffers) =
+            (self.kernel, self.headers, self.rules, &*self.buffers);
         'packets: for lane in buffers.selection.iter_indices() {
-            let (header, hash) = (&self.headers[lane], buffers.hashes[lane]);
+            let (header, hash) = (&headers[lane], buffers.hashes[lane]);
             let digest = kernel.compute_digest(&table.digest_layout, header);
             let segment = table.buckets.get_segment(hash);
-            let (entries, sort_keys) = split_segment(segment);
             let Range { start, end } = table.buckets.locate_bucket(hash);
-            let start = start.max(get_start(buffers, lane));
-            for first in (start..end).step_by(BLOCK_LENGTH) {
-                let (length, mut entry_set) = (BLOCK_LENGTH.min(end - first), 0);
-                for offset in (0..length).step_by(SCAN_WIDTH) {
-                    let group = get_entries(segment, (first + offset) * ENTRY_WORDS);
-                    entry_set |= u64::from(kernel.match_entries(digest, group)) << offset;
-                }
-                entry_set &= u64::MAX >> (BLOCK_LENGTH - length);
-                while entry_set != 0 {
-                    let index = first + entry_set.trailing_zeros() as usize;
-                    let rule = rules.get_rule(entries[index].slot);
-                    if sort_keys[index].hash == hash
-                        && kernel.compare_key(&rule.pattern, header) == 0
-                        && rule.pattern.matches_remainder(header)
+            let mut first = start.max(get_start(buffers, lane));
+            while first < end {
+                let entries = get_entries(segment, first * ENTRY_WORDS);
+                let mut entry_set = u32::from(kernel.match_entries(digest, entries));
+                entry_set &= !(u32::MAX << SCAN_WIDTH.min(end - first));
+                while let Some(&Entry { slot, .. }) =
+                    entries.get(entry_set.trailing_zeros() as usize)
+                {
+                    let (rule, pattern) = (rules.get_rule(slot), &rules.get_rule(slot).pattern);
+                    if kernel.compare_key(pattern, header) == 0
+                        && (pattern.get_remaining_tests() == 0 || pattern.matches_remainder(header))
                     {
-                        matches.offer_rule(lane, entries[index].slot, rule);
+                        matches.offer_rule(lane, slot, rule);
                         continue 'packets;
                     }
                     entry_set &= entry_set - 1;
                 }
+                first += SCAN_WIDTH;
             }
         }
     }
@@ -353,8 +359,9 @@ fn read_descriptors(
     hashes: &[u32],
     descriptors: &mut [Descriptor; CHUNK_LENGTH],
 ) {
-    // The assertion and the mask replace the bounds check.
-    assert!(!directory.is_empty());
+    // This one bounds check replaces those of the loop. Without the barrier it is optimized away first.
+    let mask = std::hint::black_box(directory.len() - 1);
+    let directory = &directory[..=mask];
     for (hashes, descriptors) in hashes
         .as_chunks::<16>()
         .0
@@ -362,7 +369,7 @@ fn read_descriptors(
         .zip(descriptors.as_chunks_mut::<16>().0)
     {
         for (hash, descriptor) in hashes.iter().zip(descriptors) {
-            *descriptor = directory[*hash as usize & (directory.len() - 1)];
+            *descriptor = directory[*hash as usize & mask];
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::ValueEnum;
 use flooddrop_core::tcp_flags::{ACK, FIN, PSH, RST, SYN};
 use flooddrop_core::{
-    Action, Author, Family, Field, FilterChange, Match, Origin, Prefix, Rule, RuleId,
+    Action, AddressRange, Author, Family, Field, FilterChange, Match, Origin, Prefix, Rule, RuleId,
     TcpFlagsMatch, ValueRange, protocol,
 };
 use flooddrop_filter::Filter;
@@ -47,6 +47,10 @@ pub(crate) enum Shape {
     RandomFields,
     /// An access control list: clustered prefixes or wildcards, and ports or port ranges.
     Firewall,
+    /// Single flows: both addresses, both ports and the protocol.
+    Flows,
+    /// An imported list of source addresses, prefixes and ranges, with 10% flood signatures.
+    Blocklist,
 }
 
 pub(crate) struct RuleSet {
@@ -185,6 +189,8 @@ impl RuleSet {
             Shape::Ipv6Prefixes => matcher.src_addr = Some(self.generate_prefix(24)),
             Shape::RandomFields => matcher = self.generate_random_fields(),
             Shape::Firewall => matcher = self.generate_firewall_match(),
+            Shape::Flows => matcher = self.generate_flow_match(),
+            Shape::Blocklist => matcher = self.generate_blocklist_match(),
             Shape::Ranges => {
                 for (field, limit) in [
                     (Field::SrcPort, 60_000),
@@ -345,6 +351,37 @@ impl RuleSet {
                     .then_some(ValueRange::new(min, max)),
             );
         }
+        matcher
+    }
+
+    fn generate_flow_match(&mut self) -> Match {
+        let mut matcher = Match::from_destination(self.draw_victim());
+        matcher.src_addr = Some(self.generate_prefix(32));
+        for (field, value) in [
+            (
+                Field::Protocol,
+                self.select_value(&[protocol::TCP, protocol::UDP]).into(),
+            ),
+            (Field::SrcPort, self.rng.random_range(1024..65_536)),
+            (Field::DstPort, self.select_value(&[53, 80, 443, 443])),
+        ] {
+            matcher.set_range(field, Some(ValueRange::exact(value)));
+        }
+        matcher
+    }
+
+    fn generate_blocklist_match(&mut self) -> Match {
+        let (mut matcher, address) = (Match::default(), self.generate_prefix(32));
+        let last = address
+            .bits()
+            .saturating_add(self.rng.random_range(1..5000_u128) << 96);
+        let range = match self.rng.random_range(0..10) {
+            0 => return self.generate_mixed_match(),
+            1 => AddressRange::new(Family::V4, address.bits(), last),
+            2..4 => Some(address.truncate(self.rng.random_range(18..=28)).into()),
+            _ => Some(address.into()),
+        };
+        matcher.set_address_ranges([None, range]);
         matcher
     }
 

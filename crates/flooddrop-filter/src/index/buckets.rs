@@ -26,8 +26,8 @@ const MIN_SEGMENT_LENGTH: usize = 24;
 /// What a scan does not read of an entry.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(crate) struct SortKey {
-    pub(crate) hash: u32,
+pub(super) struct SortKey {
+    pub(super) hash: u32,
     pub(super) rank: Rank,
 }
 
@@ -36,7 +36,7 @@ pub(crate) struct SortKey {
 pub(crate) type Segment = [u32];
 
 #[inline]
-pub(crate) fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
+fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
     let is_padded = !segment.len().is_multiple_of(RECORD_WORDS);
     let words = &segment[..segment.len() - usize::from(is_padded) * PADDING.len()];
     let entry_count = words.len() / RECORD_WORDS;

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use crate::pattern::Region;
 use crate::store::{ALLOW_RANK, CompiledRule, Rank, RuleStore, Slot};
 use buckets::SortKey;
-pub(crate) use buckets::{Buckets, Descriptor, ENTRY_WORDS, SCAN_WIDTH, split_segment};
+pub(crate) use buckets::{Buckets, Descriptor, ENTRY_WORDS, SCAN_WIDTH};
 use cost::Candidate;
 pub(crate) use digest::{Digest, DigestLayout, Entry};
 use key::Key;

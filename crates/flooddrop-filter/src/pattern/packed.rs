@@ -213,19 +213,21 @@ impl PackedPattern {
         self.head.attribute_set >> (attributes & ATTRIBUTE_MASK) & 1 == 1
     }
 
+    /// Returns zero if [`Self::matches_remainder`] is true for every header.
+    #[inline]
+    pub(crate) fn get_remaining_tests(&self) -> u8 {
+        self.head.remaining_tests
+    }
+
     /// Returns whether `header` meets the conditions that the key and the flags do not express.
     #[inline(always)]
     pub(crate) fn matches_remainder(&self, header: &PacketHeader) -> bool {
-        if self.head.remaining_tests == 0 {
-            return true;
-        }
-        std::hint::cold_path();
         (self.head.remaining_tests & TEST_SETS == 0
             || self.admits_protocol(header.protocol) & self.admits_attributes(header.attributes))
             & (self.head.remaining_tests & TEST_EXTENSION == 0 || self.matches_extension(header))
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn matches_extension(&self, header: &PacketHeader) -> bool {
         let addresses = [header.dst_addr, header.src_addr];
         let first: [u128; 2] = bytemuck::cast(self.first_addresses);

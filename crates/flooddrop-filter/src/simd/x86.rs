@@ -49,17 +49,27 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
 }
 
-/// Proof that the processor has the features of [`run_with_avx2`].
+/// Proof that the processor has the features of [`run_with_avx2`] or [`run_with_avx512`].
+///
+/// AVX-512 widens the loops that the compiler vectorizes. The operations below stay at 256 bits:
+/// 512-bit versions were no faster.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Avx2(());
+pub(super) struct X86<const HAS_AVX512: bool>(());
 
-impl Avx2 {
+pub(super) type Avx2 = X86<false>;
+pub(super) type Avx512 = X86<true>;
+
+impl<const HAS_AVX512: bool> X86<HAS_AVX512> {
     pub(super) fn detect() -> Option<Self> {
-        let is_supported = is_x86_feature_detected!("avx2")
+        let has_avx2 = is_x86_feature_detected!("avx2")
             && is_x86_feature_detected!("bmi1")
             && is_x86_feature_detected!("bmi2")
             && is_x86_feature_detected!("popcnt");
-        is_supported.then_some(Self(()))
+        let has_avx512 = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512vl");
+        (has_avx2 && (has_avx512 || !HAS_AVX512)).then_some(Self(()))
     }
 }
 
@@ -69,11 +79,23 @@ fn run_with_avx2<R>(function: impl FnOnce() -> R) -> R {
     function()
 }
 
-impl Kernel for Avx2 {
+#[inline(never)]
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,popcnt")]
+fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
+    function()
+}
+
+impl<const HAS_AVX512: bool> Kernel for X86<HAS_AVX512> {
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
         // SAFETY: `self` proves processor support.
-        unsafe { run_with_avx2(function) }
+        unsafe {
+            if HAS_AVX512 {
+                run_with_avx512(function)
+            } else {
+                run_with_avx2(function)
+            }
+        }
     }
 
     #[inline(always)]
@@ -172,68 +194,5 @@ impl Kernel for Avx2 {
             let is_equal = _mm256_cmpeq_epi32(cast(*lanes), _mm256_setzero_si256());
             _mm256_movemask_ps(_mm256_castsi256_ps(is_equal)).to_le_bytes()[0]
         }
-    }
-}
-
-/// Proof that the processor has the features of [`run_with_avx512`].
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Avx512(Avx2);
-
-impl Avx512 {
-    pub(super) fn detect() -> Option<Self> {
-        let is_supported = is_x86_feature_detected!("avx512f")
-            && is_x86_feature_detected!("avx512bw")
-            && is_x86_feature_detected!("avx512dq")
-            && is_x86_feature_detected!("avx512vl");
-        Avx2::detect().filter(|_| is_supported).map(Self)
-    }
-}
-
-#[inline(never)]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,popcnt")]
-fn run_with_avx512<R>(function: impl FnOnce() -> R) -> R {
-    function()
-}
-
-impl Kernel for Avx512 {
-    #[inline(always)]
-    fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
-        // SAFETY: `self` proves processor support.
-        unsafe { run_with_avx512(function) }
-    }
-
-    #[inline(always)]
-    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
-        self.0.compare_key(pattern, header)
-    }
-
-    #[inline(always)]
-    fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest {
-        self.0.compute_digest(layout, header)
-    }
-
-    #[inline(always)]
-    fn match_entries(self, digest: Digest, entries: &[Entry; SCAN_WIDTH]) -> u8 {
-        let [low, high]: [__m512i; 2] = cast(*entries);
-        // SAFETY: `self` proves processor support.
-        unsafe {
-            let digests = _mm512_broadcast_i32x4(cast(digest));
-            let packed = _mm512_packs_epi16(
-                _mm512_subs_epu8(digests, low),
-                _mm512_subs_epu8(digests, high),
-            );
-            let excess = _mm512_permutexvar_epi64(cast([0_u64, 2, 4, 6, 1, 3, 5, 7]), packed);
-            _mm512_testn_epi64_mask(excess, excess)
-        }
-    }
-
-    #[inline(always)]
-    fn transpose_words(self, rows: [[u32; 4]; 8]) -> [[u32; 8]; 4] {
-        self.0.transpose_words(rows)
-    }
-
-    #[inline(always)]
-    fn find_zero_lanes(self, lanes: &[u32; 8]) -> u8 {
-        self.0.find_zero_lanes(lanes)
     }
 }
