@@ -18,8 +18,6 @@ const LOAD_WINDOW: Duration = Duration::from_millis(250);
 const MIN_BURST_LOAD_PERCENT: u64 = 8;
 /// Fewer headers would give a rule that covers too little of its flood.
 const MIN_BURST_HEADER_COUNT: u64 = 24;
-/// A round with this many headers of interest, beyond twice the recent peak, may precede a burst.
-const MIN_ONSET_HEADER_COUNT: usize = 3;
 /// For this long after a burst or a new rule, mining runs in every round that brings headers.
 const ACTIVE_DURATION: Duration = Duration::from_millis(1200);
 /// The mining interval otherwise.
@@ -40,10 +38,6 @@ pub(crate) struct MiningSchedule {
     /// When a round last had so few headers of interest that they fit in one datagram.
     last_quiet_time: MonotonicTime,
     new_header_count: usize,
-    /// The decaying maximum of the headers of interest in one round.
-    peak_header_count: usize,
-    /// Whether the last round may have caught the first milliseconds of a flood.
-    pub(crate) expects_burst: bool,
     is_mining_requested: bool,
     /// A token bucket of failed queries, as the time at which it will be full again.
     failures_forgotten_time: MonotonicTime,
@@ -93,9 +87,6 @@ impl MiningSchedule {
                     .max(u64::from(*peak > load_percent));
             }
         }
-        self.expects_burst = !self.is_active(now)
-            && header_count >= 2 * self.peak_header_count + MIN_ONSET_HEADER_COUNT;
-        self.peak_header_count = header_count.max(self.peak_header_count * 7 / 8);
     }
 
     /// Takes note of the verdict on a signature query.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use flooddrop_core::MonotonicTime;
 
 use crate::config::ExchangeKind;
-use crate::schedule::{NOMINAL_INTERVAL_MS, SHORT_INTERVAL_MS, Schedule};
+use crate::schedule::{NOMINAL_INTERVAL_MS, Schedule};
 
 /// The retry interval on an idle machine: well above a round trip inside a site.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(3);
@@ -19,7 +19,6 @@ pub(crate) struct RoundClock {
     round: u64,
     start_time: MonotonicTime,
     is_open: bool,
-    is_interval_short: bool,
     schedule: Schedule,
     /// The start of the round that `schedule` follows.
     schedule_time: MonotonicTime,
@@ -38,7 +37,6 @@ impl RoundClock {
             round: initial_round,
             start_time: now,
             is_open: false,
-            is_interval_short: false,
             schedule: Schedule::default(),
             schedule_time: now,
             datagram_count: 0,
@@ -71,18 +69,12 @@ impl RoundClock {
 
     pub(crate) fn close_round(&mut self, round: u64, start_time: MonotonicTime) {
         (self.round, self.start_time, self.is_open) = (round, start_time, false);
-        self.is_interval_short = false;
-    }
-
-    pub(crate) fn shorten_interval(&mut self) {
-        self.is_interval_short = self.schedule.allows_short_interval();
     }
 
     /// Returns when the next periodic round is due.
     pub(crate) fn next_start_time(&self) -> MonotonicTime {
         let interval_ms = match self.exchange {
             ExchangeKind::Mesh => NOMINAL_INTERVAL_MS,
-            _ if self.is_interval_short => SHORT_INTERVAL_MS,
             _ => self.schedule.compute_interval_ms(),
         };
         self.start_time + Duration::from_millis(interval_ms.into())

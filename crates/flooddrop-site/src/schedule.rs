@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A flood at 5 times the default threshold gives a site 100 samples in this time.
-pub(crate) const SHORT_INTERVAL_MS: u16 = 20;
 const MIN_INTERVAL_MS: u16 = 50;
 pub(crate) const NOMINAL_INTERVAL_MS: u16 = 100;
 const MAX_INTERVAL_MS: u16 = 200;
@@ -98,11 +96,6 @@ impl Schedule {
             .max(ATTACK_BUCKET.compute_wait_ms(self.attack_debt_ms))
             .max(PERIODIC_MS_PER_DATAGRAM.saturating_mul(self.fragment_count))
             .min(MAX_INTERVAL_MS)
-    }
-
-    /// Half of the idle bucket is kept, so that short intervals never lengthen later ones.
-    pub(crate) fn allows_short_interval(self) -> bool {
-        IDLE_BUCKET.compute_wait_ms(self.idle_debt_ms.saturating_mul(2)) == 0
     }
 
     pub(crate) fn allows_extra_round(self) -> bool {

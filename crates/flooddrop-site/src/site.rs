@@ -210,12 +210,6 @@ impl<S: MergeableSummary> Site<S> {
         self.context.clock.is_open()
     }
 
-    /// Starts the next periodic round early, if the idle budget has tokens to spare. Every server
-    /// should call this for the same result, so that none has to be solicited.
-    pub fn shorten_interval(&mut self) {
-        self.context.clock.shorten_interval();
-    }
-
     /// Sends `payload`, of at most [`MAX_MESSAGE_BYTES`], in one authenticated datagram. It arrives
     /// at most once, and not at all if `recipient` is unknown.
     pub fn send_message(&mut self, recipient: ServerId, payload: &[u8]) -> Result<(), SiteError> {

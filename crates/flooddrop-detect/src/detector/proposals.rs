@@ -67,12 +67,6 @@ impl Detector {
         }
     }
 
-    /// Returns whether the last round had the first headers of a possible flood, but too few to mine.
-    /// The next round should then come early.
-    pub const fn expects_burst(&self) -> bool {
-        self.schedule.expects_burst
-    }
-
     /// Returns whether [`Self::propose_queries`] has work to do.
     pub fn has_due_proposals(&self) -> bool {
         self.due_proposals != DueProposals::default()

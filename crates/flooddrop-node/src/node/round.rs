@@ -139,9 +139,6 @@ impl Node {
                 .handle_merged(now, round, &summary.traffic, &rules);
             self.apply_decision(round, decision);
             self.collect_local_changes();
-            if self.detector.expects_burst() {
-                self.site.shorten_interval();
-            }
             self.publish_local_rules();
         }
         self.run_maintenance();

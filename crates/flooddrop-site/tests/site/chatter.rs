@@ -37,21 +37,6 @@ fn extra_rounds_stay_within_the_limit() {
 }
 
 #[test]
-fn short_intervals_use_only_the_idle_budget() {
-    let [normal, shortened] = [0, usize::MAX].map(|short_interval_count| {
-        let mut simulation = Simulation::start(ExchangeKind::Combiner, 60, 1);
-        for server in &mut simulation.servers {
-            server.short_interval_count = short_interval_count;
-        }
-        simulation.measure_chatter()
-    });
-    assert!(
-        (normal * 11 / 10..=60 * IDLE_LIMIT).contains(&shortened),
-        "{normal}/s and {shortened}/s"
-    );
-}
-
-#[test]
 fn descheduling_does_not_cause_a_storm() {
     for (sizes, limit) in [(IDLE_SIZES, IDLE_LIMIT), (ATTACK_SIZES, ATTACK_LIMIT)] {
         for deschedule_probability in [0.1, 0.5, 1.0] {

@@ -142,8 +142,6 @@ pub(crate) struct Server {
     pub(crate) paused_until: MonotonicTime,
     /// After each of this many results, the server requests the next round at once.
     pub(crate) extra_round_count: usize,
-    /// After each of this many results, the server shortens the interval.
-    pub(crate) short_interval_count: usize,
     socket: BinaryHeap<Reverse<(MonotonicTime, Vec<u8>)>>,
     timer: MonotonicTime,
 }
@@ -302,10 +300,6 @@ impl Simulation {
                         summary,
                         contributor_count,
                     });
-                    if server.short_interval_count > 0 {
-                        server.short_interval_count -= 1;
-                        site.shorten_interval();
-                    }
                     if server.extra_round_count > 0 {
                         server.extra_round_count -= 1;
                         site.request_round(now);
