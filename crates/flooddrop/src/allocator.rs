@@ -6,6 +6,10 @@ use std::process::Command;
 
 const MMAP_THRESHOLD_VARIABLE: &str = "MALLOC_MMAP_THRESHOLD_";
 const MMAP_THRESHOLD_BYTES: usize = 1 << 20;
+/// A fixed `mmap` threshold also fixes this one, at 128 KiB. Mining would then return its buffers to
+/// the kernel and fault them in again, several times in each pass.
+const TRIM_THRESHOLD_VARIABLE: &str = "MALLOC_TRIM_THRESHOLD_";
+const TRIM_THRESHOLD_BYTES: usize = 4 << 20;
 
 /// Executes this program again, with the same process ID and a fixed `mmap` threshold, unless the
 /// environment already sets one. Call it before starting a thread or reading any input.
@@ -22,6 +26,7 @@ pub(crate) fn set_mmap_threshold() {
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
             .env(MMAP_THRESHOLD_VARIABLE, MMAP_THRESHOLD_BYTES.to_string())
+            .env(TRIM_THRESHOLD_VARIABLE, TRIM_THRESHOLD_BYTES.to_string())
             .exec(),
         Err(error) => error,
     };
