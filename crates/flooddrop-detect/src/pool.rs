@@ -194,7 +194,7 @@ impl HeaderPool {
                 header: &pooled.example.header,
                 segment: pooled.example.segment,
                 episodes: pooled.episodes,
-                remote_weight: Some(pooled.baseline_share * history_length as f64),
+                remote_weight: Some((pooled.baseline_share * history_length as f64).into()),
             })
     }
 }

@@ -14,13 +14,25 @@ const MAX_BURST_SAMPLE_COUNT: usize = 10;
 /// The log-likelihood ratio, in bits, from which the site is asked about such a burst.
 const BURST_BITS: i128 = 5;
 
+/// A weight, limited to 1. Its `f32` is unaligned so that a sample, which mining copies by the
+/// thousand, takes 16 bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RemoteWeight([u8; 4]);
+
+impl From<f64> for RemoteWeight {
+    #[expect(clippy::cast_possible_truncation, reason = "the weight is an estimate")]
+    fn from(weight: f64) -> Self {
+        Self((weight.min(1.0) as f32).to_ne_bytes())
+    }
+}
+
 /// A sample from the miner's own history, or a counterexample from another server's.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BaselineSample<'a> {
     pub(crate) header: &'a PacketHeader,
     pub(crate) segment: u8,
     /// For a counterexample: the number of the miner's own samples that it stands for.
-    pub(crate) remote_weight: Option<f64>,
+    pub(crate) remote_weight: Option<RemoteWeight>,
     /// The known episodes of a region that holds the sample.
     pub(crate) episodes: SegmentSet,
 }
@@ -81,7 +93,7 @@ pub(super) fn estimate_local_count(samples: &[BaselineSample]) -> f64 {
     let remote_count: f64 = samples
         .iter()
         .filter_map(|sample| sample.remote_weight)
-        .map(|weight| weight.min(1.0))
+        .map(|weight| f64::from(f32::from_ne_bytes(weight.0)))
         .sum();
     (local_count - local_count.sqrt()).max(remote_count.min(local_count + 1.0))
 }
@@ -147,11 +159,13 @@ impl<'a> BaselineView<'a> {
         samples: &[BaselineSample<'b>],
     ) -> Vec<BaselineSample<'b>> {
         let episodes = self.find_episodes(samples);
-        let is_established = |sample: &&BaselineSample| {
+        let is_established = |sample: &BaselineSample| {
             sample.segment == TIMELESS_SEGMENT
                 || !episodes.unite(sample.episodes).contains(sample.segment)
         };
-        samples.iter().filter(is_established).copied().collect()
+        let mut established = samples.to_vec();
+        established.retain(is_established);
+        established
     }
 
     /// Returns the number of the miner's own established samples whose header satisfies `predicate`.

@@ -47,7 +47,7 @@ pub(super) fn label_headers<'a>(
             goal,
             split_count: 0,
         };
-        tree.label_node(&class_headers, &class_samples);
+        tree.label_node(&class_headers, class_samples.clone());
     }
 }
 
@@ -60,7 +60,7 @@ struct Tree<'a, 'b> {
 }
 
 impl<'a> Tree<'a, '_> {
-    fn label_node(&mut self, headers: &[&'a PacketHeader], samples: &[BaselineSample]) {
+    fn label_node(&mut self, headers: &[&'a PacketHeader], mut inside: Vec<BaselineSample>) {
         let hull = match headers.len() {
             0 => return,
             1..4 => None,
@@ -68,9 +68,9 @@ impl<'a> Tree<'a, '_> {
             _ => Some(Region::from_headers(headers)),
         };
         let hull = hull.map(|hull| self.remove_client_conditions(hull, headers));
-        let mut inside = select_samples(samples, |header| {
-            hull.as_ref().is_none_or(|hull| hull.contains_shape(header))
-        });
+        if let Some(hull) = &hull {
+            inside.retain(|sample| hull.contains_shape(sample.header));
+        }
         for field in RangeField::PORTS {
             remove_other_services(headers, &mut inside, field);
         }
@@ -95,6 +95,8 @@ impl<'a> Tree<'a, '_> {
             for &header in headers {
                 sides[contrast.get_side(header)].0.push(header);
             }
+            // Both buffers are freed first, so that the subtrees reuse their pages.
+            drop(established);
             for sample in inside {
                 let (side_headers, side_samples) = &mut sides[contrast.get_side(sample.header)];
                 if !side_headers.is_empty() {
@@ -102,7 +104,7 @@ impl<'a> Tree<'a, '_> {
                 }
             }
             for (side_headers, side_samples) in sides {
-                self.label_node(&side_headers, &side_samples);
+                self.label_node(&side_headers, side_samples);
             }
         } else if hull.is_some_and(|hull| self.is_small_part_of_neighborhood(&hull)) {
             self.labels.unusual.extend(headers);
