@@ -144,6 +144,15 @@ impl History {
         }
     }
 
+    /// Returns whether any baseline sample lies in `region`.
+    pub(crate) fn has_baseline_match(&self, now: MonotonicTime, region: &Region) -> bool {
+        let mut has_match = false;
+        self.visit_segments(now, self.get_span_ms(now), |entry, _| {
+            has_match |= region.contains(&entry.header);
+        });
+        has_match
+    }
+
     /// Removes the samples of floods, which passed until their rules existed.
     pub(crate) fn remove_matches(&mut self, regions: &[Region]) {
         for tier in [&mut self.reservoir, &mut self.latest] {

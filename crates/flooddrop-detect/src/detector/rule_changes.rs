@@ -91,7 +91,11 @@ impl Detector {
                     START_UP_FLOOD_MS
                 }
             && !self.guard.contains_rule(rule.id);
-        if is_guarded && let Some(candidate) = build_guard_candidate(rule) {
+        let region = Region::from_match(&rule.matcher);
+        if is_guarded
+            && self.samples.history.has_baseline_match(now, &region)
+            && let Some(candidate) = build_guard_candidate(rule)
+        {
             let query = Query::new(span_ms, true, vec![candidate]);
             let tally = self.samples.count_baseline(now, &query, usize::MAX);
             let mut counted = pair_counts(&query, &tally, self.site_rate)[0];
@@ -104,7 +108,6 @@ impl Detector {
             }
         }
         if !self.guard.is_held(rule.id) {
-            let region = Region::from_match(&rule.matcher);
             self.pool.mark_covered(|header| region.contains(header));
             self.samples.record_rule(now, rule.id, region);
         }
