@@ -32,6 +32,8 @@ use crate::volume::Volume;
 const MAX_ROUND_GAP: Duration = Duration::from_secs(2);
 /// The time that a resumed process takes to read those tallies. Repair supplies any rule that it skips.
 const BACKLOG_DURATION: Duration = Duration::from_millis(50);
+/// How long a miner repeats a proposal that reached no merge.
+const PROPOSAL_RETRY_DURATION: Duration = Duration::from_millis(500);
 
 /// Identifies a detector and seeds its random choices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +86,8 @@ pub struct Detector {
     due_proposals: proposals::DueProposals,
     /// This server's queries for the next round.
     proposals: Vec<(QueryKind, Query)>,
+    /// This server's urgent signature query until a merge has one, and when it was mined.
+    unmerged_proposal: Option<(Query, MonotonicTime)>,
     answered_queries: Vec<AnsweredQuery>,
     /// The destinations with passing excess, and when it was first measured.
     excess_start_times: Vec<(Prefix, MonotonicTime)>,
@@ -116,6 +120,7 @@ impl Detector {
             last_local_mining_time: MonotonicTime::ZERO,
             due_proposals: proposals::DueProposals::default(),
             proposals: Vec::new(),
+            unmerged_proposal: None,
             answered_queries: Vec::new(),
             excess_start_times: Vec::new(),
             automatic_rules: BTreeMap::new(),
@@ -241,9 +246,26 @@ impl Detector {
             }
         }
         self.due_proposals = self.plan_proposals(round);
+        decision.start_next_round |= self.repeat_lost_proposal(round);
         decision.start_next_round |= self.guard.iter_due_candidates(now).next().is_some();
         decision.attack_events = self.attacks.take_events(now);
         decision
+    }
+
+    /// Returns whether this server's proposal is sent again. On a busy machine, mining can outlast
+    /// the round that it was meant for, and the next miner would be as slow.
+    fn repeat_lost_proposal(&mut self, round: Round) -> bool {
+        let is_superseded = round.merged.inquiries.iter().any(|inquiry| {
+            inquiry.id.kind == QueryKind::Signature
+                && inquiry.query.as_ref().is_some_and(|query| query.is_urgent)
+        });
+        self.unmerged_proposal.take_if(|(_, mined_at)| {
+            is_superseded || round.now - *mined_at > PROPOSAL_RETRY_DURATION
+        });
+        if let Some((query, _)) = &self.unmerged_proposal {
+            self.proposals.push((QueryKind::Signature, query.clone()));
+        }
+        self.unmerged_proposal.is_some()
     }
 
     /// Updates the state that follows the site: its rate, its headers and the mining schedule.

@@ -84,6 +84,8 @@ impl Detector {
                 && (self.schedule.is_active(now)
                     || self.estimate_load_percent(now, &candidates) >= MIN_URGENT_LOAD_PERCENT);
             starts_round = self.propose_query(now, QueryKind::Signature, is_urgent, candidates);
+            let proposal = self.proposals.last().filter(|_| starts_round);
+            self.unmerged_proposal = proposal.map(|(_, query)| (query.clone(), now));
         }
         // A survey would delay an urgent round, so it waits unless renewals would be late.
         if due.has_survey

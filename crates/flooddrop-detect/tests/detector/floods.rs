@@ -33,6 +33,15 @@ fn syn_flood_is_dropped_within_250_ms_by_one_rule_with_evidence() {
 }
 
 #[test]
+fn proposal_that_misses_its_round_is_repeated() {
+    let mut site = TestSite::with_web_baseline(6, Policy::default());
+    site.loses_proposals = true;
+    site.add_flow(5e6, SYN_FLOOD);
+    site.run_for(250);
+    site.assert_dropped(SYN_FLOOD);
+}
+
+#[test]
 fn flood_that_differs_in_one_field_is_dropped() {
     for difference in [
         "tcp_window = 1234",

@@ -94,6 +94,8 @@ pub(crate) struct TestSite {
     pub(crate) decisions: Vec<Decision>,
     /// Each round's contributions.
     pub(crate) rounds: Vec<Vec<Summary>>,
+    /// Whether a miner's first contribution after it has proposed is lost.
+    pub(crate) loses_proposals: bool,
     next_round_ms: u64,
     rng: SmallRng,
 }
@@ -128,6 +130,7 @@ impl TestSite {
             batch_interval_ms: 1,
             decisions: Vec::new(),
             rounds: Vec::new(),
+            loses_proposals: false,
             next_round_ms: 0,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -228,7 +231,11 @@ impl TestSite {
         }
         let mut is_urgent = decisions.iter().any(|decision| decision.start_next_round);
         for detector in &mut self.detectors {
-            is_urgent |= detector.propose_queries(now);
+            let has_proposed = detector.propose_queries(now);
+            if has_proposed && self.loses_proposals {
+                detector.build_summary(now, round);
+            }
+            is_urgent |= has_proposed;
         }
         self.next_round_ms = now.as_millis()
             + if is_urgent {
