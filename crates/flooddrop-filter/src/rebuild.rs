@@ -59,13 +59,14 @@ impl Replacement {
 /// Copies the published rules to `rules`. Returns `None` if the rebuild is no longer needed.
 fn fetch_rules(shared: &Weak<SharedState>, rules: &mut RuleStore) -> Option<()> {
     let shared = shared.upgrade()?;
-    let is_needed = shared
-        .writer
-        .lock()
+    rules.copy_changes(&shared.published.load().rules);
+    // Checked after the copy: a writer that replaces the whole store cancels the rebuild first.
+    let writer = shared.writer.lock();
+    writer
         .rebuild_thread
         .as_ref()
-        .is_some_and(is_current_thread);
-    is_needed.then(|| rules.copy_changes(&shared.published.load().rules))
+        .is_some_and(is_current_thread)
+        .then_some(())
 }
 
 fn rebuild_index(shared: &Weak<SharedState>) -> Option<()> {

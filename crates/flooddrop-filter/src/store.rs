@@ -6,8 +6,9 @@ use flooddrop_core::{Action, Rule, RuleId};
 
 use crate::cow_vec::CowVec;
 use crate::pattern::{PackedPattern, Pattern};
+use crate::simd::prefetch_elements;
 
-/// A change copies one page: 2 kB.
+/// A change copies one page: 1 kB.
 const PAGE_LENGTH: usize = 8;
 
 /// The index of a rule in the store. It is the same for all versions of the rule.
@@ -127,6 +128,11 @@ impl RuleStore {
     #[inline]
     pub(crate) fn get_rule(&self, slot: Slot) -> &CompiledRule {
         self.get_rules().get_rule(slot)
+    }
+
+    pub(crate) fn prefetch_page(&self, slot: Slot) {
+        let page = &self.0.as_slice()[slot as usize / PAGE_LENGTH];
+        prefetch_elements(page.as_ptr(), PAGE_LENGTH);
     }
 
     pub(crate) fn iter_live_slots(&self) -> impl Iterator<Item = Slot> {

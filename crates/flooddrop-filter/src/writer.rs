@@ -27,6 +27,8 @@ const MAX_FOREGROUND_RULE_COUNT: usize = 64;
 /// the processor for detection.
 const REBUILD_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
 
+const PREFETCHED_CHANGE_COUNT: usize = 16;
+
 /// The slot of each live rule. IDs are stored only in the [`RuleStore`].
 #[derive(Default)]
 struct SlotMap {
@@ -47,11 +49,12 @@ impl SlotMap {
         (self.hasher.hash_one(id) >> 32) as u32
     }
 
-    fn find_slot(&self, id: RuleId, rules: &RuleStore) -> Option<Slot> {
+    /// `holds_id` tells the slot of `id` from those of other IDs with the same hash.
+    fn find_slot(&self, id: RuleId, holds_id: impl Fn(Slot) -> bool) -> Option<Slot> {
         let hash = self.hash_id(id);
         self.entries
             .find(widen_hash(hash), |entry| {
-                entry.0 == hash && rules.get_rule(entry.1).id == id
+                entry.0 == hash && holds_id(entry.1)
             })
             .map(|entry| entry.1)
     }
@@ -109,7 +112,8 @@ impl Writer {
     }
 
     pub(crate) fn find_slot(&self, id: RuleId, published: &Snapshot) -> Option<Slot> {
-        self.slots.find_slot(id, &published.rules)
+        self.slots
+            .find_slot(id, |slot| published.rules.get_rule(slot).id == id)
     }
 
     pub(crate) fn apply_changes(
@@ -125,7 +129,7 @@ impl Writer {
                 snapshot,
                 shared,
             };
-            changes.for_each(|change| transaction.apply_change(change.borrow()));
+            transaction.apply_changes(changes);
             transaction.finish();
         });
         publisher.update_standbys(&shared.published.load());
@@ -143,6 +147,35 @@ struct Transaction<'a> {
 }
 
 impl Transaction<'_> {
+    fn apply_changes<C: Borrow<FilterChange>>(&mut self, changes: impl Iterator<Item = C>) {
+        let (mut changes, mut group) = (changes.fuse(), Vec::new());
+        loop {
+            group.extend(changes.by_ref().take(PREFETCHED_CHANGE_COUNT));
+            if group.is_empty() {
+                return;
+            }
+            self.prefetch_rules(group.iter().map(C::borrow));
+            group
+                .drain(..)
+                .for_each(|change| self.apply_change(change.borrow()));
+        }
+    }
+
+    /// Overlaps the cache misses of finding and copying the rules that `changes` replace.
+    fn prefetch_rules<'c>(&self, changes: impl Iterator<Item = &'c FilterChange>) {
+        let mut slots = [None; PREFETCHED_CHANGE_COUNT];
+        for (slot, change) in slots.iter_mut().zip(changes) {
+            *slot = match change {
+                FilterChange::Upsert { rule, .. } => self.writer.slots.find_slot(rule.id, |_| true),
+                FilterChange::Remove(id) => self.writer.slots.find_slot(*id, |_| true),
+                FilterChange::Clear | FilterChange::SetModes { .. } => None,
+            };
+        }
+        for slot in slots.into_iter().flatten() {
+            self.snapshot.rules.prefetch_page(slot);
+        }
+    }
+
     fn apply_change(&mut self, change: &FilterChange) {
         match change {
             FilterChange::Upsert { rule, observe } => self.upsert_rule(rule, *observe),

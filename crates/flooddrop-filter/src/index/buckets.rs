@@ -262,7 +262,7 @@ impl Buckets {
             usize::from(sort_keys.iter().all(|key| key.hash != sort_key.hash));
         self.statistics.entry_count += 1;
         self.statistics.cube_sum += compute_cube_increment(bucket.len());
-        self.splice_segment(sort_key.hash, index..index, &[entry], &[sort_key]);
+        self.splice_segment(sort_key.hash, bucket, index..index, &[entry], &[sort_key]);
     }
 
     /// Removes one entry of `slot` with `hash`. Returns false if there is none.
@@ -284,19 +284,21 @@ impl Buckets {
         self.statistics.hash_count -= usize::from(indices.nth(1).is_none());
         self.statistics.entry_count -= 1;
         self.statistics.cube_sum -= compute_cube_increment(bucket.len() - 1);
-        self.splice_segment(hash, index..index + 1, &[], &[]);
+        self.splice_segment(hash, bucket, index..index + 1, &[], &[]);
         true
     }
 
-    /// Replaces the entries at `range` in the segment of `hash`.
+    /// Inserts or removes one entry at `range`, within the `bucket` of `hash`.
     fn splice_segment(
         &mut self,
         hash: u32,
+        bucket: Range<usize>,
         range: Range<usize>,
         new_entries: &[Entry],
         new_sort_keys: &[SortKey],
     ) {
         let (entries, sort_keys) = split_segment(self.get_segment(hash));
+        let entry_count = entries.len();
         let segment = build_segment(
             &[&entries[..range.start], new_entries, &entries[range.end..]],
             &[
@@ -307,7 +309,24 @@ impl Buckets {
         );
         let segment_index = self.get_bucket_index(hash) >> self.segment_shift;
         *self.segments.get_mut(segment_index) = segment;
-        self.write_descriptors(segment_index);
+        if entry_count + 1 >= Descriptor::OVERFLOW_LENGTH as usize {
+            return self.write_descriptors(segment_index);
+        }
+        // No descriptor of this segment overflows, so the later ones only move.
+        let (bucket, bucket_index) = (
+            bucket.start..bucket.end + new_entries.len() - range.len(),
+            self.get_bucket_index(hash),
+        );
+        let sort_keys = &split_segment(self.get_segment(hash)).1[bucket.clone()];
+        self.directory[bucket_index] =
+            Descriptor::new(bucket.start * usize::from(!bucket.is_empty()), sort_keys);
+        let (end, offset) = (
+            locate_descriptors(segment_index, self.segment_shift).end,
+            if range.is_empty() { 1 } else { -1 },
+        );
+        for Descriptor(bits) in &mut self.directory[bucket_index + 1..end] {
+            *bits = bits.wrapping_add_signed(offset * i32::from(*bits != 0));
+        }
     }
 
     fn write_descriptors(&mut self, segment_index: usize) {
