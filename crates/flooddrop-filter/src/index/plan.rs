@@ -16,12 +16,13 @@ use super::cost::{
 use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
 
-/// Only the first keys are extended, which bounds the time of a selection.
-const MAX_EXTENDED_KEY_COUNT: usize = 8;
+/// Beyond this many keys, the selection saves time at the expense of quality.
+const MAX_TUNED_KEY_COUNT: usize = 10;
+const MAX_PASS_COUNT: usize = 5;
 
 /// A smaller share than an eighth could not tell a bucket of 8 rules from one of 30.
 pub(super) fn select_sample_size(rule_count: usize) -> usize {
-    rule_count.min(512).max(rule_count / 8)
+    rule_count.min(512).max(rule_count / 8).min(1 << 15)
 }
 
 /// Saturating counts by hash. Hashes that collide share a count.
@@ -88,9 +89,14 @@ pub(super) fn select_keys(regions: &[Region], rule_count: usize, rng: &mut Small
     let whole_sample = Sample::new(&uncovered, scale);
     let mut keys = Vec::new();
     while !uncovered.is_empty() {
+        // Rules that need many keys get them from ever smaller samples, which bounds the time.
+        let step = (1 << keys.len().saturating_sub(MAX_TUNED_KEY_COUNT / 2).min(8))
+            .min(uncovered.len().div_ceil(256));
+        let subset: Vec<_> = uncovered.iter().copied().step_by(step).collect();
+        let key = Sample::new(&subset, scale * step as f32).find_best_key();
         let sample = Sample::new(&uncovered, scale);
-        let cover = sample.find_best_cover();
-        let placements = sample.place_rules(&cover.key);
+        let placements = sample.place_rules(&key);
+        let cover = sample.evaluate_key(key, &placements);
         let mut lengths = sample.estimate_lengths(&placements);
         let is_covered = |_: &mut _| {
             lengths
@@ -211,16 +217,22 @@ impl Sample {
         })
     }
 
-    fn find_best_cover(&self) -> Cover {
+    fn find_best_key(&self) -> Key {
         let mut best = self.evaluate_key(Key::default(), &self.place_rules(&Key::default()));
-        loop {
-            let key = best.key;
+        for pass_index in 0..MAX_PASS_COUNT {
+            let initial_key = best.key;
             for (dimension, shifts) in self
                 .shifts
                 .iter()
                 .enumerate()
                 .filter(|(_, shifts)| !shifts.is_empty())
             {
+                // The first passes take only the best change, and the later ones take every change.
+                let key = if pass_index < MAX_PASS_COUNT - 2 {
+                    initial_key
+                } else {
+                    best.key
+                };
                 let base =
                     self.place_rules(&key.with_shift(dimension, DIMENSIONS[dimension].bit_count));
                 for &shift in shifts
@@ -235,11 +247,11 @@ impl Sample {
                     }
                 }
             }
-            if best.key == key {
-                // The hashes above depend on the order of the dimensions, and so does max_length.
-                return self.evaluate_key(key, &self.place_rules(&key));
+            if best.key == initial_key {
+                break;
             }
         }
+        best.key
     }
 
     /// Returns the cheapest cover by `key`, over the powers of two as its `max_length`.
@@ -295,7 +307,12 @@ impl Sample {
         let mut prefixes: Vec<_> = initial_keys.iter().flat_map(Key::iter_shifts).collect();
         prefixes.sort_unstable_by_key(|&(dimension, shift)| (dimension, u32::MAX - shift));
         prefixes.dedup_by_key(|(dimension, _)| *dimension);
-        for index in 0..MAX_EXTENDED_KEY_COUNT {
+        let extended_count = if tables.len() <= MAX_TUNED_KEY_COUNT {
+            MAX_TUNED_KEY_COUNT
+        } else {
+            0
+        };
+        for index in 0..extended_count {
             for &(dimension, shift) in &prefixes {
                 let Some((key, _)) = tables
                     .get(index)

@@ -63,6 +63,7 @@ struct RangeBound {
 }
 
 impl RangeBound {
+    const PROTOCOL_LANE: usize = 5;
     const LANE_MAXIMA: [u32; 7] = [0xffff, 0xffff, 0xffff, 0xffff, u32::MAX, 0xff, 0xff];
 
     /// Returns the index of `field` in the argument of [`Self::from_lanes`].
@@ -73,7 +74,7 @@ impl RangeBound {
             Field::Length => 2,
             Field::TcpWindow => 3,
             Field::PayloadPrefix => 4,
-            Field::Protocol => 5,
+            Field::Protocol => Self::PROTOCOL_LANE,
             Field::Ttl => 6,
             Field::Fragment => return None,
         })
@@ -127,6 +128,11 @@ impl Pattern {
                 max[index] = range.max.min(max[index]);
             }
         }
+        let protocol_classes = compute_protocol_classes(matcher);
+        let mut protocols = (min[RangeBound::PROTOCOL_LANE]..=max[RangeBound::PROTOCOL_LANE])
+            .filter(|&number| PROTOCOL_CLASSES[number as usize] & protocol_classes != 0);
+        min[RangeBound::PROTOCOL_LANE] = protocols.clone().next().unwrap_or(1);
+        max[RangeBound::PROTOCOL_LANE] = protocols.next_back().unwrap_or(0);
         if matcher.has_unknown_field() || min.iter().zip(&max).any(|(min, max)| min > max) {
             return Self {
                 prefix_lengths: [128; 2],
@@ -150,7 +156,7 @@ impl Pattern {
             max: RangeBound::from_lanes(max),
             prefix_lengths: prefixes.map(|prefix| prefix.map_or(0, |prefix| prefix.length())),
             attribute_set: compute_attribute_set(matcher),
-            protocol_classes: compute_protocol_classes(matcher),
+            protocol_classes,
             tcp_flags: matcher.tcp_flags.map_or(0, |flags| flags.value),
             tcp_flags_mask: matcher.tcp_flags.map_or(0, |flags| flags.mask),
         }

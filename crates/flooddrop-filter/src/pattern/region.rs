@@ -53,7 +53,7 @@ pub(crate) const DIMENSIONS: [Dimension; DIMENSION_COUNT] = [
     define_dimension(offset_of!(PacketHeader, protocol), 8),
     define_dimension(offset_of!(PacketHeader, ttl), 8),
     define_dimension(offset_of!(PacketHeader, tcp_flags), 5),
-    define_dimension(offset_of!(PacketHeader, attributes), 2),
+    define_dimension(offset_of!(PacketHeader, attributes), 4),
 ];
 
 impl Dimension {
