@@ -15,6 +15,13 @@ pub(super) const TABLE_COST: f32 = PROBE_COST + HIT_COST / 2.0;
 /// A rule takes a finer key if that needs at most this many times the entries.
 const MAX_REFINEMENT_FACTOR: u32 = 4;
 
+/// Returns the cost of scanning a bucket of `length` entries. Where no cache miss hides it, the
+/// misprediction of a second step counts too.
+#[inline]
+pub(super) fn estimate_scan_cost(length: f32, is_cached: bool) -> f32 {
+    length + f32::from(is_cached) * (5.0 * (length - 6.0)).clamp(0.0, 40.0)
+}
+
 /// Returns the cost of the memory and the update time of `entries_per_rule`. It rises steeply where
 /// a rule would take more than 320 bytes in all.
 pub(super) fn estimate_replication_cost(entries_per_rule: f32) -> f32 {

@@ -10,8 +10,8 @@ use std::rc::Rc;
 use rand::rngs::SmallRng;
 
 use super::cost::{
-    Candidate, HIT_COST, PROBE_COST, TABLE_COST, estimate_replication_cost, iter_finer_keys,
-    select_table,
+    Candidate, HIT_COST, PROBE_COST, TABLE_COST, estimate_replication_cost, estimate_scan_cost,
+    iter_finer_keys, select_table,
 };
 use super::key::{Key, KeyHasher, MAX_CELL_COUNT, count_range_cells};
 use crate::pattern::{DIMENSION_COUNT, DIMENSIONS, Point, Region};
@@ -22,7 +22,7 @@ const MAX_PASS_COUNT: usize = 5;
 
 /// A smaller share than an eighth could not tell a bucket of 8 rules from one of 30.
 pub(super) fn select_sample_size(rule_count: usize) -> usize {
-    rule_count.min(512).max(rule_count / 8).min(1 << 15)
+    rule_count.min(1024).max(rule_count / 8).min(1 << 15)
 }
 
 /// Saturating counts by hash. Hashes that collide share a count.
@@ -177,6 +177,11 @@ impl Sample {
         }
     }
 
+    /// Returns whether the rules are so few that their index stays in the L2 cache.
+    fn is_cached(&self) -> bool {
+        self.scale < 3.0
+    }
+
     fn place_rules(&self, key: &Key) -> Vec<Placement> {
         let mut placements = vec![
             Placement {
@@ -275,7 +280,8 @@ impl Sample {
                 continue;
             }
             load.add_load(class);
-            let cost = (load.estimate_table_cost() + hit_cost) * self.size as f32 / load.rule_count
+            let cost = (load.estimate_table_cost(self.is_cached()) + hit_cost) * self.size as f32
+                / load.rule_count
                 + estimate_replication_cost(load.entry_count / load.rule_count);
             if cost < best.cost {
                 best = Cover {
@@ -349,9 +355,9 @@ impl Sample {
             .collect();
         let mut histograms: Vec<_> = tables
             .iter()
-            .map(|_| Histogram::new(2 * self.size))
+            .map(|_| Histogram::new(4 * self.size))
             .collect();
-        let mut cell_counts = Vec::with_capacity(self.size);
+        let (mut assignments, mut entry_count) = (Vec::with_capacity(self.size), 0);
         for rule_index in 0..self.size {
             let get_candidate = |index: usize| {
                 let (_, placements) = &tables[index];
@@ -372,22 +378,23 @@ impl Sample {
             };
             let placement = tables[index].1[rule_index];
             histograms[index].add_count(placement.hash, placement.cell_count);
-            cell_counts.push(placement.cell_count);
+            assignments.push(index);
+            entry_count += placement.cell_count;
         }
         // The point of each rule stands for a packet that matches nothing.
-        let (mut power_sum, mut entry_count) = (0.0, 0);
-        for (rule_index, cell_count) in cell_counts.into_iter().enumerate() {
-            let (mut scan_count, mut hit_count) = (0, 0);
-            for ((_, placements), histogram) in tables.iter().zip(&histograms) {
-                let length = histogram.get_count(placements[rule_index].hash);
-                scan_count += length;
-                hit_count += length.min(1);
+        let hit_cost = HIT_COST / if self.is_cached() { 2.0 } else { 1.0 };
+        let mut packet_costs = vec![0.0; self.size];
+        for (index, ((_, placements), histogram)) in tables.iter().zip(&histograms).enumerate() {
+            for ((cost, placement), &own_index) in
+                packet_costs.iter_mut().zip(&**placements).zip(&assignments)
+            {
+                let length = histogram.get_count(placement.hash);
+                let other_count = length - placement.cell_count * u32::from(own_index == index);
+                *cost += length.min(1) as f32 * hit_cost
+                    + estimate_scan_cost(other_count as f32 * self.scale, self.is_cached());
             }
-            power_sum += ((scan_count - cell_count) as f32 * self.scale
-                + hit_count as f32 * HIT_COST)
-                .powi(4);
-            entry_count += cell_count;
         }
+        let power_sum: f32 = packet_costs.iter().map(|cost: &f32| cost.powi(4)).sum();
         (power_sum / self.size as f32).powf(0.25)
             + PROBE_COST * tables.len() as f32
             + estimate_replication_cost(entry_count as f32 / self.size as f32)
@@ -420,7 +427,11 @@ impl Load {
         self.squared_length_sum += other.squared_length_sum;
     }
 
-    fn estimate_table_cost(&self) -> f32 {
-        TABLE_COST + (self.squared_length_sum / self.rule_count.max(1.0)).sqrt()
+    fn estimate_table_cost(&self, is_cached: bool) -> f32 {
+        TABLE_COST
+            + estimate_scan_cost(
+                (self.squared_length_sum / self.rule_count.max(1.0)).sqrt(),
+                is_cached,
+            )
     }
 }
