@@ -68,3 +68,22 @@ With the current filter, one run each on a busy 8-core machine, range over 6 age
 | `MALLOC_MMAP_THRESHOLD_=262144` | 84-85 MB | 80-81 MB | 6.5-8.6% |
 
 So 10 to 20 MB is large buffers that were freed, but that glibc keeps once it has raised its mapping threshold. The executable now fixes the threshold; see the [code review](code-review.md#memory).
+
+With that threshold fixed, glibc also trims the heap above 128 KiB, so each mining pass faulted its buffers in again. A trim threshold of 4 MiB cut an agent's page faults under attack and churn
+from 246 to 76 a second, side by side on the 8-core machine. CPU time there fell by only 2% (idle: 4%), and the peak rose from 69-75 MB to 73-79 MB. It was kept because on the
+32-core VM page faults were a third of mining's time. Transparent huge pages with one arena saved 8% of the idle CPU time but cost 5 MB of the 24, and were not kept.
+
+## The control thread's wake-ups
+
+In a profile of an idle agent the largest function, the anomaly scorer, had 14% of the time. The rest is spread thinly over about 58 wake-ups a second (computed), each with cold caches and TLBs:
+two for each round, ten log ticks, and timers and probes.
+
+| changes, measured together | machine | before | after |
+| --- | --- | --- | --- |
+| A timerfd, as Tokio's wheel wakes twice for most 50 ms timeouts; no interest in the socket's writability; one system call for a recipient's fragments | 32-core VM, 6 agents, side by side | 1.36-1.69% | 1.19-1.45% |
+| The scorer reads its 22 cells before it updates any; no probe of a confirmed member; maintenance on a round's timer | 8 cores, 12 agents, side by side | 1.31% | 1.20% |
+
+**The target of 1% is still missed.** What would meet it is 100 ms idle rounds, which remove 20 wake-ups. They would add 25 ms to the mean time-to-drop (computed), which ranks higher.
+
+Cost under churn follows the batch rate, not the change rate. A pacer that ended a batch at any 3 ms pause in the requests raised the benchmark from 7.0-8.6% to 9.3-11.3% on the VM, together with a costlier filter update.
+An agent then had 274 context switches a second.
