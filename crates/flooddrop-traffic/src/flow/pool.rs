@@ -73,6 +73,34 @@ impl Pool {
         self.first + (u128::from(cell.unbounded_shr(shift)) << 64 | u128::from(low_half))
     }
 
+    /// Calls `store` with each target and the value of its rank.
+    #[inline]
+    pub(crate) fn store_values<T>(
+        self,
+        targets: &mut [T],
+        ranks: &[u32],
+        store: impl Fn(&mut T, u128),
+    ) {
+        let pairs = targets.iter_mut().zip(ranks);
+        if self.last_cell < u64::MAX {
+            return pairs.for_each(|(target, &rank)| store(target, self.get_value(rank)));
+        }
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            move || {
+                // A large IPv6 prefix. These constants equal the fields, and shorten the loop.
+                let pool = Self {
+                    mask: u64::MAX,
+                    shift: 32,
+                    ..self
+                };
+                for (target, &rank) in pairs {
+                    store(target, pool.select_cell_value(pool.permute(rank.into())));
+                }
+            },
+        );
+    }
+
     /// The vectorized form of [`Self::get_value`], for a range that is a prefix of at most 2^32 values:
     /// replaces `ranks` by offsets, and returns their base. For other ranges, it does nothing.
     pub(crate) fn convert_to_offsets<const COUNT: usize>(

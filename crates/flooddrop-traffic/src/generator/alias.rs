@@ -47,24 +47,41 @@ impl AliasTable {
     #[inline(always)]
     pub(super) fn draw_indexes(&self, random: &mut Random) -> Block {
         let mut words = random.draw_words();
-        for word in &mut words {
-            *word = self.draw_index(*word);
+        let (mut slots, mask) = ([0; _], (self.slots.len() - 1) as u32);
+        self.load_slots(&words, &mut slots);
+        for (word, &slot) in words.iter_mut().zip(&slots) {
+            *word = select_index(*word, slot, mask);
         }
         words
+    }
+
+    /// Not inlined into vectorized code, where it could be compiled to slow gather instructions.
+    #[inline(never)]
+    fn load_slots(&self, words: &Block, output: &mut Block) {
+        // This one bounds check replaces those of the loop. Without the barrier it is optimized away first.
+        let mask = std::hint::black_box(self.slots.len() - 1);
+        let slots = &self.slots[..=mask];
+        for (slot, &word) in output.iter_mut().zip(words) {
+            *slot = slots[word as usize & mask];
+        }
     }
 
     /// Maps uniformly distributed `random_bits` to an index.
     #[inline]
     pub(super) fn draw_index(&self, random_bits: u32) -> u32 {
         let mask = self.slots.len().saturating_sub(1);
-        let index = random_bits as usize & mask;
-        let slot = self.slots[index];
-        select_unpredictable(
-            random_bits | (mask as u32) < slot,
-            index as u32,
-            slot & mask as u32,
+        select_index(
+            random_bits,
+            self.slots[random_bits as usize & mask],
+            mask as u32,
         )
     }
+}
+
+/// Returns the index of `slot`, which is in the bits of `random_bits` under `mask`, or its alias.
+#[inline(always)]
+fn select_index(random_bits: u32, slot: u32, mask: u32) -> u32 {
+    select_unpredictable(random_bits | mask < slot, random_bits, slot) & mask
 }
 
 #[cfg(test)]

@@ -127,12 +127,32 @@ impl MixGenerator {
             return 0;
         };
         let count = headers.len().min(flow_indexes.len());
-        for chunk in flow_indexes[..count].chunks_mut(BLOCK_LENGTH) {
-            chunk.copy_from_slice(&table.draw_indexes(&mut self.random)[..chunk.len()]);
-        }
+        pulp::Arch::new().dispatch(FlowChoice {
+            table,
+            random: &mut self.random,
+            flow_indexes: &mut flow_indexes[..count],
+        });
         for (header, &mut flow_index) in headers.iter_mut().zip(flow_indexes) {
             *header = self.generators[flow_index as usize].draw_header();
         }
         count
+    }
+}
+
+/// Unlike a closure, this is always inlined into the function of the selected instruction set.
+struct FlowChoice<'a> {
+    table: &'a AliasTable,
+    random: &'a mut Random,
+    flow_indexes: &'a mut [u32],
+}
+
+impl pulp::WithSimd for FlowChoice<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn with_simd<S: pulp::Simd>(self, _: S) {
+        for chunk in self.flow_indexes.chunks_mut(BLOCK_LENGTH) {
+            chunk.copy_from_slice(&self.table.draw_indexes(self.random)[..chunk.len()]);
+        }
     }
 }

@@ -139,8 +139,7 @@ impl Sampler {
                     zip(targets, &ranks)
                         .for_each(|(target, &offset)| store(target, base + u128::from(offset)));
                 } else {
-                    zip(targets, &ranks)
-                        .for_each(|(target, &rank)| store(target, pool.get_value(rank)));
+                    pool.store_values(targets, &ranks, store);
                 }
             }
             _ => {
@@ -178,18 +177,20 @@ impl Sampler {
             }
             return indexes;
         }
+        if let [Segment { first, span, .. }] = *self.segments {
+            for index in &mut indexes {
+                *index = scale_word(*index, first, span);
+            }
+            return indexes;
+        }
         let mut firsts = [self.segments[0].first; BLOCK_LENGTH];
         let mut spans = [self.segments[0].span; BLOCK_LENGTH];
-        if self.segments.len() > 1 {
-            let words = random.draw_words();
-            for ([previous, next], &boundary) in
-                zip(self.segments.array_windows(), &self.boundaries)
-            {
-                for lane in 0..BLOCK_LENGTH {
-                    let mask = u32::from(words[lane] >= boundary).wrapping_neg();
-                    firsts[lane] ^= (previous.first ^ next.first) & mask;
-                    spans[lane] ^= (previous.span ^ next.span) & mask;
-                }
+        let words = random.draw_words();
+        for ([previous, next], &boundary) in zip(self.segments.array_windows(), &self.boundaries) {
+            for lane in 0..BLOCK_LENGTH {
+                let mask = u32::from(words[lane] >= boundary).wrapping_neg();
+                firsts[lane] ^= (previous.first ^ next.first) & mask;
+                spans[lane] ^= (previous.span ^ next.span) & mask;
             }
         }
         for lane in 0..BLOCK_LENGTH {
