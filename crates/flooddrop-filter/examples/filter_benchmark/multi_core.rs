@@ -1,6 +1,7 @@
 //! Suites with several threads: a writer beside a worker, and many workers. They use wall time.
 
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -80,33 +81,65 @@ fn apply_paced_changes(
         filter.apply(batch);
         start.elapsed().as_secs_f64() * 1e6
     };
-    changes.chunks(batch_length).map(apply_batch).collect()
+    let latencies_us = changes.chunks(batch_length).map(apply_batch).collect();
+    thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    latencies_us
+}
+
+/// Calls `function` beside a worker that cycles through `headers`. Its argument returns the worker's
+/// rate since the previous call.
+fn run_beside_worker<R>(
+    filter: &Filter,
+    headers: &[PacketHeader],
+    function: impl FnOnce(&mut dyn FnMut() -> f64) -> R,
+) -> R {
+    let (packet_count, is_finished) = (AtomicUsize::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let (mut consume, batches) = (
+                create_consumer(filter),
+                headers.chunks(BATCH_LENGTH).cycle(),
+            );
+            for batch in batches.take_while(|_| !is_finished.load(Relaxed)) {
+                consume(batch);
+                packet_count.fetch_add(batch.len(), Relaxed);
+            }
+        });
+        thread::sleep(RUN_TIME);
+        let mut start = Instant::now();
+        let result = function(&mut || {
+            let duration = std::mem::replace(&mut start, Instant::now()).elapsed();
+            compute_mpps(packet_count.swap(0, Relaxed), duration)
+        });
+        is_finished.store(true, Relaxed);
+        result
+    })
 }
 
 pub(crate) fn measure_churn(options: &Options, report: &mut Report) {
+    let mut rule_set = RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
+    let filter = rule_set.build_filter();
     for batch_length in [1, CHANGE_BATCH_LENGTH] {
         let mut latencies_us = Vec::new();
         for trace in Trace::value_variants() {
-            let mut rule_set =
-                RuleSet::generate(Shape::Mixed, options.get_max_rule_count(), options.seed);
-            let filter = rule_set.build_filter();
             let headers = rule_set.generate_trace(*trace, options.get_short_header_count());
-            let mut consumers = [create_consumer(&filter)];
-            let losses = (0..RUNS_PER_REPEAT * options.repeat_count).map(|_| {
-                let changes = rule_set.generate_changes(CHANGES_PER_RUN);
-                let static_rate = run_threads(&headers, &mut consumers);
-                let churn_rate = thread::scope(|scope| {
-                    scope.spawn(|| {
-                        latencies_us.extend(apply_paced_changes(
-                            &filter,
-                            &changes,
-                            batch_length,
-                            RUN_TIME,
-                        ));
-                    });
-                    run_threads(&headers, &mut consumers)
-                });
-                100.0 * (1.0 - churn_rate / static_rate)
+            let losses: Vec<_> = run_beside_worker(&filter, &headers, |take_rate| {
+                let measure_loss = |_| {
+                    let changes = rule_set.generate_changes(CHANGES_PER_RUN);
+                    take_rate();
+                    thread::sleep(RUN_TIME);
+                    let static_rate = take_rate();
+                    latencies_us.extend(apply_paced_changes(
+                        &filter,
+                        &changes,
+                        batch_length,
+                        RUN_TIME,
+                    ));
+                    100.0 * (1.0 - take_rate() / static_rate)
+                };
+                (0..RUNS_PER_REPEAT * options.repeat_count)
+                    .map(measure_loss)
+                    .collect()
             });
             report.add_result(
                 &format!("{}_churn_loss_batch_of_{batch_length}", get_name(trace)),

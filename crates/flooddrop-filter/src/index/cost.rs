@@ -25,7 +25,7 @@ pub(super) fn estimate_scan_cost(length: f32, is_cached: bool) -> f32 {
 /// Returns the cost of the memory and the update time of `entries_per_rule`. It rises steeply where
 /// a rule would take more than 320 bytes in all.
 pub(super) fn estimate_replication_cost(entries_per_rule: f32) -> f32 {
-    11.0 * entries_per_rule + 100.0 * (entries_per_rule - 4.7).max(0.0)
+    11.0 * entries_per_rule + 100.0 * (entries_per_rule - 4.3).max(0.0)
 }
 
 /// A table that a rule fits.
