@@ -9,7 +9,7 @@ use crate::region::Region;
 use crate::volume::scale_count;
 
 /// So few baseline samples are stray packets, not a service.
-const MAX_STRAY_SAMPLE_COUNT: u64 = 2;
+pub(crate) const MAX_STRAY_SAMPLE_COUNT: u64 = 2;
 /// A service varies up to this percentage of its normal rate without a surge.
 const MAX_NORMAL_PERCENT: u64 = 130;
 /// Slices that avoid the baseline cannot hold this many times the excess that they leave.

@@ -10,7 +10,7 @@ use crate::recent::WINDOWS;
 use crate::region::join_prefixes;
 use crate::samples::START_UP_MS;
 use crate::segments::{FRACTION_BITS, compute_log2};
-use crate::surge::may_be_surge;
+use crate::surge::{MAX_STRAY_SAMPLE_COUNT, may_be_surge};
 use crate::thresholds::Thresholds;
 use crate::volume::{Volume, scale_count};
 
@@ -25,7 +25,11 @@ const LOAD_Z_SCORE: u64 = 5;
 pub(crate) const MIN_ATTACK_SAMPLE_COUNT: u64 = 24;
 /// No rule rests on fewer samples of its own.
 const MIN_RULE_SAMPLE_COUNT: u64 = 5;
-/// A smaller part of an attack than 1 in this many gets no rule, unless it is a flood by itself.
+/// Below this load, in thousandths, a part is negligible even for a flood at the threshold.
+const MIN_PART_LOAD_PERMILLE: u64 = 3;
+/// The same beside a legitimate service, whose edges the baseline does not show.
+const MIN_RISKY_PART_LOAD_PERMILLE: u64 = 30;
+/// A smaller part of an attack than 1 in this many is negligible.
 const MAX_ATTACK_TO_RULE_RATIO: u64 = 1000;
 /// The same for all new parts together. More rules for so small a remainder only risk collateral.
 const MAX_ATTACK_TO_REMAINDER_RATIO: u64 = 400;
@@ -203,6 +207,17 @@ fn sum_dropped_rates(attack: &[CountedCandidate]) -> Volume {
     rates.into_iter().map(|(_, rate)| rate).sum()
 }
 
+/// Returns whether `rate` is too low to be much of any flood, however small its vector.
+fn is_below_resolution(counted: &CountedCandidate, rate: Volume, thresholds: &Thresholds) -> bool {
+    let [service, _] = counted.list_service_baselines();
+    let min_permille = if service.unmatched_count > MAX_STRAY_SAMPLE_COUNT {
+        MIN_RISKY_PART_LOAD_PERMILLE
+    } else {
+        MIN_PART_LOAD_PERMILLE
+    };
+    thresholds.get_load_percent(rate.scale_by(10, 1), &counted.candidate.destination) < min_permille
+}
+
 fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<Mitigation> {
     let victim = attack
         .iter()
@@ -235,7 +250,7 @@ fn judge_attack(attack: &[CountedCandidate], thresholds: &Thresholds) -> Option<
         let remainder_pps = excess_rates[window_index].packets - dropped_rate.packets;
         let is_negligible = (rate.packets < excess.packets / MAX_ATTACK_TO_RULE_RATIO
             || remainder_pps < dropped_rate.packets / MAX_ATTACK_TO_REMAINDER_RATIO)
-            && thresholds.get_load_percent(rate.scale_by(4, 1), &destination) == 0;
+            && is_below_resolution(counted, rate, thresholds);
         let collateral = get_collateral(counted);
         // A part that is a flood by itself gets a fair share beside any larger one.
         let attack_percent = scale_count(rate.packets, 100, excess_rates[window_index].packets)

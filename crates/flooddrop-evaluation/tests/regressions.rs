@@ -1,4 +1,4 @@
-//! Generated cases that once got a wrong rule, or none.
+//! Cases that once got a wrong rule, or none.
 
 use std::process::Command;
 
@@ -39,4 +39,13 @@ fn fragments_that_resemble_those_of_another_address_are_dropped() {
 #[test]
 fn syn_flood_at_start_up_spares_the_handshakes_of_clients() {
     assert_case_passes("floods --seed 2000059");
+}
+
+#[test]
+fn every_scenario_file_passes() {
+    let entries: Vec<_> = std::fs::read_dir("tests/scenarios").unwrap().collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        assert_case_passes(&format!("files {}", entry.unwrap().path().display()));
+    }
 }

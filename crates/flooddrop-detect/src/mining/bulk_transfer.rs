@@ -92,8 +92,16 @@ pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
             .fold(shape, |shape, field| {
                 shape.with_range(field, field.get_full_range())
             });
-        let samples = select_samples(&input.baseline.samples, |header| shape.contains(header));
-        if input.baseline.select_established(&samples).len() > 2 {
+        let samples = select_samples(&input.baseline.samples, |header| {
+            shape.contains_shape(header)
+        });
+        let service = shape.build_service();
+        if input.baseline.select_established(&samples).len() > 2
+            && input
+                .baseline
+                .count_local(|header| service.contains(header))
+                > 0.0
+        {
             labels
                 .ordinary
                 .extend(labels.unusual.extract_if(.., |header| {
