@@ -1,5 +1,7 @@
 //! Recognizes bulk transfers, which are unlike the baseline and yet legitimate.
 
+use std::collections::BTreeSet;
+
 use flooddrop_core::tcp_flags::{ACK, CWR, ECE, PSH};
 use flooddrop_core::{Fragment, PacketHeader, ValueRange, protocol};
 
@@ -95,8 +97,18 @@ pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
         let samples = select_samples(&input.baseline.samples, |header| {
             shape.contains_shape(header)
         });
+        let get_stack = |header: &PacketHeader| (header.length, header.ttl >> 5);
+        let established = input.baseline.select_established(&samples);
+        let stacks: BTreeSet<_> = established
+            .iter()
+            .map(|sample| get_stack(sample.header))
+            .collect();
         let service = shape.build_service();
-        if input.baseline.select_established(&samples).len() > 2
+        if group
+            .iter()
+            .all(|header| stacks.contains(&get_stack(header)))
+            && (count_connections(group) <= MAX_STREAM_COUNT
+                || count_distinct(group, |header| header.tcp_window) > 1)
             && input
                 .baseline
                 .count_local(|header| service.contains(header))

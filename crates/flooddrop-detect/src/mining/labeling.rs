@@ -82,7 +82,14 @@ impl<'a> Tree<'a, '_> {
             header.dst_port.min(header.src_port)
         }) * 10
             > headers.len() * 9;
-        if established.len() <= if is_unspecific { 12 } else { 2 } {
+        // So may any flood overlap the rarest packets of a service at other addresses.
+        let is_elsewhere = self.split_count == 0
+            && hull.is_some_and(|hull| {
+                !established
+                    .iter()
+                    .any(|sample| hull.contains_destination(sample.header))
+            });
+        if established.len() <= if is_unspecific || is_elsewhere { 12 } else { 2 } {
             return self.labels.unusual.extend(headers);
         }
         self.split_count += 1;

@@ -217,7 +217,11 @@ impl<'a> Covering<'a> {
                 &template,
             );
         }
-        for part in doubtful.into_iter().filter(|part| !part.headers.is_empty()) {
+        // The site cannot object to a transfer in a part, since its baseline has none.
+        let is_mostly_flood = |part: &Part| {
+            select_samples(&surge, |header| part.region.contains(header)).len() < part.headers.len()
+        };
+        for part in doubtful.into_iter().filter(is_mostly_flood) {
             let reference = build_reference(&part, has_counterexamples);
             let established = self.baseline.select_established(&part.samples);
             if self.comparison == Comparison::NoBaseline
