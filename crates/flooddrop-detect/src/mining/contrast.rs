@@ -8,6 +8,8 @@ use crate::region::{Dimension, MaskField, RangeField};
 
 const MAX_HEADER_COUNT: usize = 256;
 const MAX_BASELINE_COUNT: usize = 768;
+/// This many of the miner's own samples show a distribution without counterexamples.
+const MIN_LOCAL_COUNT: usize = 48;
 /// The log-likelihood ratio, in nats, below which a difference is taken for chance.
 const MIN_LOG_LIKELIHOOD_RATIO: f64 = 12.0;
 /// The relative weights of a current and a baseline header that are tried. The interval with the
@@ -71,13 +73,21 @@ pub(super) fn find_contrast(
     let current = headers
         .iter()
         .step_by(headers.len().div_ceil(MAX_HEADER_COUNT));
-    let legitimate = baseline
+    let mut legitimate: Vec<_> = baseline
         .iter()
-        .step_by(baseline.len().div_ceil(MAX_BASELINE_COUNT));
+        .step_by(baseline.len().div_ceil(MAX_BASELINE_COUNT))
+        .collect();
+    // Counterexamples come from the regions of earlier candidates, so they distort a distribution.
+    let is_local = |sample: &&BaselineSample| sample.remote_weight.is_none();
+    if goal != ContrastGoal::BaselineConcentration
+        && legitimate.iter().copied().filter(is_local).count() >= MIN_LOCAL_COUNT
+    {
+        legitimate.retain(is_local);
+    }
     let totals = [current.len() as f64, legitimate.len() as f64];
     let labeled: Vec<_> = current
         .map(|header| (**header, [1, 0]))
-        .chain(legitimate.map(|sample| (*sample.header, [0, 1])))
+        .chain(legitimate.iter().map(|sample| (*sample.header, [0, 1])))
         .collect();
     let is_shape = !matches!(goal, ContrastGoal::BaselineConcentration);
     let mut best: Option<Contrast> = None;

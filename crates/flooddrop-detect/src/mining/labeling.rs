@@ -45,6 +45,7 @@ pub(super) fn label_headers<'a>(
             class_samples: &class_samples,
             labels,
             goal,
+            header_count: class_headers.len(),
             split_count: 0,
         };
         tree.label_node(&class_headers, class_samples.clone());
@@ -56,6 +57,8 @@ struct Tree<'a, 'b> {
     class_samples: &'b [BaselineSample<'b>],
     labels: &'b mut Labels<'a>,
     goal: ContrastGoal,
+    /// The number of headers at the root.
+    header_count: usize,
     split_count: usize,
 }
 
@@ -83,7 +86,7 @@ impl<'a> Tree<'a, '_> {
         }) * 10
             > headers.len() * 9;
         // So may any flood overlap the rarest packets of a service at other addresses.
-        let is_elsewhere = self.split_count == 0
+        let is_elsewhere = headers.len() * 4 > self.header_count * 3
             && hull.is_some_and(|hull| {
                 !established
                     .iter()

@@ -5,6 +5,7 @@ use flooddrop_core::PacketHeader;
 use super::{Cluster, Covering, MIN_SCATTERED_HEADER_COUNT};
 use crate::mining::alternatives::Alternatives;
 use crate::mining::baseline_view::{BaselineSample, select_samples};
+use crate::mining::contrast::{ContrastGoal, find_contrast};
 use crate::mining::exclusion::{Part, exclude_baseline};
 use crate::mining::generalization::{extend_until_baseline, extrapolate_region};
 use crate::mining::sources::{has_few_clients, remove_short_source};
@@ -17,6 +18,8 @@ use crate::region::{BitPattern, MaskField, RangeField, Region, get_width};
 
 /// With this many similar samples at other destinations, labeling has had enough to compare with.
 const MIN_COMPARED_SAMPLE_COUNT: usize = 13;
+/// Two sets of this many samples show any difference that a rule could use.
+const MIN_DISTRIBUTION_SAMPLE_COUNT: usize = 48;
 
 impl<'a> Covering<'a> {
     /// Returns whether `headers` are a few clients of a service, and differ from its other clients
@@ -45,6 +48,20 @@ impl<'a> Covering<'a> {
                 any_client.contains_shape(header)
             }));
         established.len() > 1 && !self.is_small_part_of_flow(&any_client, &established)
+    }
+
+    /// Returns whether the miner's own current samples in `region` are distributed like the `similar`
+    /// baseline. Unlike the shared headers, they were not selected for being anomalous.
+    fn has_ordinary_traffic(&self, region: &Region, similar: &[BaselineSample]) -> bool {
+        let local = self
+            .input
+            .local_traffic
+            .iter()
+            .map(|weighted| weighted.header);
+        let current: Vec<_> = local.filter(|header| region.contains(header)).collect();
+        let established = self.baseline.select_established(similar);
+        current.len().min(established.len()) >= MIN_DISTRIBUTION_SAMPLE_COUNT
+            && find_contrast(&current, &established, ContrastGoal::ShapeDifference).is_none()
     }
 
     /// Returns the widest region for `cluster` that the baseline allows, before any exclusions.
@@ -189,7 +206,8 @@ impl<'a> Covering<'a> {
             .count();
         let is_compared = !is_amid_surge
             && headers.len() >= 3 * MIN_CLUSTER_SIZE
-            && (has_counterexamples || compared_count >= MIN_COMPARED_SAMPLE_COUNT);
+            && (has_counterexamples || compared_count >= MIN_COMPARED_SAMPLE_COUNT)
+            && !self.has_ordinary_traffic(&region, &similar);
         let template = Candidate {
             aggregate: (self.input.find_victim)(&destination).unwrap_or(destination),
             comparison: if is_compared {
