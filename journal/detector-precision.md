@@ -73,7 +73,7 @@ The traces showed rules that tile the voice service and skip single ports: those
 That made those seeds tuning data. On seeds from 2,000,000, 989 of 1,000 floods met every target and 6 broke P4. Four of the six
 are copies of a bulk transfer, which the exemption spares on purpose.
 
-## Long surge runs: open
+## Long surge runs
 
 Tuning used two-minute surge cases. Ten-minute cases fail far more often. Of 144 from seed 2,000,000 at 4b10bdb, 10 had failed when the run was
 stopped after five minutes; the number that had finished was not recorded. Less 2,000,000, they are 4, 6, 8, 16, 20, 24, 32, 33, 64 and 96.
@@ -86,3 +86,4 @@ shows that the fault is older, and does not show whether those changes made it m
 | 33 | A steady service of 1.5 Mpps got a rule while a bulk transfer ran | Episodes are found by share of the site's samples, not by rate. A large surge changes every other service's share, and its baseline is then discounted |
 
 Both would call for a check that does not depend on the miner: for example, a candidate whose absolute rate has not grown cannot be a flood.
+[surges.md](surges.md) has the real causes.
