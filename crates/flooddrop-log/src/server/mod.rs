@@ -337,6 +337,7 @@ impl LogServer {
         if now >= self.next_request_expiry_at {
             self.next_request_expiry_at = now + REQUEST_EXPIRY_INTERVAL;
             self.admission.expire_requests(now);
+            self.pacer.relay_count = self.feed.iter_subscribers().count();
         }
     }
 

@@ -24,6 +24,9 @@ const RATE_TIME_CONSTANT_S: f64 = 0.25;
 const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
 /// Batching may always add this fraction of the commit latency.
 const COMMIT_LATENCY_DIVISOR: u32 = 2;
+/// Batches are at least this far apart for each relay: three times the CPU time of one send. It
+/// bounds their rate at the start of a burst, before the measured operation rate has risen.
+const MIN_INTERVAL_PER_RELAY: Duration = Duration::from_micros(75);
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -34,6 +37,7 @@ pub(super) struct Pacer {
     last_arrival_at: Option<MonotonicTime>,
     operation_rate_per_s: f64,
     pub(super) commit_latency: Duration,
+    pub(super) relay_count: usize,
     last_urgent_arrival_at: Option<MonotonicTime>,
     is_expedited: bool,
 }
@@ -60,7 +64,8 @@ impl Pacer {
         let interval = TICK_INTERVAL
             .mul_f64(load.powi(3))
             .min(until_pause)
-            .max(self.commit_latency / COMMIT_LATENCY_DIVISOR);
+            .max(self.commit_latency / COMMIT_LATENCY_DIVISOR)
+            .max(MIN_INTERVAL_PER_RELAY.mul_f64(self.relay_count as f64));
         self.last_batch_at + interval.min(limit)
     }
 
@@ -111,6 +116,19 @@ mod tests {
             pacer.record_arrival(now, *priority, false);
         }
         pacer.get_next_command_time(queued_count) - now
+    }
+
+    #[test]
+    fn the_start_of_a_burst_is_batched_for_a_large_fleet() {
+        let (mut pacer, now) = (Pacer::default(), MonotonicTime::ZERO);
+        pacer.record_command(now, 1);
+        pacer.record_arrival(now, Priority::Routine, false);
+        assert_eq!(pacer.get_next_command_time(1), now);
+        pacer.relay_count = 600;
+        assert_eq!(
+            pacer.get_next_command_time(1) - now,
+            Duration::from_millis(45)
+        );
     }
 
     #[test]
