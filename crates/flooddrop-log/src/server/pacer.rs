@@ -22,6 +22,8 @@ const FULL_BATCHING_RATE_PER_S: f64 = 3000.0;
 const RATE_TIME_CONSTANT_S: f64 = 0.25;
 /// A pause in arrivals ends a batch early: the writers may all be waiting for their replies.
 const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
+/// How often a batch continues through pauses, to test whether the writers wait for replies.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Batching may always add this fraction of the commit latency.
 const COMMIT_LATENCY_DIVISOR: u32 = 2;
 /// Batches are at least this far apart for each relay: three times the CPU time of one send. It
@@ -38,6 +40,9 @@ pub(super) struct Pacer {
     operation_rate_per_s: f64,
     pub(super) commit_latency: Duration,
     pub(super) relay_count: usize,
+    /// Set for a probe, and for as long as operations then arrive until the end of each batch.
+    ignores_pauses: bool,
+    next_probe_at: MonotonicTime,
     last_urgent_arrival_at: Option<MonotonicTime>,
     is_expedited: bool,
 }
@@ -51,9 +56,12 @@ impl Pacer {
             return last_command_at + TICK_INTERVAL;
         }
         let load = (self.operation_rate_per_s / FULL_BATCHING_RATE_PER_S).min(1.0);
-        let until_pause = self.last_arrival_at.map_or(Duration::MAX, |time| {
-            time + ARRIVAL_PAUSE - self.last_batch_at
-        });
+        let until_pause = self
+            .last_arrival_at
+            .filter(|_| !self.ignores_pauses)
+            .map_or(Duration::MAX, |time| {
+                time + ARRIVAL_PAUSE - self.last_batch_at
+            });
         let limit = if self.is_expedited {
             EXPEDITED_BATCH_INTERVAL
         } else if queued_count >= FULL_BATCH_LENGTH {
@@ -84,6 +92,9 @@ impl Pacer {
     }
 
     pub(super) fn record_command(&mut self, now: MonotonicTime, operation_count: usize) {
+        if operation_count > 0 {
+            self.record_batch(now);
+        }
         let elapsed_s = (now - self.last_command_at.unwrap_or(now)).as_secs_f64();
         self.operation_rate_per_s = (self.operation_rate_per_s * RATE_TIME_CONSTANT_S
             + operation_count as f64)
@@ -93,9 +104,17 @@ impl Pacer {
             self.last_arrival_at,
             self.is_expedited,
         ) = (Some(now), None, false);
-        if operation_count > 0 {
-            self.last_batch_at = now;
+    }
+
+    fn record_batch(&mut self, now: MonotonicTime) {
+        let has_late_arrival = self
+            .last_arrival_at
+            .is_some_and(|time| now - time <= (now - self.last_batch_at) / 4);
+        self.ignores_pauses = self.ignores_pauses && has_late_arrival || now >= self.next_probe_at;
+        if self.ignores_pauses {
+            self.next_probe_at = now + PROBE_INTERVAL;
         }
+        self.last_batch_at = now;
     }
 }
 
@@ -116,6 +135,41 @@ mod tests {
             pacer.record_arrival(now, *priority, false);
         }
         pacer.get_next_command_time(queued_count) - now
+    }
+
+    /// Returns the batches and operations in 10 s without a WAN, from a writer that sends 16
+    /// operations 5 ms after its last ones, or with `waits_for_replies` after their batch.
+    fn run_writer(waits_for_replies: bool) -> (usize, usize) {
+        let (mut pacer, mut next_write_ms) = (Pacer::default(), 0);
+        let (mut queued_count, mut batch_count, mut operation_count) = (0, 0, 0);
+        for time_ms in 0..10_000 {
+            let now = MonotonicTime::ZERO + Duration::from_millis(time_ms);
+            if time_ms >= next_write_ms && (queued_count == 0 || !waits_for_replies) {
+                (queued_count, next_write_ms) = (queued_count + 16, time_ms + 5);
+                pacer.record_arrival(now, Priority::Routine, false);
+            }
+            if waits_for_replies && queued_count > 0 {
+                next_write_ms = time_ms + 5;
+            }
+            if now >= pacer.get_next_command_time(queued_count) {
+                pacer.record_command(now, queued_count);
+                batch_count += 1;
+                operation_count += std::mem::take(&mut queued_count);
+            }
+        }
+        (batch_count, operation_count)
+    }
+
+    #[test]
+    fn pauses_end_a_batch_only_if_writers_wait_for_replies() {
+        let ((batch_count, _), (_, operation_count)) = (run_writer(false), run_writer(true));
+        // The first probe ends at once, since the measured rate is still low. Without probes: 2,000.
+        assert!(batch_count < 200 + 150, "{batch_count} batches");
+        // A round takes 8 ms with the pause, and probes may take a tenth of the time.
+        assert!(
+            operation_count > 18_000,
+            "{operation_count} of 20,000 operations"
+        );
     }
 
     #[test]
