@@ -70,12 +70,12 @@ impl ConnectedClient {
         MonotonicTime::ZERO + self.origin.elapsed()
     }
 
-    /// Frames that have arrived come first, or a late timer would find their sender silent.
+    /// A frame that has arrived comes first, or a late timer would find its sender silent.
     fn handle_timeout(&mut self) {
-        while let Some(event) = self.driver.poll_event() {
-            self.client.handle_link_event(self.read_time(), event);
+        match self.driver.poll_event() {
+            Some(event) => self.client.handle_link_event(self.read_time(), event),
+            None => self.client.handle_timeout(self.read_time()),
         }
-        self.client.handle_timeout(self.read_time());
     }
 
     /// Runs the client until its next event. Cancel-safe.
