@@ -1,4 +1,6 @@
-# The filter's index
+# The filter's index: a decision tree
+
+The tree was later replaced: see [filter-tables.md](filter-tables.md). Its last version is in commit 90acb0f.
 
 ## Problem
 

@@ -29,7 +29,7 @@ as long as the interval between single changes, so the writer often waited or co
 | A snapshot per batch | 11 us | 897 us | 3.5 ms | 4.6 ms |
 | A snapshot per chunk | 8 us | 51 us | 80 us | 4.4 ms |
 
-## What still misses
+## What the tree still missed
 
 - **1 ms for every change.** The worst were 4.4 to 5.0 ms; a subtree rebuild or a copy of the index takes that long. Growth that triples the root rebuilds everything.
   Rebuilding in the background would fix it, at the price of replaying the changes made meanwhile.
@@ -37,3 +37,30 @@ as long as the interval between single changes, so the writer often waited or co
   Single runs differ by tens of points, and I did not isolate the cause. Two candidates: each swap moves the worker to a copy that is not in its cache, and each one empties the hot-rule cache,
   which fits the flood trace being the worst.
 - **32 MB.** The heap is 28.8 MB after 20,000 changes, and 33.1 MB after 220,000. It was 35.5 MB when the arenas doubled instead of growing by a quarter. Freed nodes are reused but never compacted.
+
+## Shared segments and background rebuilds
+
+The hash tables ([filter-tables.md](filter-tables.md)) store their entries in immutable segments of about 36, and a change replaces one segment. Snapshots share all the others, so only the directories and the pointers exist twice.
+A version for each 16 pointers lets any old snapshot catch up, which replaced the lists of dirty lines. Hot rules are compared with the snapshot instead of being discarded.
+
+A rebuild runs on a temporary thread. It needs no log: it compares its clone of the rule store with the published one until at most 16 rules differ, and only then takes the writer's lock.
+Growing from 0 to 100,000 rules at 30,000 single changes/s, the slowest change took 0.50 to 0.54 ms in four runs on a 32-core VM.
+
+At first every rebuild started at once. In the 1,000-agent test, a flood's new rules made all agents rebuild together: 31% of 32 cores for 1.5 s, and time-to-drop rose from 0.8 to 2.4 s.
+A rebuild that is not urgent now waits 5 to 30 s. A low thread priority was rejected, because the thread takes the writer's lock.
+
+Sharing has a price: each change allocates, copies and frees cold memory. Microseconds per change, in batches of 150 after reading 24 MB of other memory; medians of 7 runs on a busy 8-core VM, which differ by about 20%:
+
+| Version | us |
+| --- | --- |
+| The tree | 4.3 to 4.5 |
+| Segments of 32 to 64 entries, pages of 16 rules, two standby snapshots | 6.5 |
+| One standby, and a second only after a reader has held it | 6.1 |
+| Versions for 16 pointers instead of 64; the whole segment loaded at once | 5.8 |
+| Pages of 8 rules | 5.9 |
+| Segments of 16 to 32 | 4.8 |
+| Segments of 24 to 48, since 16 cost workers 8% against 64; new keys | 5.6 |
+| Descriptors shifted instead of recomputed | 5.3 |
+| The rules of 16 changes prefetched together | 4.4 |
+
+So a change costs as much as with the tree, about 1.3% of a core at 3,000 changes/s. The allocator is a fifth of that; a pool of segments was not tried.

@@ -65,3 +65,16 @@ before reading it, and one malformed record fails its whole datagram.
 Packet, family, protocol and sFlow sample counts equal tshark's on all 32 test captures. The 16 flood and
 benign captures were also parsed and written again: tshark printed the same addresses, lengths, TTLs,
 ports, flags and windows for the original and the copy of every IP packet.
+
+## IPv6 with AVX2
+
+On a 32-core VM with AVX2, 50 IPv6 flows ran at 46 to 49 Mpps. None of these changes alters the generated headers.
+
+| change | IPv4, Mpps | IPv6, Mpps |
+| --- | --- | --- |
+| None | 53.5 | 46.1 |
+| Wide pools without 128-bit shifts | 51.3 to 53.5 | 46.2 to 48.9 |
+| With the alias choice vectorized (reverted) | 48.7 | 45.9 |
+| The same without its bounds checks; flow choice and wide pools compiled for AVX2 | 54.3 to 56.6 | 49.7 to 50.8 |
+
+The first vectorized alias loop relied on an assertion to remove its bounds check. The same idiom had failed in the filter's disassembly, so it now uses an optimization barrier. IPv6 has no margin over the target on this processor.

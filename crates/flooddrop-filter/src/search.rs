@@ -29,13 +29,13 @@ pub(crate) struct Buffers {
     descriptors: Column<Descriptor>,
     segment_indices: Column<u32>,
     /// The entries that each packet has yet to scan, as word offsets in its segment. The end is zero
-    /// for a packet that is finished with the table.
+    /// for a packet that has no bucket to scan.
     starts: Column<u32>,
     ends: Column<u32>,
     /// The index of each packet's candidate among the entries at `starts`. It is 32 for none.
     entry_indices: Column<u32>,
     candidates: Matches,
-    /// Zero if the packet matches its candidate.
+    /// Zero if the packet matches its candidate, and later only if that also replaces its match.
     mismatches: Column<u32>,
     /// The packets of the next step, as masks and as a list.
     selection_masks: Column<u32>,

@@ -1,7 +1,7 @@
 //! The cost model. Its unit is the time to scan one entry.
 //!
-//! An attacker chooses the packets, so the model assumes that each packet hits a long bucket in
-//! every table.
+//! An attacker chooses the packets, so the model weighs long buckets more than their share of the
+//! rules. `journal/filter-tables.md` has the measurements behind the constants.
 
 use super::SCAN_WIDTH;
 use super::key::Key;

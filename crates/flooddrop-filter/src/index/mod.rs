@@ -1,7 +1,7 @@
 //! A few hash tables that narrow a packet down to about one candidate rule.
 //!
 //! Each table has its own [`Key`], and each rule is in one table, once for each cell of that key
-//! that it overlaps. A packet reads one bucket of every table. `journal/filter-index.md` has the
+//! that it overlaps. A packet reads one bucket of every table. `journal/filter-tables.md` has the
 //! alternatives and the measurements.
 
 mod buckets;
