@@ -42,7 +42,7 @@ Of 2,000 floods at 90acb0f (seeds from 3,000,000), 25 missed a target and 12 bro
 | At start-up, small handshake vectors are the victim's clients | 3, with the longer variants of an invalid SYN |
 
 The last four were made together, and are attributed from the traces. On new seeds, 1,994 of 2,000, then 1,497 of 1,500, then 1,695 of 1,700 met every target, with 1, 2 and 1 breaking P4; each batch's misses were then fixed.
-Two fixes caused misses of their own. Rounding every TTL range wider than 64 caught a small stack, so rounding now needs a gap between initial TTLs. Sparing downloads spared an ACK flood from 12 hosts, so their lengths and TTLs must now be a known stack's.
+Three fixes caused misses of their own. Accepting DNS reflection at 55% large replies dropped a resolver, on biased headers alone, so the miner's own history must now agree. Rounding every TTL range wider than 64 caught a small stack, so rounding now needs a gap between initial TTLs. Sparing downloads spared an ACK flood from 12 hosts, so their lengths and TTLs must now be a known stack's.
 
 ## A second, independent set of cases
 

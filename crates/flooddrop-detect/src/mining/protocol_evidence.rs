@@ -37,14 +37,15 @@ impl EvidenceKind {
         Self::LargeDnsReply,
     ];
 
-    /// Returns whether packets of this kind are an abnormal share of `traffic` to the victim.
-    fn is_abnormal_share(
+    /// Returns whether packets of this kind are an abnormal share of `traffic` to the victim, or
+    /// `None` if it has too few samples to tell.
+    fn is_abnormal_share<'a>(
         self,
-        traffic: &[WeightedHeader],
+        traffic: impl Iterator<Item = WeightedHeader<'a>>,
         is_victim: impl Fn(&Prefix) -> bool,
-    ) -> bool {
+    ) -> Option<bool> {
         let (is_comparable, min_percent): (fn(&PacketHeader) -> bool, u128) = match self {
-            Self::InvalidTcp | Self::Reflection => return true,
+            Self::InvalidTcp | Self::Reflection => return Some(true),
             Self::Handshake => (|header| header.protocol == protocol::TCP, 40),
             Self::LargeDnsReply => (
                 |header| header.protocol == protocol::UDP && header.src_port == DNS_PORT,
@@ -55,15 +56,16 @@ impl EvidenceKind {
         for WeightedHeader { header, weight } in traffic {
             if is_victim(&get_host_prefix(header)) && is_comparable(header) {
                 sample_count += 1;
-                total_weight += u128::from(*weight);
+                total_weight += u128::from(weight);
                 evident_weight += if find_evidence(header) == Some(self) {
-                    u128::from(*weight)
+                    u128::from(weight)
                 } else {
                     0
                 };
             }
         }
-        sample_count < MIN_HEADER_COUNT || evident_weight * 100 >= total_weight * min_percent
+        (sample_count >= MIN_HEADER_COUNT)
+            .then_some(evident_weight * 100 >= total_weight * min_percent)
     }
 }
 
@@ -165,9 +167,17 @@ pub(super) fn find_evident_floods<'a>(
             // A resolver may get large replies from a few servers. Reflection uses many.
             let has_enough_sources = kind != EvidenceKind::LargeDnsReply
                 || count_distinct(&headers, |header| header.src_addr) >= super::MIN_SOURCE_COUNT;
+            let [site_verdict, local_verdict] = [&input.site_traffic, &input.local_traffic]
+                .map(|traffic| kind.is_abnormal_share(traffic.iter().copied(), is_victim));
+            // The shared headers favor anomalies, so the miner's own samples must agree.
+            let history = input.baseline.samples.iter().map(|sample| WeightedHeader {
+                header: sample.header,
+                weight: 1,
+            });
             if has_enough_sources
-                && kind.is_abnormal_share(&input.site_traffic, is_victim)
-                && kind.is_abnormal_share(&input.local_traffic, is_victim)
+                && site_verdict != Some(false)
+                && local_verdict.or_else(|| kind.is_abnormal_share(history, is_victim))
+                    != Some(false)
             {
                 floods.push(EvidentFlood {
                     kind,
