@@ -82,3 +82,6 @@ compactions. To reach every bound we ran the benchmark for 27 minutes at 3,000 o
 
 From minute 5 to 15 it gained 3.7 MB a minute, which looked like a leak. It was glibc's arenas: the process had eight of about 10 MB each, one for each worker thread, and `malloc_stats` at minute 16 showed 205 MB held, constant, and
 143 to 166 MB in use. One sample, at minute 4, caught a compaction: 223 MB, and 72 MB on disk. The data directory was otherwise at most 51 MB.
+
+A second run, at 4121874 with the new rule table and no keys, went from 81 MB at minute 3 to 86 MB at minute 10 and 91 MB at minute 17, and stayed within 1 MB of that to minute 22,
+while the rules grew by 3%. Its disk was at most 14 MB. Neither run had faults, and nothing longer was run.

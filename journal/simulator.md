@@ -30,6 +30,17 @@ A third sweep, at f7e0dc2, passed 99,998 of 100,000 seeds. Both were diagnosed o
 - Seed 86,746 committed a rule 12.2 s after its flood (`rule-lifecycle.md`).
 - In seed 96,216 a site restarted without a baseline 19 ms before an NTP flood ended. Each server kept 4 of its samples, of 115 in the oldest segment: too few for a rule or for a change point
   (6 bits, of 13 required), but more than the 2 that mining ignores. When the flood returned, every pass labelled 1,500 of its headers as ordinary.
+  The miner now asks the site about such a burst.
+
+The next sweeps had the strict P3 checker:
+
+| seeds | failures |
+| --- | --- |
+| 40,000 | One of P4, probably of the kind of 96,216: a few samples of the flood were in the only miner's oldest segment. A direct test did not reproduce it |
+| 90,000, with a new fault: a leader that no agent reaches | The same one; 13 of P5 (`leaderless-reads.md`); one of P4, an overlapping local rule (`local-rules.md`) |
+| 100,000, at a5ed64c | None |
+
+The first of these stopped failing after later changes to the detector that were not aimed at it, so its kind may remain. The sweeps reuse seeds, so the last is not a held-out test.
 
 ## Counterexamples that changed a promise's conditions
 
