@@ -38,7 +38,7 @@ impl SourceEstimate {
             return 0;
         }
         let previous = std::mem::replace(&mut self.latest, report);
-        let increments @ [_, drop_count, packet_count] = [
+        let increments @ [sample_count, drop_count, packet_count] = [
             report
                 .sequence_number
                 .wrapping_sub(previous.sequence_number),
@@ -49,11 +49,16 @@ impl SourceEstimate {
             .iter()
             .any(|increment| increment.cast_signed() < 0);
         if was_reset {
+            self.drops_per_sample = 0.0;
             return 0;
         }
-        self.drops_per_sample += SMOOTHING_FACTOR * (f64::from(drop_count) - self.drops_per_sample);
-        self.packets_per_sample +=
-            SMOOTHING_FACTOR * (f64::from(packet_count) - self.packets_per_sample);
+        // After lost datagrams the increments span many samples, and possibly minutes of traffic.
+        for (average, count) in [
+            (&mut self.drops_per_sample, drop_count),
+            (&mut self.packets_per_sample, packet_count),
+        ] {
+            *average += SMOOTHING_FACTOR * (f64::from(count) / f64::from(sample_count) - *average);
+        }
         drop_count
     }
 
@@ -157,5 +162,20 @@ mod tests {
             assert_eq!(correct_sample(&mut estimator, counters), (1000, 0));
         }
         assert_eq!(correct_sample(&mut estimator, [3, 36_000, 33]), (2000, 32));
+    }
+
+    #[test]
+    fn sequence_gap_counts_as_one_sample_and_a_reset_ends_the_correction() {
+        for sample_count in [1, 60_000] {
+            let mut estimator = DropEstimator::default();
+            correct_sample(&mut estimator, [5000, 0, 1]);
+            let counters = [
+                5000 + sample_count,
+                33_000 * sample_count,
+                1 + 32 * sample_count,
+            ];
+            assert_eq!(correct_sample(&mut estimator, counters).0, 2000);
+            assert_eq!(correct_sample(&mut estimator, [1, 2000, 1]), (1000, 0));
+        }
     }
 }
