@@ -1,5 +1,6 @@
 //! The fault scenarios. Each ends with every node running and connected.
 
+use std::ops::Range;
 use std::thread;
 
 use rand::rngs::SmallRng;
@@ -7,7 +8,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use crate::fleet::{Fleet, REPLICAS, sleep_ms};
+use crate::checkers::CONVERGENCE_LIMIT_MS;
+use crate::fleet::{AGENTS, Fleet, REPLICAS, sleep_ms};
 use crate::record::{Disk, Fault, FaultKind, Operation, Process, read_clock_ms};
 use crate::writer::{allocate_source, send_write};
 
@@ -40,6 +42,10 @@ pub(crate) const LOG_SCENARIOS: [Scenario; 7] = [
     kill_two_leaders,
     restart_each_node,
 ];
+
+/// These take the replicas, but also restart agents, so no other scenario runs beside them.
+pub(crate) const BARRIER_SCENARIOS: [Scenario; 2] =
+    [cut_leader_from_agents, restart_agent_with_stale_minority];
 
 fn record_fault(fleet: &Fleet, kind: FaultKind, nodes: &[usize], action: impl FnOnce()) {
     let start_ms = read_clock_ms();
@@ -87,11 +93,21 @@ pub(crate) fn wait_until_ready(fleet: &Fleet, nodes: impl IntoIterator<Item = us
 }
 
 fn cut_nodes(fleet: &Fleet, nodes: &[usize], direction: &str, action: impl FnOnce()) {
+    cut_nodes_from(fleet, nodes, 0..REPLICAS.end, direction, action);
+}
+
+fn cut_nodes_from(
+    fleet: &Fleet,
+    nodes: &[usize],
+    outside: Range<usize>,
+    direction: &str,
+    action: impl FnOnce(),
+) {
     let kind = FaultKind::Cut {
         direction: direction.to_owned(),
     };
     record_fault(fleet, kind, nodes, || {
-        fleet.run_with_cut(nodes, direction, action);
+        fleet.run_with_cut(nodes, outside, direction, action);
     });
 }
 
@@ -195,8 +211,8 @@ fn restart_cut_off_agent(fleet: &Fleet, agents: &[usize], random: &mut SmallRng)
 fn record_log_outage(fleet: &Fleet, action: impl FnOnce()) {
     record_fault(fleet, FaultKind::LogOutage, &[], || {
         action();
-        fleet.wait_for_recovery("a majority of the replicas is ready", || {
-            REPLICAS.filter(|&node| fleet.is_ready(node)).count() > REPLICAS.len() / 2
+        fleet.wait_for_recovery("a majority of the replicas can vote", || {
+            REPLICAS.filter(|&node| fleet.is_voter(node)).count() > REPLICAS.len() / 2
         });
     });
 }
@@ -263,5 +279,38 @@ fn reboot_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
             random.random(),
             || sleep_ms(500),
         );
+    });
+}
+
+/// Leaves `agent` with an old disk and no high-water mark, so that it needs a read barrier.
+fn restore_and_reboot_agent(fleet: &Fleet, agent: usize, random: &mut SmallRng) {
+    let disk = Disk::RestoredAndRebooted;
+    restart_nodes(fleet, &[agent], Signal::KILL, disk, random.random(), || ());
+}
+
+/// The agents still reach a majority, so streams, read barriers and writes must use followers.
+fn cut_leader_from_agents(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+    let (leader, direction) = (&replicas[..1], draw_direction(random));
+    cut_nodes_from(fleet, leader, AGENTS, direction, || {
+        restore_and_reboot_agent(fleet, random.random_range(AGENTS), random);
+        send_write(fleet, Operation::Allow, allocate_source(), random);
+        sleep_ms(CONVERGENCE_LIMIT_MS + 500);
+    });
+}
+
+/// An agent restarts where it reaches only a deposed leader and one follower. If either answered
+/// its read barrier, it would enforce rules whose withdrawal it has already applied.
+fn restart_agent_with_stale_minority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+    cut_nodes_from(fleet, &replicas[..2], REPLICAS, "both", || {
+        // The write must follow the nodes' next reading of the conditions file.
+        sleep_ms(100);
+        let agent = send_write(fleet, Operation::Allow, allocate_source(), random).agent;
+        // No agent streams from a minority, so the disk must already be past the minority's answer.
+        fleet.manifest.nodes[agent].create_backup();
+        sleep_ms(1000);
+        cut_nodes(fleet, &[agent, replicas[0], replicas[1]], "both", || {
+            restore_and_reboot_agent(fleet, agent, random);
+            sleep_ms(3000);
+        });
     });
 }

@@ -196,9 +196,17 @@ impl Fleet {
         self.call_api(node, "GET", path, None)
     }
 
-    pub(crate) fn is_leader(&self, node: usize) -> bool {
+    fn get_status_flag(&self, node: usize, key: &str) -> bool {
         self.get_json(node, "/v1/status")
-            .is_some_and(|status| status["is_leader"] == true)
+            .is_some_and(|status| status[key] == true)
+    }
+
+    pub(crate) fn is_leader(&self, node: usize) -> bool {
+        self.get_status_flag(node, "is_leader")
+    }
+
+    pub(crate) fn is_voter(&self, node: usize) -> bool {
+        self.get_status_flag(node, "is_voter")
     }
 
     pub(crate) fn is_ready(&self, node: usize) -> bool {
@@ -245,11 +253,18 @@ impl Fleet {
         *self.restarted_nodes[node].lock().unwrap() = Some(child);
     }
 
-    /// Separates `nodes` from all others while `action` runs.
-    pub(crate) fn run_with_cut(&self, nodes: &[usize], direction: &str, action: impl FnOnce()) {
-        let build_selector = |&node: &usize| json!({"server": self.manifest.nodes[node].server_id});
-        let inside: Vec<_> = nodes.iter().map(build_selector).collect();
-        let cut = json!({"inside": inside, "direction": direction});
+    /// Separates `nodes` from the other nodes of `outside` while `action` runs.
+    pub(crate) fn run_with_cut(
+        &self,
+        nodes: &[usize],
+        outside: Range<usize>,
+        direction: &str,
+        action: impl FnOnce(),
+    ) {
+        let build_selector = |node: usize| json!({"server": self.manifest.nodes[node].server_id});
+        let inside: Vec<_> = nodes.iter().copied().map(build_selector).collect();
+        let outside: Vec<_> = outside.map(build_selector).collect();
+        let cut = json!({"inside": inside, "outside": outside, "direction": direction});
         self.edit_cuts(|cuts| cuts.push(cut.clone()));
         action();
         self.edit_cuts(|cuts| cuts.retain(|other| *other != cut));

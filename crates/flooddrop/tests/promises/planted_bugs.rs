@@ -196,6 +196,16 @@ fn late_convergence_is_caught() {
     assert_caught(timeliness::check_convergence, |record| {
         get_observation(record, 3).revision = 1;
     });
+    // Changes that no client requested, and two replicas that fail just before the deadline.
+    assert_caught(timeliness::check_convergence, |record| {
+        record.writes.clear();
+        record.faults.extend([1, 2].map(|replica| Fault {
+            time: 27_000..29_000,
+            kind: FaultKind::Restart(Disk::Intact),
+            nodes: vec![replica],
+        }));
+        get_observation(record, 3).revision = 1;
+    });
 }
 
 #[test]
@@ -227,6 +237,17 @@ fn exceeded_limit_and_enforced_refusal_are_caught() {
     assert_caught(filtering::check_rule_limit, |record| record.rule_limit = 0);
     assert_caught(filtering::check_rule_limit, |record| {
         (record.writes[0].status, record.writes[0].acknowledgement) = (409, None);
+    });
+}
+
+#[test]
+fn not_found_reply_for_a_live_rule_is_caught() {
+    assert_caught(filtering::check_rule_limit, |record| {
+        // The rule expires, but only after the reply.
+        record.agents[0][0].events[2].kind = "expire".into();
+        let write = &mut record.writes[1];
+        write.operation = Operation::Suppress { id: "g1".into() };
+        (write.status, write.acknowledgement) = (404, None);
     });
 }
 

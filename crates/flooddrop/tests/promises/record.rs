@@ -176,7 +176,7 @@ pub(crate) enum FaultKind {
     },
     /// Throughout the interval, a majority of the replicas does not run.
     NoMajority,
-    /// From before the loss of a majority until a majority is ready again.
+    /// From before the loss of a majority until a majority can vote, with or without a leader.
     LogOutage,
 }
 

@@ -12,7 +12,8 @@ use serde_json::json;
 
 use crate::checkers::{CONVERGENCE_LIMIT_MS, SUPPRESSION_MS, TIME_TO_DROP_LIMIT_MS};
 use crate::faults::{
-    DISK_FAULTS, LOG_SCENARIOS, SITE_SCENARIOS, Scenario, restart_nodes, wait_until_ready,
+    BARRIER_SCENARIOS, DISK_FAULTS, LOG_SCENARIOS, SITE_SCENARIOS, Scenario, restart_nodes,
+    wait_until_ready,
 };
 use crate::fleet::{AGENTS, Fleet, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_ms};
 use crate::observer::{ALLOWLISTED_SOURCE, observe_agent};
@@ -98,6 +99,12 @@ fn run_phases(fleet: &Fleet, duration: Duration, random: &mut SmallRng) {
         }
         send_invalid_input(fleet, random);
         run_phase(fleet, phase_index, site_scenario, log_scenario, random);
+        if (phase_index + 1).is_multiple_of(log_scenarios.len()) {
+            for scenario in BARRIER_SCENARIOS {
+                scenario(fleet, &list_replicas_from_leader(fleet, random), random);
+                wait_until_ready(fleet, AGENTS.chain(REPLICAS));
+            }
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use super::Report;
 use crate::observer::ALLOWLISTED_SOURCE;
-use crate::record::{Operation, Probe, Record, Rule};
+use crate::record::{Operation, Probe, Record, Rule, Write};
 
 /// No agent drops a source whose allowlist entry it lists or whose revision it has reached.
 pub(crate) fn check_allowlist(record: &Record, report: &mut Report) {
@@ -43,6 +43,18 @@ fn collect_enforced_sources(record: &Record) -> HashSet<Ipv4Addr> {
         .collect()
 }
 
+/// Returns whether the automatic rule `id` had expired or been merged by the reply to `write`. A
+/// local rule ends on each server separately, so only the agent that replied counts.
+fn has_rule_ended(record: &Record, id: &str, write: &Write) -> bool {
+    record.list_events().any(|(agent, event)| {
+        event.kind != "withdraw"
+            && event.time_unix_ms <= write.time.end
+            && event
+                .get_ended_rule()
+                .is_some_and(|rule| rule.id == id && (rule.is_global() || agent == write.agent))
+    })
+}
+
 /// No listing exceeds the limit. Only a new drop rule is refused, and then never enforced.
 pub(crate) fn check_rule_limit(record: &Record, report: &mut Report) {
     for (agent, observation) in record.list_observations() {
@@ -65,16 +77,8 @@ pub(crate) fn check_rule_limit(record: &Record, report: &mut Report) {
         .filter(|write| write.acknowledgement.is_none())
     {
         let is_refusal = write.status == 409 && matches!(write.operation, Operation::Drop { .. });
-        // An automatic rule may expire or be merged before its withdrawal arrives.
-        let has_end_event = |id: &str| {
-            record.list_events().any(|(_, event)| {
-                event.kind != "withdraw"
-                    && event.time_unix_ms <= write.time.end
-                    && event.get_ended_rule().is_some_and(|rule| rule.id == id)
-            })
-        };
         let has_ended = write.status == 404
-            && matches!(&write.operation, Operation::Suppress { id } if has_end_event(id));
+            && matches!(&write.operation, Operation::Suppress { id } if has_rule_ended(record, id, write));
         report.check_condition(is_refusal || has_ended, || {
             format!("unexpected status of {write:?}")
         });

@@ -1,5 +1,7 @@
 //! The promises with a time limit.
 
+use std::collections::BTreeMap;
+
 use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
 use crate::record::{Fault, FaultKind, Observation, Probe, Record};
 
@@ -16,22 +18,36 @@ fn find_last_fault_end(
     faults.map(|fault| fault.time.end).max().unwrap_or(0)
 }
 
-/// An agent has each saved write 5 s after its acknowledgement or after the agent connected.
+/// Returns, by revision, the first time that it or a later one was acknowledged or applied anywhere.
+fn find_save_times(record: &Record) -> BTreeMap<u64, u64> {
+    let acknowledged = record
+        .list_saved_writes()
+        .map(|(write, saved)| (saved.revision, write.time.end));
+    let applied = record
+        .list_events()
+        .filter_map(|(_, event)| Some((event.revision?, event.time_unix_ms)));
+    let mut times: Vec<_> = acknowledged.chain(applied).collect();
+    times.sort_unstable();
+    let (mut save_times, mut earliest_ms) = (BTreeMap::new(), u64::MAX);
+    for (revision, time_ms) in times.into_iter().rev() {
+        earliest_ms = earliest_ms.min(time_ms);
+        save_times.insert(revision, earliest_ms);
+    }
+    save_times
+}
+
+/// An agent has each change 5 s after it was saved or after the agent connected. The failure of a
+/// minority of the replicas, leaders included, extends nothing.
 pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
+    let save_times = find_save_times(record);
     for (agent, observation) in record.list_observations() {
         let connected_ms = find_last_fault_end(record, observation, |fault| {
             fault.nodes.contains(&agent) || fault.kind == FaultKind::LogOutage
         });
-        let delay_ms = record
-            .list_saved_writes()
-            .filter(|(_, saved)| saved.revision > observation.revision)
-            .map(|(write, _)| {
-                observation
-                    .time
-                    .start
-                    .saturating_sub(write.time.end.max(connected_ms))
-            })
-            .max();
+        let first_missing = save_times.range(observation.revision + 1..).next();
+        let delay_ms = first_missing
+            .map(|(_, &saved_ms)| saved_ms.max(connected_ms))
+            .map(|start_ms| observation.time.start.saturating_sub(start_ms));
         report.max_delay_ms = report.max_delay_ms.max(delay_ms);
         report.check_condition(delay_ms <= Some(CONVERGENCE_LIMIT_MS), || {
             format!(
