@@ -19,7 +19,6 @@ pub(crate) const SERVERS_PER_SITE: usize = 3;
 pub(crate) const AGENTS: Range<usize> = 0..SITE_COUNT * SERVERS_PER_SITE;
 pub(crate) const REPLICAS: Range<usize> = AGENTS.end..AGENTS.end + 5;
 pub(crate) const RULE_LIMIT: usize = 24;
-const WAN_RTT_MS: u64 = 40;
 const THRESHOLD_PPS: u64 = 300_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -91,6 +90,7 @@ pub(crate) struct Fleet {
     pub(crate) manifest: Manifest,
     /// By node. `None` until the launcher's process has been replaced.
     restarted_nodes: Vec<Mutex<Option<ChildProcess>>>,
+    wan_rtt_ms: u64,
     cuts: Mutex<Vec<Value>>,
     record: Mutex<Record>,
     client: ureq::Agent,
@@ -98,10 +98,10 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub(crate) fn start(binary: &str, directory: &Path) -> Self {
+    pub(crate) fn start(binary: &str, directory: &Path, wan_rtt_ms: u64) -> Self {
         let arguments = format!(
             "fleet up --sites {SITE_COUNT} --servers-per-site {SERVERS_PER_SITE} --rule-limit {RULE_LIMIT} \
-             --threshold-pps {THRESHOLD_PPS} --wan-rtt-ms {WAN_RTT_MS} --directory"
+             --threshold-pps {THRESHOLD_PPS} --wan-rtt-ms {wan_rtt_ms} --directory"
         );
         let launcher = ChildProcess::spawn(
             Command::new(binary)
@@ -125,6 +125,7 @@ impl Fleet {
         Self {
             manifest: serde_json::from_slice(&fs::read(path).unwrap()).unwrap(),
             restarted_nodes: (0..REPLICAS.end).map(|_| Mutex::default()).collect(),
+            wan_rtt_ms,
             cuts: Mutex::default(),
             record: Mutex::new(Record {
                 rule_limit: RULE_LIMIT,
@@ -273,7 +274,7 @@ impl Fleet {
     fn edit_cuts(&self, edit: impl FnOnce(&mut Vec<Value>)) {
         let mut cuts = self.cuts.lock().unwrap();
         edit(&mut cuts);
-        let conditions = json!({"wan_rtt_ms": WAN_RTT_MS, "cuts": *cuts});
+        let conditions = json!({"wan_rtt_ms": self.wan_rtt_ms, "cuts": *cuts});
         let temporary_file = self.manifest.conditions_file.with_extension("new");
         fs::write(&temporary_file, conditions.to_string()).unwrap();
         fs::rename(temporary_file, &self.manifest.conditions_file).unwrap();

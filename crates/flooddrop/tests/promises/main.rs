@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `FLOODDROP_PROMISES_SEED` | 1 | Selects the faults. Thread timing is not reproducible |
 //! | `FLOODDROP_PROMISES_SECONDS` | 0 | The minimum duration. Every scenario runs at least once |
+//! | `FLOODDROP_PROMISES_RTT_MS` | 40 | The emulated round trip between sites |
 //! | `FLOODDROP_PROMISES_BINARY` | This build's | The `flooddrop` executable |
 //!
 //! A failed run keeps its directory, with `record.json` and the nodes' logs.
@@ -43,7 +44,8 @@ fn promises_hold_under_faults_floods_and_churn() {
         .keep();
     println!("seed {seed}, directory {}", directory.display());
 
-    let fleet = Fleet::start(binary, &directory);
+    let wan_rtt_ms = read_number_variable("FLOODDROP_PROMISES_RTT_MS", 40);
+    let fleet = Fleet::start(binary, &directory, wan_rtt_ms);
     workload::run_workload(&fleet, seed, duration);
     let record = mem::take(&mut *fleet.lock_record());
     drop(fleet);
