@@ -55,7 +55,7 @@ keeps its own allocator settings. The effect on the replica's slow growth was no
 - Removed, as nothing called them: `Node::set_site_keys`, and `set_replicas` in the node and the log client.
 - A mark *validates* a disk. The earlier term was a metaphor.
 
-## Left
+## Left at that time
 
 - pcap-file still refuses a string that is not UTF-8 in a section, interface or packet option, and a resolution finer than 1 ns. The error names the offset.
 - An sFlow sample's weight ignores the exporter's `drops` counter, so an overloaded exporter's rates are underestimated.
@@ -68,3 +68,38 @@ keeps its own allocator settings. The effect on the replica's slow growth was no
 ## Searches of the whole workspace
 
 No Rust file exceeds 500 lines. `unsafe` occurs only in the filter's x86 SIMD module. Of 175 repeated runs of 6 or more lines, 168 match by shape alone.
+
+## Second review: the changes since 90acb0f
+
+Also by a reviewer who had not written them. Read: the read barrier, elections and forwarding; the signed stream and the rule table; the filter's index,
+search and SIMD kernels; subsampling and sFlow; sliced imports; address ranges; the agent's storage, timer and sockets. Not read: the detector's mining, the CLI,
+attack records and the benchmarks. The filter's key selection affects only speed, and was skimmed.
+
+| code | checked against | result |
+| --- | --- | --- |
+| Early campaign after the lease | openraft 0.10.2, `Trigger::elect` and `pre_elect` | It uses a pre-vote, and is ignored on a leader, on a learner and during a valid lease. It cannot depose a live leader |
+| Quorum read | Raft's commit rule | Correct through joint configurations, emptied replicas and new epochs. Every rounding and saturation of a time errs toward waiting. One assumption, below |
+| Streaming without a leader | The same | Only applied entries are sent. An agent takes nothing from a minority, which also hid a planted bug (`promise-check.md`) |
+| Signed stream | Each field of the state | The signature covers all of them, and is checked before any change. Requests, replies, positions and barriers have distinct encodings |
+| `unsafe` | Each block | Only intrinsics without pointers, behind a value that proves processor support, and a prefetch. Table reads are bounds-checked |
+| Filter index | The reference matcher | Its five differential tests pass on eight further sets of seeds, on every instruction set of the machine |
+| Subsampling | Its argument | Unbiased: the probability depends only on earlier samples, and a weight cannot overflow. An attack still needs 24 samples of any weight |
+| sFlow `drops` | The version 5 definition of `flow_sample` | The layout and the counters' meanings agree. Two defects |
+
+| defect | fix |
+| --- | --- |
+| After a gap in sFlow sequence numbers, the gap's drops and packets were charged to the next 32 or so samples. An agent that was paused for 60 s, beside an overloaded exporter at 10 Mpps, would see over 500 million packets of normal traffic in a fraction of a second (computed) | The increments are divided by that of the sequence number |
+| The correction outlived a reset of the exporter | A reset ends it |
+
+Both are tested by `sequence_gap_counts_as_one_sample_and_a_reset_ends_the_correction`, which was not run against the earlier code.
+
+### Left
+
+- **P2 now depends on a replica's monotonic clock.** The barrier in the log did not. If a replica's VM is suspended and its clock stops, its last quorum read looks
+  fresh when it resumes. Until it catches up, it answers the barrier of any agent that started before the resume. If that agent has rebooted with a disk that is older than what it had
+  applied, ended rules return until it catches up. The manual states the assumption. A guard, not built: also require a poll, sent after the barrier arrived, in which a majority
+  has applied no more than this replica. It needs no leader, but adds a round trip to every barrier.
+- A relay can overstate a barrier's age, which is not signed, with the same effect.
+- The sFlow correction is a moving average, so the 32 or so samples after an overload carry part of its weight.
+
+`duplicates` finds no identical run of six lines in the new code. One Rust file, `region.rs` in the detector, has just over 500 lines. Every test that `docs/guarantees.md` names exists.

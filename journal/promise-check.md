@@ -21,7 +21,10 @@ rules, the verdicts on about 65 packets, and its events. A phase lasts about 6 s
 | The third site | A flood whose local or global rule the operator withdraws |
 | The log | One of: the leader paused or cut off; the leader killed, and (added after the runs below) its successor too; three followers killed; three to five rebooted; a rolling restart; two disks damaged while two other replicas are stale and the fifth is paused |
 
-Cuts are two-way or one-way. A seed selects the faults, but does not reproduce thread timing.
+After every seventh phase, two scenarios run alone, under churn. In one, no agent reaches the leader, and an agent returns
+restored and rebooted. In the other, such an agent reaches only a deposed leader and one follower.
+
+Cuts are two-way or one-way. `FLOODDROP_PROMISES_RTT_MS` changes the round trip. A seed selects the faults, but does not reproduce thread timing.
 
 ## Promises
 
@@ -36,7 +39,7 @@ Cuts are two-way or one-way. A seed selects the faults, but does not reproduce t
 | Withdrawing an automatic rule ends its twins, and holds for `suppress_s` | `check_suppression` |
 | P3: events have no gaps, except by a snapshot | `check_no_gaps` |
 | P3: a cut-off server keeps its rules. An intact disk is enforced at once | `check_rules_kept` |
-| P3: a connected server reflects the log within 5 s | `check_convergence` |
+| P3: a connected server reflects every change within 5 s, whichever leaders fail | `check_convergence` |
 | P4: a flood is dropped within 3 s and stays dropped: with a third crashed, cut off, with a full log, in a rolling restart | `check_time_to_drop` |
 | P5: allowlisted traffic is never dropped, at start-up or after an edit during a flood | `check_allowlist` |
 | P5: the limit holds; a 409 saved nothing; edits and the allowlist work at the limit | `check_rule_limit` |
@@ -52,9 +55,9 @@ Promises that this check does **not** cover:
 | --- | --- |
 | Disks | fsync and power loss: SIGKILL keeps the page cache, and a "reboot" only empties the runtime directory. Full disks. An unreadable or foreign `replica.log` |
 | Recovery | Three or more disks that lose data, `log_diverged` and adoption; `log backup`, `restore`, `recover` and `bootstrap`; replacing a replica |
-| Log | That rules do expire on time; clock jumps; compaction; merging at the limit; the 1% reserve and a site's quota; one rule for a flood at many sites; longer TTLs for pulses; slow subscribers; that a 409 comes only when the log is full |
+| Log | A long time without a leader while a majority is connected; a replica whose clock stops; the age limit of proposals. That rules do expire on time; clock jumps; compaction; merging at the limit; the 1% reserve and a site's quota; one rule for a flood at many sites; longer TTLs for pulses; slow subscribers; that a 409 comes only when the log is full |
 | Sites | Datagram loss; floods near the threshold, or hard to separate; IPv6; the limit of local rules; how soon a server with a damaged disk in a cut-off site gets a peer's allowlist, and how new that is |
-| Security | Forged or replayed datagrams, mutual TLS, the API's TLS, an agent's credential used as another role, revocation, key rotation, bounds on memory, false sampling rates |
+| Security | A forged rule stream, forged or replayed datagrams, mutual TLS, the API's TLS, an agent's credential used as another role, revocation, key rotation, bounds on memory, false sampling rates |
 | API | Import, batch, dry run, paging, `If-Match`, overrides, observe mode, rate limits, history, attacks, metrics, and the 503 within 10 s: the clients give up on an attempt after 2 s |
 | Scale | More than 9 agents. A wrong verdict that lasts less than a polling interval |
 
@@ -68,7 +71,7 @@ Promises that this check does **not** cover:
 Three faults were in the check. It took the withdrawal of an automatic rule for a creation, and reported that rule as lost.
 It missed one planted bug, below. And it rejected a 404 for the withdrawal of a rule whose 6 s had run out during a log
 outage, although the record had the `expire` event 54 ms before the reply. That 404 is now accepted only after such an
-event, or a `merge`. Nobody else has reviewed these corrections.
+event, or a `merge`. The second review, below, tightened that.
 
 ## Planted bugs
 
@@ -93,7 +96,7 @@ An acknowledgement without a majority was planted only in a record, and a skippe
 
 ## Runs
 
-These are all runs without a planted bug: a development build on a shared 8-core machine, at load averages of 4 to 110.
+These are all runs of the first check without a planted bug: a development build on a shared 8-core machine, at load averages of 4 to 110.
 The two delays are the longest times after which an agent was still seen to lack a write (limit 5,000 ms) or to pass a
 flood (3,000 ms), so they are low by up to one polling interval.
 
@@ -127,3 +130,44 @@ By reading the code and the journals; none of these was run again.
 | `large_results_survive_10_percent_loss`: 77 results in 10 s, not 95 | **Less strict, but the first bound was wrong for this budget.** 12 fragments with retransmissions, about 14.4 datagrams at 111 a second, take 130 ms, so 77 has no slack, and no round may be missed. Rounds of 130 ms under loss are a miss of the nominal 100 ms, and no threat to P4 |
 | Scorer: a pulse is timed once, also if its site restarts | Accepted, from `scorer.md` alone. P4 covers only healthy servers |
 | Scorer: after a partition heals, other sites have 5 s to drop the flood again | Accepted, from `scorer.md` alone. It is less strict, but equals P3, and no system can meet 0 s |
+
+## Second check, after the redesigns since 90acb0f
+
+By a reviewer who wrote neither the product nor the harness. In four respects the harness was less strict than the manual:
+
+| gap | now |
+| --- | --- |
+| After the loss of a majority, P3's 5 s started once a majority was *ready*, which includes an election and a commit | They start once a majority can vote |
+| P3 was judged only for clients' writes, from their acknowledgement | Every revision counts, automatic rules and expiries too, from its first acknowledgement or event on any agent |
+| No scenario needed a follower to answer a read barrier or forward a write, or a minority to refuse a barrier | The two scenarios that run alone. They lengthen the shortest run from 50 to 70 s |
+| `check_rule_limit` accepted a 404 for a local rule that had ended on any agent | It must have ended on the agent that replied |
+
+To test the minority scenario, we planted a bug: two replicas confirm a read, whatever their logs hold. **The first version missed it.** The agent's
+old disk was behind the minority's answer, and no agent streams from a minority, so it never reached that answer. The backup is now taken after the
+minority is cut off. The bug then fails `check_no_resurrection` 589 times, and three other checkers.
+
+### Changed tests
+
+| change | verdict |
+| --- | --- |
+| Simulator, `check_convergence`: the exception for a second leader failure is gone | Stricter |
+| Simulator, `check_no_stale_publication`: the 12 s end at the append, not the commit, and cover renewals. Changed after seed 86,746 failed | Accepted. **Less strict for commits**, but the old bound contradicted P1: an entry that may have been acknowledged must commit after any outage. What no longer counts is the time in the Raft model, where no product code runs. Two scripted tests cover the delayed proposal and the late commit |
+| `check_rule_limit` accepts a 404 after an `expire` or `merge` event | Accepted for global rules, since any agent's event proves the commit. Tightened for local rules, and given a planted bug |
+| `kill_two_leaders` replaces the killing of one leader | As strict: it contains the old fault. The successor has usually committed before it is killed |
+| Replica tests wait for an empty write, not a barrier entry | As strict: both are committed after every saved rule |
+| Evaluation regressions omit `--count 1` | Equal: that is the default |
+| An attack under an override is `observed`, not `unmitigated`; an address range is a valid match; events are evicted by block | Changes of behavior, each still asserted exactly |
+| The filter's generator also draws address ranges, and addresses on and beside their bounds | Stricter |
+| The testbed's clock has whole milliseconds | It moves a recorded time by under 1 ms. The scorer is unchanged |
+
+### Runs
+
+All runs without a planted bug: a development build on a shared 8-core machine, at load averages of 5 to 60. The first two have the first version of the minority scenario.
+
+| commit | seed | round trip, ms | s | faults | floods | writes | listings | P3 delay, ms | P4 delay, ms | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a5ed64c, sFlow fix | 11 | 40 | 213 | 141 | 53 | 2097 | 18089 | 1479 | 483 | Pass |
+| same | 12 | 40 | 214 | 141 | 51 | 2070 | 15472 | 1101 | 293 | Pass |
+| same | 1 | 40 | 70 | 40 | 15 | 624 | 6304 | 1532 | 528 | Pass |
+| b483bfb | 13 | 40 | 239 | 159 | 57 | 2819 | 21704 | 1414 | 102 | Pass |
+| same | 16 | 300 | 247 | 122 | 43 | 590 | 22204 | 2791 | 531 | Pass |
