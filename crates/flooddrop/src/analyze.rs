@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use flooddrop_client::{Output, format_table, run_with_spinner};
 use flooddrop_core::{Match, PacketHeader};
 use flooddrop_detect::Analysis;
-use flooddrop_traffic::capture::read_capture;
+use flooddrop_traffic::capture::Capture;
 use serde::Serialize;
 
 #[derive(Debug, clap::Args)]
@@ -38,17 +38,42 @@ struct RuleReport {
 
 impl AnalyzeCommand {
     pub(crate) fn execute(self, output: Output) -> Result<()> {
+        let mut read_errors = Vec::new();
         let analysis = run_with_spinner("Analyzing", || {
-            let headers = read_headers(&self.capture)?;
-            let baseline = self.baseline.as_deref().map(read_headers).transpose()?;
+            let headers = read_headers(&self.capture, &mut read_errors)?;
+            let baseline = self
+                .baseline
+                .as_deref()
+                .map(|path| {
+                    let headers = read_headers(path, &mut read_errors)?;
+                    ensure!(
+                        !headers.is_empty(),
+                        "--baseline {} holds no IP packet",
+                        path.display()
+                    );
+                    Ok(headers)
+                })
+                .transpose()?;
             Ok(flooddrop_detect::analyze(&headers, baseline.as_deref()))
         })?;
-        output.print_result(&build_report(&analysis), format_report)
+        output.print_result(&build_report(&analysis), format_report)?;
+        ensure!(read_errors.is_empty(), read_errors.join("\n"));
+        Ok(())
     }
 }
 
-fn read_headers(path: &Path) -> Result<Vec<PacketHeader>> {
-    Ok(read_capture(path)?
+/// A killed `tcpdump` leaves a truncated last record. An error that follows readable packets is
+/// therefore appended to `read_errors`, and those packets are returned.
+fn read_headers(path: &Path, read_errors: &mut Vec<String>) -> Result<Vec<PacketHeader>> {
+    let mut capture = Capture::default();
+    if let Err(error) = capture.add_file(path) {
+        let packet_count = capture.packets.len();
+        ensure!(packet_count > 0, error);
+        read_errors.push(format!(
+            "{error}; only the {packet_count} IP packets before it were analyzed"
+        ));
+    }
+    Ok(capture
         .packets
         .into_iter()
         .map(|packet| packet.header)
@@ -75,11 +100,17 @@ fn build_report(analysis: &Analysis) -> Report {
 fn format_report(report: &Report) -> String {
     let baseline = match report.baseline_packet_count {
         0 => "no baseline, so a rule needs protocol evidence of a flood".to_owned(),
-        count => format!("{count} in the baseline"),
+        count => format!(
+            "{count} in the baseline. The capture is taken as excess at twice the threshold"
+        ),
     };
     let summary = format!("{} IP packets; {baseline}.", report.packet_count);
     if report.rules.is_empty() {
-        return format!("{summary}\nNo rules: nothing in the capture stands out as a flood.");
+        let hint = match report.baseline_packet_count {
+            0 => " To find other floods, give a capture of normal traffic with --baseline.",
+            _ => "",
+        };
+        return format!("{summary}\nNo rules.{hint}");
     }
     let format_percent = |fraction: Option<f64>| {
         fraction.map_or("unknown".to_owned(), |fraction| {

@@ -69,11 +69,9 @@ pub struct Capture {
 
 /// Reads the pcap or pcapng file at `path`.
 pub fn read_capture(path: &Path) -> Result<Capture, CaptureError> {
-    let file = File::open(path).map_err(|cause| CaptureError::Open {
-        path: path.to_owned(),
-        cause,
-    })?;
-    read_capture_from(file, path)
+    let mut capture = Capture::default();
+    capture.add_file(path)?;
+    Ok(capture)
 }
 
 /// Reads a pcap or pcapng stream. Errors call it `path`.
@@ -84,6 +82,15 @@ pub fn read_capture_from(reader: impl Read, path: &Path) -> Result<Capture, Capt
 }
 
 impl Capture {
+    /// Adds the packets of the file at `path`. After an error, those that precede it remain.
+    pub fn add_file(&mut self, path: &Path) -> Result<(), CaptureError> {
+        let file = File::open(path).map_err(|cause| CaptureError::Open {
+            path: path.to_owned(),
+            cause,
+        })?;
+        visit_frames(file, path, |frame| self.add_frame(&frame))
+    }
+
     fn add_frame(&mut self, frame: &Frame) -> Result<(), String> {
         self.frame_count += 1;
         let Some(packet) = frame
