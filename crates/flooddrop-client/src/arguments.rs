@@ -1,10 +1,20 @@
 //! Arguments that several commands share.
 
-use std::env;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{env, fmt};
 
 use anyhow::{Context, Result, ensure};
 use flooddrop_core::{AddressRange, Match};
+
+/// The context of an error in `FIELD=VALUE` arguments, which is a usage error.
+#[derive(Debug)]
+pub struct InvalidMatchTerms;
+
+impl fmt::Display for InvalidMatchTerms {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("invalid FIELD=VALUE arguments")
+    }
+}
 
 /// Who makes a change, and why.
 #[derive(Clone, Debug, clap::Args)]
@@ -40,12 +50,13 @@ pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
             term.clone()
         }
     };
-    Ok(terms
+    terms
         .iter()
         .map(name_field)
         .collect::<Vec<_>>()
         .join(" ")
-        .parse()?)
+        .parse::<Match>()
+        .context(InvalidMatchTerms)
 }
 
 /// Parses a duration such as `10m` or `1h 30m`. A bare number is seconds.

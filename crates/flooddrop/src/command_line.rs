@@ -14,7 +14,7 @@ use flooddrop_testbed::TestbedCommand;
 use crate::analyze::AnalyzeCommand;
 use crate::init::InitCommand;
 
-const BAD_INPUT_EXIT_CODE: u8 = 2;
+pub(crate) const BAD_INPUT_EXIT_CODE: u8 = 2;
 
 const EXAMPLES: &str = "Examples:
   flooddrop demo

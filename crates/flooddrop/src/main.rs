@@ -12,7 +12,7 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use command_line::CommandLine;
+use command_line::{BAD_INPUT_EXIT_CODE, CommandLine};
 
 const LOG_FILTER_VARIABLE: &str = "RUST_LOG";
 
@@ -30,6 +30,9 @@ fn main() -> ExitCode {
                 return ExitCode::SUCCESS;
             }
             eprintln!("error: {error:#}");
+            if error.is::<flooddrop_client::InvalidMatchTerms>() {
+                return BAD_INPUT_EXIT_CODE.into();
+            }
             failure_code
         })
 }

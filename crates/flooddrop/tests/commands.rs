@@ -148,6 +148,24 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
     fleet.assert_error(&format!("allow remove {id}"), "not an allowlist entry");
     fleet.assert_error(&format!("rule withdraw g999 {id}"), "cannot withdraw g999");
     assert_eq!(get_reason(), "no_rule");
+    // The history is written asynchronously.
+    let start = Instant::now();
+    while !fleet
+        .get_text(&format!("history --rule {id}"))
+        .contains("withdraw")
+    {
+        assert!(
+            start.elapsed() < Duration::from_mins(1),
+            "the history lacks the withdrawal"
+        );
+    }
+    fleet.assert_error(
+        &format!("rule show {id}"),
+        "dst_addr=198.18.0.1 protocol=udp",
+    );
+    for (arguments, expected) in [("rule show g999", 1), ("rule add port=3", 2)] {
+        assert_eq!(fleet.run_command(arguments).status.code(), Some(expected));
+    }
     assert_eq!(fleet.get_json("status")["fleet"]["server_count"], 2);
 }
 
@@ -227,6 +245,48 @@ fn a_listing_spans_pages() {
     let page = fleet.get_json("rule list --limit 10001");
     assert_eq!(page["rules"].as_array().unwrap().len(), 10_001);
     assert!(page["revision"].is_u64() && !page["next_cursor"].is_null());
+}
+
+#[test]
+fn analyze_reports_the_packets_before_a_truncated_record() {
+    let file_header = [0xa1b2_c3d4_u32, 0x0004_0002, 0, 0, 65_535, 101]
+        .map(u32::to_le_bytes)
+        .concat();
+    let mut record = [0_u32, 0, 28, 468].map(u32::to_le_bytes).concat();
+    // The IPv4 and UDP headers of a 468-byte NTP reply.
+    record.extend(
+        [
+            0x4500_01d4_u32,
+            0,
+            0x4011_0000,
+            0xc000_0201,
+            0xc612_0001,
+            0x007b_8000,
+            0x01c0_0000,
+        ]
+        .map(u32::to_be_bytes)
+        .concat(),
+    );
+    let directory = TempDir::new().unwrap();
+    let content = [&file_header, &record.repeat(200), &record[..20]].concat();
+    fs::write(directory.path().join("truncated.pcap"), content).unwrap();
+    fs::write(directory.path().join("empty.pcap"), file_header).unwrap();
+    let run_analyze = |arguments, expected_error| {
+        let output = build_command(directory.path(), arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && message.contains(expected_error),
+            "{message}"
+        );
+        output.stdout
+    };
+    let report = run_analyze("analyze --json truncated.pcap", "offset 8824");
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["packet_count"], 200);
+    run_analyze(
+        "analyze truncated.pcap --baseline empty.pcap",
+        "no IP packet",
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Session;
-use super::rule_list::{RuleFilter, format_rule_details, list_rules};
+use super::rule_list::{RuleFilter, list_rules, show_rule};
 use super::rule_transfer::{ExportCommand, ImportCommand};
 use crate::arguments::{WriteOptions, parse_duration, parse_match_terms};
 use crate::client::Write;
@@ -252,10 +252,7 @@ impl RuleCommand {
         match self {
             Self::Add { action, command } => command.execute(session, action),
             Self::List(filter) => list_rules(session, &filter),
-            Self::Show { id } => session.output.print_result(
-                &session.client.get_json(&build_rule_path(id))?,
-                format_rule_details,
-            ),
+            Self::Show { id } => show_rule(session, id),
             Self::Update(command) => command.execute(session),
             Self::Withdraw { ids, write } => withdraw_rules(session, &ids, &write),
             Self::Import { action, command } => command.execute(session, action),

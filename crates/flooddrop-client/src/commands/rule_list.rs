@@ -3,15 +3,15 @@
 use std::num::NonZeroUsize;
 
 use anyhow::Result;
-use flooddrop_core::Prefix;
+use flooddrop_core::{Prefix, RuleId};
 use serde_json::{Value, json};
 
 use super::Session;
-use super::rule::ActionName;
+use super::rule::{ActionName, build_rule_path};
 use crate::client::Query;
 use crate::format::{
     format_action, format_expiry, format_fields, format_quantity, format_text, format_time,
-    list_evidence_properties,
+    get_items, list_evidence_properties,
 };
 use crate::listing::Listing;
 use crate::output::{format_properties, format_table, run_with_spinner};
@@ -80,6 +80,36 @@ pub(super) fn list_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
     })
 }
 
+/// Prints a live rule. For an ended rule, the error holds its last version, with its evidence.
+pub(super) fn show_rule(session: &Session, id: RuleId) -> Result<()> {
+    let rule = session
+        .client
+        .get_json(&build_rule_path(id))
+        .map_err(|error| {
+            if error.to_string().ends_with("(not_found)")
+                && let Some(details) = describe_ended_rule(session, id)
+            {
+                return anyhow::anyhow!("{error}\n\n{details}");
+            }
+            error
+        })?;
+    session.output.print_result(&rule, format_rule_details)
+}
+
+fn describe_ended_rule(session: &Session, id: RuleId) -> Option<String> {
+    let query = Query::default().with("rule", id);
+    let page = session.client.query_json("/v1/history", &query).ok()?;
+    let entry = get_items(&page["entries"])
+        .iter()
+        .find(|entry| entry["rule"]["id"] == json!(id))?;
+    Some(format!(
+        "Its last entry in this server's history: {} at {}\n{}",
+        format_text(&entry["type"]),
+        format_time(&entry["time_unix_ms"]),
+        format_rule_properties(&entry["rule"], [])
+    ))
+}
+
 pub(super) fn format_rule_table(rules: &[Value]) -> String {
     format_table(RULE_COLUMNS, rules.iter().map(build_rule_row))
 }
@@ -105,9 +135,22 @@ fn format_action_with_mode(rule: &Value) -> String {
 }
 
 pub(super) fn format_rule_details(rule: &Value) -> String {
+    let [packets, bytes] = ["packets", "bytes"].map(|key| format_quantity(&rule["counters"][key]));
+    let matched = format!("{packets} packets, {bytes} bytes on this server");
+    format_rule_properties(
+        rule,
+        [("Matched", matched), ("Expires", format_expiry(rule))],
+    )
+}
+
+/// `live_properties` are those that a rule in the history lacks.
+fn format_rule_properties(
+    rule: &Value,
+    live_properties: impl IntoIterator<Item = (&'static str, String)>,
+) -> String {
     let [id, version, scope, origin] =
         ["id", "version", "scope", "origin"].map(|key| format_text(&rule[key]));
-    let (author, counters) = (&rule["author"], &rule["counters"]);
+    let author = &rule["author"];
     let properties = [
         (
             "Rule",
@@ -115,16 +158,9 @@ pub(super) fn format_rule_details(rule: &Value) -> String {
         ),
         ("Action", format_action_with_mode(rule)),
         ("Match", format_fields(&rule["match"])),
-        (
-            "Matched",
-            format!(
-                "{} packets, {} bytes on this server",
-                format_quantity(&counters["packets"]),
-                format_quantity(&counters["bytes"])
-            ),
-        ),
         ("Created", format_time(&rule["created_at_unix_ms"])),
-        ("Expires", format_expiry(rule)),
+    ];
+    let author_properties = [
         ("User", format_text(&author["user"])),
         ("Reason", format_text(&author["reason"])),
         (
@@ -135,6 +171,8 @@ pub(super) fn format_rule_details(rule: &Value) -> String {
     format_properties(
         properties
             .into_iter()
+            .chain(live_properties)
+            .chain(author_properties)
             .chain(list_evidence_properties(&rule["evidence"])),
     )
 }
