@@ -67,7 +67,7 @@ Servers now leave an isolated peer, finish catching up where they began, and wai
 Escalating on a timer alone was rejected on paper: each election would make every site open WAN connections.
 Relays instead say whether they reach a majority of replicas, and an election costs no handshake.
 
-## Misses
+## Misses of the second version
 
 - **18,000 subscribers at 3,000/s do not fit on 32 cores.** 6,000 take 17 to 20 cores, mostly cache misses in
   their separate tables. Without tables on the servers that cannot relay, 18,000 keep up with 1,500/s on 28 cores,
@@ -78,3 +78,73 @@ Relays instead say whether they reach a majority of replicas, and an election co
   changing both gained nothing. The CPU totals suggest that the shared machine was saturated.
 - **Half of etcd's p99** with no WAN and 120 watchers: 3.6 ms against 4.5 ms. About two thirds of our median is the
   commit, with its fsync. One Tokio worker instead of eight cut the replicas' CPU by a third and left the latency alone.
+
+## Fitting 18,000 subscribers at full churn
+
+**Roofline.** 32 cores leave each subscriber 1.78 ms a second, or 590 ns per delivery. A cache miss costs up to 350 ns
+on this VM, and each subscriber's memory is cold at every batch. A tick with no changes costs about 75 µs, send and
+receive together, half of it in the kernel. At 20 batches a second that alone is 84% of the machine.
+
+Cores for relays and subscribers, with 6,000 subscribers, 3,000 rules and 3,000 operations/s:
+
+| Step | Cores | Note |
+| --- | --- | --- |
+| Before | 17.6 | 25.7 on another VM of the same kind |
+| A table without allocation ([rule-table.md](rule-table.md)) | 13.9 | |
+| 100 ms batches, no connection buffers, frames relayed as they came, less history, and a signature per batch | 14.9 | Not measured apart. By the profile, the signature took 3.7 |
+| A page lookup without a search, and a slower sweep | 15.1 | On another VM, so their gain is not shown here |
+| No signature check ([stream-signature.md](stream-signature.md)) | 9.1 | Same VM as the row above. More than the profile had predicted |
+| A process per site, in the benchmark | 7.9 | Socket buffers stay in one core's cache |
+
+That is 440 ns per delivery, of which about a third is the kernel and a quarter the table. I considered running all
+connections in one task. The channels that it would remove were about 10 µs of a batch's 130, and replicas would
+lose their parallel encryption, so it is not built. Huge pages gained 3%, within the noise.
+
+**The last obstacle was the VM.** With the CPU time in budget, 18,000 subscribers still lagged by 25 s. A third of the
+profile was the kernel clearing new pages: the host backs guest memory on first touch, and the heaps grow by 7 GB in
+the load's first 3 s. The backlog then needs more memory still. With a ramp of 25 s, p99 was 853 ms, probably because
+the relays' histories were still filling. With 70 s it was 359 ms.
+
+**The fleet that reconnects** had the same cause, made worse by the benchmark: each subscriber decoded its whole backlog
+before dropping any event. It took 5.5 and 6.8 s, with half of the profile in page clearing. With that fixed it takes 4.2, 4.5 and
+5.3 s, on another VM. A backlog also needs a signature check per batch, about an eighth of that profile.
+
+## Pacing
+
+| Problem | How I knew | Change |
+| --- | --- | --- |
+| 20 batches/s at any rate over a WAN | 1,000 agents spent 8 cores on 200 writes/s | Half of the commit latency instead of a quarter. A write's p99 rose from 493 to 538 ms. The target runs from the commit, so I had been wrong to reject this above |
+| A withdrawal would then wait 100 ms | By design | The first in 100 ms waits 4 ms. More frequent ones are churn |
+| p99 of 52 to 185 ms with a median of 8, at 1,200 subscribers and 1,000/s | Reasoned: the measured rate needs 250 ms to rise, and until then there are 800 batches/s | At least 75 µs per relay between batches: 19, 20 and 43 ms, on another VM |
+| Ten operations every 3.3 ms ended nearly every batch | 274 context switches/s per agent | Once a second the leader ignores pauses, and goes on while writers keep sending. A writer that waits for replies loses 1% in the unit test |
+
+## Latency beside etcd
+
+At low load half of etcd's p99 is out of reach. For 120 watchers at 300/s it would be 2.1 ms. The third of five
+concurrent fsyncs alone takes 0.74 ms (p99 1.47), a relay's 29 sends about 0.7 ms, and the path has 13 thread wake-ups.
+
+| Tried | Result |
+| --- | --- |
+| A preallocated log file; direct I/O (both in a test script) | Medians of 0.70 and 0.60 ms against 0.74, but no gain with three writers. Not adopted |
+| Replicas on tmpfs, to find the disk's share | Median 3.1 ms against 3.8 |
+| One or two Tokio workers instead of eight | 3.6 and 3.5 ms against 3.8. Not adopted: snapshots for 600 relays would share those threads with heartbeats |
+
+The advantage comes with load, since etcd sends every event to every watcher from its five members.
+
+## 300 sites, one flood
+
+The existing test proposed one identical match. Real detectors derive different ranges from their own samples, and
+the log never widens a rule, so I feared dozens. `one-flood-everywhere.toml` made 308 automatic rules, local ones
+included, and at most 3 were live in the log.
+
+## Two ten-minute runs on a shared machine
+
+Both had 100,000 rules, 3,000 operations/s, a burst of 30,000/s and a site cut off for 600 s. The 8-core VM had a load
+average of about 25 from other jobs.
+
+- With 60 servers per site, all 2,145,621 writes were saved, but the site needed 11.0 s and four WAN snapshots. I suspect
+  that 29 subscribers applying snapshots on one thread made them change upstream. With 16 per site it took 1.2 s and two.
+- In that second run, 273,766 writes failed, 71,022 of them withdrawals or new floods. The counts fit one outage of about
+  18 s that covers the burst. **The cause is unknown**: the replicas' logs were off. Six repetitions of the burst on the
+  same machine refused no withdrawal, though one fell 2.6 s behind, so I suspect CPU starvation. Priority ends where
+  consensus begins: a withdrawal waits for the entries that a starved leader has already proposed.
