@@ -28,19 +28,38 @@ they were no longer starved: from 83 to 121 wake-ups a second. The longer packet
 The overloaded runs showed two more things. When the leader was killed, P-384 handshakes took 15% of the machine. And a detector whose
 rounds were late cut floods into 12,705 narrow rules on random fields, which then swamped the log.
 
+At that point the VM was 80% busy before the attack, and at 15 Gpps P4 broke in both runs: 3,145 and 3,050 ms.
+
+## The second pass
+
+These runs had a newer CPU (family 26), on which the unchanged code kept P4, so compare them only with the first row. Cores are those of all agents before the attack.
+A run marked * was profiled during the flood's start, which added load.
+
+| version | control threads: cores, runs/s each | storage threads | worst site at 15 Gpps | at 2 Gpps |
+| --- | --- | --- | --- | --- |
+| 90acb0f | not kept | not kept | 1,594 ms | not run |
+| [Subsampling](subsampling.md), a timerfd, results sent first | 13.6, 92 | 2.6 | 825 ms | not run |
+| Plus the signed stream and the filter's planned tables | 14.7, 90 | 3.1 | **4,743 ms*, P4 broken** | not run |
+| Plus 100 ms log batches, delayed filter rebuilds, fewer timers | 12.5, 73 | 2.3 | 1,215 ms | 974 ms* |
+| b483bfb: plus a MAC for the signature, smaller mining buffers, repeated proposals | 11.6, 74 | 2.2 | 1,215 and 690 ms | 811 ms |
+
+Two runs of one version differ by nearly 2 times, so only the CPU columns rank the last rows. What the profiles of the flood's first 1.5 s showed:
+
+- In the third row, the floods' rules made all 1,000 filters plan new tables at once, which took 31% of the VM and held it at 100% for 4 s. Connected sites took up to 2.5 s. The 4.7 s was
+  one vector at the cut-off site, which had dropped the others in 579 ms. It did not recur in five later runs, and its cause was not found.
+- Verifying signatures took 14% of the control threads, examining foreign rules 11%, and mining 9 to 17%.
+- From reading the code: a miner that waits for a core contributes to a round that has ended, and its proposal was lost. It is now repeated for 0.5 s. A test shows the repeat; these runs show no gain from it.
+
+I had expected subsampling to bring 15 Gpps under 500 ms. It brought it near 2 Gpps, and both remain slow.
+
 ## What remains
 
-The VM is 80% busy before the attack, and 93 to 97% in the seconds in which all 20 sites mine at once. The same attack on 250 servers
-(`full-churn.toml`) is dropped in 179 and 208 ms, with 15 times the churn. That points to queueing for cores, not the protocol,
-as the cause of the missed 250 ms, but 1,000 servers were not run on more cores to prove it.
+The VM is 45 to 70% busy before the attack and over 90% at its start. Even at 55%, control threads spend seven times as long waiting for a core as running, presumably because a log batch
+wakes all 1,000 at once. The same 2 Gpps on 250 servers (`full-churn.toml`) is dropped in 163 ms, with 15 times the churn. That points to queueing for cores, not the protocol,
+but 1,000 servers were not run on more cores to prove it.
 
-**At 15 Gpps P4 is broken, in both runs: 3,145 and 3,050 ms.** The fleet then takes 15 million samples a second, and until a rule
-exists each costs about 1.6 us with cold caches, or 24 cores (computed). Once the floods are dropped, the control threads are back
-at 19 cores. The fix that I would try is to thin passed samples above about 5,000 a second per server and raise their weights.
-It was not built: one sample of weight 56,000 in a 40 ms window reads as 1.4 Mpps, so it needs the detector's whole evaluation first.
-
-An agent with 99,000 rules and 3,000 writes/s holds about 74 MB of private memory, so 1,000 of them do not fit in 64 GiB.
-The test fleet has 21,900 rules, and `full-churn.toml` has the rest on a quarter of the servers.
+With 99,000 rules and 3,000 writes/s an agent takes about 4.5% of a core, so 1,000 of them need 45 cores (computed). The test fleet has 21,900 rules, and `full-churn.toml` has
+the rest on a quarter of the servers.
 
 ## The soak
 

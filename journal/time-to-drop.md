@@ -32,13 +32,36 @@ The benchmark splits each flood by the slowest server's round log. Means of 100 
 The WAN stages are at their floor. The site stages take nearly 4 times theirs at 5x.
 
 The wait was the largest stage, and halving the round interval gave the gain above. It cannot be halved again: at two datagrams per round, 25 ms is 80/s per server against a
-limit of 60. What remains, largest first, and not done:
+limit of 60.
 
-1. A server could request a round from its own samples. That would save about 25 ms at 50x, but little at 5x, where one server sees 83 flood samples/s. The packet threads would have to wake the
-   control thread, and the idle agent is already over its CPU target.
-2. In the traces, the slowest server is often the miner of the deciding round: it mines again, for 7 to 17 ms, before the new rule leaves `handle_merged`.
-3. On a saturated machine a miner can miss the round, and its proposal is then lost until the next mining.
-4. The combiner sends a result with one system call per datagram. The last server gets it 3 to 8 ms after the first.
+## The second pass
+
+Each pair ran side by side on one VM, at 5x. Stage means are wait + exchange + mining and counting + filter.
+
+| change | floods | without | with |
+| --- | --- | --- | --- |
+| The combiner sends its result before it counts on it, in one system call per recipient; a precise timer | 40 | 88 (48-217): 41.6 + 22.0 + 13.4 + 10.4 | 79 (39-114): 38.9 + 18.6 + 12.4 + 9.4 |
+| A round 20 ms after one that caught a flood's first 3 to 23 headers | 80 | 77 (38-130): 40.1 + 12.5 + 21.5 + 3.3 | 79 (38-123): 38.3 + 12.8 + 21.8 + 4.0 |
+
+**The early round failed.** I had computed a mean gain of 8 ms: a fifth of floods begin 10 to 21 ms before a round, and each would save 35 ms. My untested explanation is that a rule from so few samples more often
+needs a second one. Commit 984870f removed it.
+
+Between the two pairs, mining became an input of its own, after the filter update. The slowest server had often been the deciding round's miner, and the last stage fell from 9.4 to 3.3 ms.
+Round logs of all 60 servers then showed about 3 ms for an exchange and 10 to 25 ms for mining. In a profile, a third of mining was page faults on copies of the baseline. Halving the size of a sample, filtering in place and keeping
+freed pages followed. The final run has 60 (25-101): 37.7 + 10.0 + 9.4 + 3.2. It was on a VM with less contention, so it does not isolate those changes.
+
+The wait is now 60% of the time, at twice its floor. A server could request a round from its own samples, which would save about 20 ms at 50x (computed), but little at 5x, where one server sees 83 flood
+samples/s. It needs more wake-ups, and the idle agent is at its CPU target. It was not built.
+
+## Failed duty holders
+
+A random third seldom includes a chain of combiners. The `duty_holders` fault reads the site's round number and stops the first five or more in rank for each of the next three rounds, and for relaying.
+The exchange stage rises from 51 ms with a random third to 112 ms, and the site's worst is 211 ms of the 500 allowed.
+
+**With them paused, 5 of 45 floods missed the fleet's 1 s**, by up to 195 ms. Killed, none of 100 did. A killed relay refuses connections at once, while each paused one costs a timeout in turn;
+that is the likely cause, and it was not fixed.
+
+The 458 ms once seen with the leader killed did not recur: 71 (40-126) in 45 floods. That run had three fleets on the VM and this one two, so it was probably the contention below.
 
 ## A busy machine
 
