@@ -1,6 +1,6 @@
-# The first trial as an operator
+# Trials as an operator
 
-The commands had tests, but nobody had followed the manual from start to end. This trial used README.md and docs/ on real
+The commands had tests, but nobody had followed the manual from start to end. The first trial used README.md and docs/ on real
 processes: 2 sites of 3 agents, fed synthetic sFlow with 600k pps of web traffic and then a 3M pps NTP reflection at one site.
 The 8-core machine had a load average of 35 to 130, so compare CPU time and memory, not wall time.
 
@@ -56,3 +56,35 @@ change, and was not timed again.
 - About 80 HTTP requests from an independent client, with the statuses 400, 401, 404, 405, 409, 410, 412 and 413.
 - 123 variants of an address list, inventory, policy and scenario (line endings, byte order marks, typing errors). Only the empty
   policy file was a silent misread. The scenario variants were parsed, not run.
+
+## The second trial
+
+This one followed the redesigns of the filter, the rule stream and the detector, again from the manual alone. `init` made 7 agents
+and 3 replicas on loopback. Synthetic sFlow gave one site 600k pps of web traffic, a 3M pps NTP reflection, and a new 1.5M pps UDP
+service. That service got a rule, as the manual predicts, and was the false positive. The bad inputs ran on a build that was 20 minutes older.
+
+| finding | change | rejected option |
+| --- | --- | --- |
+| A capture with a truncated last record, as a killed `tcpdump` leaves it, gave only an error, although 5,431 packets were readable | `analyze` prints their result, then the error, and exits with 2 | Exit 0 with a warning: a corrupt length in the middle gives the same error, and a script would take a part for the whole |
+| After a withdrawal, `rule show` said only "unknown or has ended", which is when a review needs the evidence | The error holds the last version from the history | Exit 0: scripts could no longer test whether a rule is live |
+| Without a baseline, 3 of the 8 flood captures gave "nothing in the capture stands out as a flood" | It says "No rules" and names `--baseline`. They still get no rule without one | |
+| A baseline with no IP packet was taken as no baseline (found in the source) | An error | |
+| `rule add port=3` exited with 1; the manual says 2 for a usage error | Exit 2 | |
+| The manual did not say why a global twin shows 0 packets beside 78M, how to allowlist a new service, or that a loopback agent needs `http://` | Added | |
+
+Found outside the command line:
+
+- `rule add --dry-run` estimated 0 pps for 1.5M pps of suppressed traffic. The node discards suppressed samples before the detector,
+  whose recent samples give the estimate. This hits the operator who withdraws a rule and then tests a narrower one.
+- Of the 64 pairs of a flood capture and a benign baseline, 63 had at least 98.5% coverage and under 0.05% collateral. `amp.UDP.DNSANY.pcap` against
+  `dns-server-nsd.pcapng` also got a rule for the baseline's own large DNS replies, to `0.0.0.0/0`: 0% coverage and 30.7% collateral.
+  The command's test used only one baseline.
+- A benign capture against another network's gets up to 44 rules, since the replay makes all of it new traffic at twice the threshold.
+  Against itself, or with no baseline, none gets a rule. The reference now describes the replay.
+- Not fixed: `rule show` and `log status` give sites and hosts by number. Before the log's first start, `status` says `enforce mode` for a
+  fleet made with `--mode observe`. A scenario accepts `length = 10` for TCP.
+
+Worked as documented: `demo` and the README's `fleet up` and `run` commands; the rollout from observe mode; allowlist, override, withdrawal and
+suppression; every metric in the manual's table; all 32 captures; exit codes 0, 1 and 2 of `run`. A scenario with pulses, ramps, a capture,
+IPv6, churn, clock skew, loss and eight faults of five kinds passed, also with a full log. Of 42 edits meant to make it invalid, 40 were refused with
+their line; the others were that length, and too many preloaded rules, which gets a warning. `install`, `cargo install` and the dashboard were not tried.
