@@ -46,7 +46,7 @@ A version for each 16 pointers lets any old snapshot catch up, which replaced th
 A rebuild runs on a temporary thread. It needs no log: it compares its clone of the rule store with the published one until at most 16 rules differ, and only then takes the writer's lock.
 Growing from 0 to 100,000 rules at 30,000 single changes/s, the slowest change took 0.50 to 0.54 ms in four runs on a 32-core VM.
 
-At first every rebuild started at once. In the 1,000-agent test, a flood's new rules made all agents rebuild together: 31% of 32 cores for 1.5 s, and time-to-drop rose from 0.8 to 2.4 s.
+At first every rebuild started at once. In the 1,000-agent test, a flood's new rules made all agents rebuild together: 31% of 32 cores for 1.5 s, and time-to-drop rose from 0.8 to 2.4 s (that build had other changes too).
 A rebuild that is not urgent now waits 5 to 30 s. A low thread priority was rejected, because the thread takes the writer's lock.
 
 Sharing has a price: each change allocates, copies and frees cold memory. Microseconds per change, in batches of 150 after reading 24 MB of other memory; medians of 7 runs on a busy 8-core VM, which differ by about 20%:
