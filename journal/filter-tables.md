@@ -79,3 +79,20 @@ One of the 11 random sets is slower than with the tree, 5.6 against 1.6 us. Its 
 
 To skip other keys' entries, I sorted each bucket by hash and then by rank. But two cells of one rule can share a bucket, so a scan stopped at a rate limit under another hash, before a drop rule under its own.
 It was never committed to the main branch. My first regression test passed on the faulty code, so I checked the diagnosis by mutation: 2 of 40 runs failed with that order, and 0 of 240 with the order by rank.
+
+## Cycles per packet against the roofline
+
+Zen 3, commit 01508d9, a seed not used for tuning. Cycles are computed at the nominal 2.45 GHz. One core reads the 48-byte headers from DRAM in **7.6 cycles**. The tree's figures, from another seed, are in parentheses.
+
+| Rules | legitimate | flood | uniform | near miss | `rte_acl` |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 31 (46) | 20 (44) | 43 (64) | 24 (68) | 72 to 84 |
+| 1,000 | 33 (62) | 22 (47) | 68 (88) | 45 (106) | 75 to 129 |
+| 10,000 | 51 (91) | 26 (56) | 90 (146) | 74 (94) | 107 to 247 |
+| 100,000 | 98 (187) | 36 (96) | 228 (450) | 134 (210) | 412 to 1,324 |
+
+Two targets still miss:
+
+- **Twice `rte_acl` on uniform traffic at 100 and 1,000 rules:** 1.95x and 1.90x. A matching packet takes about 160 instructions: 58 to scan, 36 to test, 27 to count, and about 40 (estimated) in the loops over all packets.
+- **10 Mpps on the worst trace:** 9.4 on the mixed rules, and 4.9 on the worst shape. Such a packet matches nothing, hits two or three long buckets, and has a false candidate about every third time.
+  Entries with more than six digest bytes would remove the false candidates, but lengthen every scan. That was not tried.
