@@ -93,6 +93,6 @@ Zen 3, commit 01508d9, a seed not used for tuning. Cycles are computed at the no
 
 Two targets still miss:
 
-- **Twice `rte_acl` on uniform traffic at 100 and 1,000 rules:** 1.95x and 1.90x. A matching packet takes about 160 instructions: 58 to scan, 36 to test, 27 to count, and about 40 (estimated) in the loops over all packets.
+- **Twice `rte_acl` on uniform traffic at 100 and 1,000 rules:** 1.95x and 1.90x, and only 1.4x on the busy Zen 5 VM with AVX-512. A matching packet takes about 160 instructions: 58 to scan, 36 to test, 27 to count, and about 40 (estimated) in the loops over all packets.
 - **10 Mpps on the worst trace:** 9.4 on the mixed rules, and 4.9 on the worst shape. Such a packet matches nothing, hits two or three long buckets, and has a false candidate about every third time.
   Entries with more than six digest bytes would remove the false candidates, but lengthen every scan. That was not tried.
