@@ -80,3 +80,18 @@ churn requests that wait 9 s at a cut-off site would account for about 110.
 
 One wrong guess: I spaced the pulses so that each would need a new rule. Repeated pulses lengthen the TTL, so after the fifth pulse of
 each flood its rule outlasted the gaps, and only the first third of the soak exercised detection.
+
+A second run, at 14112bb, had 269,526 saved writes and broke no promise:
+
+| from | 0 s | 200 | 400 | 600 | 800 | 1,000 | 1,200 | 1,400 | 1,600 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agent, MB | 36.2 | 41.7 | 41.5 | 42.0 | 41.6 | 41.6 | 39.9 | 39.9 | 42.5 |
+| replica, MB | 32.9 | 36.7 | 35.7 | 36.3 | 34.0 | 34.7 | 38.2 | 40.4 | 41.1 |
+| agent, descriptors | 70 | 166 | 71 | 71 | 69 | 72 | 163 | 165 | 139 |
+
+The agent is flat, and its descriptors return after a peak. The largest replica is flat for 20 minutes and then gains 6 MB, so this run does not settle that either.
+
+## Saturated workers
+
+After the filter and the generator became faster, `saturated-workers.toml` gave 103 ms, but its threads generated every packet: it no longer saturated them. With its flood doubled they generate 51 to 57%,
+and the second flood took 339 and 199 ms. The control thread has the same priority as the workers; raising it was not tried.
