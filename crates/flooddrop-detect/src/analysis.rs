@@ -11,11 +11,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
+use crate::mining::START_UP_FLOOD_MS;
 use crate::{Detector, DetectorConfig, RuleView};
 
 const SAMPLE_WEIGHT: u32 = 1000;
 const ROUND_MS: u64 = 100;
-const BASELINE_MS: u64 = 8000;
+/// Outlasts start-up, in which protocol evidence makes a flood of the baseline itself.
+const BASELINE_MS: u64 = START_UP_FLOOD_MS + 4000;
 const CAPTURE_MS: u64 = 4000;
 /// The capture is replayed at twice the default threshold, so a flood must be about a third of it.
 const SAMPLES_PER_MS: usize = 2;

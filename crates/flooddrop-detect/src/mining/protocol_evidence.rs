@@ -3,6 +3,7 @@
 use flooddrop_core::tcp_flags::{ACK, CWR, ECE, FIN, RST, SYN};
 use flooddrop_core::{Family, Fragment, PacketHeader, Prefix, protocol};
 
+use super::sources::has_dominant_source;
 use super::{MiningInput, WeightedHeader, count_distinct};
 use crate::region::{RangeField, Region};
 use crate::thresholds::get_host_prefix;
@@ -166,7 +167,8 @@ pub(super) fn find_evident_floods<'a>(
             };
             // A resolver may get large replies from a few servers. Reflection uses many.
             let has_enough_sources = kind != EvidenceKind::LargeDnsReply
-                || count_distinct(&headers, |header| header.src_addr) >= super::MIN_SOURCE_COUNT;
+                || count_distinct(&headers, |header| header.src_addr) >= super::MIN_SOURCE_COUNT
+                    && !has_dominant_source(&headers);
             let [site_verdict, local_verdict] = [&input.site_traffic, &input.local_traffic]
                 .map(|traffic| kind.is_abnormal_share(traffic.iter().copied(), is_victim));
             // The shared headers favor anomalies, so the miner's own samples must agree.

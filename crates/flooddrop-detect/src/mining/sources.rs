@@ -87,11 +87,8 @@ fn search_subtree(addresses: &[u128], known_length: u32, networks: &mut Vec<BitP
 
 /// Returns whether half of `headers` come from a few source addresses, which repeat.
 pub(super) fn has_few_clients(headers: &[&PacketHeader]) -> bool {
-    let mut addresses: Vec<_> = headers.iter().map(|header| header.src_addr).collect();
-    addresses.sort_unstable();
-    let repeats = addresses
-        .chunk_by(PartialEq::eq)
-        .map(<[_]>::len)
+    let repeats = count_by_source(headers)
+        .into_iter()
         .filter(|count| *count > 1);
     repeats.clone().count() <= MAX_CLIENT_COUNT && repeats.sum::<usize>() * 2 >= headers.len()
 }
@@ -103,4 +100,17 @@ pub(super) fn remove_short_source(region: Region) -> Region {
     } else {
         region
     }
+}
+
+/// Returns whether one address sent most of `headers`.
+pub(super) fn has_dominant_source(headers: &[&PacketHeader]) -> bool {
+    count_by_source(headers)
+        .iter()
+        .any(|count| count * 2 > headers.len())
+}
+
+fn count_by_source(headers: &[&PacketHeader]) -> Vec<usize> {
+    let mut addresses: Vec<_> = headers.iter().map(|header| header.src_addr).collect();
+    addresses.sort_unstable();
+    addresses.chunk_by(PartialEq::eq).map(<[_]>::len).collect()
 }

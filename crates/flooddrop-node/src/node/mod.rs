@@ -234,6 +234,7 @@ impl Node {
         for sample in samples {
             if self.suppressions.suppresses_header(&sample.header) {
                 self.counters.suppressed_samples += 1;
+                self.detector.add_suppressed_sample(now, sample);
             } else {
                 self.counters.samples += 1;
                 self.detector.add_sample(now, sample);
