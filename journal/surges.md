@@ -61,3 +61,9 @@ Someone who had read neither the detector nor its generator wrote 169 scenarios 
 Left as they are, because the same headers are a flood in one case and legitimate in another: a crowd from one /8, /10 or /28 or on a new port, a transfer from over 64 sources, a service that moves to a site that
 has never seen it (all dropped), and ordinary packets from 10 to 50 scattered hosts or full-size ACKs from 8 (not dropped). Also left: one peer's transfer on a VPN of 4,000 packets/s, flows of 2,500 packets/s after only 3 s of baseline, and
 the DNS and SNMP captures when they run at start-up (0% and 93% dropped).
+
+## Result
+
+On seeds from 4,000,000, run once at 6785283, all 1,000 floods and all 144 ten-minute surge cases passed. The batches before it put the true miss rate of floods near 0.2%.
+Two of 430 more start-up cases failed and are not fixed: a SYN flood with options that stays under the handshake ratio, as far as its trace shows (`floods start-up --seed 3011038`), and a rule that took a resolver's
+later fragments (`--seed 4002068`).

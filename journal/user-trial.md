@@ -75,10 +75,10 @@ service. That service got a rule, as the manual predicts, and was the false posi
 Found outside the command line:
 
 - `rule add --dry-run` estimated 0 pps for 1.5M pps of suppressed traffic. The node discards suppressed samples before the detector,
-  whose recent samples give the estimate. This hits the operator who withdraws a rule and then tests a narrower one.
+  whose recent samples give the estimate. This hits the operator who withdraws a rule and then tests a narrower one. They are now counted.
 - Of the 64 pairs of a flood capture and a benign baseline, 63 had at least 98.5% coverage and under 0.05% collateral. `amp.UDP.DNSANY.pcap` against
   `dns-server-nsd.pcapng` also got a rule for the baseline's own large DNS replies, to `0.0.0.0/0`: 0% coverage and 30.7% collateral.
-  The command's test used only one baseline.
+  The command's test used only one baseline. The replay now outlasts the start-up period, and replies mostly from one server are no reflection.
 - A benign capture against another network's gets up to 44 rules, since the replay makes all of it new traffic at twice the threshold.
   Against itself, or with no baseline, none gets a rule. The reference now describes the replay.
 - Not fixed: `rule show` and `log status` give sites and hosts by number. Before the log's first start, `status` says `enforce mode` for a
