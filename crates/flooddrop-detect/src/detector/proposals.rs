@@ -31,6 +31,9 @@ const LOCAL_MINING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MINED_HEADER_COUNT: usize = 1536;
 /// Without a baseline, mining waits for this much traffic, so that its ratios are reliable.
 const MIN_START_UP_SPAN_MS: u64 = 500;
+/// In a smaller history, a few samples of an earlier burst exceed the collateral limits, so it
+/// cannot rule out a flood that has protocol evidence.
+const MIN_DECISIVE_SAMPLE_COUNT: usize = 1000;
 /// A query gets extra rounds if the shared headers that it matches amount to this percentage of a
 /// second's traffic at the threshold.
 const MIN_URGENT_LOAD_PERCENT: u64 = 20;
@@ -195,7 +198,10 @@ impl Detector {
                 .next()
                 .is_some_and(|oldest| oldest.get_age_ms(now) >= 2 * MIN_START_UP_SPAN_MS);
         if span_ms < START_UP_FLOOD_MS && has_enough_traffic {
-            let mut start_up_candidates = mine_without_baseline(&input, span_ms >= MIN_BASELINE_MS);
+            let has_history = span_ms >= MIN_BASELINE_MS
+                && (!candidates.is_empty()
+                    || input.baseline.samples.len() >= MIN_DECISIVE_SAMPLE_COUNT);
+            let mut start_up_candidates = mine_without_baseline(&input, has_history);
             start_up_candidates.retain(|candidate| {
                 span_ms < START_UP_MS
                     || !self.attacks.had_baseline(&candidate.destination)

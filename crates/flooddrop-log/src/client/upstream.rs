@@ -42,6 +42,8 @@ pub(super) struct Upstream {
     pub(super) handshake_duration: Option<Duration>,
     last_heard_at: MonotonicTime,
     subscribed_at: MonotonicTime,
+    /// Whether the latest subscription has delivered part of the stream.
+    is_answered: bool,
     next_keepalive_at: MonotonicTime,
     last_tick_time_ms: Option<u64>,
     is_silent: bool,
@@ -62,6 +64,7 @@ impl Upstream {
             handshake_duration: None,
             last_heard_at: now,
             subscribed_at: now,
+            is_answered: false,
             next_keepalive_at: now + KEEPALIVE_INTERVAL,
             last_tick_time_ms: None,
             is_silent: true,
@@ -114,6 +117,7 @@ impl Upstream {
     /// Notes that the upstream delivered part of the stream.
     pub(super) const fn record_progress(&mut self, now: MonotonicTime) {
         (self.last_progress_at, self.avoided_until) = (now, None);
+        self.is_answered = true;
     }
 
     /// Returns when [`Self::get_access`] next changes by itself.
@@ -140,7 +144,14 @@ impl Upstream {
     }
 
     pub(super) fn needs_reconnection(&self, now: MonotonicTime) -> bool {
-        now - self.last_heard_at >= RECONNECT_TIMEOUT
+        // After a one-way partition, frames arrive at a standby's pace while the subscription is
+        // still in TCP's backoff.
+        let is_subscription_lost = self.is_subscribed
+            && self.is_silent
+            && !self.is_answered
+            && self.diverged_from.is_none()
+            && now - self.subscribed_at >= RECONNECT_TIMEOUT;
+        is_subscription_lost || now - self.last_heard_at >= RECONNECT_TIMEOUT
     }
 
     pub(super) fn handle_timeout(
@@ -172,7 +183,7 @@ impl Upstream {
 
     pub(super) fn subscribe(&mut self, now: MonotonicTime, state: &LogState) -> LinkCommand {
         (self.is_subscribed, self.last_progress_at) = (true, now);
-        self.subscribed_at = now;
+        (self.subscribed_at, self.is_answered) = (now, false);
         self.build_send(&SubscriberMessage::Subscribe {
             cursor: state.cursor(),
             adopted_at_unix_ms: state.adopted_at_unix_ms(),
