@@ -26,6 +26,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A server without peers probes more often, and more addresses at a time.
 const JOIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const JOIN_PROBE_COUNT: usize = 3;
+const MAX_PROBE_COUNT: usize = 8;
 /// An entry takes at most 36 bytes.
 pub(crate) const ROSTER_ENTRIES_PER_DATAGRAM: usize = 36;
 
@@ -229,15 +230,18 @@ impl Membership {
         }
         let members = self.peers.values().filter(|peer| peer.is_member);
         let member = members.map(|peer| peer.contact).choose(&mut self.random);
-        let (interval, probe_count) = match member {
+        let (interval, min_probe_count) = match member {
             Some(_) => (PROBE_INTERVAL, 1),
             None => (JOIN_PROBE_INTERVAL, JOIN_PROBE_COUNT),
         };
         self.next_probe_time = now + interval;
-        let absent = self
-            .list_absent_contacts()
-            .into_iter()
-            .sample(&mut self.random, probe_count);
+        // A server that restarts with no reachable seed is found only by these probes, so a small
+        // part of a site sends more of them: together, two for each absent server.
+        let absent = self.list_absent_contacts();
+        let probe_count = (2 * absent.len())
+            .div_ceil(self.member_count)
+            .clamp(min_probe_count, MAX_PROBE_COUNT);
+        let absent = absent.into_iter().sample(&mut self.random, probe_count);
         // Comparing equal member lists would only wake the peer.
         let member = member.filter(|_| !std::mem::take(&mut self.has_confirmed_members));
         for contact in absent.into_iter().chain(member) {

@@ -25,8 +25,9 @@ fn fixed_seeds_keep_every_promise() {
     // Seed 94,890 rolls back the disk of a server that has enforced a peer's allowlist.
     // Seed 95,413 resumes a server that has the tally of an ended flood in its socket.
     // Seeds 111,989 and 187,876 leave a few samples of a flood in a small history.
+    // Seed 149,490 restarts a server in a partition that has none of its seeds.
     // Seed 187,590 loses a subscription in a one-way partition.
-    for seed in (0..50).chain([94_890, 95_413, 111_989, 187_590, 187_876]) {
+    for seed in (0..50).chain([94_890, 95_413, 111_989, 149_490, 187_590, 187_876]) {
         assert_eq!(
             check_promises(&run_seed(seed, None, false)),
             [],
