@@ -162,7 +162,7 @@ minority is cut off. The bug then fails `check_no_resurrection` 589 times, and t
 
 ### Runs
 
-All runs without a planted bug: a development build on a shared 8-core machine, at load averages of 5 to 60. The first two have the first version of the minority scenario.
+All runs without a planted bug: a development build on a shared 8-core machine, at load averages of up to 60. The first two have the first version of the minority scenario.
 
 | commit | seed | round trip, ms | s | faults | floods | writes | listings | P3 delay, ms | P4 delay, ms | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -170,4 +170,12 @@ All runs without a planted bug: a development build on a shared 8-core machine, 
 | same | 12 | 40 | 214 | 141 | 51 | 2070 | 15472 | 1101 | 293 | Pass |
 | same | 1 | 40 | 70 | 40 | 15 | 624 | 6304 | 1532 | 528 | Pass |
 | b483bfb | 13 | 40 | 239 | 159 | 57 | 2819 | 21704 | 1414 | 102 | Pass |
+| same | 14 | 40 | 214 | 125 | 45 | 2143 | 18902 | 1477 | 590 | Pass |
+| same | 15 | 40 | 219 | 159 | 57 | 2905 | 20735 | 1517 | 78 | Pass |
 | same | 16 | 300 | 247 | 122 | 43 | 590 | 22204 | 2791 | 531 | Pass |
+| same | 17 | 300 | 237 | 120 | 43 | 611 | 22310 | 2666 | 87 | Pass |
+| same | 18 | 300 | 219 | 122 | 43 | 646 | 19974 | 2820 | 514 | Pass |
+| fc087d7 | 21 | 40 | 249 | 159 | 57 | 2770 | 23387 | 1334 | 527 | Pass |
+| same | 22 | 300 | 239 | 118 | 43 | 635 | 22308 | 2767 | 97 | Pass |
+| 25c4f1a | 23 | 40 | 212 | 164 | 59 | 2745 | 20861 | 1480 | 523 | Pass |
+| same | 24 | 300 | 223 | 125 | 45 | 649 | 21677 | 2852 | 520 | Pass |
