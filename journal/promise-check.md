@@ -179,3 +179,4 @@ All runs without a planted bug: a development build on a shared 8-core machine, 
 | same | 22 | 300 | 239 | 118 | 43 | 635 | 22308 | 2767 | 97 | Pass |
 | 25c4f1a | 23 | 40 | 212 | 164 | 59 | 2745 | 20861 | 1480 | 523 | Pass |
 | same | 24 | 300 | 223 | 125 | 45 | 649 | 21677 | 2852 | 520 | Pass |
+| 7c77c3e | 25 | 40 | 58 | 40 | 15 | 863 | 5737 | 895 | 506 | Pass |
