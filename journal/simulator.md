@@ -59,3 +59,16 @@ that advertised itself and received no request. Printing each replica's queue sh
 - A one-way cut left the other direction of a TCP connection flowing forever. It now stalls after 10 unacknowledged
   segments. Both changes were made together, so their shares are not known.
 - Two filter changes from one input were both labeled with the later enforcement level, which looked like a resurrected rule.
+
+## Fresh seeds after a clean sweep
+
+Seeds 0 to 99,999 all passed at a5ed64c, but they had been debugged on. Four of the next 100,000 failed at 97b294d.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 187,590 (P3) | In a one-way partition the replicas' frames kept arriving, so no connection was replaced. After it healed, the subscriptions waited 5.6 s for TCP's backoff | A connection whose subscription is unanswered for 2.5 s, and that has gone silent, is replaced |
+| 111,989 and 187,876 (P4) | Three to nine samples of an earlier burst, in a history of 250, made the flood look established | A history of under 1,000 samples cannot rule out a flood with protocol evidence |
+| 149,490 (P4) | A server restarted in a partition and stayed unknown to its three peers, which each probed one of seven absent servers every 500 ms (inferred from the trace and the fix) | A part of a site sends two probes for each absent server |
+
+With these, 1 of the 100,000 seeds from 300,000 failed, and it is not fixed. In 332,971 a server with no state resumes in a one-way partition. It probably still hears the replicas, and so does not ask its peer until the
+2.5 s have passed. A shorter timeout might fix it, but has to be tried against a whole fleet reconnecting at once. Treating an unanswered subscription as no access is the other option.
