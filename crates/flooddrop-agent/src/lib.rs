@@ -38,7 +38,6 @@ mod sources;
 mod status;
 mod storage;
 mod view;
-mod webhook;
 mod worker;
 
 pub use agent::{Agent, AgentError, AgentHandle, run_agent};

@@ -16,8 +16,8 @@ use super::Api;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length};
 use crate::attacks::{AttackRecord, sort_attacks};
-use crate::fleet::Query;
-use crate::history::{Category, Entry, Search, Subject};
+use crate::fleet::{HistoryAnswer, Query};
+use crate::history::{Category, Search, Subject};
 use crate::view::{AttackView, format_attack_id};
 
 const DEFAULT_PAGE_LENGTH: usize = 200;
@@ -64,7 +64,7 @@ pub(super) async fn list_attacks(
         }
         api.fleet.get_own_site()
     };
-    let site_records: Vec<AttackRecord> = api.fleet.query_site(site, Query::Attacks).await?;
+    let site_records: Vec<AttackRecord> = api.fleet.query_site(site, None, Query::Attacks).await?;
     list.active_count = list.active_count.saturating_add(
         site_records
             .iter()
@@ -104,7 +104,10 @@ pub(super) fn parse_attack_id(text: &str) -> Result<(SiteId, u64), String> {
 async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
     let (site, number) =
         parse_attack_id(id).map_err(|message| ErrorCode::NotFound.with_message(message))?;
-    let record: Option<AttackRecord> = api.fleet.query_site(site, Query::Attack(number)).await?;
+    let record: Option<AttackRecord> = api
+        .fleet
+        .search_site(site, Query::Attack(number), Option::is_some)
+        .await?;
     record.ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!("attack {id} is unknown or no longer retained"))
     })
@@ -122,6 +125,17 @@ pub(super) async fn get_attack(
     Ok(Json(AttackView::with_site_name(&record, &directory)).into_response())
 }
 
+/// Returns the entries of any server of `site` that has some for `search`.
+pub(super) async fn search_attack_history(
+    api: &Api,
+    site: SiteId,
+    search: Search,
+) -> ApiResult<HistoryAnswer> {
+    let query = Query::History(Box::new(search));
+    let has_entries = |answer: &HistoryAnswer| !answer.entries.is_empty();
+    Ok(api.fleet.search_site(site, query, has_entries).await?)
+}
+
 /// Returns the headers from which the attack was detected, then those that one server stored.
 async fn collect_headers(
     api: &Api,
@@ -134,11 +148,9 @@ async fn collect_headers(
         limit: MAX_EVIDENCE_ENTRIES,
         ..Search::default()
     };
-    let entries: Vec<Entry> = api
-        .fleet
-        .query_site(report.site, Query::History(Box::new(search)))
-        .await?;
-    let stored = entries
+    let answer = search_attack_history(api, report.site, search).await?;
+    let stored = answer
+        .entries
         .iter()
         .rev()
         .filter_map(|entry| match &entry.subject {

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use flooddrop_core::{Prefix, RuleId};
+use flooddrop_core::{Prefix, RuleId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
+use super::attacks::{parse_attack_id, search_attack_history};
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{Parameters, get_page_length};
 use super::response::build_json_response;
 use crate::Event;
-use crate::fleet::Query;
-use crate::history::{Category, Entry, EntryView, Search};
+use crate::fleet::{HistoryAnswer, Query};
+use crate::history::{Category, EntryView, Search};
 
 const DEFAULT_EVENT_PAGE_LENGTH: usize = 5000;
 const MAX_EVENT_PAGE_LENGTH: usize = 10_000;
@@ -74,13 +75,25 @@ pub(super) struct HistoryParameters {
     since_unix_ms: Option<u64>,
     until_unix_ms: Option<u64>,
     limit: Option<NonZeroUsize>,
-    cursor: Option<u64>,
+    cursor: Option<String>,
 }
 
 #[derive(Serialize)]
 struct HistoryPage {
     entries: Vec<EntryView>,
     next_cursor: Option<String>,
+}
+
+/// Returns the server that answered the previous page, and the ID of that page's last entry.
+fn parse_history_cursor(cursor: &str) -> ApiResult<(ServerId, u64)> {
+    let parsed = cursor
+        .split_once('-')
+        .and_then(|(server, id)| Some((ServerId(server.parse().ok()?), id.parse().ok()?)));
+    parsed.ok_or_else(|| {
+        ErrorCode::InvalidRequest.with_message(format!(
+            "cursor is {cursor:?}, expected the next_cursor of a page"
+        ))
+    })
 }
 
 pub(super) async fn search_history(
@@ -97,7 +110,7 @@ pub(super) async fn search_history(
     let attack = parameters
         .attack
         .as_deref()
-        .map(super::attacks::parse_attack_id)
+        .map(parse_attack_id)
         .transpose();
     let (attacked_site, attack_id) = attack
         .map_err(|message| ErrorCode::InvalidRequest.with_message(message))?
@@ -111,6 +124,8 @@ pub(super) async fn search_history(
         DEFAULT_HISTORY_PAGE_LENGTH,
         Search::MAX_LIMIT,
     );
+    let cursor = parameters.cursor.as_deref().map(parse_history_cursor);
+    let (server, before_id) = cursor.transpose()?.unzip();
     let search = Search {
         category,
         address,
@@ -118,15 +133,17 @@ pub(super) async fn search_history(
         attack_id,
         since_unix_ms,
         until_unix_ms,
-        before_id: parameters.cursor,
+        before_id,
         limit: page_length + 1,
     };
-    let entries: Vec<Entry> = api
-        .fleet
-        .query_site(site, Query::History(Box::new(search)))
-        .await?;
+    let HistoryAnswer { entries, server } = if attack_id.is_some() && server.is_none() {
+        search_attack_history(&api, site, search).await?
+    } else {
+        let query = Query::History(Box::new(search));
+        api.fleet.query_site(site, server, query).await?
+    };
     let next_cursor =
-        (entries.len() > page_length).then(|| entries[page_length - 1].id.to_string());
+        (entries.len() > page_length).then(|| format!("{server}-{}", entries[page_length - 1].id));
     let entries: Vec<_> = entries
         .into_iter()
         .take(page_length)

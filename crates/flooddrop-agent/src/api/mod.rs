@@ -31,7 +31,7 @@ use tokio::sync::{Semaphore, mpsc};
 use self::error::{ApiError, ErrorCode};
 use crate::AgentError;
 use crate::agent::bind_address;
-use crate::attacks::{AttackRecorder, AttackTracker};
+use crate::attacks::AttackTracker;
 use crate::context::AgentContext;
 use crate::fleet::{Fleet, Responder};
 use crate::history::History;
@@ -102,7 +102,7 @@ impl ApiServer {
                 build_router(Arc::clone(&self.api))
             ),
             responder.serve_connections(queries),
-            AttackRecorder::record_attacks(&responder.attacks, attacks),
+            responder.attacks.run_tasks(attacks),
             responder.history.record_events(),
         );
     }

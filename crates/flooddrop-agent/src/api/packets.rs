@@ -110,7 +110,7 @@ pub(super) async fn estimate_rule(
 ) -> ApiResult<Json<MatchEstimate>> {
     let control = &api.context.control;
     let mut estimate = control
-        .call_node(move |node, now| node.estimate_match(now, &spec.matcher))
+        .read_node(move |node, now| node.estimate_match(now, &spec.matcher))
         .await?;
     estimate.example_headers.truncate(MAX_EXAMPLE_HEADERS);
     Ok(Json(estimate))

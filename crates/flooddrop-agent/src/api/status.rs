@@ -17,7 +17,7 @@ use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, Parameters, PathSegments};
 use crate::Status;
 use crate::control::TRAFFIC_INTERVAL;
-use crate::fleet::{FleetSummary, ServerReport};
+use crate::fleet::{FleetSummary, Query, ServerReport};
 
 pub(super) async fn get_status(
     State(api): State<Arc<Api>>,
@@ -68,7 +68,7 @@ pub(super) async fn get_site(
     let site = api.fleet.find_site(&name).await?;
     let results = join_all(
         site.iter_endpoints(Role::Agent)
-            .map(|endpoint| api.fleet.query_server(endpoint)),
+            .map(|endpoint| api.fleet.query_server(endpoint, &Query::Server)),
     )
     .await;
     let hosts = site.hosts.iter().filter(|host| host.role == Role::Agent);

@@ -1,36 +1,37 @@
-//! This site's ongoing and recent attacks.
+//! This site's ongoing and recent attacks. `journal/attack-records.md` has the design.
 
+mod ledger;
 mod recorder;
-mod resumption;
+mod sync;
+mod webhook;
 
 use std::cmp::Reverse;
-use std::collections::{HashSet, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use flooddrop_detect::AttackEventKind;
+use flooddrop_detect::{AttackEventKind, AttackStatus};
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{AttackNotification, AttackReport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::recorder::AttackRecorder;
-use self::resumption::Resumptions;
-use crate::context::AgentContext;
+use self::ledger::{AttackLedger, AttackStep};
+use self::recorder::AttackRecorder;
+pub(crate) use self::sync::SyncRequest;
+use self::sync::{SyncClient, WebhookLease};
+use crate::context::{AgentContext, run_blocking};
 use crate::control::ControlStopped;
-use crate::fleet::{Query, query_any_server};
-use crate::history::{Category, Entry, History, Search};
+use crate::history::{Category, History, Search};
+use crate::storage::{read_valid_records, record_file};
 
-/// Older attacks are only in the history.
-const MAX_ENDED_ATTACKS: usize = 100;
-/// At start-up, a stalled disk or a silent site delays the report of an attack for at most this long.
+const LEDGER_FILE: &str = "attacks";
+/// At start-up, a stalled disk delays the report of an attack for at most this long.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
-const MEMBER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MEMBER_POLL_COUNT: usize = 10;
-/// An attack whose last entry is older resumes only if a peer lists it as ongoing.
-const MAX_RESUMED_ENTRY_AGE_MS: u64 = 600_000;
+const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AttackRecord {
@@ -38,20 +39,18 @@ pub(crate) struct AttackRecord {
     pub(crate) is_active: bool,
 }
 
-/// Puts ongoing attacks first, the largest first, and then ended ones, the latest first.
+/// Puts ongoing attacks first: the unmitigated ones, so that no page limit hides them, then the
+/// largest. Ended ones follow, the latest first.
 pub(crate) fn sort_attacks(records: &mut [AttackRecord]) {
     records.sort_by_key(|AttackRecord { report, is_active }| {
-        let end_unix_ms = report
-            .started_at_unix_ms
-            .saturating_add(report.attack.duration_ms);
-        Reverse((
-            *is_active,
-            if *is_active {
-                report.attack.peak_pps
-            } else {
-                end_unix_ms
-            },
-        ))
+        let attack = &report.attack;
+        Reverse(if *is_active {
+            let is_unmitigated = attack.status == AttackStatus::Unmitigated;
+            (true, is_unmitigated, attack.peak_pps)
+        } else {
+            let end_unix_ms = report.started_at_unix_ms.saturating_add(attack.duration_ms);
+            (false, false, end_unix_ms)
+        })
     });
 }
 
@@ -63,39 +62,54 @@ pub(crate) const fn get_event_name(kind: AttackEventKind) -> &'static str {
     }
 }
 
+/// The ledger, and the signals between the tasks that feed, sync, store and announce it.
 pub(crate) struct AttackTracker {
     context: Arc<AgentContext>,
     history: Arc<History>,
-    /// Newest first.
-    ended: Mutex<VecDeque<AttackRecord>>,
-    resumptions: Mutex<Resumptions>,
-    unfinished: OnceCell<Vec<AttackNotification>>,
+    ledger: Mutex<AttackLedger>,
+    ledger_changed: Notify,
+    sync_requested: Notify,
+    save_requested: Notify,
+    /// The lease that this server has granted as the coordinator.
+    granted_lease: Mutex<WebhookLease>,
+    /// The end of the lease that this server holds. Each sync sets it.
+    lease_deadline: watch::Sender<Option<Instant>>,
+    /// Set while this server, whose requests fail, leaves the lease to another.
+    is_yielding_lease: AtomicBool,
 }
 
 impl AttackTracker {
     pub(crate) fn new(context: Arc<AgentContext>, history: Arc<History>) -> Self {
+        let has_webhook = context.config.agent.webhook_url.is_some();
         Self {
             context,
             history,
-            ended: Mutex::default(),
-            resumptions: Mutex::default(),
-            unfinished: OnceCell::new(),
+            ledger: Mutex::new(AttackLedger::new(Instant::now(), has_webhook)),
+            ledger_changed: Notify::new(),
+            sync_requested: Notify::new(),
+            save_requested: Notify::new(),
+            granted_lease: Mutex::default(),
+            lease_deadline: watch::Sender::new(None),
+            is_yielding_lease: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns when the control thread has stopped.
+    pub(crate) async fn run_tasks(&self, notifications: mpsc::Receiver<Box<AttackNotification>>) {
+        self.load_ledger().await;
+        tokio::select! {
+            () = self.receive_notifications(notifications) => {}
+            _stopped = AttackRecorder::record_attacks(self) => {}
+            _stopped = SyncClient::new(self).run_loop() => {}
+            () = self.deliver_notifications() => {}
+            () = self.save_ledger_on_request() => {}
         }
     }
 
     /// Returns the ongoing and the recently ended attacks, in the order of [`sort_attacks`].
     pub(crate) async fn list_attacks(&self) -> Result<Vec<AttackRecord>, ControlStopped> {
-        let reports = self.list_ongoing_attacks().await?;
-        let mut records: Vec<_> = self.ended.lock().iter().cloned().collect();
-        records.retain(|record| {
-            reports
-                .iter()
-                .all(|report| report.attack.id != record.report.attack.id)
-        });
-        records.extend(reports.into_iter().map(|report| AttackRecord {
-            report,
-            is_active: true,
-        }));
+        self.refresh_measurements().await?;
+        let mut records = self.ledger.lock().list_records(Instant::now());
         sort_attacks(&mut records);
         Ok(records)
     }
@@ -104,15 +118,17 @@ impl AttackTracker {
         &self,
         id: u64,
     ) -> Result<Option<AttackRecord>, ControlStopped> {
-        if let Some(record) = self
-            .list_attacks()
-            .await?
-            .into_iter()
-            .find(|record| record.report.attack.id == id)
-        {
+        let mut records = self.list_attacks().await?.into_iter();
+        if let Some(record) = records.find(|record| record.report.attack.id == id) {
             return Ok(Some(record));
         }
-        let entry = self.search_history(Some(id), 1).await.pop();
+        let search = Search {
+            category: Some(Category::Attack),
+            attack_id: Some(id),
+            limit: 1,
+            ..Search::default()
+        };
+        let entry = self.history.search_entries(search).await.pop();
         Ok(entry.and_then(|entry| {
             Some(AttackRecord {
                 report: entry.subject.get_attack()?.report.clone(),
@@ -121,106 +137,75 @@ impl AttackTracker {
         }))
     }
 
-    async fn list_ongoing_attacks(&self) -> Result<Vec<AttackReport>, ControlStopped> {
-        let mut reports = self
+    fn update_ledger<T>(&self, update: impl FnOnce(&mut AttackLedger) -> T) -> T {
+        let result = update(&mut self.ledger.lock());
+        self.ledger_changed.notify_one();
+        result
+    }
+
+    fn needs_lease(&self) -> bool {
+        !self.is_yielding_lease.load(Ordering::Relaxed)
+            && self.ledger.lock().has_undelivered_notification()
+    }
+
+    fn holds_lease(&self) -> bool {
+        (self.lease_deadline.borrow()).is_some_and(|deadline| Instant::now() < deadline)
+    }
+
+    async fn receive_notifications(
+        &self,
+        mut notifications: mpsc::Receiver<Box<AttackNotification>>,
+    ) {
+        while let Some(notification) = notifications.recv().await {
+            let AttackNotification { kind, report, .. } = *notification;
+            self.update_ledger(|ledger| ledger.handle_report(Instant::now(), Some(kind), report));
+            if kind != AttackEventKind::Updated {
+                self.sync_requested.notify_one();
+            }
+        }
+    }
+
+    async fn refresh_measurements(&self) -> Result<(), ControlStopped> {
+        let read = self
             .context
             .control
-            .call_node(|node, _| node.list_attacks())
-            .await?;
-        for report in &mut reports {
-            self.load_earlier_attacks().await;
-            self.resumptions.lock().resume_attack(report);
+            .read_node(|node, _| node.list_attacks());
+        for report in read.await? {
+            self.update_ledger(|ledger| ledger.handle_report(Instant::now(), None, report));
         }
-        Ok(reports)
+        Ok(())
     }
 
-    async fn search_history(&self, attack_id: Option<u64>, limit: usize) -> Vec<Entry> {
-        let search = Search {
-            category: Some(Category::Attack),
-            attack_id,
-            limit,
-            ..Search::default()
-        };
-        self.history.search_entries(search).await
+    fn get_ledger_path(&self) -> PathBuf {
+        self.context.config.node.data_directory.join(LEDGER_FILE)
     }
 
-    /// Reads the attacks from before this process, once. Returns the last known step of each attack
-    /// that has no end in the history.
-    async fn load_earlier_attacks(&self) -> &[AttackNotification] {
-        let load = async || {
-            let (entries, peer_records) = tokio::join!(
-                timeout(LOAD_TIMEOUT, self.search_history(None, Search::MAX_LIMIT)),
-                timeout(LOAD_TIMEOUT, self.fetch_peer_attacks()),
-            );
-            self.merge_earlier_attacks(
-                &entries.unwrap_or_default(),
-                peer_records.ok().flatten().as_deref(),
-            )
-        };
-        self.unfinished.get_or_init(load).await
-    }
-
-    async fn fetch_peer_attacks(&self) -> Option<Vec<AttackRecord>> {
-        let context = &self.context;
-        if context.config.seeds == [context.config.node.peer_address] {
-            return None;
+    async fn load_ledger(&self) {
+        let path = self.get_ledger_path();
+        let read =
+            run_blocking(move || postcard::from_bytes(&read_valid_records(&path).pop()?).ok());
+        if let Ok(Some(stored)) = timeout(LOAD_TIMEOUT, read).await {
+            let (now, unix_ms) = (Instant::now(), read_system_unix_ms());
+            self.update_ledger(|ledger| ledger.import_entries(now, unix_ms, stored));
+            self.sync_requested.notify_one();
         }
-        for _ in 0..MEMBER_POLL_COUNT {
-            sleep(MEMBER_POLL_INTERVAL).await;
-            let mut peers = context
-                .control
-                .call_node(|node, _| node.members().to_vec())
-                .await
-                .ok()?;
-            peers.retain(|peer| peer.identity != context.config.node.identity);
-            if !peers.is_empty() {
-                return query_any_server(&context.network, peers, &Query::Attacks)
-                    .await
-                    .ok();
-            }
-        }
-        None
     }
 
-    fn merge_earlier_attacks(
-        &self,
-        entries: &[Entry],
-        peer_records: Option<&[AttackRecord]>,
-    ) -> Vec<AttackNotification> {
-        let iter_peer_records = || peer_records.into_iter().flatten();
-        let ongoing = iter_peer_records().filter(|record| record.is_active);
-        let mut candidates: Vec<_> = ongoing.map(|record| record.report.clone()).collect();
-        let (mut unfinished, mut seen_ids, mut ended) =
-            (Vec::new(), HashSet::new(), self.ended.lock());
-        for entry in entries {
-            let Some(record) = entry.subject.get_attack() else {
-                continue;
-            };
-            let id = record.report.attack.id;
-            if !seen_ids.insert(id) {
-                continue;
-            }
-            if !record.is_active {
-                ended.push_back(record.clone());
-                continue;
-            }
-            let peer_record = iter_peer_records().find(|other| other.report.attack.id == id);
-            let age_ms = read_system_unix_ms().saturating_sub(entry.time_unix_ms);
-            if peer_record.is_none() && age_ms < MAX_RESUMED_ENTRY_AGE_MS {
-                candidates.push(record.report.clone());
-            }
-            unfinished.push(AttackNotification {
-                kind: if peer_record.unwrap_or(record).is_active {
-                    AttackEventKind::Updated
-                } else {
-                    AttackEventKind::Ended
-                },
-                report: peer_record.unwrap_or(record).report.clone(),
-                is_webhook_sender: peer_records.is_none(),
+    async fn save_ledger_on_request(&self) {
+        loop {
+            self.save_requested.notified().await;
+            let (now, path) = (Instant::now(), self.get_ledger_path());
+            let stored = self
+                .ledger
+                .lock()
+                .export_entries(now, read_system_unix_ms());
+            let write = run_blocking(move || {
+                let payload = postcard::to_vec(&stored).expect("every sequence has a known length");
+                record_file::replace_file(&path, &payload, |_| Ok(()))
             });
+            let error_count = write.await.is_err().into();
+            self.context.counters.storage_errors.add_count(error_count);
+            sleep(MIN_SAVE_INTERVAL).await;
         }
-        ended.truncate(MAX_ENDED_ATTACKS);
-        self.resumptions.lock().set_candidates(candidates);
-        unfinished
     }
 }

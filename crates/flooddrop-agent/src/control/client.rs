@@ -44,6 +44,21 @@ impl ControlClient {
         receiver.await.map_err(|_| ControlStopped)
     }
 
+    /// Like [`Self::call_node`], but the answer does not wait for the filter, which may be loading an
+    /// import. Use it only for an answer that does not claim that a rule or a revision is enforced.
+    pub(crate) async fn read_node<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node, MonotonicTime) -> T + Send + 'static,
+    ) -> Result<T, ControlStopped> {
+        let (sender, receiver) = oneshot::channel();
+        let job = Job::Call(Box::new(move |node, now| {
+            drop(sender.send(read(node, now)));
+            Box::new(|| ())
+        }));
+        self.0.send(job).await.map_err(|_| ControlStopped)?;
+        receiver.await.map_err(|_| ControlStopped)
+    }
+
     /// Queues `request` for the log, and returns the future of its reply.
     pub(crate) async fn submit_request(
         &self,

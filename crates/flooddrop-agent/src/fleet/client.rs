@@ -9,16 +9,19 @@ use flooddrop_net::{Connection, Network, Service};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::IndexedRandom;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use super::protocol::{Query, decode_frame, encode_frame};
+
 /// A new connection needs three round trips for its first answer, so this allows 800 ms each.
-pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After this long without an answer, the next node is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// With a third of a site down, all are down with probability below 1 in 500,000.
 const MAX_ATTEMPTS: usize = 12;
 
-pub(super) struct QueryClient {
+pub(crate) struct QueryClient {
     network: Network,
     endpoints: Vec<Endpoint>,
     /// The connection that answered last.
@@ -26,12 +29,21 @@ pub(super) struct QueryClient {
 }
 
 impl QueryClient {
-    pub(super) fn new(network: Network, endpoints: Vec<Endpoint>) -> Self {
+    pub(crate) fn new(network: Network, endpoints: Vec<Endpoint>) -> Self {
         Self {
             network,
             endpoints,
             connection: None,
         }
+    }
+
+    /// Returns the first answer. `T` is the type that the variant of `query` names.
+    pub(crate) async fn fetch_answer<T: DeserializeOwned>(
+        &mut self,
+        query: &Query,
+        query_timeout: Duration,
+    ) -> io::Result<T> {
+        decode_frame(&timeout(query_timeout, self.send_query(&encode_frame(query))).await??)
     }
 
     /// Sends `frame` and returns the first answer.

@@ -14,15 +14,17 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use flooddrop_config::{ConfigError, DirectorySite, FleetDirectory};
-use flooddrop_core::{Endpoint, Role, SiteId};
+use flooddrop_core::{Endpoint, Role, ServerId, SiteId};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify, OnceCell};
 use tokio::time::{Instant, timeout};
 
-use self::client::{QUERY_TIMEOUT, QueryClient};
+pub(crate) use self::client::{QUERY_TIMEOUT, QueryClient};
 use self::poller::{PollResult, Poller};
-pub(crate) use self::protocol::{Query, ServerReport};
-use self::protocol::{ReplicaReport, SiteReport, decode_frame, encode_frame};
+pub(crate) use self::protocol::{HistoryAnswer, Query, ServerReport};
+use self::protocol::{ReplicaReport, SiteReport, decode_frame};
 pub(crate) use self::responder::Responder;
 pub(crate) use self::summary::FleetSummary;
 use crate::context::run_blocking;
@@ -218,60 +220,67 @@ impl Fleet {
         Ok(reports)
     }
 
-    /// Asks any server of `site`, or this server if that is its site. `T` is the type that the
-    /// variant of `query` names.
+    async fn list_agents(&self, site: SiteId) -> Result<Vec<Endpoint>, FleetError> {
+        let directory = self.get_directory().await?;
+        let entry = directory.sites.iter().find(|entry| entry.id == site);
+        let entry = entry.ok_or_else(|| FleetError::UnknownName {
+            kind: "site",
+            name: site.to_string(),
+        })?;
+        Ok(entry.iter_endpoints(Role::Agent).collect())
+    }
+
+    /// Asks `server`. Without one it asks any server of `site`, or this server if that is its site.
+    /// `T` is the type that the variant of `query` names.
     pub(crate) async fn query_site<T: DeserializeOwned>(
         &self,
         site: SiteId,
+        server: Option<ServerId>,
         query: Query,
     ) -> Result<T, FleetError> {
-        let answer = if site == self.get_own_site() {
-            decode_frame(&self.responder.answer_query(query).await?)
+        let identity = self.responder.context.config.node.identity;
+        let is_selected = |other| server.is_none_or(|server| server == other);
+        let answer = if site == identity.site && is_selected(identity.server) {
+            decode_frame(&self.responder.answer_query(identity, query).await?)
         } else {
-            let directory = self.get_directory().await?;
-            let entry = directory.sites.iter().find(|entry| entry.id == site);
-            let entry = entry.ok_or_else(|| FleetError::UnknownName {
-                kind: "site",
-                name: site.to_string(),
-            })?;
-            send_query(
-                self.create_client(entry.iter_endpoints(Role::Agent)),
-                &query,
-                SITE_QUERY_TIMEOUT,
-            )
-            .await
+            let mut endpoints = self.list_agents(site).await?;
+            endpoints.retain(|endpoint| is_selected(endpoint.identity.server));
+            let mut client = self.create_client(endpoints);
+            client.fetch_answer(&query, SITE_QUERY_TIMEOUT).await
         };
         answer.map_err(|cause| FleetError::Unreachable { site, cause })
     }
 
-    pub(crate) async fn query_server(&self, endpoint: Endpoint) -> io::Result<ServerReport> {
-        send_query(
-            self.create_client([endpoint]),
-            &Query::Server,
-            QUERY_TIMEOUT,
-        )
-        .await
+    /// Like [`Self::query_site`], but asks every server if the first has no result. That one may
+    /// have been down during an attack, or have received none of its samples.
+    pub(crate) async fn search_site<T: DeserializeOwned>(
+        &self,
+        site: SiteId,
+        query: Query,
+        has_result: fn(&T) -> bool,
+    ) -> Result<T, FleetError> {
+        let first_answer = self.query_site(site, None, query.clone()).await?;
+        if has_result(&first_answer) {
+            return Ok(first_answer);
+        }
+        let mut answers = FuturesUnordered::new();
+        for endpoint in self.list_agents(site).await? {
+            answers.push(self.query_server(endpoint, &query));
+        }
+        while let Some(answer) = answers.next().await {
+            if let Some(answer) = answer.ok().filter(has_result) {
+                return Ok(answer);
+            }
+        }
+        Ok(first_answer)
     }
-}
 
-/// Asks any one of `endpoints`, without reading the directory.
-pub(crate) async fn query_any_server<T: DeserializeOwned>(
-    network: &flooddrop_net::Network,
-    endpoints: Vec<Endpoint>,
-    query: &Query,
-) -> io::Result<T> {
-    send_query(
-        QueryClient::new(network.clone(), endpoints),
-        query,
-        QUERY_TIMEOUT,
-    )
-    .await
-}
-
-async fn send_query<T: DeserializeOwned>(
-    mut client: QueryClient,
-    query: &Query,
-    query_timeout: Duration,
-) -> io::Result<T> {
-    decode_frame(&timeout(query_timeout, client.send_query(&encode_frame(query))).await??)
+    pub(crate) async fn query_server<T: DeserializeOwned>(
+        &self,
+        endpoint: Endpoint,
+        query: &Query,
+    ) -> io::Result<T> {
+        let mut client = self.create_client([endpoint]);
+        client.fetch_answer(query, QUERY_TIMEOUT).await
+    }
 }

@@ -10,9 +10,9 @@ use flooddrop_node::SiteStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::attacks::AttackRecord;
+use crate::attacks::{AttackRecord, SyncRequest};
 use crate::control::TrafficPoint;
-use crate::history::Search;
+use crate::history::{Entry, Search};
 use crate::{Alert, Status};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,8 +25,17 @@ pub(crate) enum Query {
     Attacks,
     /// Answered with an `Option<AttackRecord>`.
     Attack(u64),
-    /// Answered with a `Vec<history::Entry>`.
+    /// Answered with a [`HistoryAnswer`].
     History(Box<Search>),
+    /// Answered with an `Option<SyncReply>`, which is `None` for a server of another site.
+    SyncAttacks(SyncRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistoryAnswer {
+    pub(crate) entries: Vec<Entry>,
+    /// Each server numbers its own entries, so only this one can continue the search.
+    pub(crate) server: ServerId,
 }
 
 /// One server's own state.

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flooddrop_core::PeerIdentity;
 use flooddrop_net::Connection;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use super::protocol::{Query, ServerReport, SiteReport, decode_frame, encode_frame};
+use super::protocol::{HistoryAnswer, Query, ServerReport, SiteReport, decode_frame, encode_frame};
 use crate::Status;
 use crate::attacks::AttackTracker;
 use crate::context::AgentContext;
@@ -28,7 +29,12 @@ pub(crate) struct Responder {
 
 impl Responder {
     /// Returns the frame that answers `query`.
-    pub(super) async fn answer_query(&self, query: Query) -> Result<Vec<u8>, ControlStopped> {
+    pub(super) async fn answer_query(
+        &self,
+        peer: PeerIdentity,
+        query: Query,
+    ) -> Result<Vec<u8>, ControlStopped> {
+        let identity = self.context.config.node.identity;
         Ok(match query {
             Query::Site => encode_frame(&self.build_site_report().await?),
             Query::Server => {
@@ -36,7 +42,14 @@ impl Responder {
             }
             Query::Attacks => encode_frame(&self.attacks.list_attacks().await?),
             Query::Attack(id) => encode_frame(&self.attacks.find_attack(id).await?),
-            Query::History(search) => encode_frame(&self.history.search_entries(*search).await),
+            Query::History(search) => encode_frame(&HistoryAnswer {
+                entries: self.history.search_entries(*search).await,
+                server: identity.server,
+            }),
+            Query::SyncAttacks(request) => encode_frame(
+                &(peer.site == identity.site)
+                    .then(|| self.attacks.answer_sync(peer.server, &request)),
+            ),
         })
     }
 
@@ -45,7 +58,7 @@ impl Responder {
         let members = self
             .context
             .control
-            .call_node(|node, _| {
+            .read_node(|node, _| {
                 node.members()
                     .iter()
                     .map(|member| member.identity.server)
@@ -92,13 +105,14 @@ impl Responder {
         let is_revoked = self
             .context
             .control
-            .call_node(move |node, _| node.log_state().revoked_servers().contains(&server));
+            .read_node(move |node, _| node.log_state().revoked_servers().contains(&server));
         if is_revoked.await.map_err(io::Error::other)? {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
+        let answer = self.answer_query(connection.peer, query).await;
         connection
             .sender
-            .send(&self.answer_query(query).await.map_err(io::Error::other)?)
+            .send(&answer.map_err(io::Error::other)?)
             .await
     }
 }

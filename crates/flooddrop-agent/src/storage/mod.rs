@@ -29,7 +29,7 @@ pub(crate) fn load_stored_state(data_directory: &Path, runtime_directory: &Path)
     }
 }
 
-fn read_valid_records(path: &Path) -> Vec<Bytes> {
+pub(crate) fn read_valid_records(path: &Path) -> Vec<Bytes> {
     let contents = record_file::read_file(path).unwrap_or_else(|error| {
         tracing::warn!(path = %path.display(), %error, "ignoring an unreadable file");
         record_file::Contents::default()

@@ -104,7 +104,7 @@ pub(super) fn sync_path(path: &Path) -> io::Result<()> {
 
 /// Atomically replaces the file at `path` with one whose only record is `payload`. With
 /// [`sync_path`] as `sync`, a power loss leaves the old or the new file, and after success the new.
-pub(super) fn replace_file(
+pub(crate) fn replace_file(
     path: &Path,
     payload: &[u8],
     mut sync: impl FnMut(&Path) -> io::Result<()>,

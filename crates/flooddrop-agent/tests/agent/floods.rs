@@ -1,10 +1,11 @@
 //! From samples to a rule, an attack report and a webhook, and back through a withdrawal.
 
 use std::net::{Ipv4Addr, UdpSocket};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use flooddrop_config::WebhookUrl;
+use axum::http::StatusCode;
 use flooddrop_core::{PacketHeader, Verdict};
 use flooddrop_traffic::capture::read_capture;
 use flooddrop_traffic::sflow::{FlowSample, encode_datagram};
@@ -23,33 +24,110 @@ fn build_flood_header(index: u32) -> PacketHeader {
     serde_json::from_value(fields).unwrap()
 }
 
-fn start_webhook_receiver(
-    runtime: &tokio::runtime::Runtime,
-) -> (WebhookUrl, mpsc::Receiver<Value>) {
-    let listener = runtime
-        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
-        .unwrap();
-    let url = format!("http://{}/hook", listener.local_addr().unwrap());
-    let (sender, notifications) = mpsc::channel();
-    let router =
-        axum::Router::new().fallback(async move |axum::Json(body)| sender.send(body).unwrap());
-    runtime.spawn(axum::serve(listener, router).into_future());
-    (url.try_into().unwrap(), notifications)
+/// Answers 503 unless it is accepting.
+struct WebhookReceiver {
+    is_accepting: Arc<AtomicBool>,
+    /// The bodies that it accepted.
+    notifications: mpsc::Receiver<Value>,
+    _runtime: tokio::runtime::Runtime,
 }
 
-#[test]
-fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
+fn start_sites_with_webhook(server_counts: &[usize]) -> (TestFleet, WebhookReceiver) {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
         .build()
         .unwrap();
-    let (webhook_url, notifications) = start_webhook_receiver(&runtime);
-    let mut fleet = TestFleet::provision_sites(&[3, 1]);
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let url = format!("http://{}/hook", listener.local_addr().unwrap());
+    let (sender, notifications) = mpsc::channel();
+    let is_accepting = Arc::new(AtomicBool::new(true));
+    let handler_is_accepting = Arc::clone(&is_accepting);
+    let router = axum::Router::new().fallback(async move |axum::Json(body)| {
+        if !handler_is_accepting.load(Ordering::Relaxed) {
+            return StatusCode::SERVICE_UNAVAILABLE;
+        }
+        sender.send(body).unwrap();
+        StatusCode::OK
+    });
+    runtime.spawn(axum::serve(listener, router).into_future());
+    let mut fleet = TestFleet::provision_sites(server_counts);
     for config in &mut fleet.configs {
-        config.agent.webhook_url = Some(webhook_url.clone());
+        config.agent.webhook_url = Some(url.clone().try_into().unwrap());
     }
-    let mut fleet = fleet.start_nodes();
+    let receiver = WebhookReceiver {
+        is_accepting,
+        notifications,
+        _runtime: runtime,
+    };
+    (fleet.start_nodes(), receiver)
+}
+
+/// Floods agent 0 until the result is dropped.
+fn start_flood(fleet: &TestFleet) -> mpsc::Sender<()> {
+    let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");
+    worker.set_packet_weight(1000);
+    let (flood_guard, stop_signal) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut headers = (0..).map(build_flood_header);
+        while stop_signal.recv_timeout(Duration::from_millis(20))
+            == Err(mpsc::RecvTimeoutError::Timeout)
+        {
+            let batch: Vec<_> = headers.by_ref().take(200).collect();
+            worker.classify(&batch, &mut [Verdict::Pass; 200]);
+        }
+    });
+    flood_guard
+}
+
+#[test]
+fn notifications_survive_the_stop_of_their_sender_and_a_restart_of_the_whole_site() {
+    let (mut fleet, receiver) = start_sites_with_webhook(&[3]);
+    receiver.is_accepting.store(false, Ordering::Relaxed);
+    let flood_guard = start_flood(&fleet);
+    let wait_for_sender = |fleet: &TestFleet| {
+        let mut sender_index = None;
+        wait_until("a running agent has sent a webhook request", || {
+            sender_index = fleet.agents.iter().position(|agent| {
+                agent
+                    .as_ref()
+                    .is_some_and(|agent| agent.get_counters().webhook_failed_attempts > 0)
+            });
+            sender_index.is_some()
+        });
+        sender_index.unwrap()
+    };
+    let first_sender = wait_for_sender(&fleet);
+    wait_until("every agent has stored the attack", || {
+        let mut configs = fleet.configs.iter();
+        configs.all(|config| config.node.data_directory.join("attacks").exists())
+    });
+    drop(flood_guard);
+    fleet.stop_agent(first_sender);
+    wait_for_sender(&fleet);
+
+    (0..3).for_each(|index| fleet.stop_agent(index));
+    (0..3).for_each(|index| fleet.restart_agent(index));
+    wait_for_sender(&fleet);
+    receiver.is_accepting.store(true, Ordering::Relaxed);
+    let mut received = Vec::new();
+    wait_until("the end of the attack is announced", || {
+        received.extend(receiver.notifications.try_iter());
+        received.len() >= 2
+    });
+    assert_eq!(received[0]["attack"]["id"], received[1]["attack"]["id"]);
+    assert_eq!(
+        collect_values(&received.into(), "type"),
+        ["attack_started", "attack_ended"]
+    );
+}
+
+#[test]
+fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
+    let (mut fleet, receiver) = start_sites_with_webhook(&[3, 1]);
+    let notifications = &receiver.notifications;
     let (local, remote) = (fleet.create_client(0), fleet.create_client(3));
     assert!(local.has_alert("no_data_plane"));
     let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");
@@ -187,18 +265,7 @@ fn sflow_flood_gets_a_rule_whose_withdrawal_is_a_suppression() {
 fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() {
     let mut fleet = TestFleet::start_sites(&[2]);
     let (peer, restarted) = (fleet.create_client(0), fleet.create_client(1));
-    let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");
-    worker.set_packet_weight(1000);
-    let (_flood_guard, stop_signal) = mpsc::channel::<()>();
-    std::thread::spawn(move || {
-        let mut headers = (0..).map(build_flood_header);
-        while stop_signal.recv_timeout(Duration::from_millis(20))
-            == Err(mpsc::RecvTimeoutError::Timeout)
-        {
-            let batch: Vec<_> = headers.by_ref().take(200).collect();
-            worker.classify(&batch, &mut [Verdict::Pass; 200]);
-        }
-    });
+    let _flood_guard = start_flood(&fleet);
     let wait_for_entry = |client: &Client, entry_type: Option<&str>, status: &str| {
         let mut entry = Value::Null;
         wait_until(
@@ -216,10 +283,17 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
         format!("/v1/attacks/{}/pcap", id.as_str().unwrap()),
         fleet.directory.path().join("evidence.pcap"),
     );
-    wait_until("the capture has 256 packets", || {
-        std::fs::write(&capture_path, peer.send_request("GET", &pcap_path, "").body).unwrap();
-        read_capture(&capture_path).unwrap().packets.len() >= 256
-    });
+    wait_until(
+        "the agent without samples serves a capture of 256 packets",
+        || {
+            std::fs::write(
+                &capture_path,
+                restarted.send_request("GET", &pcap_path, "").body,
+            )
+            .unwrap();
+            read_capture(&capture_path).unwrap().packets.len() >= 256
+        },
+    );
 
     fleet.stop_agent(1);
     std::fs::remove_dir_all(&fleet.configs[1].node.data_directory).unwrap();
