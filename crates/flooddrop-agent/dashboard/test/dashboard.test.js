@@ -7,7 +7,7 @@ import { after, test } from "node:test";
 
 import { chromium } from "playwright-core";
 
-import { reportFlood, startFleet } from "./fleet.js";
+import { importRules, reportFlood, startFleet } from "./fleet.js";
 
 const { FLOODDROP, CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
 assert(FLOODDROP && CHROMIUM, "FLOODDROP and CHROMIUM must be the paths of those executables");
@@ -84,16 +84,7 @@ test("a flood at another site has evidence and can be withdrawn", async (context
 });
 
 test("a full rule table is paginated and searched by the agent", async (context) => {
-  const rules = Array.from({ length: 99_000 }, (_, index) => ({
-    action: "drop",
-    match: { src_addr: `10.${index >> 16}.${(index >> 8) & 255}.${index & 255}` },
-  }));
-  const request = {
-    method: "POST",
-    headers: { Authorization: `Bearer ${fleet.token}` },
-    body: JSON.stringify({ rules }),
-  };
-  assert.equal((await fetch(`${fleet.apiUrl}/v1/rules/import`, request)).status, 201);
+  await importRules(fleet, 100_000);
   const page = await openPage(context);
   await page.getByRole("link", { name: "Rules" }).click();
   await page.getByRole("button", { name: "Next" }).click();

@@ -13,17 +13,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 const MAX_FLOOD_DATAGRAMS = 6000;
 
 /** @param {string} executable */
-export async function startFleet(executable) {
+export async function startFleet(executable, siteCount = 2, serversPerSite = 2, replicaCount = 1) {
   const directory = mkdtempSync(join(tmpdir(), "flooddrop-dashboard-"));
   const options = [
     "--directory",
     directory,
     "--sites",
-    "2",
+    String(siteCount),
     "--servers-per-site",
-    "2",
+    String(serversPerSite),
+    "--rule-limit",
+    "102000",
     "--log-replicas",
-    "1",
+    String(replicaCount),
   ];
   const launcher = spawn(executable, ["fleet", "up", ...options], {
     stdio: ["ignore", "ignore", "inherit"],
@@ -34,7 +36,7 @@ export async function startFleet(executable) {
     assert.equal(launcher.exitCode, null, "fleet up exited before the fleet was ready");
     await sleep(50);
   }
-  /** @type {{token: string, read_token: string, nodes: {role: string, site: number, api_url: string, sflow_address: string}[]}} */
+  /** @type {{token: string, read_token: string, nodes: {role: string, site: number, api_url: string, sflow_address: string, pid: number}[]}} */
   const manifest = JSON.parse(readFileSync(manifestPath, "utf8"));
   const [localAgent, remoteAgent] = [0, 1].map((site) =>
     manifest.nodes.find((node) => node.role === "agent" && node.site === site),
@@ -46,17 +48,40 @@ export async function startFleet(executable) {
     rmSync(directory, { recursive: true });
   };
   return {
+    directory,
     token: manifest.token,
     readToken: manifest.read_token,
     apiUrl: localAgent.api_url,
     remoteSflowAddress: remoteAgent.sflow_address,
+    agents: manifest.nodes.filter((node) => node.role === "agent"),
     stopFleet,
   };
 }
 
-/** Returns the XDR words of one flow sample: an NTP reply to 198.18.0.1, sampled at 1 in 5,000. */
-function buildFlowSample() {
-  const ipHeader = [0x450001d4, 0, 0x32110000, randomInt(2 ** 32), 0xc6120001];
+/**
+ * Imports rules that drop consecutive sources, from 10.0.0.0.
+ * @param {{apiUrl: string, token: string}} fleet
+ * @param {number} ruleCount
+ */
+export async function importRules(fleet, ruleCount) {
+  const rules = Array.from({ length: ruleCount }, (_, index) => ({
+    action: "drop",
+    match: { src_addr: `10.${index >> 16}.${(index >> 8) & 255}.${index & 255}` },
+  }));
+  const request = {
+    method: "POST",
+    headers: { Authorization: `Bearer ${fleet.token}` },
+    body: JSON.stringify({ rules }),
+  };
+  assert.equal((await fetch(`${fleet.apiUrl}/v1/rules/import`, request)).status, 201);
+}
+
+/**
+ * Returns the XDR words of one flow sample: an NTP reply, sampled at 1 in 5,000.
+ * @param {number} victimIndex The offset of the destination from 198.18.0.1.
+ */
+function buildFlowSample(victimIndex) {
+  const ipHeader = [0x450001d4, 0, 0x32110000, randomInt(2 ** 32), 0xc6120001 + victimIndex];
   const packet = [...ipHeader, (123 << 16) | randomInt(1024, 65_536), 448 << 16, 0x9700032a];
   const rawHeaderRecord = [11, 468, 0, 4 * packet.length, ...packet];
   const sample = [0, 0, 5000, 0, 0, 0, 0, 1, 1, 4 * rawHeaderRecord.length, ...rawHeaderRecord];
@@ -68,11 +93,11 @@ function buildFlowSample() {
  * @param {string} sflowAddress
  * @param {AbortSignal} signal
  */
-export async function reportFlood(sflowAddress, signal) {
+export async function reportFlood(sflowAddress, signal, victimIndex = 0) {
   const { hostname, port } = new URL(`udp://${sflowAddress}`);
   const socket = createSocket("udp4");
   for (let sequence = 0; sequence < MAX_FLOOD_DATAGRAMS && !signal.aborted; sequence++) {
-    const samples = Array.from({ length: 20 }, buildFlowSample);
+    const samples = Array.from({ length: 20 }, () => buildFlowSample(victimIndex));
     const words = [5, 1, 0x7f000001, 0, sequence, 0, samples.length, ...samples.flat()];
     const datagram = Buffer.alloc(4 * words.length);
     words.forEach((word, index) => datagram.writeUInt32BE(word, 4 * index));
