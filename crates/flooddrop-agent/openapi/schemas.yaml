@@ -345,7 +345,7 @@ Status:
     server: { $ref: "#/components/schemas/Count" }
     site: { $ref: "#/components/schemas/Count" }
     enforcement: { enum: [none, local, full] }
-    mode: { $ref: "#/components/schemas/Mode" }
+    mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
     log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
     rule_count: { $ref: "#/components/schemas/Count" }
     local_rule_count: { $ref: "#/components/schemas/Count" }
@@ -433,3 +433,25 @@ Traffic:
     interval_ms: { $ref: "#/components/schemas/Count" }
     passed_pps: { type: array, items: { $ref: "#/components/schemas/Count" } }
     dropped_pps: { type: array, items: { $ref: "#/components/schemas/Count" } }
+Directory:
+  type: object
+  required: [sites]
+  properties:
+    sites:
+      type: array
+      items:
+        type: object
+        required: [id, name, hosts]
+        properties:
+          id: { type: integer }
+          name: { type: string }
+          hosts:
+            type: array
+            items:
+              type: object
+              required: [name, role, server, address]
+              properties:
+                name: { type: string }
+                role: { enum: [agent, replica] }
+                server: { type: integer }
+                address: { type: string }

@@ -38,8 +38,9 @@ pub struct Status {
     pub version: &'static str,
     /// Which rules apply.
     pub enforcement: EnforcementLevel,
-    /// The mode of destinations that have none of their own, after overrides.
-    pub mode: Mode,
+    /// The mode of destinations that have none of their own, after overrides. `None` until the
+    /// server has a policy.
+    pub mode: Option<Mode>,
     /// The replica or peer that the log's stream comes from.
     pub log_upstream: Option<PeerIdentity>,
     /// The time since the server was last known to be level with the log.
@@ -99,7 +100,7 @@ impl Status {
             site_name: config.site_name.clone(),
             version: env!("CARGO_PKG_VERSION"),
             enforcement: node.enforcement,
-            mode: node.mode,
+            mode: (node.revision > Revision(0)).then_some(node.mode),
             log_upstream: node.log.upstream,
             log_age_ms: node.log.tick_age_ms,
             rule_count: node.global_rule_count + node.local_rule_count,
@@ -152,7 +153,12 @@ impl Status {
             ),
             EnforcementLevel::Full => {}
         }
-        if !self.log_connected {
+        if self.mode.is_none() {
+            add_alert(
+                "log_disconnected",
+                "this server has not yet reached the rule log; a new fleet's log needs `flooddrop log bootstrap`",
+            );
+        } else if !self.log_connected {
             add_alert(
                 "log_disconnected",
                 "the rule log is unreachable; the last rules and local detection stay in force",
@@ -176,7 +182,7 @@ impl Status {
                 &format!("overrides in force: {}", self.override_count),
             );
         }
-        if self.mode == Mode::Observe {
+        if self.mode == Some(Mode::Observe) {
             add_alert(
                 "observe_mode",
                 "the mode is observe, so rules only count what they would drop",

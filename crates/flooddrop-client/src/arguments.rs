@@ -6,13 +6,13 @@ use std::{env, fmt};
 use anyhow::{Context, Result, ensure};
 use flooddrop_core::{AddressRange, Match};
 
-/// The context of an error in `FIELD=VALUE` arguments, which is a usage error.
+/// The context of an error in arguments that the command parses itself.
 #[derive(Debug)]
-pub struct InvalidMatchTerms;
+pub struct UsageError(pub(crate) String);
 
-impl fmt::Display for InvalidMatchTerms {
+impl fmt::Display for UsageError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("invalid FIELD=VALUE arguments")
+        formatter.write_str(&self.0)
     }
 }
 
@@ -56,7 +56,7 @@ pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
         .collect::<Vec<_>>()
         .join(" ")
         .parse::<Match>()
-        .context(InvalidMatchTerms)
+        .with_context(|| UsageError("invalid FIELD=VALUE arguments".to_owned()))
 }
 
 /// Parses a duration such as `10m` or `1h 30m`. A bare number is seconds.

@@ -39,9 +39,9 @@ impl Query {
 #[derive(Clone, Copy)]
 pub(crate) enum Write<'a> {
     Post(&'a Value),
+    PostEmpty,
     Put(&'a Value),
     PutIfMatch(&'a Value, &'a str),
-    PostEmpty,
     PutEmpty,
     Delete,
 }
@@ -129,14 +129,15 @@ impl Client {
             .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let url = self.build_url(path);
         let (request, body) = match write {
-            Write::Post(body) => (self.agent.post(url), Some(body)),
-            Write::Put(body) => (self.agent.put(url), Some(body)),
-            Write::PutIfMatch(body, tag) => {
-                (self.agent.put(url).header("If-Match", tag), Some(body))
-            }
-            Write::PostEmpty => (self.agent.post(url), None),
-            Write::PutEmpty => (self.agent.put(url), None),
-            Write::Delete => (self.agent.delete(url).force_send_body(), None),
+            Write::Post(body) => (self.agent.post(url), body.to_string()),
+            Write::PostEmpty => (self.agent.post(url), String::new()),
+            Write::Put(body) => (self.agent.put(url), body.to_string()),
+            Write::PutIfMatch(body, tag) => (
+                self.agent.put(url).header("If-Match", tag),
+                body.to_string(),
+            ),
+            Write::PutEmpty => (self.agent.put(url), String::new()),
+            Write::Delete => (self.agent.delete(url).force_send_body(), String::new()),
         };
         let query = Query::default()
             .with_optional("user", options.get_user())
@@ -144,9 +145,17 @@ impl Client {
         let result = self
             .prepare_request(request, &query)
             .header("Idempotency-Key", &key)
-            .send(body.map(Value::to_string).unwrap_or_default());
-        let retry_hint =
-            format!("\nTo retry without applying it twice, add --idempotency-key {key}");
+            .send(body);
+        let retry_hint = match write {
+            // The body depends on the current state, so a retry with the same key would be refused.
+            Write::Put(_) | Write::PutIfMatch(..) => "
+It is safe to repeat the command."
+                .to_owned(),
+            _ => format!(
+                "
+To retry without applying it twice, add --idempotency-key {key}"
+            ),
+        };
         parse_body(&self.read_response(result, &retry_hint)?)
     }
 

@@ -46,9 +46,9 @@ pub(crate) fn format_fields(fields: &Value) -> String {
     terms.strip_prefix(' ').unwrap_or("any").to_owned()
 }
 
-pub(crate) fn format_action(rule: &Value) -> String {
-    match &rule["pps"] {
-        Value::Null => format_text(&rule["action"]),
+pub(crate) fn format_action(action: &Value, pps: &Value) -> String {
+    match pps {
+        Value::Null => format_text(action),
         pps => format!("limit {} pps", format_quantity(pps)),
     }
 }
@@ -83,8 +83,8 @@ pub(crate) fn get_remaining_time(expires_at_unix_ms: &Value) -> Option<Duration>
     )
 }
 
-pub(crate) fn format_expiry(item: &Value) -> String {
-    get_remaining_time(&item["expires_at_unix_ms"]).map_or("never".to_owned(), |remaining| {
+pub(crate) fn format_expiry(expires_at_unix_ms: &Value) -> String {
+    get_remaining_time(expires_at_unix_ms).map_or("never".to_owned(), |remaining| {
         format!("in {}", format_duration(remaining))
     })
 }
@@ -103,7 +103,7 @@ pub(crate) fn format_rule_line(rule: &Value) -> String {
     format!(
         "{} {} {}",
         format_text(&rule["id"]),
-        format_action(rule),
+        format_action(&rule["action"], &rule["pps"]),
         format_fields(&rule["match"])
     )
 }

@@ -11,7 +11,7 @@ mod output;
 mod rule_file;
 mod wait;
 
-pub use arguments::InvalidMatchTerms;
+pub use arguments::UsageError;
 pub use commands::ClientCommand;
 pub use connection::ConnectionOptions;
 pub use output::{Output, format_table, run_with_spinner};

@@ -6,61 +6,77 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::Value;
-use serde_json::value::RawValue;
 
 use crate::client::{Client, Query};
 use crate::format::format_text;
 
 const PAGE_LENGTH: usize = 10_000;
 
-/// Serializes as the last page, with the items of all pages.
-pub(crate) struct Listing {
-    items_key: &'static str,
-    /// Unparsed, since a rule takes 300 bytes as text and 4 KB as a [`Value`].
-    items: Vec<Box<RawValue>>,
-    other_keys: BTreeMap<String, Value>,
+/// A paginated request.
+pub(crate) struct ListRequest {
+    pub(crate) path: &'static str,
+    pub(crate) query: Query,
+    pub(crate) items_key: &'static str,
+    pub(crate) limit: usize,
 }
 
-impl Listing {
-    /// Follows `next_cursor` until the last page, or `limit` items.
-    pub(crate) fn fetch(
+/// Serializes as the last page, with the items of all pages.
+pub(crate) struct Listing<T> {
+    items_key: &'static str,
+    pub(crate) items: Vec<T>,
+    pub(crate) other_keys: BTreeMap<String, Value>,
+}
+
+impl ListRequest {
+    /// Follows `next_cursor` until the last page, or `limit` items. Each page is parsed on a thread of
+    /// its own while the next one is fetched. A rule takes 4 KB as a [`Value`], so `T` should be small.
+    pub(crate) fn fetch_items<T: DeserializeOwned + Send>(
+        &self,
         client: &Client,
-        path: &str,
-        query: &Query,
-        items_key: &'static str,
-        limit: usize,
-    ) -> Result<Self> {
-        let mut listing = Self {
-            items_key,
+    ) -> Result<Listing<T>> {
+        let mut listing = Listing {
+            items_key: self.items_key,
             items: Vec::new(),
             other_keys: BTreeMap::new(),
         };
-        loop {
-            let page_query = query
-                .clone()
-                .with("limit", PAGE_LENGTH.min(limit - listing.items.len()))
-                .with_optional("cursor", listing.get_next_cursor());
-            let response = client.get_response(path, &page_query)?;
-            let mut page: BTreeMap<String, &RawValue> = serde_json::from_slice(response.body())
-                .context("the reply is not a JSON object")?;
-            let items = page
-                .remove(items_key)
-                .with_context(|| format!("the reply has no `{items_key}`"))?;
-            listing
-                .items
-                .append(&mut serde_json::from_str(items.get())?);
-            listing.other_keys = page
-                .into_iter()
-                .map(|(key, value)| Ok((key, serde_json::from_str(value.get())?)))
-                .collect::<Result<_>>()?;
-            if listing.get_next_cursor().is_none() || listing.items.len() >= limit {
-                return Ok(listing);
+        std::thread::scope(|scope| {
+            let mut parsers = Vec::new();
+            loop {
+                let query = (self.query.clone())
+                    .with("limit", PAGE_LENGTH.min(self.limit - listing.items.len()))
+                    .with_optional("cursor", listing.get_next_cursor());
+                let items = listing.split_page(client.get_response(self.path, &query)?.body())?;
+                parsers.push(scope.spawn(move || serde_json::from_str::<Vec<T>>(&items)));
+                let is_last_page = listing.get_next_cursor().is_none();
+                // With a limit, the next request depends on the number of items so far.
+                if is_last_page || self.limit < usize::MAX {
+                    for parser in parsers.drain(..) {
+                        listing
+                            .items
+                            .append(&mut parser.join().expect("the parser does not panic")?);
+                    }
+                }
+                if is_last_page || listing.items.len() >= self.limit {
+                    return Ok(listing);
+                }
             }
-        }
+        })
     }
+}
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.items.is_empty()
+impl<T> Listing<T> {
+    /// Returns the text of the page's items, and keeps its other keys.
+    fn split_page(&mut self, body: &[u8]) -> Result<String> {
+        let mut page: BTreeMap<String, &serde_json::value::RawValue> =
+            serde_json::from_slice(body).context("the reply is not a JSON object")?;
+        let items = page
+            .remove(self.items_key)
+            .with_context(|| format!("the reply has no `{}`", self.items_key))?;
+        self.other_keys = page
+            .into_iter()
+            .map(|(key, value)| Ok((key, serde_json::from_str(value.get())?)))
+            .collect::<Result<_>>()?;
+        Ok(items.get().to_owned())
     }
 
     pub(crate) fn get_next_cursor(&self) -> Option<String> {
@@ -69,28 +85,9 @@ impl Listing {
             .filter(|cursor| !cursor.is_null())
             .map(format_text)
     }
-
-    /// Parses one item at a time.
-    pub(crate) fn iter_items<T: DeserializeOwned>(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = Result<T>> {
-        self.items
-            .iter()
-            .map(|item| Ok(serde_json::from_str(item.get())?))
-    }
-
-    /// Collects the result of `convert` for each item.
-    pub(crate) fn map_items<I: DeserializeOwned, T>(
-        &self,
-        mut convert: impl FnMut(I) -> T,
-    ) -> Result<Vec<T>> {
-        self.iter_items()
-            .map(|item| item.map(&mut convert))
-            .collect()
-    }
 }
 
-impl Serialize for Listing {
+impl<T: Serialize> Serialize for Listing<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut map = serializer.serialize_map(None)?;
         for (key, value) in &self.other_keys {

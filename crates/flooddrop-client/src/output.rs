@@ -33,13 +33,20 @@ impl Output {
         value: &T,
         format: impl FnOnce(&T) -> Result<String>,
     ) -> Result<()> {
-        let text = if self.json {
-            serde_json::to_string(value)?
+        if self.json {
+            print_json(value)
         } else {
-            format(value)?
-        };
-        Ok(writeln!(io::stdout().lock(), "{text}")?)
+            print_text(&format(value)?)
+        }
     }
+}
+
+pub(crate) fn print_json(value: &impl Serialize) -> Result<()> {
+    print_text(&serde_json::to_string(value)?)
+}
+
+pub(crate) fn print_text(text: &str) -> Result<()> {
+    Ok(writeln!(io::stdout().lock(), "{text}")?)
 }
 
 /// Runs `work`, showing `message` and the elapsed time while standard error is a terminal.

@@ -1,12 +1,14 @@
 //! The JSON file of `rule export` and `rule import`.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use flooddrop_core::{Match, RuleId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::format::get_remaining_time;
-use crate::listing::Listing;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -49,19 +51,26 @@ impl From<ListedRule> for Specification {
     }
 }
 
+/// A listed rule as its line in an export.
+#[derive(Deserialize)]
+#[serde(try_from = "ListedRule")]
+pub(crate) struct ExportLine(String);
+
+impl TryFrom<ListedRule> for ExportLine {
+    type Error = serde_json::Error;
+
+    fn try_from(rule: ListedRule) -> serde_json::Result<Self> {
+        serde_json::to_string(&Specification::from(rule)).map(Self)
+    }
+}
+
 /// Formats one rule per line, so that exports diff well.
-pub(crate) fn format_rule_file(rules: &Listing) -> Result<String> {
-    let format_line = |rule: Result<ListedRule>| {
-        Ok(format!(
-            "\n  {}",
-            serde_json::to_string(&Specification::from(rule?))?
-        ))
-    };
-    let lines: Vec<_> = rules.iter_items().map(format_line).collect::<Result<_>>()?;
-    Ok(format!(
-        "{{\"format_version\": {FORMAT_VERSION}, \"rules\": [{}\n]}}\n",
-        lines.join(",")
-    ))
+pub(crate) fn format_rule_file(lines: &[ExportLine]) -> String {
+    let lines: Vec<_> = lines.iter().map(|line| line.0.as_str()).collect();
+    format!(
+        "{{\"format_version\": {FORMAT_VERSION}, \"rules\": [\n{}\n]}}\n",
+        lines.join(",\n")
+    )
 }
 
 /// Returns the requests in an export, in the output of `rule list --json`, or in a bare array.
@@ -76,14 +85,46 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<Value>> {
     let Value::Array(entries) = file.get_mut("rules").map(Value::take).unwrap_or(file) else {
         bail!("expected an array of rules, or an object with the key `rules`");
     };
-    let convert_entry = |(index, entry): (usize, Value)| {
+    let (mut specifications, mut listed_matches) = (Vec::new(), HashSet::new());
+    for (index, entry) in entries.into_iter().enumerate() {
         ensure!(entry.is_object(), "rules[{index}] is not an object");
-        match entry.get("id") {
-            Some(_) => ListedRule::deserialize(entry)
-                .map(|rule| json!(Specification::from(rule)))
-                .with_context(|| format!("rules[{index}]")),
-            None => Ok(entry),
+        if entry.get("id").is_none() {
+            specifications.push(entry);
+            continue;
         }
-    };
-    entries.into_iter().enumerate().map(convert_entry).collect()
+        let rule = ListedRule::deserialize(entry).with_context(|| format!("rules[{index}]"))?;
+        // A listing has its global rules first. The local twin of one is the same rule.
+        let is_twin = !listed_matches.insert(rule.matcher.clone()) && rule.id.is_local();
+        let has_expired =
+            get_remaining_time(&rule.expires_at_unix_ms.into()) == Some(Duration::ZERO);
+        if !is_twin && !has_expired {
+            specifications.push(json!(Specification::from(rule)));
+        }
+    }
+    Ok(specifications)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_imports_without_expired_rules_and_local_twins() {
+        let rules = [
+            ("g1", 1, None),
+            ("g2", 2, Some(1000)),
+            ("l1", 1, None),
+            ("l2", 3, None),
+        ]
+        .map(|(id, host, expiry)| {
+            let matcher = json!({"dst_addr": format!("192.0.2.{host}")});
+            json!({"id": id, "action": "drop", "match": matcher, "expires_at_unix_ms": expiry})
+        });
+        let specifications = parse_rule_file(&json!({"rules": rules}).to_string()).unwrap();
+        let addresses: Vec<_> = specifications
+            .iter()
+            .map(|entry| &entry["match"]["dst_addr"])
+            .collect();
+        assert_eq!(addresses, ["192.0.2.1", "192.0.2.3"]);
+    }
 }

@@ -48,6 +48,13 @@ impl FleetDirectory {
         check_format_version(path, directory.format_version)?;
         Ok(directory)
     }
+
+    /// Returns the host with the number `server`, and its site.
+    pub fn find_host(&self, server: ServerId) -> Option<(&DirectorySite, &DirectoryHost)> {
+        self.sites
+            .iter()
+            .find_map(|site| Some((site, site.hosts.iter().find(|host| host.server == server)?)))
+    }
 }
 
 impl DirectorySite {

@@ -25,6 +25,7 @@ pub use file::{
 pub use inventory::{InitOptions, provision_inventory};
 pub use node::{Emulation, NodeConfig, derive_host_token};
 pub use provision::{
-    FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, ProvisionedHost, SitePlan, provision,
+    DIRECTORY_FILE, FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, ProvisionedHost,
+    SitePlan, provision,
 };
 pub use replica::*;

@@ -19,7 +19,8 @@ use crate::{
 pub const FIRST_START_FILE: &str = "first-start";
 
 const CREDENTIALS_FILE: &str = "credentials.toml";
-const DIRECTORY_FILE: &str = "directory.json";
+/// The [`FleetDirectory`], beside each node's configuration.
+pub const DIRECTORY_FILE: &str = "directory.json";
 
 /// With a third of a site down, all seeds are down with probability 1 in 6,561.
 const SEED_COUNT: usize = 8;
@@ -151,8 +152,8 @@ pub fn provision(
         let config_file = host_directory.join(format!("{}.toml", host.get_role().name()));
         let endpoint = node.get_endpoint();
         write_toml_file(&host_directory.join(CREDENTIALS_FILE), &credentials, 0o600)?;
+        link_file(&directory_file, &host_directory.join(DIRECTORY_FILE))?;
         if let Some(agent) = host.agent.clone() {
-            link_file(&directory_file, &host_directory.join(DIRECTORY_FILE))?;
             let config = AgentConfig {
                 site_name: site.name.clone(),
                 seeds: select_seeds(site),

@@ -48,20 +48,49 @@ impl Match {
         Ok(())
     }
 
-    /// Returns the name and text of each condition.
-    pub fn format_fields(&self) -> Vec<(&'static str, String)> {
-        std::iter::zip(["dst_addr", "src_addr"], self.get_address_ranges())
-            .filter_map(|(name, range)| Some((name, range?.to_string())))
-            .chain(
-                self.iter_ranges()
-                    .map(|(field, range)| (field.name(), field.format_range(range))),
-            )
+    /// Returns the name and value of each condition.
+    fn iter_conditions(&self) -> impl Iterator<Item = (&'static str, ConditionValue)> {
+        let addresses = std::iter::zip(["dst_addr", "src_addr"], self.get_address_ranges())
+            .filter_map(|(name, range)| Some((name, ConditionValue::Addresses(range?))));
+        let others = self
+            .iter_ranges()
+            .map(|(field, range)| (field.name(), field.format_range(range)))
             .chain(self.tcp_flags.map(|flags| ("tcp_flags", flags.to_string())))
             .chain(
                 self.has_unknown_field
                     .then(|| ("unknown_field", "never matches".to_owned())),
-            )
-            .collect()
+            );
+        addresses.chain(others.map(|(name, text)| (name, ConditionValue::Other(Scalar(text)))))
+    }
+
+    /// Writes the `FIELD=VALUE` terms, as `Display` does, without a buffer of its own.
+    pub fn write_terms(&self, output: &mut impl fmt::Write) -> fmt::Result {
+        let mut separator = "";
+        self.iter_conditions().try_for_each(|(name, value)| {
+            for text in [std::mem::replace(&mut separator, " "), name, "="] {
+                output.write_str(text)?;
+            }
+            match value {
+                ConditionValue::Addresses(range) => write!(output, "{range}"),
+                ConditionValue::Other(scalar) => output.write_str(&scalar.0),
+            }
+        })?;
+        output.write_str(if separator.is_empty() { "any" } else { "" })
+    }
+}
+
+/// Addresses are formatted in place, since a long list of rules has little else.
+enum ConditionValue {
+    Addresses(AddressRange),
+    Other(Scalar),
+}
+
+impl Serialize for ConditionValue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Addresses(range) => serializer.collect_str(range),
+            Self::Other(scalar) => scalar.serialize(serializer),
+        }
     }
 }
 
@@ -85,10 +114,8 @@ impl FromStr for Match {
 impl fmt::Display for Match {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut terms = String::with_capacity(128);
-        for (name, text) in self.format_fields() {
-            terms.extend([" ", name, "=", &text]);
-        }
-        formatter.pad(terms.strip_prefix(' ').unwrap_or("any"))
+        self.write_terms(&mut terms)?;
+        formatter.pad(&terms)
     }
 }
 
@@ -110,8 +137,7 @@ struct BinaryMatch {
 impl Serialize for Match {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            let fields = self.format_fields().into_iter();
-            return serializer.collect_map(fields.map(|(name, text)| (name, Scalar(text))));
+            return serializer.collect_map(self.iter_conditions());
         }
         BinaryMatch {
             dst_addr: self.dst_addr,

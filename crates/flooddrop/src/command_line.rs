@@ -94,6 +94,18 @@ impl CommandLine {
         }
     }
 
+    /// Returns whether a broken pipe can only be standard output. The other commands report the I/O
+    /// errors of sockets and child processes too, and those are failures.
+    pub(crate) const fn ignores_broken_pipe(&self) -> bool {
+        matches!(
+            self.command,
+            Command::Client(_)
+                | Command::Analyze(_)
+                | Command::Init(_)
+                | Command::Completions { .. }
+        )
+    }
+
     pub(crate) fn execute(self) -> Result<ExitCode> {
         if let Command::Agent { .. } | Command::Replica { .. } | Command::Testbed(_) = self.command
         {

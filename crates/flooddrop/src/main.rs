@@ -19,18 +19,20 @@ const LOG_FILTER_VARIABLE: &str = "RUST_LOG";
 fn main() -> ExitCode {
     let command_line = CommandLine::parse_arguments();
     let failure_code = command_line.get_failure_code();
+    let ignores_broken_pipe = command_line.ignores_broken_pipe();
     start_logging()
         .and_then(|()| command_line.execute())
         .unwrap_or_else(|error| {
             // The reader of standard output, such as `head`, has all that it needs.
-            if error
-                .downcast_ref::<io::Error>()
-                .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+            if ignores_broken_pipe
+                && error
+                    .downcast_ref::<io::Error>()
+                    .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
             {
                 return ExitCode::SUCCESS;
             }
             eprintln!("error: {error:#}");
-            if error.is::<flooddrop_client::InvalidMatchTerms>() {
+            if error.is::<flooddrop_client::UsageError>() {
                 return BAD_INPUT_EXIT_CODE.into();
             }
             failure_code

@@ -24,6 +24,18 @@ fn expect_success(output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+#[track_caller]
+fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_mins(1);
+    while !is_satisfied() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
 struct Fleet {
     launcher: Child,
     directory: TempDir,
@@ -37,20 +49,13 @@ impl Fleet {
             .stdout(Stdio::null())
             .spawn()
             .unwrap();
-        let (fleet, start) = (
-            Self {
-                launcher,
-                directory,
-            },
-            Instant::now(),
-        );
-        while !fleet.run_command("policy show").status.success() {
-            assert!(
-                start.elapsed() < Duration::from_mins(1),
-                "the fleet did not start"
-            );
-            std::thread::sleep(Duration::from_millis(100));
-        }
+        let fleet = Self {
+            launcher,
+            directory,
+        };
+        wait_until("the fleet has started", || {
+            fleet.run_command("policy show").status.success()
+        });
         fleet
     }
 
@@ -109,10 +114,10 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
         get_candidates("dst_addr=198.18.0.1 protocol=tcp"),
         json!([])
     );
+    let details = fleet.get_text(&format!("rule show {id}"));
     assert!(
-        fleet
-            .get_text(&format!("rule show {id}"))
-            .contains("ticket")
+        details.contains("ticket") && details.contains("-server0 at site"),
+        "{details}"
     );
 
     for (arguments, expected) in [
@@ -148,17 +153,11 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
     fleet.assert_error(&format!("allow remove {id}"), "not an allowlist entry");
     fleet.assert_error(&format!("rule withdraw g999 {id}"), "cannot withdraw g999");
     assert_eq!(get_reason(), "no_rule");
-    // The history is written asynchronously.
-    let start = Instant::now();
-    while !fleet
-        .get_text(&format!("history --rule {id}"))
-        .contains("withdraw")
-    {
-        assert!(
-            start.elapsed() < Duration::from_mins(1),
-            "the history lacks the withdrawal"
-        );
-    }
+    wait_until("the history has the withdrawal", || {
+        fleet
+            .get_text(&format!("history --rule {id}"))
+            .contains("withdraw")
+    });
     fleet.assert_error(
         &format!("rule show {id}"),
         "dst_addr=198.18.0.1 protocol=udp",
@@ -199,6 +198,7 @@ fn an_import_is_all_or_nothing_and_an_export_reads_back() {
     fleet.get_text("policy set rule_limit=5 threshold_pps=2.5M suppress_s=1h");
     fleet.write_file("empty.toml", "");
     fleet.assert_error("policy set --file empty.toml", "protected_prefixes");
+    fleet.assert_error("policy set protected_prefixes=", "no protected prefix");
     let policy = fleet.get_json("policy show");
     assert!(
         policy["threshold_pps"] == 2_500_000 && policy["suppress_s"] == 3600,
@@ -226,6 +226,30 @@ fn the_keys_of_a_host_give_read_only_access_to_its_agent() {
     );
     let refusal = run_on_host("override set all --agent-config").stderr;
     assert!(String::from_utf8_lossy(&refusal).contains("read-only"));
+}
+
+#[test]
+fn an_export_fails_on_a_server_that_holds_back_the_rules() {
+    let mut fleet = Fleet::start();
+    fleet.get_text("rule add 192.0.2.1");
+    fleet.launcher.kill().unwrap();
+    fleet.launcher.wait().unwrap();
+    let manifest = fs::read(fleet.directory.path().join("fleet.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let mut nodes = manifest["nodes"].as_array().unwrap().iter();
+    let node = nodes.find(|node| node["name"] == "site1-server0").unwrap();
+    let has_agent = |fleet: &Fleet| fleet.run_command("override list").status.success();
+    wait_until("the fleet has stopped", || !has_agent(&fleet));
+
+    // This is a reboot while the log is down.
+    fs::remove_dir_all(node["runtime_directory"].as_str().unwrap()).unwrap();
+    let arguments = "agent --config hosts/site1-server0/agent.toml";
+    fleet.launcher = build_command(fleet.directory.path(), arguments)
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    wait_until("the agent answers", || has_agent(&fleet));
+    fleet.assert_error("rule export", "has not caught up");
 }
 
 #[test]

@@ -62,12 +62,8 @@ pub(super) async fn list_revocations(
         .await?;
     let directory = api.fleet.get_directory().await?;
     let describe_server = |server: &ServerId| {
-        let host = directory
-            .sites
-            .iter()
-            .flat_map(|site| &site.hosts)
-            .find(|host| host.server == *server);
-        json!({"server": server, "name": host.map(|host| &host.name)})
+        let name = directory.find_host(*server).map(|(_, host)| &host.name);
+        json!({"server": server, "name": name})
     };
     Ok(Json(
         json!({"revocations": servers.iter().map(describe_server).collect::<Value>()}),

@@ -156,6 +156,7 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/v1/status", get(status::get_status))
         .route("/v1/fleet", get(status::get_fleet))
         .route("/v1/fleet/sites/{site}", get(status::get_site))
+        .route("/v1/directory", get(status::get_directory))
         .route("/v1/traffic", get(status::get_traffic))
         .route("/metrics", get(metrics::get_metrics))
         .route("/healthz", get(status::check_health))

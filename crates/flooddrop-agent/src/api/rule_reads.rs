@@ -1,11 +1,12 @@
 //! Listing and searching the rules that this server enforces.
 
+use std::fmt::Write;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use flooddrop_core::{Action, Origin, Prefix, Revision, RuleId};
+use flooddrop_core::{Action, Origin, Prefix, Revision, Rule, RuleId};
 use flooddrop_log::EncodedRule;
 use flooddrop_node::EnforcedRule;
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,6 @@ impl ListParameters {
             || self.search.is_some()
     }
 
-    /// `self.search` must be in lower case.
     /// Each condition decodes only the part of `rule` that it needs.
     fn matches_rule(&self, rule: &EncodedRule) -> bool {
         let get_action = || match rule.decode_match().0 {
@@ -76,19 +76,39 @@ impl ListParameters {
             && self
                 .address
                 .is_none_or(|address| names_address(&rule.decode_match().1, &address))
-            && self.search.as_ref().is_none_or(|terms| {
-                let rule = rule.decode();
-                let [user, reason] = [&rule.author.user, &rule.author.reason]
-                    .map(|text| text.as_deref().unwrap_or_default());
-                let text = format!(
-                    "{} {} {} {user} {reason}",
-                    rule.id,
-                    rule.action.name(),
-                    rule.matcher
-                )
-                .to_lowercase();
-                terms.split_whitespace().all(|term| text.contains(term))
-            })
+    }
+}
+
+/// Finds words in a rule's ID, action, match, user and reason, in any letter case.
+struct TextSearch {
+    words: Vec<String>,
+    buffer: String,
+}
+
+impl TextSearch {
+    fn new(query: &str) -> Self {
+        Self {
+            words: query.split_whitespace().map(str::to_lowercase).collect(),
+            buffer: String::new(),
+        }
+    }
+
+    fn matches_rule(&mut self, rule: &Rule) -> bool {
+        let text = &mut self.buffer;
+        text.clear();
+        write!(text, "{} ", rule.id)
+            .and_then(|()| rule.matcher.write_terms(text))
+            .expect("a String accepts every write");
+        let author = [rule.author.user.as_deref(), rule.author.reason.as_deref()];
+        for part in author.into_iter().flatten().chain([rule.action.name()]) {
+            text.extend([" ", part]);
+        }
+        if text.is_ascii() {
+            text.make_ascii_lowercase();
+        } else {
+            *text = text.to_lowercase();
+        }
+        self.words.iter().all(|word| text.contains(word))
     }
 }
 
@@ -103,7 +123,7 @@ struct RulePage {
 /// churn a rule that lives throughout a listing appears exactly once.
 pub(super) async fn list_rules(
     State(api): State<Arc<Api>>,
-    Parameters(mut parameters): Parameters<ListParameters>,
+    Parameters(parameters): Parameters<ListParameters>,
 ) -> ApiResult {
     let cursor = parameters
         .cursor
@@ -113,7 +133,7 @@ pub(super) async fn list_rules(
         .transpose();
     let mut after = cursor
         .map_err(|error| ErrorCode::InvalidRequest.with_message(format!("cursor: {error}")))?;
-    parameters.search = parameters.search.map(|terms| terms.to_lowercase());
+    let mut search = parameters.search.as_deref().map(TextSearch::new);
     let page_length = get_page_length(parameters.limit, DEFAULT_PAGE_LENGTH, MAX_PAGE_LENGTH);
     // One rule past the page tells whether it is the last.
     let scan_length = if parameters.has_conditions() {
@@ -138,7 +158,12 @@ pub(super) async fn list_rules(
         rules.extend(
             scanned
                 .into_iter()
-                .filter(|entry| parameters.matches_rule(&entry.rule)),
+                .filter(|entry| parameters.matches_rule(&entry.rule))
+                .filter(|entry| {
+                    search
+                        .as_mut()
+                        .is_none_or(|search| search.matches_rule(&entry.rule.decode()))
+                }),
         );
         if after.is_none() || rules.len() > page_length {
             break revision;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use flooddrop_core::convert_to_millis;
-use flooddrop_core::{Role, ServerId};
+use flooddrop_config::DirectorySite;
+use flooddrop_core::{Role, ServerId, convert_to_millis};
 use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -86,14 +86,30 @@ pub(super) async fn get_site(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct TrafficParameters {
+pub(super) struct SiteParameters {
     site: Option<String>,
+}
+
+#[derive(Serialize)]
+struct DirectoryView<'a> {
+    sites: &'a [DirectorySite],
+}
+
+pub(super) async fn get_directory(
+    State(api): State<Arc<Api>>,
+    Parameters(parameters): Parameters<SiteParameters>,
+) -> ApiResult {
+    let build_response = |sites: &[_]| Json(DirectoryView { sites }).into_response();
+    Ok(match &parameters.site {
+        Some(name) => build_response(&[api.fleet.find_site(name).await?]),
+        None => build_response(&api.fleet.get_directory().await?.sites),
+    })
 }
 
 /// Sums the sites' series by the age of each point, so their wall clocks need not agree.
 pub(super) async fn get_traffic(
     State(api): State<Arc<Api>>,
-    Parameters(parameters): Parameters<TrafficParameters>,
+    Parameters(parameters): Parameters<SiteParameters>,
 ) -> ApiResult<Json<Value>> {
     let selected_site = match &parameters.site {
         Some(name) => Some(api.fleet.find_site(name).await?.id),

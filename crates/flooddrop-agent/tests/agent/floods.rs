@@ -57,12 +57,12 @@ fn start_sites_with_webhook(server_counts: &[usize]) -> (TestFleet, WebhookRecei
     for config in &mut fleet.configs {
         config.agent.webhook_url = Some(url.clone().try_into().unwrap());
     }
-    let receiver = WebhookReceiver {
+    let webhook = WebhookReceiver {
         is_accepting,
         notifications,
         _runtime: runtime,
     };
-    (fleet.start_nodes(), receiver)
+    (fleet.start_nodes(), webhook)
 }
 
 /// Floods agent 0 until the result is dropped.
@@ -84,8 +84,8 @@ fn start_flood(fleet: &TestFleet) -> mpsc::Sender<()> {
 
 #[test]
 fn notifications_survive_the_stop_of_their_sender_and_a_restart_of_the_whole_site() {
-    let (mut fleet, receiver) = start_sites_with_webhook(&[3]);
-    receiver.is_accepting.store(false, Ordering::Relaxed);
+    let (mut fleet, webhook) = start_sites_with_webhook(&[3]);
+    webhook.is_accepting.store(false, Ordering::Relaxed);
     let flood_guard = start_flood(&fleet);
     let wait_for_sender = |fleet: &TestFleet| {
         let mut sender_index = None;
@@ -111,10 +111,10 @@ fn notifications_survive_the_stop_of_their_sender_and_a_restart_of_the_whole_sit
     (0..3).for_each(|index| fleet.stop_agent(index));
     (0..3).for_each(|index| fleet.restart_agent(index));
     wait_for_sender(&fleet);
-    receiver.is_accepting.store(true, Ordering::Relaxed);
+    webhook.is_accepting.store(true, Ordering::Relaxed);
     let mut received = Vec::new();
     wait_until("the end of the attack is announced", || {
-        received.extend(receiver.notifications.try_iter());
+        received.extend(webhook.notifications.try_iter());
         received.len() >= 2
     });
     assert_eq!(received[0]["attack"]["id"], received[1]["attack"]["id"]);
@@ -126,8 +126,8 @@ fn notifications_survive_the_stop_of_their_sender_and_a_restart_of_the_whole_sit
 
 #[test]
 fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
-    let (mut fleet, receiver) = start_sites_with_webhook(&[3, 1]);
-    let notifications = &receiver.notifications;
+    let (mut fleet, webhook) = start_sites_with_webhook(&[3, 1]);
+    let notifications = &webhook.notifications;
     let (local, remote) = (fleet.create_client(0), fleet.create_client(3));
     assert!(local.has_alert("no_data_plane"));
     let mut worker = fleet.agents[0].as_ref().unwrap().create_worker("queue 0");

@@ -3,7 +3,7 @@
 use flooddrop_agent::Agent;
 use serde_json::json;
 
-use crate::client::{collect_values, wait_until};
+use crate::client::{build_drop_rule, collect_values, wait_until};
 use crate::fleet::TestFleet;
 
 #[test]
@@ -84,6 +84,50 @@ fn alert_rules_use_only_metrics_that_exist() {
         assert!(
             metrics.contains(&format!("# TYPE {name} ")),
             "{name} is not a metric"
+        );
+    }
+}
+
+#[test]
+fn mode_is_unknown_until_the_log_has_started() {
+    let mut fleet = TestFleet::provision_sites(&[1]);
+    fleet.restart_agent(0);
+    let client = fleet.create_client(0);
+    assert_eq!(client.get_json("/v1/status")["mode"], json!(null));
+    fleet.start_replica();
+    wait_until("the agent has the policy", || {
+        client.get_json("/v1/status")["mode"] == "enforce"
+    });
+}
+
+#[test]
+fn history_pages_of_another_site_come_from_one_server() {
+    let fleet = TestFleet::start_sites(&[1, 2]);
+    // These entries shift the numbering of one server.
+    for method in ["PUT", "DELETE"] {
+        let reply = fleet
+            .create_client(1)
+            .send_request(method, "/v1/overrides/server/all", "");
+        reply.expect_status(200);
+    }
+    let client = fleet.create_client(0);
+    let paths: Vec<_> = (0..12)
+        .map(|_| client.create_rule(&build_drop_rule("198.18.0.1")))
+        .collect();
+    for remote in [1, 2].map(|index| fleet.create_client(index)) {
+        wait_until("the other site has the last rule", || {
+            remote.send_request("GET", &paths[11], "").status == 200
+        });
+    }
+    let mut cursor = String::new();
+    for expected in paths.iter().rev() {
+        let page = client.get_json(&format!(
+            "/v1/history?site=site1&category=operator&limit=1{cursor}"
+        ));
+        assert!(expected.ends_with(page["entries"][0]["rule"]["id"].as_str().unwrap()));
+        cursor = format!(
+            "&cursor={}",
+            page["next_cursor"].as_str().unwrap_or_default()
         );
     }
 }

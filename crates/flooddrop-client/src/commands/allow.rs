@@ -85,9 +85,9 @@ fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<RuleId>> {
         address: matcher.src_addr.or(matcher.dst_addr),
         ..RuleSearch::default()
     };
-    let listing = build_filter(search).fetch_rules(session)?;
-    let ids = listing.map_items(|rule: ListedRule| (rule.matcher == matcher).then_some(rule.id))?;
-    let ids: Vec<_> = ids.into_iter().flatten().collect();
+    let mut rules: Vec<ListedRule> = build_filter(search).fetch_rules(session)?.items;
+    rules.retain(|rule| rule.matcher == matcher);
+    let ids: Vec<_> = rules.iter().map(|rule| rule.id).collect();
     ensure!(
         !ids.is_empty(),
         "no allowlist entry has exactly the match {matcher}; see `flooddrop allow list`"

@@ -59,15 +59,27 @@ impl AttacksCommand {
     }
 }
 
-fn format_attack_list(reply: &Value) -> String {
-    let list = match get_items(&reply["attacks"]) {
+pub(super) fn format_attack_list(reply: &Value) -> String {
+    let attacks = get_items(&reply["attacks"]);
+    let mut lines = vec![match attacks {
         [] => "No attacks.".to_owned(),
-        attacks => format_attack_table(attacks),
-    };
-    match join_items(&reply["unreachable_sites"], ", ", format_text).as_str() {
-        "" => list,
-        sites => format!("{list}\nThese sites did not answer: {sites}"),
+        _ => format_attack_table(attacks),
+    }];
+    let listed_count = attacks
+        .iter()
+        .filter(|attack| attack["active"] == true)
+        .count();
+    let active_count = reply["active_count"].as_u64().unwrap_or_default();
+    if let omitted_count @ 1.. = active_count.saturating_sub(listed_count as u64) {
+        lines.push(format!(
+            "{omitted_count} more ongoing: flooddrop attacks --limit COUNT, or --site SITE."
+        ));
     }
+    let sites = join_items(&reply["unreachable_sites"], ", ", format_text);
+    if !sites.is_empty() {
+        lines.push(format!("These sites did not answer: {sites}"));
+    }
+    lines.join("\n")
 }
 
 fn format_attack_duration(attack: &Value) -> String {
@@ -92,7 +104,7 @@ fn format_attack_site(attack: &Value) -> String {
     format_text(attack.get("site_name").unwrap_or(&attack["site"]))
 }
 
-pub(super) fn format_attack_table(attacks: &[Value]) -> String {
+fn format_attack_table(attacks: &[Value]) -> String {
     let rows = attacks.iter().map(|attack| {
         [
             format_text(&attack["id"]),

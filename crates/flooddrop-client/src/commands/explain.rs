@@ -40,7 +40,7 @@ impl ExplainCommand {
                 _ => format_text(&reply["reason"]),
             };
             let details = if !rule.is_null() {
-                format!("\n\n{}", format_rule_details(rule))
+                format!("\n\n{}", format_rule_details(session, rule))
             } else if let rules @ [_, ..] = get_items(&reply["candidate_rules"]) {
                 format!(
                     "\n\nOmitted fields count as zero. With other values in them, rules such as these match:\n{}",

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use flooddrop_core::{Prefix, RuleId};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::Session;
@@ -13,7 +14,7 @@ use crate::format::{
     format_author, format_fields, format_quantity, format_rule_line, format_text, format_time,
     get_items,
 };
-use crate::listing::Listing;
+use crate::listing::{ListRequest, Listing};
 use crate::output::{format_table, run_with_spinner};
 
 #[derive(Debug, clap::Args)]
@@ -54,27 +55,25 @@ impl HistoryCommand {
             .with_optional("rule", self.rule)
             .with_optional("attack", self.attack)
             .with_optional("site", self.site);
-        let listing = run_with_spinner("Searching", || {
-            Listing::fetch(
-                &session.client,
-                "/v1/history",
-                &query,
-                "entries",
-                self.limit.get(),
-            )
-        })?;
+        let request = ListRequest {
+            path: "/v1/history",
+            query,
+            items_key: "entries",
+            limit: self.limit.get(),
+        };
+        let listing = run_with_spinner("Searching", || request.fetch_items(&session.client))?;
         session.output.try_print_result(&listing, format_entries)
     }
 }
 
-fn format_entries(listing: &Listing) -> Result<String> {
-    if listing.is_empty() {
+fn format_entries(listing: &Listing<Box<RawValue>>) -> Result<String> {
+    if listing.items.is_empty() {
         return Ok("No entries.".to_owned());
     }
     let mut formatter = EntryFormatter::default();
-    let oldest_first = listing.iter_items().rev();
+    let oldest_first = listing.items.iter().rev();
     let rows: Vec<_> = oldest_first
-        .map(|entry| Ok(formatter.build_row(entry?)))
+        .map(|entry| Ok(formatter.build_row(serde_json::from_str(entry.get())?)))
         .collect::<Result<_>>()?;
     let table = format_table(["TIME", "TYPE", "DETAILS"], rows.into_iter().rev());
     Ok(table

@@ -17,7 +17,7 @@ mod watch;
 use anyhow::Result;
 
 use crate::arguments::WriteOptions;
-use crate::client::{Client, Write};
+use crate::client::{Client, Query, Write};
 use crate::{ConnectionOptions, Output, run_with_spinner};
 
 /// A command that talks to an agent.
@@ -123,6 +123,12 @@ struct Session {
 }
 
 impl Session {
+    /// Returns the directory's entry for the site with this name or number.
+    fn fetch_site(&self, site: impl std::fmt::Display) -> Result<serde_json::Value> {
+        let query = Query::default().with("site", site);
+        Ok(self.client.query_json("/v1/directory", &query)?["sites"][0].clone())
+    }
+
     /// Sends a write to the log, and prints `confirmation` with the ID and revision of the reply.
     fn save_change(
         &self,

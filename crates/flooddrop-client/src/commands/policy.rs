@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Session;
-use crate::arguments::{WriteOptions, parse_duration, parse_path_segment};
+use crate::arguments::{UsageError, WriteOptions, parse_duration, parse_path_segment};
 use crate::client::{Query, Write, parse_body};
 use crate::format::{format_fields, format_text, get_items, join_items};
 use crate::output::format_properties;
@@ -90,12 +90,12 @@ impl PolicyCommand {
 fn insert_site_names(session: &Session, mut policy: Value) -> Value {
     if let Some(entries) = policy["site_overrides"].as_array_mut()
         && !entries.is_empty()
-        && let Ok(fleet) = session.client.get_json("/v1/fleet")
+        && let Ok(directory) = session.client.get_json("/v1/directory")
     {
         for entry in entries {
-            if let Some(site) = get_items(&fleet["sites"])
+            if let Some(site) = get_items(&directory["sites"])
                 .iter()
-                .find(|site| site["site"] == entry["site"])
+                .find(|site| site["id"] == entry["site"])
             {
                 entry["site"] = site["name"].clone();
             }
@@ -125,13 +125,7 @@ fn read_policy_file(path: &Path) -> Result<Policy> {
 impl SetCommand {
     fn edit_policy(&self, session: &Session, mut policy: Value) -> Result<Value> {
         let selector = match (&self.site, self.prefix) {
-            (Some(name), _) => Some((
-                "site",
-                session
-                    .client
-                    .get_json(&format!("/v1/fleet/sites/{name}"))?["site"]
-                    .take(),
-            )),
+            (Some(name), _) => Some(("site", session.fetch_site(name)?["id"].take())),
             (None, prefix) => prefix.map(|prefix| ("prefix", json!(prefix))),
         };
         let Some((key, value)) = selector else {
@@ -161,7 +155,8 @@ impl SetCommand {
 
     fn apply_settings(&self, target: &mut Value) -> Result<()> {
         self.settings.iter().try_for_each(|setting| {
-            apply_setting(target, setting).with_context(|| format!("invalid setting {setting:?}"))
+            apply_setting(target, setting)
+                .with_context(|| UsageError(format!("invalid setting {setting:?}")))
         })
     }
 }
@@ -194,6 +189,10 @@ fn apply_setting(target: &mut Value, setting: &str) -> Result<()> {
             .get(&key)
             .context("it cannot be set for a site or a prefix")?;
         let prefixes = edit_prefixes(Vec::deserialize(current)?, operator, text)?;
+        anyhow::ensure!(
+            !prefixes.is_empty(),
+            "with no protected prefix no flood is detected; to stop dropping, set mode=observe"
+        );
         settings.insert(key, json!(prefixes));
         return Ok(());
     }

@@ -2,8 +2,11 @@
 
 use std::num::NonZeroUsize;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use flooddrop_core::{Prefix, RuleId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::Session;
@@ -13,10 +16,11 @@ use crate::format::{
     format_action, format_expiry, format_fields, format_quantity, format_text, format_time,
     get_items, list_evidence_properties,
 };
-use crate::listing::Listing;
-use crate::output::{format_properties, format_table, run_with_spinner};
+use crate::listing::{ListRequest, Listing};
+use crate::output::{format_properties, format_table, print_json, print_text, run_with_spinner};
 
 const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS", "EXPIRES", "MATCH"];
+const HELD_BACK_MESSAGE: &str = "this server has not caught up with the log since it started, so it does not list the log's drop rules; ask another server";
 
 /// The criteria that rules and allowlist entries share.
 #[derive(Debug, Default, clap::Args)]
@@ -33,7 +37,7 @@ pub(super) struct RuleSearch {
     pub(super) limit: Option<NonZeroUsize>,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub(super) struct RuleFilter {
     /// Only rules with this action
     #[arg(long)]
@@ -49,7 +53,10 @@ pub(super) struct RuleFilter {
 }
 
 impl RuleFilter {
-    pub(super) fn fetch_rules(&self, session: &Session) -> Result<Listing> {
+    pub(super) fn fetch_rules<T: DeserializeOwned + Send>(
+        &self,
+        session: &Session,
+    ) -> Result<Listing<T>> {
         let query = Query::default()
             .with_optional(
                 "action",
@@ -59,25 +66,45 @@ impl RuleFilter {
             .with_optional("scope", self.scope.as_ref())
             .with_optional("address", self.search.address)
             .with_optional("search", self.search.search.as_ref());
-        let limit = self.search.limit.map_or(usize::MAX, NonZeroUsize::get);
-        run_with_spinner("Reading rules", || {
-            Listing::fetch(&session.client, "/v1/rules", &query, "rules", limit)
-        })
+        let request = ListRequest {
+            path: "/v1/rules",
+            query,
+            items_key: "rules",
+            limit: self.search.limit.map_or(usize::MAX, NonZeroUsize::get),
+        };
+        run_with_spinner("Reading rules", || request.fetch_items(&session.client))
+    }
+
+    /// Like [`Self::fetch_rules`], but fails if the server lists only a part of the log's rules.
+    pub(super) fn fetch_log_rules<T: DeserializeOwned + Send>(
+        &self,
+        session: &Session,
+    ) -> Result<Vec<T>> {
+        let listing = self.fetch_rules(session)?;
+        ensure!(!is_held_back(&listing), HELD_BACK_MESSAGE);
+        Ok(listing.items)
     }
 }
 
+fn is_held_back<T>(listing: &Listing<T>) -> bool {
+    listing.other_keys.get("revision") == Some(&0.into())
+}
+
 pub(super) fn list_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
-    let listing = filter.fetch_rules(session)?;
-    session.output.try_print_result(&listing, |listing| {
-        if listing.is_empty() {
-            return Ok("No rules.".to_owned());
-        }
-        let rows = listing.map_items(|rule| build_rule_row(&rule))?;
-        Ok(format_table(RULE_COLUMNS, rows)
-            + listing
-                .get_next_cursor()
-                .map_or("", |_| "\nMore rules follow: raise --limit."))
-    })
+    if session.output.json {
+        return print_json(&filter.fetch_rules::<Box<RawValue>>(session)?);
+    }
+    let listing = filter.fetch_rules::<RuleRow>(session)?;
+    if is_held_back(&listing) {
+        eprintln!("warning: {HELD_BACK_MESSAGE}");
+    }
+    if listing.items.is_empty() {
+        return print_text("No rules.");
+    }
+    let footer = listing
+        .get_next_cursor()
+        .map_or("", |_| "\nMore rules follow: raise --limit.");
+    print_text(&(format_table(RULE_COLUMNS, listing.items.into_iter().map(|row| row.0)) + footer))
 }
 
 /// Prints a live rule. For an ended rule, the error holds its last version, with its evidence.
@@ -93,7 +120,9 @@ pub(super) fn show_rule(session: &Session, id: RuleId) -> Result<()> {
             }
             error
         })?;
-    session.output.print_result(&rule, format_rule_details)
+    session
+        .output
+        .print_result(&rule, |rule| format_rule_details(session, rule))
 }
 
 fn describe_ended_rule(session: &Session, id: RuleId) -> Option<String> {
@@ -106,45 +135,72 @@ fn describe_ended_rule(session: &Session, id: RuleId) -> Option<String> {
         "Its last entry in this server's history: {} at {}\n{}",
         format_text(&entry["type"]),
         format_time(&entry["time_unix_ms"]),
-        format_rule_properties(&entry["rule"], [])
+        format_rule_properties(session, &entry["rule"], [])
     ))
 }
 
 pub(super) fn format_rule_table(rules: &[Value]) -> String {
-    format_table(RULE_COLUMNS, rules.iter().map(build_rule_row))
+    let rows = rules.iter().flat_map(RuleRow::deserialize);
+    format_table(RULE_COLUMNS, rows.map(|row| row.0))
 }
 
-fn build_rule_row(rule: &Value) -> [String; 6] {
-    [
-        format_text(&rule["id"]),
-        format_text(&rule["origin"]),
-        format_action_with_mode(rule),
-        format_quantity(&rule["counters"]["packets"]),
-        format_expiry(rule),
-        format_fields(&rule["match"]),
-    ]
+/// The keys of the API's `RULE` that the table shows.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct RuleRowFields {
+    id: Value,
+    origin: Value,
+    action: Value,
+    pps: Value,
+    mode: Value,
+    counters: Value,
+    expires_at_unix_ms: Value,
+    #[serde(rename = "match")]
+    matcher: Value,
 }
 
-fn format_action_with_mode(rule: &Value) -> String {
-    format_action(rule)
-        + match rule["mode"].as_str() {
+#[derive(Deserialize)]
+#[serde(from = "RuleRowFields")]
+struct RuleRow([String; 6]);
+
+impl From<RuleRowFields> for RuleRow {
+    fn from(rule: RuleRowFields) -> Self {
+        Self([
+            format_text(&rule.id),
+            format_text(&rule.origin),
+            format_action_with_mode(&rule.action, &rule.pps, &rule.mode),
+            format_quantity(&rule.counters["packets"]),
+            format_expiry(&rule.expires_at_unix_ms),
+            format_fields(&rule.matcher),
+        ])
+    }
+}
+
+fn format_action_with_mode(action: &Value, pps: &Value, mode: &Value) -> String {
+    format_action(action, pps)
+        + match mode.as_str() {
             Some("observe") => " (observed)",
             Some("mixed") => " (partly observed)",
             _ => "",
         }
 }
 
-pub(super) fn format_rule_details(rule: &Value) -> String {
+pub(super) fn format_rule_details(session: &Session, rule: &Value) -> String {
     let [packets, bytes] = ["packets", "bytes"].map(|key| format_quantity(&rule["counters"][key]));
     let matched = format!("{packets} packets, {bytes} bytes on this server");
     format_rule_properties(
+        session,
         rule,
-        [("Matched", matched), ("Expires", format_expiry(rule))],
+        [
+            ("Matched", matched),
+            ("Expires", format_expiry(&rule["expires_at_unix_ms"])),
+        ],
     )
 }
 
 /// `live_properties` are those that a rule in the history lacks.
 fn format_rule_properties(
+    session: &Session,
     rule: &Value,
     live_properties: impl IntoIterator<Item = (&'static str, String)>,
 ) -> String {
@@ -156,17 +212,17 @@ fn format_rule_properties(
             "Rule",
             format!("{id}, version {version}, {scope}, {origin}"),
         ),
-        ("Action", format_action_with_mode(rule)),
+        (
+            "Action",
+            format_action_with_mode(&rule["action"], &rule["pps"], &rule["mode"]),
+        ),
         ("Match", format_fields(&rule["match"])),
         ("Created", format_time(&rule["created_at_unix_ms"])),
     ];
     let author_properties = [
         ("User", format_text(&author["user"])),
         ("Reason", format_text(&author["reason"])),
-        (
-            "Written at",
-            format!("site {}, server {}", author["site"], author["server"]),
-        ),
+        ("Written on", describe_host(session, author)),
     ];
     format_properties(
         properties
@@ -175,4 +231,14 @@ fn format_rule_properties(
             .chain(author_properties)
             .chain(list_evidence_properties(&rule["evidence"])),
     )
+}
+
+/// Names the host of `author`. One that has left the inventory keeps its number.
+fn describe_host(session: &Session, author: &Value) -> String {
+    let site = session.fetch_site(&author["site"]).unwrap_or_default();
+    let mut hosts = get_items(&site["hosts"]).iter();
+    match hosts.find(|host| host["server"] == author["server"]) {
+        Some(host) => [&host["name"], &site["name"]].map(format_text).join(" at "),
+        None => format!("server {} at site {}", author["server"], author["site"]),
+    }
 }

@@ -15,9 +15,8 @@ use super::rule::{ActionOptions, RuleOptions};
 use super::rule_list::RuleFilter;
 use crate::address_list::{AddressField, format_list_entry, parse_address_list};
 use crate::arguments::WriteOptions;
-use crate::client::{Query, Write};
+use crate::client::Write;
 use crate::format::format_text;
-use crate::listing::Listing;
 use crate::rule_file::{ListedRule, format_rule_file, parse_rule_file};
 
 #[derive(Debug, clap::Args)]
@@ -99,16 +98,8 @@ impl ImportCommand {
 }
 
 fn remove_existing_rules(session: &Session, specifications: &mut Vec<Value>) -> Result<()> {
-    let listing = Listing::fetch(
-        &session.client,
-        "/v1/rules",
-        &Query::default(),
-        "rules",
-        usize::MAX,
-    )?;
     let mut existing = HashSet::new();
-    for rule in listing.iter_items::<ListedRule>() {
-        let rule = rule?;
+    for rule in RuleFilter::default().fetch_log_rules::<ListedRule>(session)? {
         if rule.expires_at_unix_ms.is_none() {
             existing.insert((rule.action, rule.pps, rule.matcher));
         }
@@ -144,11 +135,10 @@ impl ExportCommand {
     pub(super) fn execute(mut self, session: &Session) -> Result<()> {
         // A local rule has a global twin, and importing both would duplicate it.
         self.filter.scope.get_or_insert_with(|| "global".to_owned());
-        let listing = self.filter.fetch_rules(session)?;
         let text = match self.format {
-            ExportFormat::Json => format_rule_file(&listing),
-            ExportFormat::List => format_address_list(&listing),
-        }?;
+            ExportFormat::Json => format_rule_file(&self.filter.fetch_log_rules(session)?),
+            ExportFormat::List => format_address_list(&self.filter.fetch_log_rules(session)?)?,
+        };
         match self.file.filter(|path| path != Path::new("-")) {
             Some(path) => std::fs::write(&path, text).with_context(|| path.display().to_string()),
             None => Ok(io::stdout().write_all(text.as_bytes())?),
@@ -156,13 +146,12 @@ impl ExportCommand {
     }
 }
 
-fn format_address_list(rules: &Listing) -> Result<String> {
-    let (mut first_action, mut text) = (None, String::new());
-    for rule in rules.iter_items::<ListedRule>() {
-        let rule = rule?;
+fn format_address_list(rules: &[ListedRule]) -> Result<String> {
+    let mut text = String::new();
+    for rule in rules {
         ensure!(
-            *first_action.get_or_insert_with(|| rule.action.clone()) == rule.action,
-            "a list does not record actions, and these rules have several; select one with --action"
+            (&rule.action, rule.pps) == (&rules[0].action, rules[0].pps),
+            "a list does not record actions or rates, and these rules have several; select one with --action, or use --format json"
         );
         text.extend([&format_list_entry(&rule.matcher), "\n"]);
     }

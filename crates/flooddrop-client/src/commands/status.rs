@@ -1,10 +1,12 @@
 //! `status`: the state of the fleet as one server sees it.
 
+use std::cmp::Reverse;
+
 use anyhow::Result;
 use serde_json::{Value, json};
 
 use super::Session;
-use super::attacks::format_attack_table;
+use super::attacks::format_attack_list;
 use super::rule_list::format_rule_table;
 use crate::arguments::parse_path_segment;
 use crate::client::{Client, Query};
@@ -77,12 +79,20 @@ fn format_status(status: &Value, site_limit: usize) -> String {
             .map(format)
     };
     let rules = &status["automatic_rules"];
+    let has_more_rules = !rules["next_cursor"].is_null();
     let sections = [
         Some(format_overview(status)),
-        format_section(&status["attacks"]["attacks"], &format_attack_table),
+        format_section(&status["attacks"]["attacks"], &|_| {
+            format_attack_list(&status["attacks"])
+        }),
         format_section(&rules["rules"], &|rules| {
             format_rule_table(rules)
-                + "\nAll: flooddrop rule list. Why: flooddrop rule show ID. Undo: flooddrop rule withdraw ID."
+                + if has_more_rules {
+                    "\nMore rules follow."
+                } else {
+                    ""
+                }
+                + "\nAll: flooddrop rule list --origin automatic. Why: flooddrop rule show ID. Undo: flooddrop rule withdraw ID."
         }),
         format_section(&status["fleet"]["sites"], &|sites| {
             format_sites(sites, site_limit)
@@ -97,9 +107,11 @@ fn format_status(status: &Value, site_limit: usize) -> String {
 }
 
 fn format_overview(status: &Value) -> String {
-    let [name, site, mode, revision, rule_count] =
-        ["name", "site_name", "mode", "revision", "rule_count"]
-            .map(|key| format_text(&status[key]));
+    let [name, site, revision, rule_count] =
+        ["name", "site_name", "revision", "rule_count"].map(|key| format_text(&status[key]));
+    let mode = status["mode"]
+        .as_str()
+        .map_or("no policy yet".to_owned(), |mode| format!("{mode} mode"));
     let format_attached = |list: String| {
         if list.is_empty() {
             "none attached".to_owned()
@@ -119,7 +131,7 @@ fn format_overview(status: &Value) -> String {
         (
             "This server",
             format!(
-                "{name} at {site}: {}, revision {revision}, {rule_count} rules, {mode} mode",
+                "{name} at {site}: {}, revision {revision}, {rule_count} rules, {mode}",
                 format_server_state(status)
             ),
         ),
@@ -151,13 +163,19 @@ fn list_fleet_properties(fleet: &Value) -> Vec<(&'static str, String)> {
         None | Some(0) => String::new(),
         Some(count) => format!("{count} of {} sites", get_items(&fleet["sites"]).len()),
     };
+    let mut replicas = get_items(&fleet["replicas"]).iter();
+    let log_problem = if replicas.any(|replica| replica["is_leader"] == true) {
+        ""
+    } else {
+        "NO LEADER is reachable, so rules cannot change. Overrides still work"
+    };
     vec![
         (
             "Attacks",
-            if attack_count == 0 {
-                "none".to_owned()
-            } else {
-                format!("{attack_count} ONGOING")
+            match attack_count {
+                0 if unreachable.is_empty() => "none".to_owned(),
+                0 => "none at the reachable sites".to_owned(),
+                _ => format!("{attack_count} ONGOING"),
             },
         ),
         (
@@ -175,6 +193,7 @@ fn list_fleet_properties(fleet: &Value) -> Vec<(&'static str, String)> {
             ),
         ),
         ("Unreachable", unreachable),
+        ("Rule log", log_problem.to_owned()),
     ]
 }
 
@@ -192,7 +211,7 @@ fn format_server_state(server: &Value) -> &'static str {
 
 fn format_problems(item: &Value) -> String {
     let missing = get_items(&item["missing_servers"]);
-    let mut problems = vec![format_text(&item["error"])];
+    let mut problems = Vec::from(["error", "not_ready_reason"].map(|key| format_text(&item[key])));
     if !missing.is_empty() {
         let names: Vec<_> = missing
             .iter()
@@ -219,6 +238,8 @@ fn format_sites(sites: &[Value], limit: usize) -> String {
         (
             site["current_count"] == site["server_count"],
             site["attack_count"] == 0,
+            Reverse(get_items(&site["alerts"]).len()),
+            Reverse(site["traffic"]["dropped_pps"].as_u64()),
         )
     });
     let rows = sites.into_iter().take(limit).map(|site| {

@@ -64,7 +64,7 @@ fn format_suppressions(reply: &Value) -> String {
     let build_row = |item: &Value| {
         [
             format_text(&item["id"]),
-            format_expiry(item),
+            format_expiry(&item["expires_at_unix_ms"]),
             format_author(&item["author"]),
             format_fields(&item["match"]),
         ]

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use flooddrop_config::ReplicaConfig;
+use flooddrop_config::{DIRECTORY_FILE, FleetDirectory, ReplicaConfig};
 use flooddrop_log::StateMachine;
 use flooddrop_net::Network;
 
@@ -101,8 +101,11 @@ impl LogCommand {
         let node = ReplicaConfig::load(&replica.config)?.node;
         let peers = Peers::new(&Network::new(&node, &node.load_credentials()?)?, &node);
         let output = match self {
-            Self::Status { json, .. } => {
+            Self::Status { json, replica } => {
+                let directory =
+                    FleetDirectory::load(&replica.config.with_file_name(DIRECTORY_FILE));
                 return status::format_reports(
+                    directory.ok().as_ref(),
                     &node.replicas,
                     &peers.collect_reports().await,
                     json,

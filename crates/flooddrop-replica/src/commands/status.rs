@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use comfy_table::Table;
+use flooddrop_config::FleetDirectory;
 use flooddrop_core::{Endpoint, ServerId, SiteId};
 use serde::Serialize;
 
@@ -13,6 +14,9 @@ use crate::recovery::{Phase, Report};
 struct Row {
     server: ServerId,
     site: SiteId,
+    /// The number, if the directory does not list the replica.
+    name: String,
+    site_name: String,
     address: SocketAddr,
     role: &'static str,
     epoch: Option<u64>,
@@ -21,11 +25,23 @@ struct Row {
     error: Option<String>,
 }
 
-fn build_row((endpoint, result): (&Endpoint, &anyhow::Result<Report>)) -> Row {
+fn build_row(
+    directory: Option<&FleetDirectory>,
+    endpoint: &Endpoint,
+    result: &anyhow::Result<Report>,
+) -> Row {
+    let identity = endpoint.identity;
+    let (site_name, name) =
+        match directory.and_then(|directory| directory.find_host(identity.server)) {
+            Some((site, host)) => (site.name.clone(), host.name.clone()),
+            None => (identity.site.to_string(), identity.server.to_string()),
+        };
     let position = result.as_ref().ok().and_then(|report| report.position);
     Row {
-        server: endpoint.identity.server,
-        site: endpoint.identity.site,
+        server: identity.server,
+        site: identity.site,
+        name,
+        site_name,
         address: endpoint.address,
         role: match result {
             Err(_) => "absent",
@@ -45,6 +61,7 @@ fn build_row((endpoint, result): (&Endpoint, &anyhow::Result<Report>)) -> Row {
 }
 
 pub(super) fn format_reports(
+    directory: Option<&FleetDirectory>,
     endpoints: &[Endpoint],
     reports: &[anyhow::Result<Report>],
     as_json: bool,
@@ -55,7 +72,11 @@ pub(super) fn format_reports(
     } else {
         ExitCode::FAILURE
     };
-    let rows: Vec<_> = endpoints.iter().zip(reports).map(build_row).collect();
+    let rows: Vec<_> = endpoints
+        .iter()
+        .zip(reports)
+        .map(|(endpoint, result)| build_row(directory, endpoint, result))
+        .collect();
     if as_json {
         return Ok((
             serde_json::to_string(&serde_json::json!({"replicas": rows}))?,
@@ -65,14 +86,14 @@ pub(super) fn format_reports(
     let mut table = Table::new();
     table.load_style(comfy_table::presets::NOTHING);
     table.set_header([
-        "SERVER", "SITE", "ADDRESS", "ROLE", "EPOCH", "TERM", "INDEX",
+        "REPLICA", "SITE", "ADDRESS", "ROLE", "EPOCH", "TERM", "INDEX",
     ]);
     for row in &rows {
         let position = [row.epoch, row.last_log_term, row.last_log_index]
             .map(|number| number.map_or_else(|| "-".to_owned(), |number| number.to_string()));
         let identity = [
-            row.server.to_string(),
-            row.site.to_string(),
+            row.name.clone(),
+            row.site_name.clone(),
             row.address.to_string(),
             row.role.to_owned(),
         ];
