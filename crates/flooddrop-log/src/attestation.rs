@@ -4,9 +4,10 @@
 use flooddrop_core::{Digest, Signature, StreamSigner, StreamVerifier};
 use serde::{Deserialize, Serialize};
 
+use crate::RecordError;
+use crate::barrier::BarrierAnswer;
 use crate::batch_code::hash_signed_digest;
 use crate::format::encode;
-use crate::{Cursor, RecordError};
 
 /// A replica's claim. Only its signature is sent; the verifier rebuilds the claim.
 #[derive(Serialize)]
@@ -17,8 +18,7 @@ pub(crate) enum Statement<'a> {
         time_ms: u64,
         state_digest: &'a Digest,
     },
-    /// `cursor` answers the read barriers `ids`.
-    Barriers { ids: &'a [u64], cursor: Cursor },
+    Barriers(&'a BarrierAnswer),
 }
 
 impl Statement<'_> {

@@ -5,6 +5,7 @@ use flooddrop_core::{ServerId, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
+use crate::barrier::BarrierAnswer;
 use crate::batch_code::BatchCode;
 use crate::format::{append_value, encode, serialize_bytes};
 use crate::{Cursor, LogState, Reply, Submission};
@@ -89,12 +90,7 @@ pub(crate) enum UpstreamMessage<'a> {
         relay_connection: Option<u64>,
         message: ReplyMessage,
     },
-    /// Answers the barriers `ids`, all of one site, with one signature.
-    Barriers {
-        ids: Vec<u64>,
-        cursor: Cursor,
-        signature: Signature,
-    },
+    Barriers(BarrierAnswer, Signature),
     /// The codes for the next record.
     Codes(Vec<BatchCode>),
 }

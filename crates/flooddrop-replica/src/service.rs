@@ -79,6 +79,7 @@ fn build_server_config(context: &ReplicaContext) -> ServerConfig {
         ..RuleSpec::new(Action::Allow, matcher.clone())
     });
     ServerConfig {
+        server: context.network.identity().server,
         genesis: Genesis {
             log_id: rand::random(),
             policy: Arc::new(config.initial_policy.clone()),
@@ -165,9 +166,11 @@ impl LogService {
                 }
                 Some(connection) = self.connections.recv() => self.links.adopt_connection(connection),
                 event = self.links.next_event() => {
-                    let now = self.read_clock();
                     let ready_events = std::iter::from_fn(|| self.links.poll_event());
-                    for event in [event].into_iter().chain(ready_events.take(MAX_EVENTS_PER_ITERATION)) {
+                    let events: Vec<_> = [event].into_iter().chain(ready_events.take(MAX_EVENTS_PER_ITERATION)).collect();
+                    // A read barrier's time of arrival must not be understated.
+                    let now = self.read_clock();
+                    for event in events {
                         self.server.handle_link_event(now, event);
                     }
                 }

@@ -93,7 +93,7 @@ pub(crate) struct Replica {
     host: HostIndex,
     config: FleetConfig,
     /// The simulation's time at the origin of the process's clock.
-    start_time: MonotonicTime,
+    pub(crate) start_time: MonotonicTime,
     pub(crate) server: LogServer,
     pub(crate) applied_length: usize,
     /// Present on the leader.

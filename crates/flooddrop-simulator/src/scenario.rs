@@ -23,6 +23,8 @@ const FAULT_PHASE_MS: u64 = 16_000;
 const MIN_RECOVERY_DURATION: Duration = Duration::from_millis(5500);
 /// The recovery phase goes on until every automatic rule has ended, or for this many seconds.
 const MAX_EXPIRY_WAIT_S: u32 = 200;
+/// Lower seeds draw no suspension, so that the counterexamples among them keep their faults.
+const FIRST_SEED_WITH_SUSPENSION: u64 = 400_000;
 
 enum Step {
     Inject(Fault),
@@ -242,6 +244,9 @@ impl Scenario {
     fn draw_host_fault(&mut self, kind: u32, host: HostIndex, start_ms: u64) -> [Fault; 2] {
         let is_agent = self.config.agents().contains(&host);
         let crash = match kind {
+            0 if self.config.seed >= FIRST_SEED_WITH_SUSPENSION && self.rng.random() => {
+                return [Fault::Suspend(host), Fault::Resume(host)];
+            }
             0 => return [Fault::Pause(host), Fault::Resume(host)],
             1 => {
                 return [self.rng.random_range(-86_400_000..86_400_000), 0]

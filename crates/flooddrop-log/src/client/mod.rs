@@ -224,10 +224,10 @@ impl LogClient {
         self.update_links(now);
     }
 
-    /// Names a site peer that is ahead of this server. While no upstream offers the stream, the
+    /// Names a site peer that is ahead of this server. While no upstream delivers the stream, the
     /// client takes that peer's state, although the peer is cut off too.
     pub fn set_catch_up_peer(&mut self, now: MonotonicTime, peer: Option<Endpoint>) {
-        if std::mem::replace(&mut self.upstreams.catch_up_peer, peer) != peer {
+        if self.upstreams.set_catch_up_peer(now, peer) {
             self.update_links(now);
         }
     }
@@ -244,7 +244,7 @@ impl LogClient {
     }
 
     /// Asks for one [`ClientEvent::BarrierReached`], and retries for as long as that takes.
-    pub const fn request_barrier(&mut self, now: MonotonicTime) {
+    pub fn request_barrier(&mut self, now: MonotonicTime) {
         self.barrier = Some(PendingBarrier::new(now, self.requests.allocate_wire_id()));
     }
 
@@ -320,7 +320,10 @@ impl LogClient {
                     self.handle_link_event(now, LinkEvent::Closed(connection));
                 }
                 let cursor = self.state.cursor();
-                let reached = self.barrier.take_if(|own| own.is_reached(&cursor));
+                let is_majority = |count| self.upstreams.topology.is_majority(count);
+                let reached = self
+                    .barrier
+                    .take_if(|own| own.is_reached(&cursor, is_majority));
                 self.events
                     .extend(reached.map(|_| ClientEvent::BarrierReached));
                 self.report_due_replies(now);

@@ -60,24 +60,21 @@ impl LogClient {
             }
             UpstreamMessage::Tick { .. } => {}
             UpstreamMessage::Codes(codes) => self.codes = codes,
-            UpstreamMessage::Barriers {
-                ids,
-                cursor,
-                signature,
-            } => {
-                self.feed.answer_barriers(
-                    now,
-                    |barrier| ids.contains(&barrier.id),
-                    |_| frame.clone(),
-                );
-                if let Some(own) = self
-                    .barrier
-                    .as_mut()
-                    .filter(|own| ids.contains(&own.barrier.id))
+            UpstreamMessage::Barriers(answer, signature) => {
+                // Two relays would pass each other's provisional answers back and forth forever.
+                if upstream.is_replica() {
+                    self.feed.answer_barriers(
+                        now,
+                        answer.kind,
+                        |received| answer.ids.contains(&received.barrier.id),
+                        |_| frame.clone(),
+                    );
+                }
+                if let Some(own) = &mut self.barrier
+                    && answer.ids.contains(&own.barrier.id)
                 {
-                    Statement::Barriers { ids: &ids, cursor }
-                        .check_signature(&*self.verifier, &signature)?;
-                    own.record_answer(cursor);
+                    Statement::Barriers(&answer).check_signature(&*self.verifier, &signature)?;
+                    own.record_answer(&answer);
                 }
             }
             UpstreamMessage::Reply {

@@ -16,6 +16,9 @@ use crate::message::{Access, RequestMessage, SubscriberMessage};
 
 /// Lets a starting server reach its relay before it asks another peer for the same snapshot.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(150);
+/// The same while an upstream offers the stream and delivers none of it. In a one-way partition
+/// every replica does, and finding that out takes a timeout for each.
+const STALLED_CATCH_UP_DELAY: Duration = Duration::from_millis(500);
 
 /// A server that has just started does not count as isolated for this long.
 const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,7 +35,8 @@ pub(super) struct UpstreamSet {
     isolated_since: Option<MonotonicTime>,
     /// Since when no upstream has offered the stream.
     unserved_since: Option<MonotonicTime>,
-    pub(super) catch_up_peer: Option<Endpoint>,
+    /// A peer that is ahead, and since when one has been with no progress of the selected upstream.
+    catch_up_peer: Option<(Endpoint, MonotonicTime)>,
     opened_connection_count: u64,
     commands: VecDeque<LinkCommand>,
 }
@@ -141,6 +145,11 @@ impl UpstreamSet {
     /// Notes that `connection` delivered part of the stream. Earlier subscriptions end only once
     /// the selected upstream has done so, so that a switch leaves no pause.
     pub(super) fn record_progress(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        if let Some((_, stalled_since)) = &mut self.catch_up_peer
+            && self.selected == Some(connection)
+        {
+            *stalled_since = now;
+        }
         for upstream in &mut self.upstreams {
             if upstream.connection == connection {
                 upstream.record_progress(now);
@@ -188,12 +197,20 @@ impl UpstreamSet {
         }
     }
 
-    /// Returns the catch-up peer, once no upstream has offered the stream for [`CATCH_UP_DELAY`].
+    /// Sets the peer that is ahead of this server, and returns whether that is a change.
+    pub(super) fn set_catch_up_peer(&mut self, now: MonotonicTime, peer: Option<Endpoint>) -> bool {
+        let (previous, stalled_since) = self.catch_up_peer.unzip();
+        self.catch_up_peer = peer.zip(stalled_since.or(Some(now)));
+        peer != previous
+    }
+
+    /// Returns the catch-up peer, once the upstreams have had their time to deliver the stream.
     fn get_active_catch_up_peer(&self, now: MonotonicTime) -> Option<Endpoint> {
-        self.catch_up_peer.filter(|_| {
-            self.unserved_since
-                .is_some_and(|time| now - time >= CATCH_UP_DELAY)
-        })
+        let (peer, stalled_since) = self.catch_up_peer?;
+        let is_unserved = self
+            .unserved_since
+            .is_some_and(|time| now - time >= CATCH_UP_DELAY);
+        (is_unserved || now - stalled_since >= STALLED_CATCH_UP_DELAY).then_some(peer)
     }
 
     /// Returns an upstream that is ahead of `state` while the log has no leader: a peer, which

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, MonotonicTime, PeerIdentity, ServerId};
 
 use super::history::{Continuation, FramedRecord, History};
-use crate::barrier::Barrier;
+use crate::barrier::{Barrier, ReceivedBarrier};
 use crate::{Cursor, LogState};
 
 const FLUSH_INTERVAL_BYTES: usize = 256 << 10;
@@ -39,8 +39,8 @@ pub(super) struct Downstream {
     connection: ConnectionId,
     pub(super) peer: PeerIdentity,
     pub(super) subscription: Option<Subscription>,
-    /// The unanswered barriers of the peer and, if it is a relay, of its site. Oldest first.
-    pub(super) barriers: Vec<Barrier>,
+    /// The pending barriers of the peer and, if it is a relay, of its site. Oldest first.
+    pub(super) barriers: Vec<ReceivedBarrier>,
     /// The servers that a relay asks this replica to compute codes for.
     pub(super) audience: Vec<ServerId>,
     pub(super) last_heard_at: MonotonicTime,
@@ -89,12 +89,19 @@ impl Downstream {
             .is_some_and(|subscription| subscription.is_diverged)
     }
 
-    pub(super) fn insert_barrier(&mut self, barrier: Barrier) {
-        self.barriers.retain(|other| other.id != barrier.id);
+    pub(super) fn insert_barrier(&mut self, now: MonotonicTime, barrier: Barrier) {
+        let copies = self
+            .barriers
+            .extract_if(.., |other| other.barrier.id == barrier.id);
+        let received_at = copies.last().map_or(now, |copy| copy.received_at);
         if self.barriers.len() == MAX_BARRIERS {
             self.barriers.remove(0);
         }
-        self.barriers.push(barrier);
+        self.barriers.push(ReceivedBarrier {
+            barrier,
+            received_at,
+            is_answered: false,
+        });
     }
 
     pub(super) const fn handle_flushed(&mut self) {

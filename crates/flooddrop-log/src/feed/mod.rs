@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use self::downstream::{Downstream, Subscription};
 use self::history::History;
-use crate::barrier::Barrier;
+use crate::barrier::{AnswerKind, Barrier, ReceivedBarrier};
 use crate::batch_code::{BatchCode, MAX_AUDIENCE_LENGTH};
 use crate::format::{decode, encode};
 use crate::message::{
@@ -137,7 +137,7 @@ impl Feed {
                     Ok(SubscriberMessage::Barrier { id, age_ms }) => {
                         let requested_at = now - Duration::from_millis(age_ms);
                         let barrier = Barrier { id, requested_at };
-                        downstream.insert_barrier(barrier);
+                        downstream.insert_barrier(now, barrier);
                         self.new_barrier = Some(barrier);
                     }
                     Ok(SubscriberMessage::Audience(servers)) => {
@@ -283,21 +283,29 @@ impl Feed {
 
     pub(crate) fn iter_barriers(&self) -> impl Iterator<Item = Barrier> {
         let downstreams = self.downstreams.values();
-        downstreams.flat_map(|downstream| downstream.barriers.iter().copied())
+        downstreams
+            .flat_map(|downstream| &downstream.barriers)
+            .map(|received| received.barrier)
     }
 
     /// Sends each connection one answer for the IDs of its barriers for which `is_satisfied` holds.
     pub(crate) fn answer_barriers(
         &mut self,
         now: MonotonicTime,
-        is_satisfied: impl Fn(&Barrier) -> bool,
+        kind: AnswerKind,
+        is_satisfied: impl Fn(&ReceivedBarrier) -> bool,
         encode_answer: impl Fn(Vec<u64>) -> Bytes,
     ) {
         for downstream in self.downstreams.values_mut() {
-            let satisfied = downstream
-                .barriers
-                .extract_if(.., |barrier| is_satisfied(barrier));
-            let ids: Vec<_> = satisfied.map(|barrier| barrier.id).collect();
+            let mut ids = Vec::new();
+            downstream.barriers.retain_mut(|received| {
+                if !is_satisfied(received) {
+                    return true;
+                }
+                ids.push(received.barrier.id);
+                received.is_answered = true;
+                kind != AnswerKind::Final
+            });
             if !ids.is_empty() {
                 downstream.send_frame(now, encode_answer(ids), &mut self.commands);
             }

@@ -1,6 +1,7 @@
 //! A replica's side of the log: serves subscribers, admits requests, and issues and applies commands.
 
 mod admission;
+mod barriers;
 mod forwarding;
 mod pacer;
 
@@ -10,20 +11,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey, StreamSigner,
+    Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, RequestKey, ServerId,
+    StreamSigner,
 };
 use serde::Serialize;
 
 use self::admission::{Admission, ReplyAddress};
 use self::pacer::{Pacer, TICK_INTERVAL};
-use crate::attestation::{Attestation, Statement};
+use crate::attestation::Attestation;
 use crate::batch_code::compute_code;
 use crate::digest_tree::DigestTree;
 use crate::feed::Feed;
 use crate::format::{append_value, decode, encode};
-use crate::message::{
-    Access, Advertisement, ReplyMessage, RequestMessage, UpstreamMessage, encode_tick,
-};
+use crate::message::{Access, Advertisement, ReplyMessage, RequestMessage, encode_tick};
 use crate::{
     Command, Cursor, FeedStatistics, FormatError, Genesis, LogState, MachineSnapshot, Operation,
     Refusal, RefusalKind, Reply, StateMachine, Submission,
@@ -40,6 +40,8 @@ const MAX_PROPOSAL_BYTES: usize = 16 << 10;
 /// The settings of a [`LogServer`].
 #[derive(Clone)]
 pub struct ServerConfig {
+    /// This replica.
+    pub server: ServerId,
     /// What this replica proposes if it leads an empty log.
     pub genesis: Genesis,
     /// The wall-clock time at the server's creation. Only an empty log uses it.
@@ -165,34 +167,6 @@ impl LogServer {
     pub fn set_replicas(&mut self, mut replicas: Vec<Endpoint>) {
         replicas.sort_unstable();
         self.replicas = replicas;
-    }
-
-    /// Says that every entry committed before `read_time` has been applied, which answers the read
-    /// barriers requested until then. Call it several times a second, on followers too.
-    pub fn confirm_read(&mut self, now: MonotonicTime, read_time: MonotonicTime) {
-        // An agent that is ahead of an empty log, or of a new epoch's base, would count as current.
-        let cursor = self.state().cursor();
-        if !cursor.is_empty() && cursor.epoch >= self.epoch {
-            self.read_time = self.read_time.max(Some(read_time));
-            self.answer_barriers(now);
-        }
-    }
-
-    fn answer_barriers(&mut self, now: MonotonicTime) {
-        let cursor = self.state().cursor();
-        self.feed.answer_barriers(
-            now,
-            |barrier| Some(barrier.requested_at) <= self.read_time,
-            |ids| {
-                let statement = Statement::Barriers { ids: &ids, cursor };
-                let signature = statement.compute_signature(&*self.config.signer);
-                encode(&UpstreamMessage::Barriers {
-                    ids,
-                    cursor,
-                    signature,
-                })
-            },
-        );
     }
 
     /// Handles an event of an inbound connection of the Log service.

@@ -158,17 +158,19 @@ impl Fleet {
         machine: &StateMachine,
         epoch: u64,
     ) {
-        let config = ServerConfig {
-            genesis: genesis.clone(),
-            start_unix_ms: START_UNIX_MS,
-            signer: Arc::new(SimulatedStreamKey::default()),
-            request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
-            history_bytes: self.history_bytes,
-        };
         self.replicas.clear();
         for index in 0..REPLICA_COUNT {
-            self.restart_server(build_replica_endpoint(index).identity.server);
-            let mut replica = LogServer::new(config.clone(), self.now);
+            let server = build_replica_endpoint(index).identity.server;
+            self.restart_server(server);
+            let config = ServerConfig {
+                server,
+                genesis: genesis.clone(),
+                start_unix_ms: START_UNIX_MS,
+                signer: Arc::new(SimulatedStreamKey::default()),
+                request_keys: vec![RequestKey::from_token(OPERATOR_TOKEN)],
+                history_bytes: self.history_bytes,
+            };
+            let mut replica = LogServer::new(config, self.now);
             replica.install_snapshot(self.now, machine.clone());
             replica.set_epoch(epoch);
             self.replicas.push(replica);

@@ -33,6 +33,8 @@ pub enum Fault {
     Restart(HostIndex),
     /// Freezes the process.
     Pause(HostIndex),
+    /// Freezes the host, so that its monotonic clock stops too.
+    Suspend(HostIndex),
     /// Resumes the process, which then reads what has queued up.
     Resume(HostIndex),
     /// Copies the data directory.
@@ -68,23 +70,15 @@ impl Simulation {
                     self.start_process(host);
                 }
             }
-            Fault::Pause(host) => {
+            Fault::Pause(host) | Fault::Suspend(host) => {
                 if self.is_running(host) {
                     self.interrupt_operations(host);
-                    self.get_host_mut(host).deferred_inputs = Some(Vec::new());
+                    let suspended_at = (fault == Fault::Suspend(host)).then_some(self.now());
+                    let state = self.get_host_mut(host);
+                    (state.deferred_inputs, state.suspended_at) = (Some(Vec::new()), suspended_at);
                 }
             }
-            Fault::Resume(host) => {
-                for input in self
-                    .get_host_mut(host)
-                    .deferred_inputs
-                    .take()
-                    .into_iter()
-                    .flatten()
-                {
-                    self.deliver_input(host, input);
-                }
-            }
+            Fault::Resume(host) => self.resume_process(host),
             Fault::BackUpDisk(host) => {
                 self.get_host_mut(host).agent_backup = self.get_host(host).agent_disk.clone();
             }
@@ -100,6 +94,18 @@ impl Simulation {
             Fault::Partition(cut) => self.network.cuts.push(cut),
             Fault::Heal(cut) => self.network.cuts.retain(|other| *other != cut),
             Fault::SetDatagramFaults(faults) => self.network.datagram_faults = faults,
+        }
+    }
+
+    fn resume_process(&mut self, host: HostIndex) {
+        let now = self.now();
+        let state = self.get_host_mut(host);
+        state.start_time += now - state.suspended_at.take().unwrap_or(now);
+        if let Process::Replica(replica) = &mut state.process {
+            replica.start_time = state.start_time;
+        }
+        for input in state.deferred_inputs.take().into_iter().flatten() {
+            self.deliver_input(host, input);
         }
     }
 
@@ -119,8 +125,9 @@ impl Simulation {
         (
             state.process,
             state.deferred_inputs,
+            state.suspended_at,
             state.remaining_write_count,
-        ) = (Process::Stopped, None, None);
+        ) = (Process::Stopped, None, None, None);
         state.disk_fault_count += u32::from(state.is_disk_full);
         if let Some(timer) = state.timer.take() {
             self.scheduler.cancel_task(timer);

@@ -49,6 +49,8 @@ struct Host {
     process: Process,
     /// The origin of the process's monotonic clock.
     start_time: MonotonicTime,
+    /// When the monotonic clock stopped.
+    suspended_at: Option<MonotonicTime>,
     wall_clock_offset_ms: i64,
     timer: Option<TaskKey>,
     /// Present while the process is paused.
@@ -74,7 +76,7 @@ impl Host {
     }
 
     fn read_monotonic_clock(&self, now: MonotonicTime) -> MonotonicTime {
-        MonotonicTime::ZERO + (now - self.start_time)
+        MonotonicTime::ZERO + (self.suspended_at.unwrap_or(now) - self.start_time)
     }
 
     const fn read_wall_clock_ms(&self, now: MonotonicTime) -> u64 {

@@ -19,6 +19,7 @@ use crate::{HostIndex, traffic};
 impl Simulation {
     pub(super) fn create_replica(&mut self, host: HostIndex) -> Replica {
         let server_config = ServerConfig {
+            server: self.config.build_endpoint(host).identity.server,
             genesis: Genesis {
                 log_id: self.scheduler.rng.random(),
                 policy: Arc::new(self.config.policy.clone()),

@@ -6,7 +6,7 @@ use flooddrop_core::{Action, Match};
 use flooddrop_log::{Operation, RuleSpec};
 use flooddrop_node::EnforcementLevel;
 use flooddrop_simulator::traffic::build_victim;
-use flooddrop_simulator::{Cut, DiskFault, Fault, Simulation};
+use flooddrop_simulator::{Cut, DiskFault, Fault, HostIndex, Simulation};
 
 use crate::fixture::{SECOND, Script, start_fleet};
 
@@ -20,6 +20,15 @@ fn run_without_leader(fleet: &mut Simulation, duration: Duration) {
         }
         fleet.run_for(Duration::from_millis(1));
     }
+}
+
+fn select_followers(fleet: &Simulation, count: usize) -> Vec<HostIndex> {
+    let leader = fleet.find_leader();
+    let followers = fleet
+        .config()
+        .replicas()
+        .filter(|host| Some(*host) != leader);
+    followers.take(count).collect()
 }
 
 #[test]
@@ -77,13 +86,7 @@ fn minority_of_replicas_answers_no_barrier() {
     let mut fleet = start_fleet();
     let id = fleet.save_idle_rule();
     fleet.inject_fault(Fault::BackUpDisk(0));
-    let leader = fleet.find_leader();
-    let minority: Vec<_> = fleet
-        .config()
-        .replicas()
-        .filter(|host| Some(*host) != leader)
-        .take(2)
-        .collect();
+    let minority = select_followers(&fleet, 2);
     let replica_cut = Cut::around(minority.clone());
     fleet.inject_fault(Fault::Partition(replica_cut));
     fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
@@ -94,6 +97,56 @@ fn minority_of_replicas_answers_no_barrier() {
     fleet.inject_fault(Fault::Restart(0));
     fleet.run_for(10 * SECOND);
     assert_eq!(fleet.get_status(0).enforcement, EnforcementLevel::Local);
+    fleet.assert_promises();
+}
+
+#[test]
+fn replicas_with_stopped_clocks_bring_back_no_withdrawn_rule() {
+    for suspended_count in [1, 2] {
+        let mut fleet = start_fleet();
+        let id = fleet.save_idle_rule();
+        (0..6).for_each(|host| fleet.inject_fault(Fault::BackUpDisk(host)));
+        let suspended = select_followers(&fleet, suspended_count);
+        for host in &suspended {
+            fleet.inject_fault(Fault::Suspend(*host));
+        }
+        // A suspended host's kernel queues no packet.
+        let replica_cut = Cut::around(suspended.clone());
+        fleet.inject_fault(Fault::Partition(replica_cut));
+        fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+        fleet.inject_fault(Fault::Partition(Cut::around(
+            (0..6).chain(suspended.clone()),
+        )));
+        fleet.inject_fault(Fault::Heal(replica_cut));
+        for host in 0..6 {
+            fleet.inject_fault(Fault::Reboot(host));
+            fleet.inject_fault(Fault::DamageDisk(host, DiskFault::RestoreBackup));
+            fleet.inject_fault(Fault::Restart(host));
+        }
+        fleet.run_for(2 * SECOND);
+        for host in suspended {
+            fleet.inject_fault(Fault::Resume(host));
+        }
+        let is_resurrected = |fleet: &Simulation| (0..6).any(|host| fleet.enforces_rule(host, id));
+        assert_eq!(fleet.run_until(10 * SECOND, is_resurrected), None);
+        fleet.assert_promises();
+    }
+}
+
+#[test]
+fn rebooted_server_passes_its_barrier_through_one_follower() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    let unreachable = select_followers(&fleet, 3)
+        .into_iter()
+        .chain(fleet.find_leader());
+    fleet.inject_fault(Fault::Partition(Cut::between(0..6, unreachable)));
+    fleet.run_for(3 * SECOND);
+    let host = fleet.rank_relays()[5];
+    fleet.inject_fault(Fault::Reboot(host));
+    fleet.inject_fault(Fault::Restart(host));
+    fleet.run_for(2 * SECOND);
+    assert!(fleet.enforces_rule(host, id));
     fleet.assert_promises();
 }
 

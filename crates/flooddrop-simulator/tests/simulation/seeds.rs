@@ -27,7 +27,9 @@ fn fixed_seeds_keep_every_promise() {
     // Seeds 111,989 and 187,876 leave a few samples of a flood in a small history.
     // Seed 149,490 restarts a server in a partition that has none of its seeds.
     // Seed 187,590 loses a subscription in a one-way partition.
-    for seed in (0..50).chain([94_890, 95_413, 111_989, 149_490, 187_590, 187_876]) {
+    // Seed 332,971 resumes a server with no state in a one-way partition.
+    let counterexamples = [94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971];
+    for seed in (0..50).chain(400_000..400_015).chain(counterexamples) {
         assert_eq!(
             check_promises(&run_seed(seed, None, false)),
             [],

@@ -9,6 +9,7 @@ use flooddrop_core::{
 };
 
 use super::*;
+use crate::barrier::{AnswerKind, BarrierAnswer, PendingBarrier};
 use crate::batch_code::compute_code;
 use crate::digest_tree::DigestTree;
 use crate::format::{append_value, encode};
@@ -185,20 +186,30 @@ fn only_a_signed_answer_with_its_id_satisfies_a_barrier() {
         (id ^ 1, REPLICA_KEY, REFUSED),
         (id, REPLICA_KEY, Ok(())),
     ] {
-        let (ids, signed_ids) = (vec![id], &[signed_id]);
-        let signature = Statement::Barriers {
-            ids: signed_ids,
+        let build_answer = |id| BarrierAnswer {
+            ids: vec![id],
+            kind: AnswerKind::Final,
             cursor,
-        }
-        .compute_signature(&key);
-        let message = UpstreamMessage::Barriers {
-            ids,
-            cursor,
-            signature,
         };
+        let signature = Statement::Barriers(&build_answer(signed_id)).compute_signature(&key);
+        let message = UpstreamMessage::Barriers(build_answer(id), signature);
         assert_eq!(subscriber.receive_message(&message), expected);
         let barrier = subscriber.client.barrier.as_ref().unwrap();
-        assert_eq!(barrier.is_reached(&cursor), expected.is_ok());
+        assert_eq!(barrier.is_reached(&cursor, |_| false), expected.is_ok());
+    }
+}
+
+#[test]
+fn repeated_provisional_answers_of_one_replica_count_once() {
+    let cursor = build_signed_state().cursor();
+    let mut barrier = PendingBarrier::new(MonotonicTime::ZERO, 7);
+    for (server, expected) in [(1, false), (1, false), (2, false), (2, false), (3, true)] {
+        barrier.record_answer(&BarrierAnswer {
+            ids: vec![7],
+            kind: AnswerKind::Provisional(ServerId(server)),
+            cursor,
+        });
+        assert_eq!(barrier.is_reached(&cursor, |count| count >= 3), expected);
     }
 }
 
