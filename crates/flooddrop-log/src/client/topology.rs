@@ -119,17 +119,25 @@ impl Topology {
 
     /// Returns the upstreams to be connected to. `has_relay` is whether the leader is reachable
     /// through a relay, and `isolation` is for how long no upstream has reached the replicas.
+    /// `is_relay_silent` is whether the peer that this server streams from has stopped sending.
     pub(super) fn iter_required(
         &self,
         has_relay: bool,
+        is_relay_silent: bool,
         isolation: Duration,
     ) -> impl Iterator<Item = &Endpoint> {
-        let (peer_count, direct_count) = if isolation >= FIRST_ESCALATION_DELAY {
-            (MAX_CANDIDATE_PEERS, MAX_CANDIDATE_PEERS)
+        let peer_count = if isolation >= FIRST_ESCALATION_DELAY {
+            MAX_CANDIDATE_PEERS
         } else if has_relay {
-            (RELAY_COUNT, RELAY_AND_STANDBY_COUNT)
+            RELAY_COUNT
         } else {
-            (RELAY_AND_STANDBY_COUNT, RELAY_AND_STANDBY_COUNT)
+            RELAY_AND_STANDBY_COUNT
+        };
+        // The standbys may have failed with the relay, and a WAN handshake outlasts their timeouts.
+        let direct_count = if is_relay_silent {
+            MAX_CANDIDATE_PEERS
+        } else {
+            peer_count.max(RELAY_AND_STANDBY_COUNT)
         };
         let probed_index = isolation
             .checked_sub(LAST_ESCALATION_DELAY)

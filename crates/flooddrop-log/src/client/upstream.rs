@@ -46,7 +46,7 @@ pub(super) struct Upstream {
     is_answered: bool,
     next_keepalive_at: MonotonicTime,
     last_tick_time_ms: Option<u64>,
-    is_silent: bool,
+    pub(super) is_silent: bool,
     avoided_until: Option<MonotonicTime>,
     partial_record: Option<Vec<u8>>,
 }

@@ -347,6 +347,9 @@ impl UpstreamSet {
                         .find_rank(peer.endpoint.identity)
                         .is_some_and(|rank| rank < RELAY_COUNT)
             });
+        let is_relay_silent = peers
+            .clone()
+            .any(|peer| peer.is_subscribed && peer.is_silent);
         let is_isolated =
             direct_access == Access::None && peers.all(|peer| peer.get_access() == Access::None);
         let isolation_start = if self.opened_connection_count == 0 {
@@ -363,7 +366,7 @@ impl UpstreamSet {
         self.retry_times.retain(|_, time| now < *time);
         for endpoint in self
             .topology
-            .iter_required(has_relay, isolation)
+            .iter_required(has_relay, is_relay_silent, isolation)
             .chain(fallback_replicas)
             .chain(&catch_up_peer)
         {

@@ -76,7 +76,7 @@ fn failed_relays_delay_a_rule_briefly() {
         (Fault::LoseWan, 1, 800),
         (Fault::LoseWan, 2, 900),
         (Fault::LoseWan, 4, 3000),
-        (Fault::Pause, 4, 3000),
+        (Fault::Pause, 4, 1450),
     ] {
         let mut fleet = Fleet::start(2, 12.max(3 * server_count));
         for index in fleet.rank_agents(0).into_iter().take(server_count) {
