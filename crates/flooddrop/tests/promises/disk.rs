@@ -69,7 +69,7 @@ impl Node {
     pub(crate) fn apply_disk_fault(&self, disk: Disk, random: &mut SmallRng) {
         match disk {
             Disk::Intact | Disk::Rebooted => {}
-            Disk::Wiped => clear_directory(&self.data_directory),
+            Disk::Wiped | Disk::Replaced => clear_directory(&self.data_directory),
             Disk::Corrupted => {
                 for path in list_files(&self.data_directory) {
                     corrupt_file(&path, random);
@@ -78,8 +78,18 @@ impl Node {
             Disk::Restored | Disk::RestoredAndRebooted => {
                 copy_directory(&self.get_backup_directory(), &self.data_directory);
             }
+            Disk::PowerLost => {
+                let synced_files = self.read_synced_files();
+                clear_directory(&self.data_directory);
+                for (path, content) in synced_files {
+                    fs::write(path, content).unwrap();
+                }
+            }
         }
-        if matches!(disk, Disk::Rebooted | Disk::RestoredAndRebooted) {
+        if matches!(
+            disk,
+            Disk::Rebooted | Disk::RestoredAndRebooted | Disk::PowerLost | Disk::Replaced
+        ) {
             clear_directory(&self.runtime_directory);
         }
     }

@@ -9,9 +9,10 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::host::build_preload_library;
 use crate::record::{Process, Record};
 
 pub(crate) const SITE_COUNT: usize = 3;
@@ -43,9 +44,13 @@ fn wait_until(mut condition: impl FnMut() -> bool) -> bool {
 pub(crate) struct Node {
     pid: i32,
     command: Vec<String>,
-    api_url: String,
     log_file: PathBuf,
-    server_id: Value,
+    /// A replacement changes the name and the ID.
+    pub(crate) name: Mutex<String>,
+    pub(crate) server_id: Mutex<i64>,
+    pub(crate) site: usize,
+    pub(crate) api_url: String,
+    pub(crate) config_file: PathBuf,
     pub(crate) data_directory: PathBuf,
     pub(crate) runtime_directory: PathBuf,
     pub(crate) peer_address: SocketAddr,
@@ -54,10 +59,28 @@ pub(crate) struct Node {
 
 #[derive(Deserialize)]
 pub(crate) struct Manifest {
-    pub(crate) token: String,
-    pub(crate) read_token: String,
+    token: Mutex<String>,
+    read_token: Mutex<String>,
     conditions_file: PathBuf,
     pub(crate) nodes: Vec<Node>,
+}
+
+impl Manifest {
+    pub(crate) fn get_token(&self) -> String {
+        self.token.lock().unwrap().clone()
+    }
+
+    pub(crate) fn get_read_token(&self) -> String {
+        self.read_token.lock().unwrap().clone()
+    }
+
+    /// Makes the clients use the tokens that `init` wrote to `output_directory`.
+    pub(crate) fn load_tokens(&self, output_directory: &Path) {
+        for (token, file_name) in [(&self.token, "token"), (&self.read_token, "read-token")] {
+            let text = fs::read_to_string(output_directory.join(file_name)).unwrap();
+            text.trim().clone_into(&mut token.lock().unwrap());
+        }
+    }
 }
 
 /// Killed and reaped when dropped.
@@ -86,12 +109,22 @@ impl Drop for ChildProcess {
     }
 }
 
+/// The content of the conditions file.
+#[derive(Default, Serialize)]
+struct Conditions {
+    wan_rtt_ms: u64,
+    datagram_loss: f64,
+    cuts: Vec<Value>,
+}
+
 pub(crate) struct Fleet {
     pub(crate) manifest: Manifest,
+    pub(crate) directory: PathBuf,
+    binary: String,
+    preload_library: PathBuf,
     /// By node. `None` until the launcher's process has been replaced.
     restarted_nodes: Vec<Mutex<Option<ChildProcess>>>,
-    wan_rtt_ms: u64,
-    cuts: Mutex<Vec<Value>>,
+    conditions: Mutex<Conditions>,
     record: Mutex<Record>,
     client: ureq::Agent,
     _launcher: ChildProcess,
@@ -103,8 +136,10 @@ impl Fleet {
             "fleet up --sites {SITE_COUNT} --servers-per-site {SERVERS_PER_SITE} --rule-limit {RULE_LIMIT} \
              --threshold-pps {THRESHOLD_PPS} --wan-rtt-ms {wan_rtt_ms} --directory"
         );
+        let preload_library = build_preload_library(directory);
         let launcher = ChildProcess::spawn(
             Command::new(binary)
+                .env("LD_PRELOAD", &preload_library)
                 .args(arguments.split(' '))
                 .arg(directory),
             &directory.join("launcher.log"),
@@ -122,11 +157,21 @@ impl Fleet {
             .timeout_connect(Some(REQUEST_TIMEOUT))
             .timeout_recv_response(Some(REQUEST_TIMEOUT))
             .timeout_recv_body(Some(REQUEST_TIMEOUT));
+        let manifest: Manifest = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        manifest
+            .nodes
+            .iter()
+            .for_each(Node::register_data_directory);
         Self {
-            manifest: serde_json::from_slice(&fs::read(path).unwrap()).unwrap(),
+            manifest,
+            directory: directory.to_owned(),
+            binary: binary.to_owned(),
+            preload_library,
             restarted_nodes: (0..REPLICAS.end).map(|_| Mutex::default()).collect(),
-            wan_rtt_ms,
-            cuts: Mutex::default(),
+            conditions: Mutex::new(Conditions {
+                wan_rtt_ms,
+                ..Conditions::default()
+            }),
             record: Mutex::new(Record {
                 rule_limit: RULE_LIMIT,
                 agents: vec![vec![Process::default()]; AGENTS.end],
@@ -188,7 +233,7 @@ impl Fleet {
         path: &str,
         body: Option<&Value>,
     ) -> Option<Value> {
-        let request = self.build_request(node, method, path, &self.manifest.token);
+        let request = self.build_request(node, method, path, &self.manifest.get_token());
         let (status, body) = self.send_request(request, body)?;
         (status < 300).then_some(body)
     }
@@ -250,8 +295,50 @@ impl Fleet {
         let Node {
             command, log_file, ..
         } = &self.manifest.nodes[node];
-        let child = ChildProcess::spawn(Command::new(&command[0]).args(&command[1..]), log_file);
+        let child = ChildProcess::spawn(
+            Command::new(&command[0])
+                .args(&command[1..])
+                .env("LD_PRELOAD", &self.preload_library),
+            log_file,
+        );
         *self.restarted_nodes[node].lock().unwrap() = Some(child);
+    }
+
+    /// Stops `node`, and returns the function that resumes it with no advance of its monotonic clock.
+    pub(crate) fn suspend_node(&self, node: usize) -> impl FnOnce() {
+        self.send_signal(node, Signal::STOP);
+        let is_stopped = || {
+            let mut threads = fs::read_dir(format!("/proc/{}/task", self.get_pid(node)))
+                .unwrap()
+                .flatten();
+            threads.all(|thread| {
+                fs::read_to_string(thread.path().join("stat"))
+                    .is_ok_and(|text| text.contains(") T "))
+            })
+        };
+        assert!(wait_until(is_stopped), "node {node} runs after SIGSTOP");
+        let start = Instant::now();
+        move || {
+            self.manifest.nodes[node].add_suspended_time(start.elapsed());
+            self.send_signal(node, Signal::CONT);
+        }
+    }
+
+    /// Runs `flooddrop` in the fleet's directory, logs to `commands.log`, and returns whether it succeeded.
+    pub(crate) fn run_command(&self, arguments: &[&str]) -> bool {
+        let mut child = ChildProcess::spawn(
+            Command::new(&self.binary)
+                .args(arguments)
+                .current_dir(&self.directory),
+            &self.directory.join("commands.log"),
+        );
+        child.0.wait().unwrap().success()
+    }
+
+    pub(crate) fn run_with_datagram_loss(&self, fraction: f64, action: impl FnOnce()) {
+        self.edit_conditions(|conditions| conditions.datagram_loss = fraction);
+        action();
+        self.edit_conditions(|conditions| conditions.datagram_loss = 0.0);
     }
 
     /// Separates `nodes` from the other nodes of `outside` while `action` runs.
@@ -266,17 +353,16 @@ impl Fleet {
         let inside: Vec<_> = nodes.iter().copied().map(build_selector).collect();
         let outside: Vec<_> = outside.map(build_selector).collect();
         let cut = json!({"inside": inside, "outside": outside, "direction": direction});
-        self.edit_cuts(|cuts| cuts.push(cut.clone()));
+        self.edit_conditions(|conditions| conditions.cuts.push(cut.clone()));
         action();
-        self.edit_cuts(|cuts| cuts.retain(|other| *other != cut));
+        self.edit_conditions(|conditions| conditions.cuts.retain(|other| *other != cut));
     }
 
-    fn edit_cuts(&self, edit: impl FnOnce(&mut Vec<Value>)) {
-        let mut cuts = self.cuts.lock().unwrap();
-        edit(&mut cuts);
-        let conditions = json!({"wan_rtt_ms": self.wan_rtt_ms, "cuts": *cuts});
+    fn edit_conditions(&self, edit: impl FnOnce(&mut Conditions)) {
+        let mut conditions = self.conditions.lock().unwrap();
+        edit(&mut conditions);
         let temporary_file = self.manifest.conditions_file.with_extension("new");
-        fs::write(&temporary_file, conditions.to_string()).unwrap();
+        fs::write(&temporary_file, serde_json::to_vec(&*conditions).unwrap()).unwrap();
         fs::rename(temporary_file, &self.manifest.conditions_file).unwrap();
     }
 }

@@ -11,11 +11,12 @@
 
 mod checkers;
 mod disk;
-mod faults;
 mod fleet;
+mod host;
 mod observer;
 mod planted_bugs;
 mod record;
+mod scenarios;
 mod traffic;
 mod workload;
 mod writer;
@@ -25,6 +26,7 @@ use std::{env, fs, mem};
 
 use checkers::{CHECKERS, run_checker};
 use fleet::Fleet;
+use scenarios::{Scenarios, list_all_scenarios, list_basic_scenarios};
 
 fn read_number_variable(name: &str, default: u64) -> u64 {
     env::var(name).map_or(default, |text| {
@@ -35,6 +37,16 @@ fn read_number_variable(name: &str, default: u64) -> u64 {
 
 #[test]
 fn promises_hold_under_faults_floods_and_churn() {
+    check_promises(list_basic_scenarios());
+}
+
+#[test]
+#[ignore = "takes 4 minutes"]
+fn promises_hold_under_host_faults_and_maintenance() {
+    check_promises(list_all_scenarios());
+}
+
+fn check_promises(scenarios: Scenarios) {
     let seed = read_number_variable("FLOODDROP_PROMISES_SEED", 1);
     let duration = Duration::from_secs(read_number_variable("FLOODDROP_PROMISES_SECONDS", 0));
     let binary = env::var("FLOODDROP_PROMISES_BINARY");
@@ -46,7 +58,7 @@ fn promises_hold_under_faults_floods_and_churn() {
 
     let wan_rtt_ms = read_number_variable("FLOODDROP_PROMISES_RTT_MS", 40);
     let fleet = Fleet::start(binary, &directory, wan_rtt_ms);
-    workload::run_workload(&fleet, seed, duration);
+    workload::run_workload(&fleet, scenarios, seed, duration);
     let record = mem::take(&mut *fleet.lock_record());
     drop(fleet);
 

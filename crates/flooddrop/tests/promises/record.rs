@@ -165,12 +165,26 @@ pub(crate) enum Disk {
     Corrupted,
     Restored,
     RestoredAndRebooted,
+    /// Rebooted, with only the files and bytes that were synced.
+    PowerLost,
+    /// Wiped and rebooted, as on a new host.
+    Replaced,
+}
+
+/// How a running node's disk responds to writes. The values are those of `enum disk_state`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum DiskState {
+    Healthy,
+    Full,
+    Stalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum FaultKind {
     Restart(Disk),
+    /// The node is stopped, suspended or starved of CPU.
     Pause,
+    Storage(DiskState),
     Cut {
         direction: String,
     },

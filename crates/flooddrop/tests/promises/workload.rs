@@ -11,13 +11,10 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::checkers::{CONVERGENCE_LIMIT_MS, SUPPRESSION_MS, TIME_TO_DROP_LIMIT_MS};
-use crate::faults::{
-    BARRIER_SCENARIOS, DISK_FAULTS, LOG_SCENARIOS, SITE_SCENARIOS, Scenario, restart_nodes,
-    wait_until_ready,
-};
 use crate::fleet::{AGENTS, Fleet, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_ms};
 use crate::observer::{ALLOWLISTED_SOURCE, observe_agent};
 use crate::record::{Flood, Operation, read_clock_ms};
+use crate::scenarios::{DISK_FAULTS, Scenario, Scenarios, restart_nodes, wait_until_ready};
 use crate::traffic::{export_samples, get_victim};
 use crate::writer::{
     WRITER_COUNT, allocate_source, churn_rules, send_invalid_input, send_write,
@@ -31,7 +28,7 @@ fn fork_random(random: &mut SmallRng) -> SmallRng {
 }
 
 /// Runs every scenario once, and further phases until `duration` has passed.
-pub(crate) fn run_workload(fleet: &Fleet, seed: u64, duration: Duration) {
+pub(crate) fn run_workload(fleet: &Fleet, scenarios: Scenarios, seed: u64, duration: Duration) {
     let random = &mut SmallRng::seed_from_u64(seed);
     configure_log(fleet, &mut fork_random(random));
     thread::scope(|scope| {
@@ -48,7 +45,7 @@ pub(crate) fn run_workload(fleet: &Fleet, seed: u64, duration: Duration) {
                 }
             });
         }
-        run_phases(fleet, duration, random);
+        run_phases(fleet, scenarios, duration, random);
         start_flood(fleet, 0);
         sleep_ms(CONVERGENCE_LIMIT_MS + 500);
     });
@@ -76,18 +73,17 @@ fn configure_log(fleet: &Fleet, random: &mut SmallRng) {
     }
 }
 
-fn run_phases(fleet: &Fleet, duration: Duration, random: &mut SmallRng) {
+fn run_phases(fleet: &Fleet, scenarios: Scenarios, duration: Duration, random: &mut SmallRng) {
     let start = Instant::now();
-    let (mut site_scenarios, mut log_scenarios) = (SITE_SCENARIOS, LOG_SCENARIOS);
+    let (mut site_scenarios, mut log_scenarios) = (scenarios.site, scenarios.log);
     site_scenarios.shuffle(random);
     log_scenarios.shuffle(random);
     sleep_ms(WARM_UP_MS);
-    // The two lengths are coprime, so a long run has every pair of scenarios.
     let pairs = site_scenarios
-        .into_iter()
+        .iter()
         .cycle()
-        .zip(log_scenarios.into_iter().cycle());
-    for (phase_index, (site_scenario, log_scenario)) in pairs.enumerate() {
+        .zip(log_scenarios.iter().cycle());
+    for (phase_index, (&site_scenario, &log_scenario)) in pairs.enumerate() {
         let is_complete = phase_index >= log_scenarios.len() && start.elapsed() >= duration;
         if is_complete || !fleet.lock_record().timeouts.is_empty() {
             break;
@@ -100,9 +96,10 @@ fn run_phases(fleet: &Fleet, duration: Duration, random: &mut SmallRng) {
         send_invalid_input(fleet, random);
         run_phase(fleet, phase_index, site_scenario, log_scenario, random);
         if (phase_index + 1).is_multiple_of(log_scenarios.len()) {
-            for scenario in BARRIER_SCENARIOS {
+            for scenario in &scenarios.exclusive {
+                start_flood(fleet, phase_index);
                 scenario(fleet, &list_replicas_from_leader(fleet, random), random);
-                wait_until_ready(fleet, AGENTS.chain(REPLICAS));
+                finish_phase(fleet);
             }
         }
     }
@@ -115,7 +112,7 @@ fn list_replicas_from_leader(fleet: &Fleet, random: &mut SmallRng) -> Vec<usize>
     replicas
 }
 
-fn start_flood(fleet: &Fleet, site: usize) -> Flood {
+pub(crate) fn start_flood(fleet: &Fleet, site: usize) -> Flood {
     let first_agent = site % SITE_COUNT * SERVERS_PER_SITE;
     let floods = &mut fleet.lock_record().floods;
     let flood = Flood {
@@ -174,6 +171,11 @@ fn run_phase(
         }
         sleep_ms(TIME_TO_DROP_LIMIT_MS + 1000);
     });
+    finish_phase(fleet);
+}
+
+/// Waits until every node is ready, and ends the floods.
+fn finish_phase(fleet: &Fleet) {
     wait_until_ready(fleet, AGENTS.chain(REPLICAS));
     for flood in &mut fleet.lock_record().floods {
         flood.time.end = flood.time.end.min(read_clock_ms());

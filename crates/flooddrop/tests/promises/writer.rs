@@ -50,7 +50,7 @@ fn complete_write(fleet: &Fleet, mut write: Write, random: &mut SmallRng) -> Wri
         write.agent = random.random_range(agents.clone());
         write.attempt_count += 1;
         let request = fleet
-            .build_request(write.agent, method, &path, &fleet.manifest.token)
+            .build_request(write.agent, method, &path, &fleet.manifest.get_token())
             .header("Idempotency-Key", write.idempotency_key);
         let reply = fleet.send_request(request, (method != "DELETE").then_some(&body));
         let (status, reply) = reply.unwrap_or((503, json!(null)));
@@ -134,6 +134,26 @@ pub(crate) fn withdraw_automatic_rule(fleet: &Fleet, flood: &Flood, random: &mut
     }
 }
 
+/// Requests a rule whose TTL is under `key`, and records the status of the reply.
+pub(crate) fn send_invalid_write(
+    fleet: &Fleet,
+    agent: usize,
+    token: &str,
+    key: &str,
+    expected_status: u16,
+) {
+    let source = allocate_source();
+    let body = json!({"action": "drop", "match": {"src_addr": source}, key: 60});
+    let request = fleet.build_request(agent, "POST", "/v1/rules", token);
+    if let Some((status, _)) = fleet.send_request(request, Some(&body)) {
+        fleet.lock_record().invalid_writes.push(InvalidWrite {
+            source,
+            expected_status,
+            status,
+        });
+    }
+}
+
 /// Sends unauthorized and malformed writes to one agent, and random bytes to each node of the fleet.
 pub(crate) fn send_invalid_input(fleet: &Fleet, random: &mut SmallRng) {
     let manifest = &fleet.manifest;
@@ -141,19 +161,10 @@ pub(crate) fn send_invalid_input(fleet: &Fleet, random: &mut SmallRng) {
     for (token, key, expected_status) in [
         ("", "ttl_s", 401),
         ("wrong-token", "ttl_s", 401),
-        (&*manifest.read_token, "ttl_s", 401),
-        (&*manifest.token, "unknown_key", 400),
+        (&*manifest.get_read_token(), "ttl_s", 401),
+        (&*manifest.get_token(), "unknown_key", 400),
     ] {
-        let source = allocate_source();
-        let body = json!({"action": "drop", "match": {"src_addr": source}, key: 60});
-        let request = fleet.build_request(agent, "POST", "/v1/rules", token);
-        if let Some((status, _)) = fleet.send_request(request, Some(&body)) {
-            fleet.lock_record().invalid_writes.push(InvalidWrite {
-                source,
-                expected_status,
-                status,
-            });
-        }
+        send_invalid_write(fleet, agent, token, key, expected_status);
     }
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     for node in &manifest.nodes {

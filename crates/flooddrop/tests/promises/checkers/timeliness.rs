@@ -37,12 +37,14 @@ fn find_save_times(record: &Record) -> BTreeMap<u64, u64> {
 }
 
 /// An agent has each change 5 s after it was saved or after the agent connected. The failure of a
-/// minority of the replicas, leaders included, extends nothing.
+/// minority of the replicas, leaders included, extends nothing, nor does that of the agent's disk.
 pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
     let save_times = find_save_times(record);
     for (agent, observation) in record.list_observations() {
-        let connected_ms = find_last_fault_end(record, observation, |fault| {
-            fault.nodes.contains(&agent) || fault.kind == FaultKind::LogOutage
+        let connected_ms = find_last_fault_end(record, observation, |fault| match fault.kind {
+            FaultKind::LogOutage => true,
+            FaultKind::Storage(_) => false,
+            _ => fault.nodes.contains(&agent),
         });
         let first_missing = save_times.range(observation.revision + 1..).next();
         let delay_ms = first_missing

@@ -1,126 +1,22 @@
-//! The fault scenarios. Each ends with every node running and connected.
+//! Nodes that are killed, paused or cut off, and disks that are damaged while their node is down.
 
-use std::ops::Range;
 use std::thread;
 
+use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
+use super::{
+    cut_nodes, cut_nodes_from, draw_direction, draw_disk_fault, record_fault, record_log_outage,
+    restart_nodes, restore_and_reboot_agent, wait_until_ready,
+};
 use crate::checkers::CONVERGENCE_LIMIT_MS;
 use crate::fleet::{AGENTS, Fleet, REPLICAS, sleep_ms};
-use crate::record::{Disk, Fault, FaultKind, Operation, Process, read_clock_ms};
+use crate::record::{Disk, FaultKind, Operation};
 use crate::writer::{allocate_source, send_write};
 
-pub(crate) const DISK_FAULTS: [Disk; 5] = [
-    Disk::Rebooted,
-    Disk::Wiped,
-    Disk::Corrupted,
-    Disk::Restored,
-    Disk::RestoredAndRebooted,
-];
-
-/// Takes a site's agents in random order, or the replicas with the leader first.
-pub(crate) type Scenario = fn(&Fleet, &[usize], &mut SmallRng);
-
-pub(crate) const SITE_SCENARIOS: [Scenario; 6] = [
-    restart_each_node,
-    kill_first_node,
-    pause_first_node,
-    cut_first_node,
-    restart_agent_in_cut_off_site,
-    restart_cut_off_agent,
-];
-
-pub(crate) const LOG_SCENARIOS: [Scenario; 7] = [
-    lose_majority,
-    damage_two_disks,
-    reboot_majority,
-    cut_first_node,
-    pause_first_node,
-    kill_two_leaders,
-    restart_each_node,
-];
-
-/// These take the replicas, but also restart agents, so no other scenario runs beside them.
-pub(crate) const BARRIER_SCENARIOS: [Scenario; 2] =
-    [cut_leader_from_agents, restart_agent_with_stale_minority];
-
-fn record_fault(fleet: &Fleet, kind: FaultKind, nodes: &[usize], action: impl FnOnce()) {
-    let start_ms = read_clock_ms();
-    action();
-    let fault = Fault {
-        time: start_ms..read_clock_ms(),
-        kind,
-        nodes: nodes.to_vec(),
-    };
-    fleet.lock_record().faults.push(fault);
-}
-
-/// Stops `nodes`, runs `action`, applies `disk` and starts them again.
-pub(crate) fn restart_nodes(
-    fleet: &Fleet,
-    nodes: &[usize],
-    signal: Signal,
-    disk: Disk,
-    seed: u64,
-    action: impl FnOnce(),
-) {
-    record_fault(fleet, FaultKind::Restart(disk), nodes, || {
-        for &node in nodes {
-            fleet.stop_node(node, signal);
-        }
-        action();
-        let mut random = SmallRng::seed_from_u64(seed);
-        for &node in nodes {
-            fleet.manifest.nodes[node].apply_disk_fault(disk, &mut random);
-            if let Some(processes) = fleet.lock_record().agents.get_mut(node) {
-                processes.push(Process {
-                    has_intact_disk: disk == Disk::Intact,
-                    ..Process::default()
-                });
-            }
-            fleet.start_node(node);
-        }
-    });
-}
-
-pub(crate) fn wait_until_ready(fleet: &Fleet, nodes: impl IntoIterator<Item = usize>) {
-    for node in nodes {
-        fleet.wait_for_recovery(&format!("node {node} is ready"), || fleet.is_ready(node));
-    }
-}
-
-fn cut_nodes(fleet: &Fleet, nodes: &[usize], direction: &str, action: impl FnOnce()) {
-    cut_nodes_from(fleet, nodes, 0..REPLICAS.end, direction, action);
-}
-
-fn cut_nodes_from(
-    fleet: &Fleet,
-    nodes: &[usize],
-    outside: Range<usize>,
-    direction: &str,
-    action: impl FnOnce(),
-) {
-    let kind = FaultKind::Cut {
-        direction: direction.to_owned(),
-    };
-    record_fault(fleet, kind, nodes, || {
-        fleet.run_with_cut(nodes, outside, direction, action);
-    });
-}
-
-fn draw_direction(random: &mut SmallRng) -> &'static str {
-    ["both", "inbound", "outbound"].choose(random).unwrap()
-}
-
-fn draw_disk_fault(random: &mut SmallRng) -> Disk {
-    *DISK_FAULTS.choose(random).unwrap()
-}
-
 /// The rolling restart of docs/operations.md.
-fn restart_each_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
+pub(super) fn restart_each_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     for &node in nodes {
         restart_nodes(
             fleet,
@@ -135,7 +31,7 @@ fn restart_each_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     sleep_ms(3500);
 }
 
-fn kill_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
+pub(super) fn kill_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     restart_nodes(
         fleet,
         &nodes[..1],
@@ -147,7 +43,7 @@ fn kill_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
 }
 
 /// Kills the leader, and then its successor as soon as that leads.
-fn kill_two_leaders(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+pub(super) fn kill_two_leaders(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     let seed = random.random();
     let kill_replica = |node, action: &dyn Fn()| {
         restart_nodes(fleet, &[node], Signal::KILL, Disk::Intact, seed, action);
@@ -161,7 +57,7 @@ fn kill_two_leaders(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     });
 }
 
-fn pause_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
+pub(super) fn pause_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     record_fault(fleet, FaultKind::Pause, &nodes[..1], || {
         fleet.send_signal(nodes[0], Signal::STOP);
         sleep_ms(random.random_range(1000..6000));
@@ -169,13 +65,17 @@ fn pause_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     });
 }
 
-fn cut_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
+pub(super) fn cut_first_node(fleet: &Fleet, nodes: &[usize], random: &mut SmallRng) {
     cut_nodes(fleet, &nodes[..1], draw_direction(random), || {
         sleep_ms(random.random_range(2000..7000));
     });
 }
 
-fn restart_agent_in_cut_off_site(fleet: &Fleet, agents: &[usize], random: &mut SmallRng) {
+pub(super) fn restart_agent_in_cut_off_site(
+    fleet: &Fleet,
+    agents: &[usize],
+    random: &mut SmallRng,
+) {
     cut_nodes(fleet, agents, draw_direction(random), || {
         sleep_ms(random.random_range(0..1500));
         let disk = draw_disk_fault(random);
@@ -191,7 +91,7 @@ fn restart_agent_in_cut_off_site(fleet: &Fleet, agents: &[usize], random: &mut S
     });
 }
 
-fn restart_cut_off_agent(fleet: &Fleet, agents: &[usize], random: &mut SmallRng) {
+pub(super) fn restart_cut_off_agent(fleet: &Fleet, agents: &[usize], random: &mut SmallRng) {
     sleep_ms(random.random_range(0..1500));
     cut_nodes(fleet, &agents[..1], "both", || {
         for disk in [Disk::Intact, Disk::Restored, Disk::RestoredAndRebooted] {
@@ -208,17 +108,8 @@ fn restart_cut_off_agent(fleet: &Fleet, agents: &[usize], random: &mut SmallRng)
     });
 }
 
-fn record_log_outage(fleet: &Fleet, action: impl FnOnce()) {
-    record_fault(fleet, FaultKind::LogOutage, &[], || {
-        action();
-        fleet.wait_for_recovery("a majority of the replicas can vote", || {
-            REPLICAS.filter(|&node| fleet.is_voter(node)).count() > REPLICAS.len() / 2
-        });
-    });
-}
-
 /// Kills three followers and writes to the leader, which must not acknowledge.
-fn lose_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+pub(super) fn lose_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     let seed = random.random();
     thread::scope(|scope| {
         let write_without_majority = || {
@@ -243,7 +134,7 @@ fn lose_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
 
 /// Two replicas miss writes, two others lose them, and the fifth, with the only copy, is paused. A
 /// damaged replica that voted would let the first two elect a leader without those writes.
-fn damage_two_disks(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+pub(super) fn damage_two_disks(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     record_log_outage(fleet, || {
         // A cut would not do: it delivers the stalled entries when it ends.
         restart_nodes(
@@ -268,7 +159,7 @@ fn damage_two_disks(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     });
 }
 
-fn reboot_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+pub(super) fn reboot_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     let rebooted = &replicas[random.random_range(0..=1)..random.random_range(4..=5)];
     record_log_outage(fleet, || {
         restart_nodes(
@@ -282,16 +173,22 @@ fn reboot_majority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
     });
 }
 
-/// Leaves `agent` with an old disk and no high-water mark, so that it needs a read barrier.
-fn restore_and_reboot_agent(fleet: &Fleet, agent: usize, random: &mut SmallRng) {
-    let disk = Disk::RestoredAndRebooted;
-    restart_nodes(fleet, &[agent], Signal::KILL, disk, random.random(), || ());
+/// The agents still reach a majority, so streams, read barriers and writes must use followers.
+pub(super) fn cut_leader_from_agents(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+    cut_replicas_from_agents(fleet, &replicas[..1], random);
 }
 
-/// The agents still reach a majority, so streams, read barriers and writes must use followers.
-fn cut_leader_from_agents(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
-    let (leader, direction) = (&replicas[..1], draw_direction(random));
-    cut_nodes_from(fleet, leader, AGENTS, direction, || {
+/// The agents reach only one follower, and count as connected.
+pub(super) fn cut_four_replicas_from_agents(
+    fleet: &Fleet,
+    replicas: &[usize],
+    random: &mut SmallRng,
+) {
+    cut_replicas_from_agents(fleet, &replicas[..4], random);
+}
+
+fn cut_replicas_from_agents(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+    cut_nodes_from(fleet, replicas, AGENTS, draw_direction(random), || {
         restore_and_reboot_agent(fleet, random.random_range(AGENTS), random);
         send_write(fleet, Operation::Allow, allocate_source(), random);
         sleep_ms(CONVERGENCE_LIMIT_MS + 500);
@@ -300,7 +197,11 @@ fn cut_leader_from_agents(fleet: &Fleet, replicas: &[usize], random: &mut SmallR
 
 /// An agent restarts where it reaches only a deposed leader and one follower. If either answered
 /// its read barrier, it would enforce rules whose withdrawal it has already applied.
-fn restart_agent_with_stale_minority(fleet: &Fleet, replicas: &[usize], random: &mut SmallRng) {
+pub(super) fn restart_agent_with_stale_minority(
+    fleet: &Fleet,
+    replicas: &[usize],
+    random: &mut SmallRng,
+) {
     cut_nodes_from(fleet, &replicas[..2], REPLICAS, "both", || {
         // The write must follow the nodes' next reading of the conditions file.
         sleep_ms(100);
@@ -313,4 +214,9 @@ fn restart_agent_with_stale_minority(fleet: &Fleet, replicas: &[usize], random: 
             sleep_ms(3000);
         });
     });
+}
+
+/// Every site loses 10% of its datagrams while a third of this one is down.
+pub(super) fn lose_datagrams(fleet: &Fleet, agents: &[usize], random: &mut SmallRng) {
+    fleet.run_with_datagram_loss(0.1, || kill_first_node(fleet, agents, random));
 }
