@@ -18,6 +18,8 @@ use std::path::PathBuf;
 use clap::Parser;
 use flooddrop_config::ReplicaConfig;
 use flooddrop_replica::run_replica;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 /// Measures the rule log's fan-out.
 #[derive(Parser)]
@@ -57,7 +59,12 @@ fn main() -> anyhow::Result<()> {
         Command::RunEtcd(options) => print_report(&trial::run_trial(&options, etcd::start_system)?),
         #[cfg(feature = "etcd")]
         Command::Compare(options) => comparison::run_comparison(&options),
-        Command::Replica { config_file } => run_replica(ReplicaConfig::load(&config_file)?),
+        Command::Replica { config_file } => {
+            let targets: Targets = "warn,flooddrop=info".parse()?;
+            let subscriber = tracing_subscriber::fmt().with_writer(std::io::stderr);
+            subscriber.finish().with(targets).init();
+            run_replica(ReplicaConfig::load(&config_file)?)
+        }
         Command::Subscribe => receipts::run_worker(rule_log::run_subscriber),
         #[cfg(feature = "etcd")]
         Command::Watch => receipts::run_worker(etcd::run_watcher),
