@@ -103,6 +103,7 @@ impl Member {
             NetworkFactory {
                 peers: context.peers.clone(),
                 identity,
+                election_backoff: store.election_backoff().clone(),
             },
             store.clone(),
             MachineAdapter {
@@ -189,7 +190,10 @@ impl Member {
             RaftRequest::Append(request) | RaftRequest::Heartbeat(request) => {
                 Response::Append(raft.append_entries(request).await?.into())
             }
-            RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
+            RaftRequest::PreVote(request) => {
+                self.store.election_backoff().check_elapsed()?;
+                Response::Vote(raft.pre_vote(request).await?)
+            }
             RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
             RaftRequest::Snapshot { vote, snapshot } => {
                 Response::Snapshot(raft.install_full_snapshot(vote, snapshot.into()).await?)

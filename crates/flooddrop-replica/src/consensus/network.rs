@@ -15,7 +15,7 @@ use openraft::raft::{
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory};
 
-use crate::storage::Identity;
+use crate::storage::{ElectionBackoff, Identity};
 use crate::transport::{Peers, RaftRequest, Request, Response};
 use crate::types::{NodeId, RaftSnapshot, Snapshot, TypeConfig, Vote};
 
@@ -28,6 +28,7 @@ type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 pub(super) struct NetworkFactory {
     pub(super) peers: Peers,
     pub(super) identity: Identity,
+    pub(super) election_backoff: ElectionBackoff,
 }
 
 impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
@@ -41,6 +42,7 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
         Network {
             peers: self.peers.clone(),
             target,
+            election_backoff: self.election_backoff.clone(),
             wrap_append: RaftRequest::Append,
         }
     }
@@ -56,6 +58,7 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
 pub(super) struct Network {
     peers: Peers,
     target: Identity,
+    election_backoff: ElectionBackoff,
     wrap_append: fn(AppendEntriesRequest<TypeConfig>) -> RaftRequest,
 }
 
@@ -131,6 +134,9 @@ impl NetVote<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.election_backoff
+            .check_elapsed()
+            .map_err(|error| convert_failure(Err(error)))?;
         self.request_vote(RaftRequest::PreVote(request)).await
     }
 }
@@ -209,6 +215,7 @@ mod tests {
                 epoch: 1,
                 node_id,
             },
+            election_backoff: ElectionBackoff::default(),
             wrap_append: RaftRequest::Append,
         };
         let request = AppendEntriesRequest {

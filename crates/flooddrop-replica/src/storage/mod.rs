@@ -3,6 +3,7 @@
 //! `journal/replica-storage.md` explains why this is not an embedded database.
 
 mod disk;
+mod election_backoff;
 mod format;
 mod image;
 mod mark;
@@ -14,6 +15,7 @@ mod tests;
 mod writer;
 
 pub(crate) use disk::{DataDirectory, Disk, ignore_not_found};
+pub(crate) use election_backoff::ElectionBackoff;
 pub(crate) use format::{Identity, StoredLog, append_frame, read_log, split_frame};
 pub(crate) use image::LogImage;
 pub(crate) use mark::HighWaterMark;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -30,6 +31,7 @@ struct State {
     /// Every operation fails once this reaches zero.
     remaining_operation_count: Option<usize>,
     is_full: bool,
+    sync_delay: Duration,
 }
 
 impl State {
@@ -63,6 +65,10 @@ impl SimulatedDisk {
 
     pub(crate) fn skip_sync(&self, skipped_sync: Option<SkippedSync>) {
         self.0.lock().skipped_sync = skipped_sync;
+    }
+
+    pub(crate) fn set_sync_delay(&self, sync_delay: Duration) {
+        self.0.lock().sync_delay = sync_delay;
     }
 
     pub(crate) fn set_full(&self, is_full: bool) {
@@ -147,6 +153,8 @@ impl DiskFile for SimulatedFile {
     }
 
     fn sync_file(&mut self) -> io::Result<()> {
+        let sync_delay = self.disk.0.lock().sync_delay;
+        std::thread::sleep(sync_delay);
         let mut state = self.disk.0.lock();
         state.count_operation()?;
         if state.skipped_sync != Some(SkippedSync::File) {

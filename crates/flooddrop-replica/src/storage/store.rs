@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::disk::Disk;
+use super::election_backoff::ElectionBackoff;
 use super::format::{Identity, StoredLog, append_frame};
 use super::image::{LogImage, Record};
 use super::mark::HighWaterMark;
@@ -32,6 +33,7 @@ struct Shared {
     /// Locked for a whole compaction, since there is only one temporary file.
     generation: Mutex<u64>,
     state: Mutex<State>,
+    election_backoff: ElectionBackoff,
 }
 
 /// One lock covers the image and the queue, so the file sees changes in the image's order.
@@ -119,11 +121,16 @@ impl Store {
             identity,
             generation: Mutex::new(generation),
             state: Mutex::new(state),
+            election_backoff: ElectionBackoff::default(),
         })))
     }
 
     pub(crate) fn identity(&self) -> Identity {
         self.0.identity
+    }
+
+    pub(crate) fn election_backoff(&self) -> &ElectionBackoff {
+        &self.0.election_backoff
     }
 
     pub(crate) fn snapshot(&self) -> Option<Snapshot> {
@@ -155,6 +162,7 @@ impl Store {
             identity,
             generation,
             state,
+            ..
         } = &*self.0;
         let mut generation = generation.lock();
         {
@@ -264,7 +272,8 @@ impl RaftLogStorage<TypeConfig> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.save_record(Record::Vote(*vote)).await
+        let save = self.save_record(Record::Vote(*vote));
+        self.election_backoff().measure_save(save).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>

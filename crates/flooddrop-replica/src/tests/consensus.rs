@@ -41,6 +41,23 @@ async fn leader_that_can_only_send_does_not_block_an_election() {
     check_failover(&cluster, leader).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn election_completes_although_its_syncs_outlast_the_election_timeout() {
+    let mut cluster = Cluster::start(5).await;
+    let [leader, followers @ ..] = cluster.list_from_leader::<5>().await;
+    for index in followers {
+        cluster.hosts[index]
+            .disk
+            .set_sync_delay(Duration::from_millis(700));
+    }
+    cluster.kill_replicas([leader]).await;
+    cluster.save_rules(1).await;
+    for host in &cluster.hosts {
+        host.disk.set_sync_delay(Duration::ZERO);
+    }
+    cluster.check_replicas().await;
+}
+
 /// Checks that rules are saved again while `leader` is partitioned, then heals the partition.
 async fn check_failover(cluster: &Cluster, leader: usize) {
     let has_lost_lease = async || (!cluster.get_status(leader).await.is_leader).then_some(());
