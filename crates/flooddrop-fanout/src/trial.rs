@@ -20,6 +20,8 @@ const BURST_DURATION: Duration = Duration::from_secs(10);
 pub(crate) enum Fault {
     /// SIGKILL for the leader.
     KillLeader,
+    /// SIGSTOP for all replicas.
+    PauseReplicas,
     /// SIGKILL for both relays of site 0.
     KillRelays,
     /// SIGSTOP for both relays of site 0, which makes them slow subscribers of the leader.

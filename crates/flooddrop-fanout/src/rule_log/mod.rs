@@ -155,6 +155,12 @@ fn build_fault_injector(
                     .context("the leader is unknown")?;
                 return replicas[index].send_signal(Signal::KILL);
             }
+            Fault::PauseReplicas => {
+                let signal = if is_start { Signal::STOP } else { Signal::CONT };
+                return replicas
+                    .iter()
+                    .try_for_each(|replica| replica.send_signal(signal));
+            }
             Fault::CutSite if is_start => 1,
             Fault::CutFleet if is_start => site_count,
             _ => 0,

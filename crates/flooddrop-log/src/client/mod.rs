@@ -402,7 +402,7 @@ impl LogClient {
     fn send_requests(&mut self, now: MonotonicTime) {
         let current_state = self.is_connected(now).then_some(&self.state);
         self.requests
-            .send_requests(&mut self.upstreams, current_state);
+            .send_requests(now, &mut self.upstreams, current_state);
     }
 
     fn report_due_replies(&mut self, now: MonotonicTime) {
@@ -411,6 +411,9 @@ impl LogClient {
         }
         while let Some((id, reply)) = self.requests.poll_expired(now) {
             self.report_reply(id, reply);
+        }
+        if self.requests.len() > 0 {
+            self.send_requests(now);
         }
     }
 

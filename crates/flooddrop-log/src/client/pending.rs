@@ -18,6 +18,11 @@ use crate::{Cursor, LogState, Operation, Outcome, Refusal, RefusalKind, Reply, S
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
 /// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
 pub const MAX_OPERATION_BYTES: usize = 24 << 20;
+/// The requests of one priority that a new route is sent before it has answered any. Sending the
+/// whole backlog stalls both ends, which causes the next failover; see `journal/overload.md`.
+const INITIAL_SEND_CREDIT: usize = 4096;
+/// The window grows by this factor in each round trip.
+const SEND_CREDIT_PER_REPLY: usize = 4;
 
 /// An operation, and what the API client sent with it.
 #[derive(Clone)]
@@ -68,8 +73,48 @@ struct PendingRequest {
     /// An operator's request takes the position seen at its first transmission, because the log
     /// refuses an old one. A proposal keeps that of its decision.
     needs_current_position: bool,
+    /// The route of the last transmission.
+    route: Option<Route>,
     /// A saved outcome, held until this server has applied its revision.
     outcome: Option<Outcome>,
+}
+
+/// The requests of one priority.
+struct RequestClass {
+    usage: Usage,
+    /// Requests that have not been sent on the route, those that can be sent at any time first.
+    unsent: BTreeSet<(bool, RequestId)>,
+    /// How many more may be sent.
+    send_credit: usize,
+}
+
+impl Default for RequestClass {
+    fn default() -> Self {
+        Self {
+            usage: Usage::default(),
+            unsent: BTreeSet::new(),
+            send_credit: INITIAL_SEND_CREDIT,
+        }
+    }
+}
+
+impl RequestClass {
+    /// Spends credit on the oldest request that can be sent. If that one is late and the credit does
+    /// not cover the backlog, takes the newest: a window of requests that all time out never grows.
+    fn take_unsent(
+        &mut self,
+        is_current: bool,
+        is_late: impl Fn(RequestId) -> bool,
+    ) -> Option<(bool, RequestId)> {
+        let remaining_credit = self.send_credit.checked_sub(1)?;
+        let mut eligible = self.unsent.range(..=(is_current, RequestId(u64::MAX)));
+        let mut key = *eligible.next()?;
+        if self.unsent.len() > self.send_credit && is_late(key.1) {
+            key = eligible.next_back().copied().unwrap_or(key);
+        }
+        self.send_credit = remaining_credit;
+        self.unsent.take(&key)
+    }
 }
 
 pub(super) struct PendingRequests {
@@ -79,11 +124,9 @@ pub(super) struct PendingRequests {
     last_id: RequestId,
     /// Also in the order of their deadlines.
     requests: BTreeMap<RequestId, PendingRequest>,
-    /// Requests that have not been sent on `route`, those that can be sent at any time first.
-    unsent: BTreeSet<(bool, RequestId)>,
     /// The position that each held outcome waits for.
     saved: BTreeMap<(Revision, RequestId), Cursor>,
-    usage: BTreeMap<Priority, Usage>,
+    classes: BTreeMap<Priority, RequestClass>,
     route: Option<Route>,
 }
 
@@ -96,9 +139,8 @@ impl PendingRequests {
             ),
             last_id: RequestId::default(),
             requests: BTreeMap::new(),
-            unsent: BTreeSet::new(),
             saved: BTreeMap::new(),
-            usage: BTreeMap::new(),
+            classes: BTreeMap::new(),
             route: None,
         }
     }
@@ -151,13 +193,13 @@ impl PendingRequests {
             )));
         }
         let priority = operation.get_priority();
-        self.usage
-            .entry(priority)
-            .or_default()
+        let class = self.classes.entry(priority).or_default();
+        class
+            .usage
             .add_request("this agent", byte_count, priority)?;
         let needs_current_position =
             operation.needs_operator_token() && !matches!(operation, Operation::AdoptLog { .. });
-        self.unsent.insert((needs_current_position, id));
+        class.unsent.insert((needs_current_position, id));
         let key = token
             .filter(|_| operation.needs_operator_token())
             .map(|token| RequestKey::from_token(&token));
@@ -169,16 +211,18 @@ impl PendingRequests {
                 priority,
                 deadline: now + REQUEST_TIMEOUT,
                 needs_current_position,
+                route: None,
                 outcome: None,
             },
         );
         Ok(())
     }
 
-    /// Sends the unsent requests, or all unanswered ones if the route has changed. `current_state`
-    /// is `None` while this server lags.
+    /// Sends unsent requests while their class has credit. A change of route makes the unanswered
+    /// requests of other routes unsent. `current_state` is `None` while this server lags.
     pub(super) fn send_requests(
         &mut self,
+        now: MonotonicTime,
         upstreams: &mut UpstreamSet,
         current_state: Option<&LogState>,
     ) {
@@ -186,33 +230,43 @@ impl PendingRequests {
             return;
         };
         if self.route.replace(route) != Some(route) {
-            let unanswered = self
-                .requests
-                .iter()
-                .filter(|(_, request)| request.outcome.is_none());
-            self.unsent = unanswered
-                .map(|(id, request)| (request.needs_current_position, *id))
-                .collect();
-        }
-        while let Some(&(needs_current_position, id)) = self.unsent.first()
-            && (!needs_current_position || current_state.is_some())
-            && let Some(request) = self.requests.get_mut(&id)
-        {
-            self.unsent.pop_first();
-            if let Some(state) = current_state.filter(|_| needs_current_position) {
-                let submission = &mut request.submission;
-                (submission.seen_cursor, submission.seen_time_ms) =
-                    (state.cursor(), state.time_ms());
-                request.needs_current_position = false;
+            for (priority, class) in &mut self.classes {
+                class.send_credit = INITIAL_SEND_CREDIT;
+                class.unsent = self
+                    .requests
+                    .iter()
+                    .filter(|(_, request)| {
+                        request.priority == *priority
+                            && request.outcome.is_none()
+                            && request.route != Some(route)
+                    })
+                    .map(|(id, request)| (request.needs_current_position, *id))
+                    .collect();
             }
-            let message = RequestMessage {
-                relay_connection: None,
-                authentication_code: request
-                    .key
-                    .map(|key| key.compute_code(&encode(&request.submission))),
-                submission: request.submission.clone(),
-            };
-            upstreams.send_request(route.0, message);
+        }
+        for class in self.classes.values_mut() {
+            while let Some((needs_current_position, id)) = class
+                .take_unsent(current_state.is_some(), |id| {
+                    self.requests[&id].deadline - now < REQUEST_TIMEOUT / 2
+                })
+                && let Some(request) = self.requests.get_mut(&id)
+            {
+                request.route = Some(route);
+                if let Some(state) = current_state.filter(|_| needs_current_position) {
+                    let submission = &mut request.submission;
+                    (submission.seen_cursor, submission.seen_time_ms) =
+                        (state.cursor(), state.time_ms());
+                    request.needs_current_position = false;
+                }
+                let message = RequestMessage {
+                    relay_connection: None,
+                    authentication_code: request
+                        .key
+                        .map(|key| key.compute_code(&encode(&request.submission))),
+                    submission: request.submission.clone(),
+                };
+                upstreams.send_request(route.0, message);
+            }
         }
     }
 
@@ -240,6 +294,11 @@ impl PendingRequests {
             .requests
             .get_mut(&id)
             .filter(|request| request.outcome.is_none())?;
+        let class = self.classes.get_mut(&request.priority)?;
+        // An earlier route may answer a request that waits for its retransmission.
+        if !class.unsent.remove(&(request.needs_current_position, id)) {
+            class.send_credit = class.send_credit.saturating_add(SEND_CREDIT_PER_REPLY - 1);
+        }
         match message.reply {
             Ok(outcome) => {
                 request.outcome = Some(outcome);
@@ -287,9 +346,13 @@ impl PendingRequests {
 
     fn remove_request(&mut self, id: RequestId) -> Option<Outcome> {
         let request = self.requests.remove(&id)?;
-        self.unsent.remove(&(request.needs_current_position, id));
-        self.usage
-            .get_mut(&request.priority)?
+        let class = self.classes.get_mut(&request.priority)?;
+        // A timeout returns the credit too, or lost requests would close the window for good.
+        if !class.unsent.remove(&(request.needs_current_position, id)) {
+            class.send_credit = class.send_credit.saturating_add(1);
+        }
+        class
+            .usage
             .remove_request(request.submission.estimate_encoded_bytes());
         self.saved.remove(&(request.outcome?.revision, id));
         request.outcome

@@ -29,10 +29,10 @@ use crate::{
     Refusal, RefusalKind, Reply, StateMachine, Submission,
 };
 
-/// A replica that has applied nothing for this long reports that it has no leader.
+/// A follower that has applied nothing for this long reports that it has no leader.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// A new leader advertises itself for this long without a commit.
-const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for the leader. It is longer, or slow commits would send agents to a follower and back.
+const LEADER_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest operation that is decoded without the operator's token.
 const MAX_PROPOSAL_BYTES: usize = 16 << 10;
@@ -444,7 +444,12 @@ impl LogServer {
                 .is_some_and(|time| now - time < STALL_TIMEOUT);
         let access = match self.leader_since {
             _ if !self.is_serving => Access::Leaderless,
-            Some(since) if is_current || now - since < FIRST_COMMIT_TIMEOUT => Access::Leader,
+            Some(since)
+                if now - since.max(self.last_applied_at.unwrap_or(since))
+                    < LEADER_STALL_TIMEOUT =>
+            {
+                Access::Leader
+            }
             None if is_current => Access::Follower,
             _ => Access::Leaderless,
         };

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use flooddrop_log::{Operation, RefusalKind, Request};
+use flooddrop_core::RuleId;
+use flooddrop_log::{FORMAT_VERSION, Operation, REQUEST_TIMEOUT, RefusalKind, Request};
 
 use crate::fixture::*;
-use crate::fleet::{Fleet, OPERATOR_TOKEN, build_replica_endpoint, get_agent_id};
+use crate::fleet::{Fleet, OPERATOR_TOKEN, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
 
 #[test]
 fn an_agent_without_the_token_can_only_propose() {
@@ -148,6 +149,76 @@ fn overload_is_refused_and_delays_no_withdrawal_or_proposal() {
                 .all(|refusal| refusal.kind == RefusalKind::Overloaded)
     );
     assert_eq!(fleet.leader_state().rules().len(), 70_001 - refusals.len());
+}
+
+#[test]
+fn repeated_failovers_retransmit_a_window_and_not_the_backlog() {
+    let count_wan_bytes = |request_count: u64| {
+        let mut fleet = Fleet::start(1, 1);
+        for number in 0..request_count {
+            fleet.submit_operation(0, Operation::Withdraw(RuleId::Global(number)));
+        }
+        // Each leader is replaced before it can commit a request.
+        for leader_index in 1..=8 {
+            fleet.elect_leader(leader_index % REPLICA_COUNT);
+            fleet.run_for(Duration::from_millis(250));
+        }
+        let byte_count = fleet.network.wan_byte_count;
+        fleet.run_for(Duration::from_secs(3));
+        let replies = fleet.agents[0].replies.values();
+        let answered =
+            replies.filter(|reply| get_refusal_kind((*reply).clone()) == RefusalKind::NotFound);
+        assert_eq!(answered.count() as u64, request_count);
+        byte_count
+    };
+    let [small, large] = [5000, 50_000].map(count_wan_bytes);
+    assert!(
+        large < small * 2,
+        "{large} bytes, and {small} for a tenth of the backlog"
+    );
+}
+
+#[test]
+fn a_backlog_that_is_timing_out_does_not_starve_later_requests() {
+    let mut fleet = Fleet::start(1, 1);
+    fleet.replicas[0].set_leader(fleet.now, false);
+    let mut ids = Vec::new();
+    for step in 0..1000 {
+        if step == 900 {
+            fleet.elect_leader(1);
+        }
+        let withdraw =
+            |number| fleet.submit_operation(0, Operation::Withdraw(RuleId::Global(number)));
+        ids.extend((0..140).map(withdraw));
+        fleet.run_for(Duration::from_millis(10));
+    }
+    fleet.run_for(Duration::from_millis(500));
+    let last_id = ids[900 * 140 - 1];
+    let reply = fleet.agents[0].replies[&last_id].clone();
+    assert_eq!(get_refusal_kind(reply), RefusalKind::NotFound);
+}
+
+#[test]
+fn requests_that_time_out_reopen_the_send_window() {
+    let mut fleet = Fleet::start(1, 1);
+    // Turns each request into a keepalive, so that it is lost without a change of route.
+    fleet.network.corrupt_frame = Some(Box::new(|frame| {
+        if frame.windows(4).any(|window| window == b"lost") {
+            vec![FORMAT_VERSION, 0].into()
+        } else {
+            frame
+        }
+    }));
+    for index in 0..10_000 {
+        let request = Request {
+            reason: Some("lost".into()),
+            ..build_create(index).into()
+        };
+        fleet.agents[0].client.submit(fleet.now, request);
+    }
+    fleet.run_for(REQUEST_TIMEOUT);
+    assert_eq!(fleet.replicas[0].get_statistics().refusal_counts, [].into());
+    fleet.execute_operation(0, build_create(1)).unwrap();
 }
 
 #[test]
