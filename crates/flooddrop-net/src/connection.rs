@@ -66,7 +66,7 @@ impl Connection {
 
 /// The sending half of a [`Connection`]. No method is cancel-safe: after cancelling one, drop it.
 pub struct FrameSender {
-    stream: WriteHalf<Stream>,
+    pub(crate) stream: WriteHalf<Stream>,
     gathered: Vec<u8>,
 }
 

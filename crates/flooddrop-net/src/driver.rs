@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MAX_FRAME_BYTES};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::{Connection, FrameReceiver, FrameSender, Network, Service};
 
@@ -16,8 +16,15 @@ use crate::{Connection, FrameReceiver, FrameSender, Network, Service};
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// When this many events are unread, connections stop reading their sockets.
 const MAX_QUEUED_EVENTS: usize = 256;
+/// The same for the bytes of unread long frames. A frame of this size or more is queued alone.
+const MAX_UNREAD_BYTES: u32 = 4 << 20;
+/// [`MAX_QUEUED_EVENTS`] bounds the frames up to this size to [`MAX_UNREAD_BYTES`] too.
+const MAX_SHORT_FRAME_BYTES: usize = MAX_UNREAD_BYTES as usize / MAX_QUEUED_EVENTS;
 /// How long a closed connection may go on sending its queue.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// An event, with a long frame's share of [`MAX_UNREAD_BYTES`].
+type QueuedEvent = (LinkEvent, Option<OwnedSemaphorePermit>);
 
 enum Outgoing {
     Frame(Bytes),
@@ -50,8 +57,9 @@ pub struct LinkDriver {
     /// `None` after an overflow, until the task reports `Closed`.
     links: HashMap<ConnectionId, Option<SendQueue>>,
     inbound_count: u64,
-    event_sender: mpsc::Sender<LinkEvent>,
-    events: mpsc::Receiver<LinkEvent>,
+    event_sender: mpsc::Sender<QueuedEvent>,
+    events: mpsc::Receiver<QueuedEvent>,
+    unread_byte_budget: Arc<Semaphore>,
 }
 
 impl LinkDriver {
@@ -65,6 +73,7 @@ impl LinkDriver {
             inbound_count: 0,
             event_sender,
             events,
+            unread_byte_budget: Arc::new(Semaphore::new(MAX_UNREAD_BYTES as usize)),
         }
     }
 
@@ -93,11 +102,11 @@ impl LinkDriver {
     /// Waits for the next event. Cancel-safe.
     pub async fn next_event(&mut self) -> LinkEvent {
         loop {
-            if let Some(event) = self
+            if let Some((event, _)) = self
                 .events
                 .recv()
                 .await
-                .filter(|event| self.register_event(event))
+                .filter(|(event, _)| self.register_event(event))
             {
                 return event;
             }
@@ -107,7 +116,7 @@ impl LinkDriver {
     /// Returns the next event, if one is ready.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
         loop {
-            let event = self.events.try_recv().ok()?;
+            let (event, _) = self.events.try_recv().ok()?;
             if self.register_event(&event) {
                 return Some(event);
             }
@@ -160,6 +169,7 @@ impl LinkDriver {
         let link = Link {
             id,
             events: self.event_sender.clone(),
+            unread_byte_budget: Arc::clone(&self.unread_byte_budget),
             queued_bytes,
         };
         tokio::spawn(async move {
@@ -179,7 +189,8 @@ impl LinkDriver {
 /// The task's end of a connection.
 struct Link {
     id: ConnectionId,
-    events: mpsc::Sender<LinkEvent>,
+    events: mpsc::Sender<QueuedEvent>,
+    unread_byte_budget: Arc<Semaphore>,
     queued_bytes: Arc<AtomicUsize>,
 }
 
@@ -228,8 +239,19 @@ impl Link {
     }
 
     async fn report_event(&self, event: LinkEvent) -> io::Result<()> {
+        let permit = match &event {
+            LinkEvent::Frame(_, frame) if frame.len() > MAX_SHORT_FRAME_BYTES => {
+                let byte_count = u32::try_from(frame.len()).unwrap_or(u32::MAX);
+                let budget = Arc::clone(&self.unread_byte_budget);
+                budget
+                    .acquire_many_owned(byte_count.min(MAX_UNREAD_BYTES))
+                    .await
+                    .ok()
+            }
+            _ => None,
+        };
         self.events
-            .send(event)
+            .send((event, permit))
             .await
             .map_err(|_| io::Error::other("the link driver was dropped"))
     }

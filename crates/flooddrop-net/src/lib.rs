@@ -11,6 +11,8 @@ pub mod host;
 mod http;
 mod listener;
 mod network;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use conditions::{Conditions, Cut, Direction, Selector};

@@ -8,12 +8,20 @@ use flooddrop_config::{
     Access, AgentConfig, AgentSettings, Credentials, Emulation, FleetPlan, HostPlan, ReplicaConfig,
     RotationStage, SitePlan, provision,
 };
-use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, ServerId, SiteId};
-use flooddrop_net::{
-    Conditions, Connection, Cut, Direction, LinkDriver, Listener, Network, Selector, Service,
+use flooddrop_core::{
+    ConnectionId, Endpoint, LinkCommand, LinkEvent, MAX_FRAME_BYTES, ServerId, SiteId,
 };
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
+
+use crate::{
+    Conditions, Connection, Cut, Direction, LinkDriver, Listener, Network, Selector, Service,
+    bind_tcp,
+};
 
 /// An agent at site 0 and a replica at site 1.
 struct Fleet {
@@ -111,6 +119,12 @@ async fn connect_pair(
     }
 }
 
+async fn connect_log_pair(fleet: &Fleet) -> (Connection, Connection) {
+    connect_pair(&fleet.agent, &fleet.replica, Service::Log)
+        .await
+        .unwrap()
+}
+
 #[tokio::test]
 async fn the_driver_delivers_frames_of_all_sizes_in_order() {
     let (_directory, fleet) = create_fleet();
@@ -151,9 +165,7 @@ async fn the_driver_delivers_frames_of_all_sizes_in_order() {
 #[tokio::test]
 async fn a_peer_that_does_not_read_is_closed() {
     let (_directory, fleet) = create_fleet();
-    let (_idle_peer, inbound) = connect_pair(&fleet.agent, &fleet.replica, Service::Log)
-        .await
-        .unwrap();
+    let (_idle_peer, inbound) = connect_log_pair(&fleet).await;
     let mut driver = LinkDriver::new(fleet.replica, Service::Log);
     driver.adopt_connection(inbound);
     let LinkEvent::Connected(id, _) = driver.next_event().await else {
@@ -164,6 +176,93 @@ async fn a_peer_that_does_not_read_is_closed() {
         driver.execute_command(LinkCommand::Send(id, frame.clone()));
     }
     assert_eq!(driver.next_event().await, LinkEvent::Closed(id));
+}
+
+#[tokio::test]
+async fn unread_events_are_bounded_in_bytes() {
+    let (_directory, fleet) = create_fleet();
+    let (mut peer, inbound) = connect_log_pair(&fleet).await;
+    let mut driver = LinkDriver::new(fleet.replica, Service::Log);
+    driver.adopt_connection(inbound);
+    driver.next_event().await;
+    let _writer = tokio::spawn(async move {
+        for _ in 0..20 {
+            peer.sender.send(&vec![0; 1 << 20]).await.unwrap();
+        }
+        peer
+    });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    // The runtime has one thread, so no frame is added meanwhile.
+    let queued_count = std::iter::from_fn(|| driver.poll_event()).count();
+    assert!(queued_count <= 4, "{queued_count} MiB were queued");
+    for _ in queued_count..20 {
+        assert!(matches!(driver.next_event().await, LinkEvent::Frame(..)));
+    }
+}
+
+#[tokio::test]
+async fn randomly_split_streams_yield_their_frames_until_an_oversized_or_truncated_one() {
+    let ((_directory, fleet), mut rng) = (create_fleet(), StdRng::seed_from_u64(1));
+    let mut oversized_count = 0;
+    for _ in 0..100 {
+        let frames: [Vec<u8>; 5] = std::array::from_fn(|_| {
+            (0..rng.random::<u16>() >> rng.random_range(0..16))
+                .map(|_| rng.random())
+                .collect()
+        });
+        let encode_length = |length| u32::try_from(length).unwrap().to_be_bytes();
+        let mut bytes = frames
+            .each_ref()
+            .map(|frame| [&encode_length(frame.len())[..], frame].concat())
+            .concat();
+        let last_length = MAX_FRAME_BYTES + [0, 1, 1 << 31][rng.random_range(0..3)];
+        bytes.extend(encode_length(last_length));
+        let (mut peer, mut inbound) = connect_log_pair(&fleet).await;
+        let write_pieces = async {
+            for piece in bytes.split_inclusive(|byte| *byte < 2 && rng.random()) {
+                peer.sender.stream.write_all(piece).await.unwrap();
+                peer.sender.stream.flush().await.unwrap();
+                tokio::task::yield_now().await;
+            }
+            peer.sender.stream.shutdown().await.unwrap();
+        };
+        let read_frames = async {
+            for frame in &frames {
+                assert_eq!(inbound.receiver.receive().await.unwrap(), frame);
+            }
+            inbound.receiver.receive().await.unwrap_err();
+        };
+        tokio::join!(write_pieces, read_frames);
+        oversized_count += u64::from(last_length > MAX_FRAME_BYTES);
+        assert_eq!(fleet.replica.get_refused_count(), oversized_count);
+    }
+}
+
+#[tokio::test]
+async fn bytes_that_are_no_tls_handshake_are_refused_and_counted() {
+    let (_directory, fleet) = create_fleet();
+    let (mut listener, endpoint) = start_listener(&fleet.replica);
+    let mut socket = TcpStream::connect(endpoint.address).await.unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    // The listener closes or resets the connection.
+    drop(socket.read_to_end(&mut Vec::new()).await);
+    assert_eq!(fleet.replica.get_refused_count(), 1);
+    let _outbound = fleet.agent.connect(endpoint, Service::Log).await.unwrap();
+    assert_eq!(listener.accept().await.peer, fleet.agent.identity());
+}
+
+#[tokio::test]
+async fn accepted_sockets_send_keepalives() {
+    let listener = bind_tcp((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let _outbound = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    let (inbound, _) = listener.accept().await.unwrap();
+    assert!(
+        TcpSocket::from_std_stream(inbound.into_std().unwrap())
+            .keepalive()
+            .unwrap()
+    );
 }
 
 #[tokio::test]
@@ -253,9 +352,7 @@ fn agents_verify_the_stream_keys_of_adjacent_rotation_stages_and_cannot_sign() {
 async fn a_one_way_cut_stalls_one_direction_until_it_heals() {
     let (directory, fleet) = create_fleet();
     let conditions_file = directory.path().join("conditions.json");
-    let (mut agent, mut replica) = connect_pair(&fleet.agent, &fleet.replica, Service::Log)
-        .await
-        .unwrap();
+    let (mut agent, mut replica) = connect_log_pair(&fleet).await;
     let cut = Cut {
         inside: vec![Selector::Site(SiteId(0))],
         outside: None,
