@@ -37,9 +37,15 @@ pub(crate) struct ReplicaContext {
     pub(crate) mark: Arc<HighWaterMark>,
     /// The log is not compacted until its entries have this size.
     pub(crate) min_compaction_bytes: usize,
-    /// Raft connections closed for a malformed message, or because their replica is not configured.
-    pub(crate) refused_raft_count: AtomicU64,
+    /// Invalid Raft messages, and connections of unlisted replicas and of revoked agents' queries.
+    pub(crate) refused_peer_count: AtomicU64,
     pub(crate) unauthorized_request_count: AtomicU64,
+}
+
+impl ReplicaContext {
+    pub(crate) fn count_refusal(&self) {
+        self.refused_peer_count.fetch_add(1, Ordering::Relaxed);
+    }
 }
 
 /// Runs a replica until SIGINT or SIGTERM.
@@ -118,7 +124,7 @@ impl Replica {
             disk,
             mark: Arc::new(mark),
             min_compaction_bytes,
-            refused_raft_count: AtomicU64::new(0),
+            refused_peer_count: AtomicU64::new(0),
             unauthorized_request_count: AtomicU64::new(0),
         });
         let (supervisor, lifecycle) = Supervisor::start(Arc::clone(&context)).await?;
@@ -190,7 +196,11 @@ async fn accept_connections(
                 }
             }
             Service::Query if query_tasks.len() < MAX_QUERY_CONNECTIONS => {
-                query_tasks.spawn(answer_status_queries(connection, lifecycle.clone()));
+                query_tasks.spawn(answer_status_queries(
+                    connection,
+                    Arc::clone(&context),
+                    lifecycle.clone(),
+                ));
             }
             Service::Query => {}
         }
@@ -201,13 +211,13 @@ async fn accept_connections(
 async fn serve_replica(connection: Connection, context: Arc<ReplicaContext>, lifecycle: Lifecycle) {
     let peer = connection.peer;
     let result = match context.peers.get_peer(peer.server) {
-        Ok(_) => serve_connection(connection, &lifecycle).await,
+        Ok(_) => serve_connection(connection, &context, &lifecycle).await,
         Err(error) => Err(error),
     };
     if let Err(error) = result
         && !error.is::<std::io::Error>()
     {
-        context.refused_raft_count.fetch_add(1, Ordering::Relaxed);
+        context.count_refusal();
         tracing::debug!(%peer, "refused a Raft connection: {error:#}");
     }
 }
@@ -215,6 +225,7 @@ async fn serve_replica(connection: Connection, context: Arc<ReplicaContext>, lif
 /// Answers each frame with the JSON of `/v1/status`, until the connection is idle or its agent revoked.
 async fn answer_status_queries(
     mut connection: Connection,
+    context: Arc<ReplicaContext>,
     lifecycle: Lifecycle,
 ) -> anyhow::Result<()> {
     let agent = connection.peer.server;
@@ -225,7 +236,10 @@ async fn answer_status_queries(
             let is_revoked = member
                 .service()
                 .run_job(move |server, _| server.state().revoked_servers().contains(&agent));
-            anyhow::ensure!(!is_revoked.await?, "server {agent} is revoked");
+            if is_revoked.await? {
+                context.count_refusal();
+                return Ok(());
+            }
         }
         let json = serde_json::to_vec(&Status::collect(&state).await)?;
         timeout(QUERY_TIMEOUT, connection.sender.send(&json)).await??;

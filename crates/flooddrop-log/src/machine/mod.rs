@@ -281,6 +281,11 @@ impl StateMachine {
         }
     }
 
+    /// Returns whether an operator's request would be answered from the cache, and not applied.
+    pub(crate) fn has_cached_reply(&self, request_id: u64) -> bool {
+        self.replies_by_request_id.get(request_id).is_some()
+    }
+
     pub(crate) fn check_author(&self, author: &Author) -> Result<(), Refusal> {
         if self.state.revoked_servers().contains(&author.server) {
             return Err(RefusalKind::Unauthorized

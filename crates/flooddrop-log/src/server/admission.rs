@@ -50,6 +50,10 @@ impl Admission {
         self.pending.len()
     }
 
+    pub(super) fn is_pending(&self, request_id: u64) -> bool {
+        self.pending.contains_key(&request_id)
+    }
+
     pub(super) fn count_queued_requests(&self) -> usize {
         self.queues.values().map(VecDeque::len).sum()
     }

@@ -25,8 +25,12 @@ impl LogServer {
         requests: &[u8],
     ) -> Result<(), FormatError> {
         if self.leader_since.is_some() {
-            for submission in decode::<Vec<Submission>>(requests)? {
-                let operation = decode(&submission.operation)?;
+            let submissions: Vec<Submission> = decode(requests)?;
+            let operations = submissions
+                .iter()
+                .map(|submission| decode(&submission.operation))
+                .collect::<Result<Vec<_>, _>>()?;
+            for (submission, operation) in submissions.into_iter().zip(operations) {
                 // Past the admission limits, the sender times out.
                 drop(self.queue_submission(now, None, &operation, submission));
             }

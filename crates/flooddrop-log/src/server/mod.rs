@@ -69,6 +69,8 @@ pub struct ServerStatistics {
     pub pending_request_count: usize,
     /// The requests that this replica answered as saved.
     pub saved_request_count: u64,
+    /// The retransmitted or replayed requests. They get the first one's reply, and change nothing.
+    pub duplicate_request_count: u64,
     /// The requests that this replica answered as refused.
     pub refusal_counts: BTreeMap<RefusalKind, u64>,
 }
@@ -236,7 +238,10 @@ impl LogServer {
         operation: &Operation,
         submission: Submission,
     ) -> Result<(), Refusal> {
-        let priority = operation.get_priority();
+        let (priority, request_id) = (operation.get_priority(), submission.request_id);
+        self.statistics.duplicate_request_count += u64::from(
+            self.admission.is_pending(request_id) || self.machine.has_cached_reply(request_id),
+        );
         self.admission
             .admit_request(now, address, priority, submission)?;
         let rules = self.state().rules();

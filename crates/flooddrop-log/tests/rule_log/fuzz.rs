@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, RuleId, ServerId};
-use flooddrop_log::{Command, LogState, Operation, StateMachine};
+use flooddrop_log::{Command, FORMAT_VERSION, LogState, Operation, StateMachine};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -118,6 +118,24 @@ fn mutated_records_apply_wholly_or_not_at_all() {
             );
         }
     }
+}
+
+#[test]
+fn mutated_forwarded_requests_are_queued_wholly_or_not_at_all() {
+    let submissions = build_command(&mut TestLog::new(build_policy())).submissions;
+    let message = postcard::to_vec(&(FORMAT_VERSION, submissions)).unwrap();
+    let (mut fleet, mut random) = (Fleet::start(1, 1), SmallRng::seed_from_u64(4));
+    let (leader, mut accepted_count) = (&mut fleet.replicas[0], 0);
+    for _ in 0..get_iteration_count() {
+        leader.set_leader(fleet.now, false);
+        leader.set_leader(fleet.now, true);
+        let result =
+            leader.handle_forwarded_requests(fleet.now, &mutate_bytes(&mut random, &message));
+        assert!(result.is_ok() || leader.get_statistics().pending_request_count == 0);
+        accepted_count += u64::from(result.is_ok());
+        while leader.poll_link_command().is_some() {}
+    }
+    assert!((1..get_iteration_count()).contains(&accepted_count));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::RuleId;
+use flooddrop_core::{ConnectionId, LinkEvent, RuleId};
 use flooddrop_log::{FORMAT_VERSION, Operation, REQUEST_TIMEOUT, RefusalKind, Request};
 
 use crate::fixture::*;
@@ -249,6 +249,49 @@ fn a_relay_sees_no_token_and_cannot_alter_a_request() {
         RefusalKind::Unauthorized
     );
     fleet.execute_operation(index, build_create(1)).unwrap();
+}
+
+#[test]
+fn a_replayed_request_is_counted_and_changes_nothing() {
+    let mut fleet = Fleet::start(1, 1);
+    let (sender, frames) = std::sync::mpsc::channel();
+    fleet.network.corrupt_frame = Some(Box::new(move |frame| {
+        if frame.windows(8).any(|window| window == b"replayed") {
+            sender.send(frame.clone()).unwrap();
+        }
+        frame
+    }));
+    let request = Request {
+        token: Some(OPERATOR_TOKEN.into()),
+        reason: Some("replayed".into()),
+        ..build_create(1).into()
+    };
+    let id = fleet.agents[0].client.submit(fleet.now, request);
+    let rule_id = get_rule_id(fleet.wait_for_reply(0, id));
+    fleet
+        .execute_operation(0, Operation::Withdraw(rule_id))
+        .unwrap();
+    let (frame, peer) = (
+        frames.recv().unwrap(),
+        fleet.build_agent_endpoint(0).identity,
+    );
+    // The second replay comes after the reply has left the cache.
+    for connection in [1000, 1001].map(ConnectionId::Inbound) {
+        for event in [
+            LinkEvent::Connected(connection, peer),
+            LinkEvent::Frame(connection, frame.clone()),
+        ] {
+            fleet.replicas[0].handle_link_event(fleet.now, event);
+        }
+        fleet.run_for(Duration::from_secs(21));
+    }
+    let statistics = fleet.replicas[0].get_statistics();
+    assert_eq!(statistics.duplicate_request_count, 2);
+    assert_eq!(
+        statistics.refusal_counts,
+        [(RefusalKind::Unavailable, 1)].into()
+    );
+    assert!(fleet.leader_state().rules().is_empty());
 }
 
 #[test]

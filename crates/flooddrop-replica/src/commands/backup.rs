@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use flooddrop_log::StateMachine;
 use tempfile::NamedTempFile;
 
 use crate::storage::{append_frame, split_frame};
@@ -40,12 +41,51 @@ pub(super) fn read_backup(path: &Path, expected_fleet_id: u64) -> anyhow::Result
             .strip_prefix(BACKUP_MAGIC)
             .context("it is not a version 1 file written by `flooddrop log backup`")?;
         let (body, _) = split_frame(frame).context("it is truncated, or its checksum is wrong")?;
-        let (fleet_id, state): (u64, _) = postcard::from_bytes(body)?;
+        let (fleet_id, state): (u64, ExportedState) = postcard::from_bytes(body)?;
         ensure!(
             fleet_id == expected_fleet_id,
             "it belongs to fleet {fleet_id:016x}, not to fleet {expected_fleet_id:016x}"
         );
+        // Replicas store a new epoch's state before they decode it.
+        StateMachine::decode(&state.state)?;
         Ok(state)
     };
     parse_file().with_context(|| format!("cannot read the backup {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::LogPosition;
+    use crate::types::{LogId, NodeId, Vote};
+
+    #[test]
+    fn every_bit_flip_and_truncation_and_another_state_format_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        let last_log_id = LogId::new(Vote::new(1, NodeId::default()).leader_id, 1);
+        let mut exported = ExportedState {
+            position: LogPosition {
+                epoch: 1,
+                last_log_id,
+            },
+            state: StateMachine::default().build_snapshot().encode(),
+        };
+        write_backup(&path, 7, &exported).unwrap();
+        assert_eq!(read_backup(&path, 7).unwrap().state, exported.state);
+        let bytes = std::fs::read(&path).unwrap();
+        for bit_index in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit_index / 8] ^= 1 << (bit_index % 8);
+            for corrupt in [&flipped[..], &bytes[..bit_index / 8]] {
+                let mut file = NamedTempFile::new_in(&directory).unwrap();
+                file.write_all(corrupt).unwrap();
+                read_backup(file.path(), 7).unwrap_err();
+            }
+        }
+        exported.state = vec![2].into();
+        write_backup(&path, 7, &exported).unwrap();
+        let error = read_backup(&path, 7).unwrap_err();
+        assert!(format!("{error:#}").contains("format version is 2"));
+    }
 }

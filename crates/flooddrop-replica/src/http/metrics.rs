@@ -77,6 +77,11 @@ fn register_counters(registry: &mut Registry, status: &Status, context: &Replica
         server.saved_request_count,
     );
     register_counter(
+        "duplicate_requests",
+        "Retransmitted or replayed requests",
+        server.duplicate_request_count,
+    );
+    register_counter(
         "sent_snapshots",
         "Snapshots sent to agents",
         server.feed.sent_snapshot_count,
@@ -86,7 +91,7 @@ fn register_counters(registry: &mut Registry, status: &Status, context: &Replica
         "Connections refused for their credential or a malformed message",
         server.feed.refused_connection_count
             + context.network.get_refused_count()
-            + context.refused_raft_count.load(Ordering::Relaxed),
+            + context.refused_peer_count.load(Ordering::Relaxed),
     );
     register_counter(
         "unauthorized_http_requests",

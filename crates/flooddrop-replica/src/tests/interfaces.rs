@@ -1,17 +1,22 @@
 //! What a replica answers, and refuses, over HTTP and its peer port.
 
+use std::time::Duration;
+
 use flooddrop_config::{AgentConfig, NodeConfig};
+use flooddrop_core::ServerId;
 use flooddrop_log::Operation;
 use flooddrop_net::{Network, Service};
 use openraft::raft::VoteRequest;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::cluster::Cluster;
 use super::support::wait_until;
 use crate::storage::Identity;
-use crate::transport::{Peers, RaftRequest, Request};
-use crate::types::{NodeId, Vote, encode_value};
+use crate::transport::{Peers, RaftRequest, Request, Response};
+use crate::types::{LogId, NodeId, Vote, encode_value};
 
 async fn query_status(agent: &NodeConfig) -> anyhow::Result<serde_json::Value> {
     let network = Network::new(agent, &agent.load_credentials()?)?;
@@ -120,12 +125,35 @@ async fn misaddressed_and_malformed_raft_requests_change_nothing() {
             .unwrap_err();
         assert!(error.to_string().contains("the request is for"), "{error}");
     }
-    let mut connection = network
-        .connect(node.get_endpoint(), Service::Raft)
-        .await
-        .unwrap();
-    connection.sender.send(&[1, 99]).await.unwrap();
-    connection.receiver.receive().await.unwrap_err();
+    let foreign_join = Request::Join {
+        node_id: NodeId::generate(ServerId(99)),
+        epoch: None,
+    };
+    for request in [foreign_join, Request::Forward(vec![1, 99].into())] {
+        peer.send_request(&request).await.unwrap_err();
+    }
+    for message in [
+        vec![1, 99],
+        encode_value(&(1_u64, Request::Suspend, "trailing bytes")),
+    ] {
+        let mut connection = network
+            .connect(node.get_endpoint(), Service::Raft)
+            .await
+            .unwrap();
+        connection.sender.send(&message).await.unwrap();
+        connection.receiver.receive().await.unwrap_err();
+    }
+    let token = cluster.fleet.write_files().read_token;
+    wait_until(
+        "all but the stale epoch and node ID are counted",
+        async || {
+            let (_, metrics) = fetch_path(&cluster, "/metrics", &token);
+            metrics
+                .contains("refused_connections_total 5\n")
+                .then_some(())
+        },
+    )
+    .await;
     let after = cluster.get_status(0).await;
     assert_eq!(
         (after.ready, after.term, after.node_id),
@@ -186,16 +214,58 @@ async fn revoked_agent_and_unlisted_replica_are_refused() {
     assert!(cluster.get_status(0).await.ready);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peer_that_reads_no_reply_is_no_longer_read() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.load_config(0).node;
+    let network = Network::new(&node, &node.load_credentials().unwrap()).unwrap();
+    let mut connection = network
+        .connect(node.get_endpoint(), Service::Raft)
+        .await
+        .unwrap();
+    // Both the request and its error reply have about 100 bytes.
+    let node_id = NodeId::generate(ServerId(99));
+    let target = Identity {
+        fleet_id: node.fleet_id,
+        epoch: u64::MAX,
+        node_id,
+    };
+    let vote = Vote::new(u64::MAX, node_id);
+    let request = RaftRequest::Vote(VoteRequest::new(
+        vote,
+        Some(LogId::new(vote.leader_id, u64::MAX)),
+    ));
+    let message = encode_value(&(u64::MAX, Request::Raft { target, request }));
+    let mut sent_bytes = 0;
+    while let Ok(result) =
+        tokio::time::timeout(Duration::from_secs(2), connection.sender.feed(&message)).await
+    {
+        result.unwrap();
+        sent_bytes += message.len();
+        assert!(
+            sent_bytes < 128 << 20,
+            "the replica queues replies without a bound"
+        );
+    }
+    cluster.save_rules(1).await;
+}
+
 #[test]
-fn random_bytes_are_rejected_or_decode_to_a_stable_request() {
+fn random_bytes_are_rejected_or_decode_to_a_stable_message() {
+    check_random_bytes::<Request>();
+    // A backup's body is the state of a response.
+    check_random_bytes::<Response>();
+}
+
+fn check_random_bytes<Message: Serialize + DeserializeOwned>() {
     let mut rng = StdRng::seed_from_u64(1);
     let mut decoded_count = 0;
     for _ in 0..100_000 {
         let bytes: [u8; 48] = std::array::from_fn(|_| rng.random::<u8>() >> rng.random_range(0..8));
-        if let Ok(request) = postcard::from_bytes::<Request>(&bytes) {
+        if let Ok(request) = postcard::from_bytes::<Message>(&bytes) {
             let encoded = encode_value(&request);
             assert_eq!(
-                encode_value(&postcard::from_bytes::<Request>(&encoded).unwrap()),
+                encode_value(&postcard::from_bytes::<Message>(&encoded).unwrap()),
                 encoded
             );
             decoded_count += 1;

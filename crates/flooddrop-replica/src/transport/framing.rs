@@ -44,7 +44,7 @@ pub(super) async fn receive_message<T: DeserializeOwned>(
         let frame = receiver.receive().await?;
         message.extend_from_slice(&frame);
         if frame.len() != CHUNK_BYTES {
-            return Ok(postcard::from_bytes(&message)?);
+            return Ok(postcard::from_bytes_exact(&message)?);
         }
         ensure!(
             message.len() < MAX_MESSAGE_BYTES,

@@ -1,6 +1,6 @@
 //! The called side: answers the requests on one connection.
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use flooddrop_core::ServerId;
 use flooddrop_net::Connection;
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, poll, stream};
@@ -10,6 +10,7 @@ use tokio::task::coop::unconstrained;
 use super::framing::{receive_message, send_messages};
 use super::message::{Request, Response};
 use crate::recovery::Lifecycle;
+use crate::replica::ReplicaContext;
 use crate::storage::LogImage;
 use crate::types::encode_value;
 
@@ -21,6 +22,7 @@ const MAX_QUEUED_REPLIES: usize = 4096;
 /// Serves requests concurrently until the connection fails or sends a malformed message.
 pub(crate) async fn serve_connection(
     connection: Connection,
+    context: &ReplicaContext,
     lifecycle: &Lifecycle,
 ) -> anyhow::Result<()> {
     let Connection {
@@ -31,7 +33,7 @@ pub(crate) async fn serve_connection(
     } = connection;
     let calls = stream::try_unfold(receiver, |mut receiver| async move {
         let (call_id, request): (u64, Request) = receive_message(&mut receiver).await?;
-        let call = handle_request(lifecycle, peer.server, request)
+        let call = handle_request(context, lifecycle, peer.server, request)
             .map(move |result| (call_id, result.map_err(|error| format!("{error:#}"))))
             .map(|reply| anyhow::Ok(encode_value(&reply)));
         // Pipelined appends must reach Raft in order. The first poll puts one in Raft's queue.
@@ -53,11 +55,34 @@ pub(crate) async fn serve_connection(
     }
 }
 
+/// Checks what holds for every correct sender. A stale epoch or node ID is normal during a rejoin.
+fn check_request(request: &Request, sender: ServerId, fleet_id: u64) -> anyhow::Result<()> {
+    match request {
+        Request::Raft {
+            target: identity, ..
+        }
+        | Request::InstallEpoch { identity, .. } => ensure!(
+            identity.fleet_id == fleet_id,
+            "the request is for fleet {:016x}, but this is fleet {fleet_id:016x}",
+            identity.fleet_id
+        ),
+        Request::Join { node_id, .. } => ensure!(
+            node_id.server == sender,
+            "server {sender} cannot join as node {node_id}"
+        ),
+        _ => {}
+    }
+    Ok(())
+}
+
 async fn handle_request(
+    context: &ReplicaContext,
     lifecycle: &Lifecycle,
     sender: ServerId,
     request: Request,
 ) -> anyhow::Result<Response> {
+    check_request(&request, sender, context.peers.fleet_id())
+        .inspect_err(|_| context.count_refusal())?;
     let state = lifecycle.state();
     Ok(match request {
         Request::Raft { target, request } => {
@@ -74,11 +99,9 @@ async fn handle_request(
             let service = state.get_member()?.service();
             service
                 .run_job(move |server, now| server.handle_forwarded_requests(now, &requests))
-                .await??;
+                .await?
+                .inspect_err(|_| context.count_refusal())?;
             Response::Forwarded
-        }
-        Request::Join { node_id, .. } if node_id.server != sender => {
-            bail!("server {sender} cannot join as node {node_id}")
         }
         Request::Join { node_id, epoch } => {
             let member = state.get_member()?;
