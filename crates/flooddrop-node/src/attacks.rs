@@ -22,6 +22,4 @@ pub struct AttackNotification {
     pub kind: AttackEventKind,
     /// The attack after the change.
     pub report: AttackReport,
-    /// Whether this server is the one that sends the site's webhook.
-    pub is_webhook_sender: bool,
 }

@@ -101,8 +101,8 @@ pub(crate) struct ControlSummary {
     pub(crate) random_holder: (u8, DigestHolder),
     /// A server that is connected to the log and is not a relay. It rotates.
     pub(crate) publisher: Option<Candidate>,
-    /// The server that sends webhooks. The number prefers one that enforces and is connected.
-    pub(crate) notifier: (u8, Candidate),
+    /// The server that every server names as the author of this round's local rules.
+    pub(crate) author: Candidate,
     /// The enforcing server that is furthest in the log.
     pub(crate) log_holder: Option<(Position, Candidate)>,
     /// Whether the log has recently refused a proposal because of a limit.
@@ -125,7 +125,7 @@ impl MergeableSummary for SiteSummary {
         own.newest_holder = own.newest_holder.max(other.newest_holder);
         own.random_holder = own.random_holder.max(other.random_holder);
         own.publisher = own.publisher.max(other.publisher);
-        own.notifier = own.notifier.max(other.notifier);
+        own.author = own.author.max(other.author);
         own.log_holder = own.log_holder.max(other.log_holder);
         own.is_log_full |= other.is_log_full;
         own.min_revision = own.min_revision.min(other.min_revision);

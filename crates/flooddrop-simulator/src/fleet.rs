@@ -64,6 +64,8 @@ pub enum PlantedBug {
     SkippedRevision,
     /// The high-water mark is in the data directory, so a restored backup validates itself.
     ResurrectedRule,
+    /// A replica answers read barriers without asking a majority.
+    StaleBarrier,
     /// An agent enforces no local rule, so it waits for the log.
     IgnoredLocalRules,
     /// An agent installs a snapshot's drop rules before its allowlist.

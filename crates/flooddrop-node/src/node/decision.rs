@@ -41,7 +41,6 @@ impl Node {
                 .push_back(Output::Attack(Box::new(AttackNotification {
                     kind: event.kind,
                     report,
-                    is_webhook_sender: self.control.notifier.1.server == self.identity.server,
                 })));
         }
         if decision.start_next_round {
@@ -197,7 +196,7 @@ impl Node {
             expires_at_unix_ms: Some(self.convert_to_unix_ms(deadline)),
             author: Author {
                 site: self.identity.site,
-                server: self.control.notifier.1.server,
+                server: self.control.author.server,
                 user: None,
                 reason,
             },

@@ -15,7 +15,7 @@ use crate::{EnforcementLevel, SiteStatus, SiteTotals, StorageCommand};
 pub(super) const BASELINE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// An elected publisher that has lost the WAN without noticing is replaced after this many rounds.
 const PUBLISHER_TERM_ROUNDS: u64 = 8;
-const NOTIFIER_DUTY: u64 = u64::from_be_bytes(*b"notifier");
+const AUTHOR_DUTY: u64 = u64::from_be_bytes(*b"authored");
 
 struct LiveRules<'a> {
     global_rules: &'a RuleTable,
@@ -70,10 +70,7 @@ impl Node {
             ),
             publisher: (is_enforcing && is_connected && !self.log.is_relay())
                 .then(|| Candidate::new(round / PUBLISHER_TERM_ROUNDS, server)),
-            notifier: (
-                u8::from(is_enforcing) * 2 + u8::from(is_connected),
-                Candidate::new(NOTIFIER_DUTY, server),
-            ),
+            author: Candidate::new(AUTHOR_DUTY, server),
             log_holder: is_enforcing.then_some((cursor.into(), holder.candidate)),
             is_log_full: self.publisher.is_log_full(self.now),
             min_revision: cursor.revision,

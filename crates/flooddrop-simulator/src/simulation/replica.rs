@@ -14,7 +14,7 @@ use super::{OPERATOR_TOKEN, Process, Simulation};
 use crate::consensus::Replica;
 use crate::fleet::MAJORITY;
 use crate::scheduler::{Input, Task};
-use crate::{HostIndex, traffic};
+use crate::{HostIndex, PlantedBug, traffic};
 
 impl Simulation {
     pub(super) fn create_replica(&mut self, host: HostIndex) -> Replica {
@@ -105,10 +105,14 @@ impl Simulation {
             .map(|voter| self.get_host(voter).replica_disk.get_log_rank())
             .collect();
         ranks.sort_unstable();
+        let quorum_rank = match self.config.planted_bug {
+            Some(PlantedBug::StaleBarrier) => Some((0, 0)),
+            _ => ranks.get(MAJORITY - 1).copied(),
+        };
         let state = &mut self.hosts[usize::from(host)];
         let now = state.read_monotonic_clock(self.scheduler.now);
         if let Process::Replica(replica) = &mut state.process {
-            replica.confirm_reads(now, &state.replica_disk, ranks.get(MAJORITY - 1).copied());
+            replica.confirm_reads(now, &state.replica_disk, quorum_rank);
         }
         self.drain_outputs(host);
     }

@@ -6,9 +6,11 @@ use flooddrop_core::{Action, Match};
 use flooddrop_log::{Operation, RuleSpec};
 use flooddrop_node::EnforcementLevel;
 use flooddrop_simulator::traffic::build_victim;
-use flooddrop_simulator::{Cut, DiskFault, Fault, HostIndex, Simulation};
+use flooddrop_simulator::{
+    Cut, DiskFault, Fault, FleetConfig, HostIndex, PlantedBug, Promise, Simulation, check_promises,
+};
 
-use crate::fixture::{SECOND, Script, start_fleet};
+use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
 /// Restarts each new leader before it can commit anything.
 fn run_without_leader(fleet: &mut Simulation, duration: Duration) {
@@ -100,37 +102,60 @@ fn minority_of_replicas_answers_no_barrier() {
     fleet.assert_promises();
 }
 
+/// Withdraws a rule while followers are suspended. Site 0 then reboots from backups, and reaches
+/// only those followers. Returns the broken promises.
+fn resume_followers_after_withdrawal(
+    suspended_count: usize,
+    planted_bug: Option<PlantedBug>,
+) -> Vec<Promise> {
+    let mut fleet = start_custom_fleet(FleetConfig {
+        planted_bug,
+        ..FleetConfig::default()
+    });
+    let id = fleet.save_idle_rule();
+    (0..6).for_each(|host| fleet.inject_fault(Fault::BackUpDisk(host)));
+    let suspended = select_followers(&fleet, suspended_count);
+    for host in &suspended {
+        fleet.inject_fault(Fault::Suspend(*host));
+    }
+    // A suspended host's kernel queues no packet.
+    let replica_cut = Cut::around(suspended.clone());
+    fleet.inject_fault(Fault::Partition(replica_cut));
+    fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+    fleet.inject_fault(Fault::Partition(Cut::around(
+        (0..6).chain(suspended.clone()),
+    )));
+    fleet.inject_fault(Fault::Heal(replica_cut));
+    for host in 0..6 {
+        fleet.inject_fault(Fault::Reboot(host));
+        fleet.inject_fault(Fault::DamageDisk(host, DiskFault::RestoreBackup));
+        fleet.inject_fault(Fault::Restart(host));
+    }
+    fleet.run_for(2 * SECOND);
+    for host in suspended {
+        fleet.inject_fault(Fault::Resume(host));
+    }
+    fleet.run_for(10 * SECOND);
+    let violations = check_promises(&fleet.into_history());
+    violations
+        .iter()
+        .map(|violation| violation.promise)
+        .collect()
+}
+
 #[test]
 fn replicas_with_stopped_clocks_bring_back_no_withdrawn_rule() {
     for suspended_count in [1, 2] {
-        let mut fleet = start_fleet();
-        let id = fleet.save_idle_rule();
-        (0..6).for_each(|host| fleet.inject_fault(Fault::BackUpDisk(host)));
-        let suspended = select_followers(&fleet, suspended_count);
-        for host in &suspended {
-            fleet.inject_fault(Fault::Suspend(*host));
-        }
-        // A suspended host's kernel queues no packet.
-        let replica_cut = Cut::around(suspended.clone());
-        fleet.inject_fault(Fault::Partition(replica_cut));
-        fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
-        fleet.inject_fault(Fault::Partition(Cut::around(
-            (0..6).chain(suspended.clone()),
-        )));
-        fleet.inject_fault(Fault::Heal(replica_cut));
-        for host in 0..6 {
-            fleet.inject_fault(Fault::Reboot(host));
-            fleet.inject_fault(Fault::DamageDisk(host, DiskFault::RestoreBackup));
-            fleet.inject_fault(Fault::Restart(host));
-        }
-        fleet.run_for(2 * SECOND);
-        for host in suspended {
-            fleet.inject_fault(Fault::Resume(host));
-        }
-        let is_resurrected = |fleet: &Simulation| (0..6).any(|host| fleet.enforces_rule(host, id));
-        assert_eq!(fleet.run_until(10 * SECOND, is_resurrected), None);
-        fleet.assert_promises();
+        assert_eq!(resume_followers_after_withdrawal(suspended_count, None), []);
     }
+}
+
+#[test]
+fn version_order_checker_catches_stale_barrier() {
+    assert_eq!(
+        resume_followers_after_withdrawal(1, Some(PlantedBug::StaleBarrier)),
+        [Promise::P2]
+    );
 }
 
 #[test]

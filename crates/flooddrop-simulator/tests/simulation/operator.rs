@@ -133,23 +133,21 @@ fn overrides_apply_to_a_server_or_a_site_without_the_log_and_survive_a_restart()
 }
 
 #[test]
-fn one_server_per_site_sends_each_webhook() {
+fn every_server_reports_the_start_and_the_end_of_an_attack_once() {
     let mut fleet = start_fleet();
     let flood = fleet.start_syn_flood();
-    let list_senders = |fleet: &Simulation, kind| -> Vec<_> {
-        let attacks = fleet.history().attacks.iter();
-        attacks
-            .filter(|(_, attack)| attack.kind == kind && attack.is_webhook_sender)
-            .map(|(host, _)| *host)
-            .collect()
-    };
     fleet.run_for(4 * SECOND);
-    let start_senders = list_senders(&fleet, AttackEventKind::Started);
-    assert_eq!(start_senders.len(), 1);
-    fleet.inject_fault(Fault::Kill(start_senders[0]));
     fleet.stop_flood(flood);
     fleet.run_for(12 * SECOND);
-    assert_eq!(list_senders(&fleet, AttackEventKind::Ended).len(), 1);
+    for kind in [AttackEventKind::Started, AttackEventKind::Ended] {
+        let attacks = fleet.history().attacks.iter();
+        let mut hosts: Vec<_> = attacks
+            .filter(|(_, attack)| attack.kind == kind)
+            .map(|(host, _)| *host)
+            .collect();
+        hosts.sort_unstable();
+        assert_eq!(hosts, [0, 1, 2, 3, 4, 5]);
+    }
     fleet.assert_promises();
 }
 
