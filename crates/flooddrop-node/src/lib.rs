@@ -9,6 +9,7 @@ mod event;
 mod format;
 mod gate;
 mod local_rules;
+mod lost_time;
 mod match_index;
 mod message;
 mod node;

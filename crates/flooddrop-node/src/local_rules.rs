@@ -251,6 +251,14 @@ impl LocalRules {
         }
     }
 
+    /// Makes every rule expire `duration` sooner.
+    pub(crate) fn shorten_lifetimes(&mut self, duration: Duration) {
+        for entry in self.rules.values_mut() {
+            entry.deadline = entry.deadline - duration;
+        }
+        self.next_expiry = self.next_expiry.map(|time| time - duration);
+    }
+
     pub(crate) fn expire_rules(&mut self, now: MonotonicTime) {
         if self.next_expiry.is_some_and(|time| time <= now) {
             self.end_rules(EndCause::Expired, |entry| entry.deadline <= now);

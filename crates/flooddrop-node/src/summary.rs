@@ -9,6 +9,7 @@ use flooddrop_log::Cursor;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{decode_prefix, encode_into};
+use crate::lost_time::SiteTime;
 
 /// A server's claim to a duty. The highest wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,6 +108,7 @@ pub(crate) struct ControlSummary {
     pub(crate) log_holder: Option<(Position, Candidate)>,
     /// Whether the log has recently refused a proposal because of a limit.
     pub(crate) is_log_full: bool,
+    pub(crate) site_time: SiteTime,
     pub(crate) min_revision: Revision,
     pub(crate) totals: SiteTotals,
 }
@@ -128,6 +130,7 @@ impl MergeableSummary for SiteSummary {
         own.author = own.author.max(other.author);
         own.log_holder = own.log_holder.max(other.log_holder);
         own.is_log_full |= other.is_log_full;
+        own.site_time = own.site_time.max(other.site_time);
         own.min_revision = own.min_revision.min(other.min_revision);
         own.totals.add_totals(&other.totals);
     }

@@ -117,7 +117,8 @@ impl Node {
         let id = rule.decode_id();
         // An import has 100,000 operator's rules, and detection waits while they are registered.
         let is_held = if rule.decode_origin() == Origin::Automatic {
-            self.detector.handle_rule_added(self.now, &rule.decode())
+            self.detector
+                .handle_rule_added(self.get_detector_time(), &rule.decode())
         } else {
             self.detector.handle_rule_removed(id);
             false

@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use crate::format::{decode_value, encode_value, hash_value};
 use crate::gate::Gate;
 use crate::local_rules::{EndCause, LocalRules};
+use crate::lost_time::LostTime;
 use crate::overrides::{Overrides, Register};
 use crate::publisher::Publisher;
 use crate::pulse::PulseHistory;
@@ -65,6 +66,8 @@ pub struct Node {
     /// The time of the input being processed.
     now: MonotonicTime,
     start_time: MonotonicTime,
+    /// The detector takes the corrected time, so that its samples age during a suspension.
+    lost_time: LostTime,
     /// A monotonic time and the wall-clock time in milliseconds at that moment. It is only shown.
     wall_clock: (MonotonicTime, u64),
 
@@ -134,6 +137,7 @@ impl Node {
             u64::max,
         );
         let (identity, seed) = (site.local.identity, site.session_seed);
+        let [_, _, _, _, clock_origin @ ..] = hash_value(&seed).to_le_bytes();
         let mut state = LogState::default();
         let unusable_records = stored
             .records
@@ -151,6 +155,7 @@ impl Node {
             identity,
             now,
             start_time: now,
+            lost_time: LostTime::new(now, clock_origin),
             wall_clock: (now, unix_ms),
             members: vec![site.local],
             configured_revocations: site.revoked.clone(),
@@ -231,6 +236,7 @@ impl Node {
         if self.gate.level() == EnforcementLevel::None {
             return;
         }
+        let now = self.lost_time.correct_time(now);
         for sample in samples {
             if self.suppressions.suppresses_header(&sample.header) {
                 self.counters.suppressed_samples += 1;
@@ -289,6 +295,10 @@ impl Node {
     /// Returns the next action.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+
+    fn get_detector_time(&self) -> MonotonicTime {
+        self.lost_time.correct_time(self.now)
     }
 
     fn begin_input(&mut self, now: MonotonicTime) {

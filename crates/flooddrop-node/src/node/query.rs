@@ -127,7 +127,8 @@ impl Node {
 
     /// Estimates from this server's recent samples what `matcher` would apply to.
     pub fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
-        self.detector.estimate_match(now, matcher)
+        self.detector
+            .estimate_match(self.lost_time.correct_time(now), matcher)
     }
 
     /// Returns the node's counters.

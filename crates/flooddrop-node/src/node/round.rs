@@ -15,6 +15,7 @@ use crate::{EnforcementLevel, SiteStatus, SiteTotals, StorageCommand};
 pub(super) const BASELINE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// An elected publisher that has lost the WAN without noticing is replaced after this many rounds.
 const PUBLISHER_TERM_ROUNDS: u64 = 8;
+const MAX_MISSED_ROUNDS: u64 = 10;
 const AUTHOR_DUTY: u64 = u64::from_be_bytes(*b"authored");
 
 struct LiveRules<'a> {
@@ -73,6 +74,7 @@ impl Node {
             author: Candidate::new(AUTHOR_DUTY, server),
             log_holder: is_enforcing.then_some((cursor.into(), holder.candidate)),
             is_log_full: self.publisher.is_log_full(self.now),
+            site_time: self.lost_time.read_site_time(self.now),
             min_revision: cursor.revision,
             totals: SiteTotals {
                 ready_count: self.is_ready(self.now).into(),
@@ -85,9 +87,12 @@ impl Node {
     pub(super) fn contribute_summary(&mut self, round: u64) {
         self.propose_due_queries();
         // A server that takes no decisions must not claim the mining duty.
-        let traffic = match self.gate.level() {
-            EnforcementLevel::None => Summary::default(),
-            _ => self.detector.build_summary(self.now, round),
+        // One that has missed many rounds learns only from this one how old its samples are.
+        let has_missed_rounds = round > self.site_status.round.saturating_add(MAX_MISSED_ROUNDS);
+        let traffic = if self.gate.level() == EnforcementLevel::None || has_missed_rounds {
+            Summary::default()
+        } else {
+            self.detector.build_summary(self.get_detector_time(), round)
         };
         let summary = SiteSummary {
             control: self.build_control_summary(round),
@@ -120,6 +125,7 @@ impl Node {
         if contributor_count > 1 {
             self.first_shared_round.get_or_insert(round);
         }
+        self.correct_lost_time();
         self.follow_log_holder();
         self.repair
             .compare_digests(now, self.compute_digest(), self.identity.server, &control);
@@ -131,9 +137,12 @@ impl Node {
                 local_rules: &self.local_rules,
                 is_log_full: control.is_log_full,
             };
-            let decision = self
-                .detector
-                .handle_merged(now, round, &summary.traffic, &rules);
+            let decision = self.detector.handle_merged(
+                self.lost_time.correct_time(now),
+                round,
+                &summary.traffic,
+                &rules,
+            );
             self.apply_decision(round, decision);
             self.collect_local_changes();
             self.publish_local_rules();
@@ -144,8 +153,29 @@ impl Node {
     /// Mining takes milliseconds, so it runs as an input of its own, after the round's new rules have
     /// reached the filter.
     pub(super) fn propose_due_queries(&mut self) {
-        if self.detector.has_due_proposals() && self.detector.propose_queries(self.now) {
+        if self.detector.has_due_proposals()
+            && self.detector.propose_queries(self.get_detector_time())
+        {
             self.site.request_round(self.now);
+        }
+    }
+
+    /// Ages the samples and the local rules by the time for which the host was suspended.
+    fn correct_lost_time(&mut self) {
+        let log_time_ms = self
+            .log
+            .is_connected(self.now)
+            .then(|| self.log.state().time_ms());
+        let lost_time =
+            self.lost_time
+                .compare_clocks(self.now, self.control.site_time, log_time_ms);
+        if !lost_time.is_zero() {
+            tracing::warn!(
+                ?lost_time,
+                "the monotonic clock stood still, as on a suspended host"
+            );
+            self.local_rules.shorten_lifetimes(lost_time);
+            self.local_rules.expire_rules(self.now);
         }
     }
 
@@ -183,13 +213,18 @@ impl Node {
         self.next_baseline_write = now + BASELINE_WRITE_INTERVAL;
         if self.gate.level() > EnforcementLevel::None {
             self.queue_write(StorageCommand::WriteBaseline(
-                self.detector.export_baseline(now).into(),
+                self.detector
+                    .export_baseline(self.lost_time.correct_time(now))
+                    .into(),
             ));
         }
     }
 
     pub(super) fn import_baseline(&mut self, baseline: &[u8]) {
-        if let Err(error) = self.detector.import_baseline(self.now, baseline) {
+        if let Err(error) = self
+            .detector
+            .import_baseline(self.get_detector_time(), baseline)
+        {
             tracing::warn!(%error, "the stored baseline is unusable, so a new one is learned");
         }
     }

@@ -28,7 +28,10 @@ fn fixed_seeds_keep_every_promise() {
     // Seed 149,490 restarts a server in a partition that has none of its seeds.
     // Seed 187,590 loses a subscription in a one-way partition.
     // Seed 332,971 resumes a server with no state in a one-way partition.
-    let counterexamples = [94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971];
+    // Seed 417,379 resumes a suspended relay that holds the local rule of an ended flood.
+    let counterexamples = [
+        94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971, 417_379,
+    ];
     for seed in (0..50).chain(400_000..400_015).chain(counterexamples) {
         assert_eq!(
             check_promises(&run_seed(seed, None, false)),
