@@ -22,6 +22,8 @@ const MAX_ADOPTED_RULES: usize = 2 * MAX_LOCAL_RULES;
 const MAX_TOMBSTONES: usize = 2 * MAX_ADOPTED_RULES;
 /// Servers that miss different rounds expire a rule at slightly different times.
 const MAX_EXPIRY_SKEW: Duration = Duration::from_secs(1);
+/// A retained rule is examined again after at most this time.
+const MAX_RETENTION_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LocalRule {
@@ -251,6 +253,7 @@ impl LocalRules {
         }
     }
 
+<<<<<<< ours
     /// Makes every rule expire `duration` sooner.
     pub(crate) fn shorten_lifetimes(&mut self, duration: Duration) {
         for entry in self.rules.values_mut() {
@@ -260,7 +263,17 @@ impl LocalRules {
     }
 
     pub(crate) fn expire_rules(&mut self, now: MonotonicTime) {
+=======
+    /// Ends the rules whose deadline has passed, other than those that `is_retained` selects.
+    pub(crate) fn expire_rules(&mut self, now: MonotonicTime, is_retained: impl Fn(&Rule) -> bool) {
+>>>>>>> theirs
         if self.next_expiry.is_some_and(|time| time <= now) {
+            for entry in self.rules.values_mut() {
+                if entry.deadline <= now && is_retained(&entry.rule) {
+                    // The rule stays idle for over half of its TTL, and so is never proposed.
+                    entry.deadline = now + (entry.ttl / 3).min(MAX_RETENTION_INTERVAL);
+                }
+            }
             self.end_rules(EndCause::Expired, |entry| entry.deadline <= now);
             self.next_expiry = self.iter().map(|entry| entry.deadline).min();
         }

@@ -303,7 +303,11 @@ impl Node {
 
     fn begin_input(&mut self, now: MonotonicTime) {
         self.now = now;
-        self.local_rules.expire_rules(now);
+        // The narrower parts of a held rule replace it at this site for as long as it lives.
+        self.local_rules.expire_rules(now, |rule| {
+            let mut covering = self.log.state().rules().iter_covering(&rule.matcher);
+            covering.any(|global| self.held_rules.contains(&global.decode_id()))
+        });
     }
 
     /// Handles everything that the input caused, then queues the writes and the filter's changes.

@@ -256,6 +256,26 @@ fn held_rule_is_observed_and_gets_no_local_twin() {
     }
 }
 
+#[test]
+fn part_of_a_held_rule_lasts_until_the_hold_ends() {
+    let mut node = create_node(0);
+    let rule = node.log_state().rules().iter().next().unwrap().decode_id();
+    let part = format!("{} protocol=udp", build_match(9999, 128));
+    decide_rules(&mut node, 1, [part.parse().unwrap()]);
+    for is_held in [true, true, false] {
+        let holds = vec![Hold { rule, is_held }];
+        node.apply_decision(
+            2,
+            Decision {
+                holds,
+                ..Decision::default()
+            },
+        );
+        node.begin_input(node.now + node.log_state().policy().rule_ttl);
+        assert_eq!(node.local_rules.len(), usize::from(is_held));
+    }
+}
+
 /// The filter may report only the global rule, which expires if the log is unavailable.
 #[test]
 fn renewal_of_a_global_rule_keeps_a_local_rule_that_covers_it() {
