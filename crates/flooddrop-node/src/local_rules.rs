@@ -253,7 +253,6 @@ impl LocalRules {
         }
     }
 
-<<<<<<< ours
     /// Makes every rule expire `duration` sooner.
     pub(crate) fn shorten_lifetimes(&mut self, duration: Duration) {
         for entry in self.rules.values_mut() {
@@ -262,11 +261,8 @@ impl LocalRules {
         self.next_expiry = self.next_expiry.map(|time| time - duration);
     }
 
-    pub(crate) fn expire_rules(&mut self, now: MonotonicTime) {
-=======
     /// Ends the rules whose deadline has passed, other than those that `is_retained` selects.
     pub(crate) fn expire_rules(&mut self, now: MonotonicTime, is_retained: impl Fn(&Rule) -> bool) {
->>>>>>> theirs
         if self.next_expiry.is_some_and(|time| time <= now) {
             for entry in self.rules.values_mut() {
                 if entry.deadline <= now && is_retained(&entry.rule) {

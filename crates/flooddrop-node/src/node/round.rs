@@ -175,7 +175,7 @@ impl Node {
                 "the monotonic clock stood still, as on a suspended host"
             );
             self.local_rules.shorten_lifetimes(lost_time);
-            self.local_rules.expire_rules(self.now);
+            self.expire_local_rules();
         }
     }
 
