@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinHandle};
 
@@ -43,13 +44,19 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub(crate) fn bind(network: Network, address: SocketAddr) -> io::Result<Self> {
+    /// Listens at `address`. The current runtime polls the sockets; `handshake_runtime` does the
+    /// handshakes' arithmetic.
+    pub fn bind(
+        network: Network,
+        address: SocketAddr,
+        handshake_runtime: Handle,
+    ) -> io::Result<Self> {
         let listener = bind_tcp(address)?;
         let local_address = listener.local_addr()?;
         let (sender, connections) = mpsc::channel(64);
         let accepting_task = tokio::spawn(async move {
             tokio::select! {
-                () = accept_connections(&network, &listener, &sender) => {}
+                () = accept_connections(&network, &listener, &sender, &handshake_runtime) => {}
                 () = sender.closed() => {}
             }
         });
@@ -86,6 +93,7 @@ async fn accept_connections(
     network: &Network,
     listener: &TcpListener,
     sender: &mpsc::Sender<Connection>,
+    handshake_runtime: &Handle,
 ) {
     let mut handshakes = VecDeque::<AbortHandle>::new();
     loop {
@@ -105,7 +113,7 @@ async fn accept_connections(
             network.count_refusal();
         }
         let (network, sender) = (network.clone(), sender.clone());
-        let handshake = tokio::spawn(async move {
+        let handshake = handshake_runtime.spawn(async move {
             match network.accept_socket(socket).await {
                 Ok(connection) => drop(sender.send(connection).await),
                 Err(error) => {

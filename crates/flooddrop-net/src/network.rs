@@ -11,6 +11,7 @@ use flooddrop_core::{Endpoint, PeerIdentity, Role};
 use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -90,7 +91,7 @@ impl Network {
 
     /// Listens at `address`. Must be called inside a Tokio runtime.
     pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
-        Listener::bind(self.clone(), address)
+        Listener::bind(self.clone(), address, Handle::current())
     }
 
     /// Connects to `endpoint`, which must prove its identity within 10 s.

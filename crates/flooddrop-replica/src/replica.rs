@@ -9,6 +9,7 @@ use flooddrop_config::{ReplicaConfig, TokenHashes};
 use flooddrop_core::StreamSigner;
 use flooddrop_net::host::register_termination_signals;
 use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -33,6 +34,8 @@ pub(crate) struct ReplicaContext {
     pub(crate) signer: Arc<dyn StreamSigner>,
     pub(crate) network: Network,
     pub(crate) peers: Peers,
+    /// Runs handshakes and the connections of agents.
+    pub(crate) link_runtime: Handle,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) mark: Arc<HighWaterMark>,
     /// The log is not compacted until its entries have this size.
@@ -51,13 +54,16 @@ impl ReplicaContext {
 /// Runs a replica until SIGINT or SIGTERM.
 pub fn run_replica(config: ReplicaConfig) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    let link_runtime = Builder::new_multi_thread()
         .worker_threads(core_count.clamp(2, MAX_WORKER_THREADS))
         .enable_all()
         .build()?;
+    // An entry passes through a dozen of Raft's tasks. On one thread, they wake no other.
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let termination = register_termination_signals()?;
-        let mut replica = Replica::start(config).await?;
+        let mut replica =
+            Replica::start_with_link_runtime(config, link_runtime.handle().clone()).await?;
         tokio::select! {
             () = termination => {}
             Some(Err(panic)) = replica.tasks.join_next() => return Err(panic.into()),
@@ -79,16 +85,24 @@ pub struct Replica {
 impl Replica {
     /// Starts a replica in the current multi-threaded Tokio runtime.
     pub async fn start(config: ReplicaConfig) -> anyhow::Result<Self> {
+        Self::start_with_link_runtime(config, Handle::current()).await
+    }
+
+    async fn start_with_link_runtime(
+        config: ReplicaConfig,
+        link_runtime: Handle,
+    ) -> anyhow::Result<Self> {
         let path = &config.node.data_directory;
         let disk = DataDirectory::open(path)
             .with_context(|| format!("cannot open data_directory {}", path.display()))?;
-        Self::start_on_disk(config, Arc::new(disk), MIN_COMPACTION_BYTES).await
+        Self::start_on_disk(config, Arc::new(disk), MIN_COMPACTION_BYTES, link_runtime).await
     }
 
     pub(crate) async fn start_on_disk(
         config: ReplicaConfig,
         disk: Arc<dyn Disk>,
         min_compaction_bytes: usize,
+        link_runtime: Handle,
     ) -> anyhow::Result<Self> {
         let node = &config.node;
         let credentials = node.load_credentials()?;
@@ -105,7 +119,7 @@ impl Replica {
             .iter()
             .all(|peer| peer.server() >= node.identity.server);
         let (mut listener, api_listener) = (
-            network.listen(node.peer_address)?,
+            Listener::bind(network.clone(), node.peer_address, link_runtime.clone())?,
             bind_tcp(node.api_address)?,
         );
         let mark = HighWaterMark::open(&node.runtime_directory).with_context(|| {
@@ -121,6 +135,7 @@ impl Replica {
             signer,
             network,
             peers: peers.clone(),
+            link_runtime,
             disk,
             mark: Arc::new(mark),
             min_compaction_bytes,

@@ -5,21 +5,17 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flooddrop_core::{Action, MonotonicTime, RequestKey};
 use flooddrop_log::{Genesis, LogServer, RuleSpec, ServerConfig, StateMachine};
 use flooddrop_net::{Connection, LinkDriver, Service};
-use futures_util::StreamExt;
-use futures_util::stream::SelectAll;
-use openraft::async_runtime::WatchReceiver;
-use openraft::raft::WriteOption;
-use tokio::sync::{mpsc, oneshot};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use crate::consensus::{Raft, RaftMetrics, has_caught_up, has_live_leader};
 use crate::replica::ReplicaContext;
-use crate::transport::{Peers, Request};
-use crate::types::Payload;
 
+const MAX_QUEUED_CONSENSUS_INPUTS: usize = 1024;
 const MAX_QUEUED_JOBS: usize = 64;
 /// Enough for every relay of the fleet to reconnect at once.
 const MAX_QUEUED_CONNECTIONS: usize = 4096;
@@ -27,6 +23,28 @@ const MAX_QUEUED_CONNECTIONS: usize = 4096;
 const MAX_EVENTS_PER_ITERATION: usize = 256;
 
 type Job = Box<dyn FnOnce(&mut LogServer, MonotonicTime) + Send>;
+
+pub(crate) enum ConsensusInput {
+    Command(Bytes),
+    ForwardedRequests(Bytes),
+}
+
+/// What the service knows of Raft. Each change makes agents repeat their pending requests.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct ServiceRole {
+    /// Whether this replica has caught up since its start.
+    pub(crate) is_serving: bool,
+    /// Set while Raft accepts commands.
+    pub(crate) leader_term: Option<u64>,
+    /// How often Raft has refused commands.
+    pub(crate) refusal_count: u64,
+}
+
+/// Raft's end of the service's channels. Dropping it ends the service.
+pub(crate) struct ConsensusPort {
+    pub(crate) inputs: mpsc::Receiver<ConsensusInput>,
+    pub(crate) role: watch::Sender<ServiceRole>,
+}
 
 #[derive(Clone)]
 pub(crate) struct ServiceHandle {
@@ -61,15 +79,11 @@ impl ServiceHandle {
 pub(crate) struct LogService {
     server: LogServer,
     links: LinkDriver,
-    peers: Peers,
     jobs: mpsc::Receiver<Job>,
     connections: mpsc::Receiver<Connection>,
     clock_origin: Instant,
-    /// The term in which the server has been told that it leads.
-    leader_term: Option<u64>,
-    /// When Raft last refused a command.
-    last_refusal_time: Option<openraft::TokioInstant>,
-    is_serving: bool,
+    consensus_inputs: mpsc::Sender<ConsensusInput>,
+    role: watch::Receiver<ServiceRole>,
 }
 
 fn build_server_config(context: &ReplicaContext) -> ServerConfig {
@@ -101,7 +115,7 @@ impl LogService {
         context: &ReplicaContext,
         epoch: u64,
         machine: StateMachine,
-    ) -> (Self, ServiceHandle) {
+    ) -> (Self, ServiceHandle, ConsensusPort) {
         let now = MonotonicTime::ZERO;
         let mut server = LogServer::new(build_server_config(context), now);
         server.install_snapshot(now, machine);
@@ -110,16 +124,16 @@ impl LogService {
         server.set_serving(now, false);
         let (job_sender, jobs) = mpsc::channel(MAX_QUEUED_JOBS);
         let (connection_sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);
+        let (consensus_inputs, inputs) = mpsc::channel(MAX_QUEUED_CONSENSUS_INPUTS);
+        let role = watch::Sender::default();
         let service = Self {
             server,
             links: LinkDriver::new(context.network.clone(), Service::Log),
-            peers: context.peers.clone(),
             jobs,
             connections,
             clock_origin: Instant::now(),
-            leader_term: None,
-            last_refusal_time: None,
-            is_serving: false,
+            consensus_inputs,
+            role: role.subscribe(),
         };
         (
             service,
@@ -127,38 +141,34 @@ impl LogService {
                 jobs: job_sender,
                 connections: connection_sender,
             },
+            ConsensusPort { inputs, role },
         )
     }
 
-    /// Runs the service's thread until `raft` stops.
-    pub(crate) async fn run_thread(self, raft: Raft) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Handle::current();
-        tokio::task::spawn_blocking(move || runtime.block_on(self.serve_agents(&raft))).await?
+    /// Runs the service's thread, and its connections in `runtime`.
+    pub(crate) async fn run_thread(self, runtime: Handle) -> anyhow::Result<()> {
+        tokio::task::spawn_blocking(move || runtime.block_on(self.serve_agents())).await?
     }
 
     fn read_clock(&self) -> MonotonicTime {
         MonotonicTime::ZERO + self.clock_origin.elapsed()
     }
 
-    async fn serve_agents(mut self, raft: &Raft) -> anyhow::Result<()> {
-        let mut metrics = raft.metrics();
-        let mut write_results = SelectAll::new();
+    async fn serve_agents(mut self) -> anyhow::Result<()> {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(self.clock_origin));
         loop {
-            while let Some(command) = self.server.poll_command(self.read_clock()) {
-                let write = raft.client_write_many([Payload(command)], WriteOption::default());
-                write_results.push(write.await?);
-            }
-            while let Some(requests) = self.server.poll_forwarded_requests() {
-                let leader = metrics.borrow_watched().current_leader;
-                if let Some(Ok(peer)) = leader.map(|id| self.peers.get_peer(id.server)) {
-                    // The request is queued at once, and its response has no content.
-                    drop(peer.send_request(&Request::Forward(requests)));
-                }
+            while let Some(input) = self.poll_consensus_input() {
+                self.consensus_inputs.send(input).await?;
             }
             while let Some(command) = self.server.poll_link_command() {
                 self.links.execute_command(command);
             }
             let timeout = self.server.poll_timeout();
+            let deadline = self.clock_origin + (timeout - MonotonicTime::ZERO);
+            // Registering an earlier timer wakes a thread of the runtime, so one that is early stays.
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
             tokio::select! {
                 Some(job) = self.jobs.recv() => {
                     let now = self.read_clock();
@@ -174,17 +184,11 @@ impl LogService {
                         self.server.handle_link_event(now, event);
                     }
                 }
-                // Raft refused a command, so its senders must be told to repeat their requests.
-                Some(result) = write_results.next() => if result?.is_err() {
-                    write_results.clear();
-                    self.last_refusal_time = Some(openraft::Instant::now());
-                    self.set_leader_term(None);
-                },
-                result = metrics.changed() => {
+                result = self.role.changed() => {
                     result?;
-                    self.handle_metrics(&metrics.borrow_watched())?;
+                    self.update_role();
                 }
-                () = tokio::time::sleep_until(self.clock_origin + (timeout - MonotonicTime::ZERO)) => {}
+                () = &mut timer => {}
             }
             if self.read_clock() >= timeout {
                 self.server.handle_timeout(self.read_clock());
@@ -192,28 +196,22 @@ impl LogService {
         }
     }
 
-    fn handle_metrics(&mut self, metrics: &RaftMetrics) -> anyhow::Result<()> {
-        metrics.running_state.clone()?;
-        // During a handover Raft refuses commands although its lease looks valid, so only an
-        // acknowledgement after the refusal counts.
-        let is_refusing = metrics
-            .last_quorum_acked
-            .is_some_and(|time| Some(*time) <= self.last_refusal_time);
-        let is_leader = metrics.state.is_leader() && has_live_leader(metrics) && !is_refusing;
-        if !self.is_serving && (is_leader || has_caught_up(metrics)) {
-            self.is_serving = true;
-            self.server.set_serving(self.read_clock(), true);
+    fn poll_consensus_input(&mut self) -> Option<ConsensusInput> {
+        match self.server.poll_command(self.read_clock()) {
+            Some(command) => Some(ConsensusInput::Command(command)),
+            None => self
+                .server
+                .poll_forwarded_requests()
+                .map(ConsensusInput::ForwardedRequests),
         }
-        self.set_leader_term(is_leader.then_some(metrics.current_term));
-        Ok(())
     }
 
-    fn set_leader_term(&mut self, term: Option<u64>) {
-        if std::mem::replace(&mut self.leader_term, term) != term {
-            tracing::info!(term, is_leader = term.is_some(), "leadership changed");
-            let now = self.read_clock();
-            self.server.set_leader(now, false);
-            self.server.set_leader(now, term.is_some());
-        }
+    fn update_role(&mut self) {
+        let (now, role) = (self.read_clock(), *self.role.borrow_and_update());
+        let is_leader = role.leader_term.is_some();
+        tracing::info!(term = role.leader_term, is_leader, "role changed");
+        self.server.set_serving(now, role.is_serving);
+        self.server.set_leader(now, false);
+        self.server.set_leader(now, is_leader);
     }
 }

@@ -5,6 +5,7 @@
 mod election;
 mod membership;
 mod network;
+mod proposer;
 mod quorum_read;
 mod state_machine;
 
@@ -21,7 +22,7 @@ pub(crate) use self::state_machine::replay_log;
 use self::state_machine::{MachineAdapter, decode_machine};
 use crate::recovery::{LogPosition, Phase, Report};
 use crate::replica::ReplicaContext;
-use crate::service::{LogService, ServiceHandle};
+use crate::service::{ConsensusPort, LogService, ServiceHandle};
 use crate::storage::{Identity, Store};
 use crate::transport::{RaftRequest, Response};
 use crate::types::TypeConfig;
@@ -96,7 +97,7 @@ impl Member {
             .map(|snapshot| snapshot.meta.clone())
             .unwrap_or_default();
         let machine = spawn_blocking(move || decode_machine(snapshot.as_ref())).await??;
-        let (log_service, service) = LogService::new(context, identity.epoch, machine);
+        let (log_service, service, port) = LogService::new(context, identity.epoch, machine);
         let raft = Box::pin(Raft::new(
             identity.node_id,
             Arc::new(build_raft_config()?),
@@ -113,13 +114,13 @@ impl Member {
             },
         ))
         .await?;
-        tasks.spawn(log_service.run_thread(raft.clone()));
+        tasks.spawn(log_service.run_thread(context.link_runtime.clone()));
         let member = Arc::new(Self {
             raft,
             store,
             service,
         });
-        tasks.spawn(Arc::clone(&member).run_maintenance(Arc::clone(context)));
+        tasks.spawn(Arc::clone(&member).run_maintenance(Arc::clone(context), port));
         Ok(member)
     }
 
@@ -206,8 +207,13 @@ impl Member {
         })
     }
 
-    async fn run_maintenance(self: Arc<Self>, context: Arc<ReplicaContext>) -> anyhow::Result<()> {
+    async fn run_maintenance(
+        self: Arc<Self>,
+        context: Arc<ReplicaContext>,
+        port: ConsensusPort,
+    ) -> anyhow::Result<()> {
         tokio::select! {
+            result = self.propose_commands(port, &context.peers) => result,
             result = self.send_heartbeats() => result,
             result = self.campaign_after_leases() => result,
             result = self.confirm_reads(&context.peers) => result,

@@ -10,11 +10,12 @@ use flooddrop_log::Operation;
 use flooddrop_net::{Conditions, Cut, Direction, Selector};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::support::{Agent, Fleet, build_rule, wait_until};
-use crate::Replica;
 use crate::http::Status;
+use crate::replica::Replica;
 use crate::storage::{Disk, SimulatedDisk};
 
 /// Small, so that every test compacts often and catches up from snapshots.
@@ -81,8 +82,12 @@ impl Cluster {
     pub(super) async fn start_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             let disk = Arc::new(self.hosts[index].disk.clone());
-            let replica =
-                Replica::start_on_disk(self.load_config(index), disk, MIN_COMPACTION_BYTES);
+            let replica = Replica::start_on_disk(
+                self.load_config(index),
+                disk,
+                MIN_COMPACTION_BYTES,
+                Handle::current(),
+            );
             self.hosts[index].replica = Some(replica.await.unwrap());
         }
     }

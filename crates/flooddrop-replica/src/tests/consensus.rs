@@ -48,10 +48,13 @@ async fn election_completes_although_its_syncs_outlast_the_election_timeout() {
     for index in followers {
         cluster.hosts[index]
             .disk
-            .set_sync_delay(Duration::from_millis(700));
+            .set_sync_delay(Duration::from_secs(1));
     }
+    let term = cluster.get_status(leader).await.term;
     cluster.kill_replicas([leader]).await;
     cluster.save_rules(1).await;
+    let election_count = cluster.get_status(followers[0]).await.term - term;
+    assert!(election_count <= 2, "{election_count} elections");
     for host in &cluster.hosts {
         host.disk.set_sync_delay(Duration::ZERO);
     }

@@ -1,0 +1,61 @@
+//! Passes the log service's output to Raft, and Raft's role back.
+//!
+//! Raft's metrics change several times for each entry. Filtering them here, on Raft's thread, spares
+//! the service's thread as many wake-ups.
+
+use futures_util::StreamExt;
+use futures_util::stream::SelectAll;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::WriteOption;
+
+use super::{Member, has_caught_up, has_live_leader};
+use crate::service::{ConsensusInput, ConsensusPort, ServiceRole};
+use crate::transport::{Peers, Request};
+use crate::types::Payload;
+
+impl Member {
+    pub(super) async fn propose_commands(
+        &self,
+        mut port: ConsensusPort,
+        peers: &Peers,
+    ) -> anyhow::Result<()> {
+        let (mut metrics, mut write_results) = (self.raft.metrics(), SelectAll::new());
+        let (mut role, mut last_refusal_time) = (ServiceRole::default(), None);
+        loop {
+            tokio::select! {
+                Some(input) = port.inputs.recv() => match input {
+                    ConsensusInput::Command(command) => {
+                        let write = self.raft.client_write_many([Payload(command)], WriteOption::default());
+                        write_results.push(write.await?);
+                    }
+                    ConsensusInput::ForwardedRequests(requests) => {
+                        let leader = metrics.borrow_watched().current_leader;
+                        if let Some(Ok(peer)) = leader.map(|id| peers.get_peer(id.server)) {
+                            // The request is queued at once, and its response has no content.
+                            drop(peer.send_request(&Request::Forward(requests)));
+                        }
+                    }
+                },
+                // Raft refused a command, so its senders must be told to repeat their requests.
+                Some(result) = write_results.next() => if result?.is_err() {
+                    write_results.clear();
+                    last_refusal_time = Some(openraft::Instant::now());
+                    role.refusal_count += 1;
+                },
+                result = metrics.changed() => result?,
+            }
+            let metrics = metrics.borrow_watched();
+            metrics.running_state.clone()?;
+            // During a handover Raft refuses commands although its lease looks valid, so only an
+            // acknowledgement after the refusal counts.
+            let is_refusing = metrics
+                .last_quorum_acked
+                .is_some_and(|time| Some(*time) <= last_refusal_time);
+            let is_leader = metrics.state.is_leader() && has_live_leader(&metrics) && !is_refusing;
+            role.is_serving |= is_leader || has_caught_up(&metrics);
+            role.leader_term = is_leader.then_some(metrics.current_term);
+            port.role
+                .send_if_modified(|previous| std::mem::replace(previous, role) != role);
+        }
+    }
+}
