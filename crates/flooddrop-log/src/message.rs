@@ -55,6 +55,8 @@ pub(crate) enum SubscriberMessage {
     },
     /// Asks a replica for a [`BatchCode`] for each of these servers, with every new batch.
     Audience(Vec<ServerId>),
+    /// Asks whether requests on this connection reach a replica.
+    Probe,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ pub(crate) enum UpstreamMessage<'a> {
     Barriers(BarrierAnswer, Signature),
     /// The codes for the next record.
     Codes(Vec<BatchCode>),
+    ProbeAcknowledgement,
 }
 
 /// Encodes a tick with the attestation of `state`, if it has one.

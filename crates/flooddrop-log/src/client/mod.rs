@@ -1,6 +1,7 @@
 //! An agent's side of the log: subscriber, relay, request forwarding and the read barrier.
 
 mod pending;
+mod probe;
 mod stream;
 mod topology;
 mod upstream;
@@ -384,6 +385,9 @@ impl LogClient {
         let relay_route = self.upstreams.find_route(true);
         self.relay_route_generation += u64::from(relay_route != self.relay_route);
         self.relay_route = relay_route;
+        self.feed.ignores_probes = relay_route
+            .and_then(|(connection, _)| self.upstreams.get_mut(connection))
+            .is_some_and(|upstream| upstream.probe.has_failed);
         self.feed.diverged_from = self
             .upstreams
             .get_selected()

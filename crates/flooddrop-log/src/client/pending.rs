@@ -229,6 +229,9 @@ impl PendingRequests {
         let Some(route) = upstreams.find_route(false) else {
             return;
         };
+        if let Some(upstream) = upstreams.get_mut(route.0) {
+            upstream.probe.is_requested |= !self.requests.is_empty();
+        }
         if self.route.replace(route) != Some(route) {
             for (priority, class) in &mut self.classes {
                 class.send_credit = INITIAL_SEND_CREDIT;

@@ -59,6 +59,7 @@ impl LogClient {
                 needs_update |= self.handle_tick(now, connection, &attestation, frame)?;
             }
             UpstreamMessage::Tick { .. } => {}
+            UpstreamMessage::ProbeAcknowledgement => upstream.probe.record_acknowledgement(),
             UpstreamMessage::Codes(codes) => self.codes = codes,
             UpstreamMessage::Barriers(answer, signature) => {
                 // Two relays would pass each other's provisional answers back and forth forever.

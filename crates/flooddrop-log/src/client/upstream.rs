@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, MonotonicTime, Role};
 
+use super::probe::RouteProbe;
 use crate::format::encode;
 use crate::message::{Access, Advertisement, SubscriberMessage};
 use crate::{Cursor, FormatError, LogState};
@@ -35,6 +36,7 @@ pub(super) struct Upstream {
     pub(super) advertisement: Advertisement,
     pub(super) diverged_from: Option<Cursor>,
     pub(super) is_subscribed: bool,
+    pub(super) probe: RouteProbe,
     /// When the client's topology last included this upstream.
     pub(super) last_required_at: MonotonicTime,
     last_progress_at: MonotonicTime,
@@ -59,6 +61,7 @@ impl Upstream {
             advertisement: Advertisement::default(),
             diverged_from: None,
             is_subscribed: false,
+            probe: RouteProbe::default(),
             last_required_at: now,
             last_progress_at: now,
             handshake_duration: None,
@@ -173,6 +176,9 @@ impl Upstream {
             self.last_progress_at = now;
         } else if now - self.last_progress_at >= timeout {
             (self.avoided_until, self.last_progress_at) = (Some(now + STALE_AVOIDANCE), now);
+        }
+        if self.handshake_duration.is_some() && self.probe.poll_send(now) {
+            commands.push_back(self.build_send(&SubscriberMessage::Probe));
         }
         if now >= self.next_keepalive_at {
             self.next_keepalive_at = now + KEEPALIVE_INTERVAL;

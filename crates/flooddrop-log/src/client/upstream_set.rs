@@ -110,6 +110,7 @@ impl UpstreamSet {
             // The failure of the selected upstream is detected soonest.
             .max_by_key(|upstream| {
                 (
+                    !upstream.probe.has_failed,
                     upstream.get_access(),
                     Some(upstream.connection) == self.selected,
                     upstream.is_replica(),
@@ -119,6 +120,11 @@ impl UpstreamSet {
     }
 
     pub(super) fn send_request(&mut self, connection: ConnectionId, request: RequestMessage) {
+        if let Some(upstream) = self.get_mut(connection) {
+            upstream
+                .probe
+                .record_request(request.submission.estimate_encoded_bytes());
+        }
         self.send_message(connection, &SubscriberMessage::Request(request));
     }
 
@@ -192,7 +198,13 @@ impl UpstreamSet {
                     .revoked_servers()
                     .contains(&upstream.endpoint.identity.server)
         });
+        let mut has_route_failed = false;
         for upstream in &mut self.upstreams {
+            has_route_failed |= upstream.probe.detect_failure(now);
+        }
+        for upstream in &mut self.upstreams {
+            // The same partition may affect the alternatives, so all are probed together.
+            upstream.probe.is_requested |= has_route_failed;
             upstream.handle_timeout(now, &mut self.commands);
         }
     }

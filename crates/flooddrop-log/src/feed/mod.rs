@@ -52,6 +52,8 @@ pub(crate) struct Feed {
     advertisement: Advertisement,
     /// Set on a relay that has diverged. Subscribers that are level with it have diverged too.
     pub(crate) diverged_from: Option<Cursor>,
+    /// Set on a relay that no replica hears.
+    pub(crate) ignores_probes: bool,
     new_barrier: Option<Barrier>,
     next_timer_at: MonotonicTime,
     statistics: FeedStatistics,
@@ -66,6 +68,7 @@ impl Feed {
             history: History::new(history_bytes),
             advertisement: Advertisement::default(),
             diverged_from: None,
+            ignores_probes: false,
             new_barrier: None,
             next_timer_at: MonotonicTime::ZERO,
             statistics: FeedStatistics::default(),
@@ -120,6 +123,12 @@ impl Feed {
                 downstream.last_heard_at = now;
                 match decode(&frame) {
                     Ok(SubscriberMessage::Keepalive) => {}
+                    Ok(SubscriberMessage::Probe) => {
+                        if !self.ignores_probes {
+                            let frame = encode(&UpstreamMessage::ProbeAcknowledgement);
+                            downstream.send_frame(now, frame, &mut self.commands);
+                        }
+                    }
                     Ok(SubscriberMessage::Subscribe {
                         cursor,
                         adopted_at_unix_ms,

@@ -219,3 +219,37 @@ fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
         }
     }
 }
+
+#[test]
+fn a_request_avoids_upstreams_that_send_but_do_not_receive() {
+    // The whole site reaches only one follower; then one relay reaches no replica.
+    for (sender_count, replica_count) in [(6, 4), (1, 5)] {
+        let mut fleet = Fleet::start(1, 6);
+        let senders = fleet.rank_agents(0).into_iter().take(sender_count);
+        fleet.network.one_way_cuts = senders
+            .flat_map(|sender| {
+                (0..replica_count).map(move |index| {
+                    (
+                        get_agent_id(sender),
+                        build_replica_endpoint(index).identity.server,
+                    )
+                })
+            })
+            .collect();
+        for index in 0..6 {
+            fleet.submit_operation(index, build_create(1));
+        }
+        fleet.wait_until(Duration::from_secs(7), |fleet| {
+            assert!(
+                fleet
+                    .iter_running_clients()
+                    .all(|client| client.is_connected(fleet.now))
+            );
+            fleet
+                .agents
+                .iter()
+                .all(|agent| agent.replies.values().any(Result::is_ok))
+        });
+        assert_eq!(fleet.leader_state().rules().len(), 6);
+    }
+}

@@ -374,6 +374,11 @@ impl Fleet {
         while let Some(command) = replica.poll_link_command() {
             self.network.execute_command(now, identity, command);
         }
+        if let Some(requests) = replica.poll_forwarded_requests() {
+            self.replicas[self.leader_index]
+                .handle_forwarded_requests(now, &requests)
+                .unwrap();
+        }
     }
 
     fn run_agent(&mut self, index: usize) {

@@ -20,6 +20,8 @@ pub(crate) struct Network {
     inbound_count: u64,
     /// Servers that reach only their own site.
     pub(crate) servers_without_wan: BTreeSet<ServerId>,
+    /// Senders and receivers between which nothing arrives.
+    pub(crate) one_way_cuts: BTreeSet<(ServerId, ServerId)>,
     pub(crate) paused_servers: BTreeSet<ServerId>,
     pub(crate) dead_servers: BTreeSet<ServerId>,
     pub(crate) wan_byte_count: usize,
@@ -164,7 +166,10 @@ impl Network {
                 let is_cut_off = sender.site != receiver.site
                     && [sender.server, receiver.server]
                         .iter()
-                        .any(|server| self.servers_without_wan.contains(server));
+                        .any(|server| self.servers_without_wan.contains(server))
+                    || self
+                        .one_way_cuts
+                        .contains(&(sender.server, receiver.server));
                 *arrival <= now && !is_cut_off && !self.paused_servers.contains(&receiver.server)
             }) {
                 match &event {
