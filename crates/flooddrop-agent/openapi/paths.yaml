@@ -225,6 +225,9 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Site"
         - { name: active, in: query, schema: { type: boolean }, description: "Only ongoing, or only ended, attacks" }
+        - $ref: "#/components/parameters/Address"
+        - { name: since_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Only attacks that lasted past this time" }
+        - { name: until_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Only attacks that had started by this time" }
       responses:
         "200":
           description: Success

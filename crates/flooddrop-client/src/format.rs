@@ -147,7 +147,11 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         ),
         (
             "Collateral",
-            format!("{collateral_percent:.3}% of the victim's legitimate packets (estimated)"),
+            if evidence["baseline_sample_count"] == 0 {
+                "unknown: the victim has no samples from before the flood".to_owned()
+            } else {
+                format!("{collateral_percent:.3}% of the victim's legitimate packets (estimated)")
+            },
         ),
         (
             "Examples",

@@ -6,6 +6,8 @@ mod client;
 mod commands;
 mod connection;
 mod format;
+#[cfg(test)]
+mod fuzz_tests;
 mod listing;
 mod output;
 mod rule_file;

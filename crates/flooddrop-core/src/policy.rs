@@ -18,8 +18,10 @@ use crate::{Prefix, SiteId, ValueError};
 pub enum Mode {
     /// Rules drop what they match.
     #[default]
+    #[serde(alias = "Enforce", alias = "ENFORCE")]
     Enforce,
     /// Rules only count what they would drop.
+    #[serde(alias = "Observe", alias = "OBSERVE")]
     Observe,
 }
 

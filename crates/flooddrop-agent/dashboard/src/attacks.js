@@ -1,6 +1,6 @@
 // The table of attacks, and one attack's evidence, rules and timeline.
 
-/** @import { Attack, Evidence, Site } from "./types.js" */
+/** @import { Attack, Evidence } from "./types.js" */
 import { describeError, fetchJson, sendRequest } from "./api.js";
 import { openDetails } from "./details.js";
 import {
@@ -38,14 +38,9 @@ function createSignature({ matches }) {
   );
 }
 
-/**
- * @param {Attack[]} attacks
- * @param {Site[]} sites
- */
-export function createAttackTable(attacks, sites) {
-  const siteNames = new Map(sites.map((site) => [site.site, site.name]));
-  const getSiteName = (/** @type {Attack} */ attack) =>
-    siteNames.get(attack.site) ?? `site ${attack.site}`;
+/** @param {Attack[]} attacks */
+export function createAttackTable(attacks, emptyText = "No recent attack.") {
+  const getSiteName = (/** @type {Attack} */ attack) => attack.site_name ?? `site ${attack.site}`;
   const showAttack = (/** @type {Attack} */ attack) =>
     openDetails(`Attack on ${attack.victim} at ${getSiteName(attack)}`, () =>
       loadAttack(attack.id),
@@ -74,7 +69,7 @@ export function createAttackTable(attacks, sites) {
         render: (attack) => createButton("", () => showAttack(attack), "Evidence"),
       },
     ],
-    "No recent attack.",
+    emptyText,
   );
 }
 

@@ -1,17 +1,10 @@
-// The table of history entries, and the view that searches them.
+// The table of history entries.
 
 /** @import { Column } from "./dom.js" */
 /** @import { HistoryEntry, Tone } from "./types.js" */
-import {
-  createBadge,
-  createElement,
-  createMatch,
-  getElement,
-  getTypedElement,
-  readField,
-} from "./dom.js";
+import { createBadge, createElement, createMatch } from "./dom.js";
 import { formatDateTime, formatQuantity } from "./format.js";
-import { createTableLoader, Pager } from "./pager.js";
+import { createTableLoader } from "./pager.js";
 import { createActionBadge, describeAuthor, describeCause } from "./rules.js";
 
 /** @type {Record<string, Tone>} */
@@ -48,21 +41,3 @@ const COLUMNS = [
 ];
 
 export const loadHistoryTable = createTableLoader("v1/history", "entries", COLUMNS);
-
-const form = getTypedElement("history-search", HTMLFormElement);
-
-/** @param {string} name */
-function readUnixMs(name) {
-  const text = readField(form, name);
-  return text && String(Math.max(0, Date.parse(`${text}Z`)));
-}
-
-export const historyPager = new Pager(form, getElement("history-list"), (page) =>
-  loadHistoryTable({
-    ...page,
-    address: readField(form, "address"),
-    category: readField(form, "category"),
-    since_unix_ms: readUnixMs("since"),
-    until_unix_ms: readUnixMs("until"),
-  }),
-);

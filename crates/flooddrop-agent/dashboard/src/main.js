@@ -4,7 +4,7 @@
 import { ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
 import { refreshDetails } from "./details.js";
 import { getElement, getTypedElement, updateChildren } from "./dom.js";
-import { historyPager } from "./history.js";
+import { historyPager } from "./history-view.js";
 import { refreshOverview } from "./overview.js";
 import { rulePager } from "./rules.js";
 

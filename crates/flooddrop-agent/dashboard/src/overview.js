@@ -15,9 +15,10 @@ import {
 } from "./dom.js";
 import { formatCount, formatInteger, formatQuantity } from "./format.js";
 import { TrafficPlot } from "./plot.js";
-import { createSiteTiles } from "./sites.js";
+import { createSiteOverview } from "./sites.js";
 
 const MAX_LISTED_ATTACKS = 50;
+const PASSING_STATUSES = ["unmitigated", "observed", "suppressed"];
 
 const plot = new TrafficPlot(getElement("traffic-plot"), getElement("traffic-legend"));
 const siteSearch = getTypedElement("site-search", HTMLInputElement);
@@ -29,10 +30,11 @@ const siteSearch = getTypedElement("site-search", HTMLInputElement);
  */
 function assessFleet(fleet, attackList) {
   const staleCount = fleet.server_count - fleet.current_count;
+  const hasLeader = fleet.replicas.some((replica) => replica.is_leader);
   const currency =
-    staleCount > 0
+    (staleCount > 0
       ? `${formatCount(staleCount, "server")} not confirmed current.`
-      : "Every server is current.";
+      : "Every server is current.") + (hasLeader ? "" : " The rule log has no reachable leader.");
   if (fleet.attack_count === 0) {
     const scope =
       fleet.unreachable_site_count > 0
@@ -41,13 +43,20 @@ function assessFleet(fleet, attackList) {
     return { tone: staleCount > 0 ? "warning" : "good", text: `No attack${scope}. ${currency}` };
   }
   const siteCount = fleet.sites.filter((site) => site.reachable && site.attack_count > 0).length;
-  const unmitigatedCount = attackList.attacks.filter(
-    (attack) => attack.active && attack.status === "unmitigated",
-  ).length;
-  const attacks = `${formatCount(fleet.attack_count, "attack")} at ${formatCount(siteCount, "site")}${unmitigatedCount > 0 ? `, ${unmitigatedCount} unmitigated` : ""}`;
+  const parts = [
+    `${formatCount(fleet.attack_count, "attack")} at ${formatCount(siteCount, "site")}`,
+  ];
+  const listed = attackList.attacks.filter((attack) => attack.active);
+  const qualifier = listed.length < attackList.active_count ? "at least " : "";
+  for (const status of PASSING_STATUSES) {
+    const count = listed.filter((attack) => attack.status === status).length;
+    if (count > 0) parts.push(`${qualifier}${count} ${status}`);
+  }
+  if (fleet.unreachable_site_count > 0)
+    parts.push(`${formatCount(fleet.unreachable_site_count, "site")} unreachable`);
   return {
     tone: "critical",
-    text: `${attacks}. Dropping ${formatQuantity(fleet.traffic.dropped_pps, "pps")}. ${currency}`,
+    text: `${parts.join(", ")}. Dropping ${formatQuantity(fleet.traffic.dropped_pps, "pps")}. ${currency}`,
   };
 }
 
@@ -107,7 +116,7 @@ function renderSites(sites) {
   const name = siteSearch.value.trim().toLowerCase();
   updateChildren(
     getElement("sites"),
-    ...createSiteTiles(sites.filter((site) => site.name.toLowerCase().includes(name))),
+    ...createSiteOverview(sites.filter((site) => site.name.toLowerCase().includes(name))),
   );
   siteSearch.oninput = () => renderSites(sites);
 }
@@ -143,7 +152,7 @@ export async function refreshOverview(status) {
     getElement("attack-count"),
     `${formatInteger(attackList.active_count)} ongoing${listedText}`,
   );
-  updateChildren(getElement("attacks"), createAttackTable(attackList.attacks, fleet.sites));
+  updateChildren(getElement("attacks"), createAttackTable(attackList.attacks));
   renderSites(fleet.sites);
   plot.drawTraffic(traffic);
 }

@@ -1,5 +1,6 @@
 // The grid of sites, and one site's servers.
 
+/** @import { Content } from "./dom.js" */
 /** @import { Server, Site, Tone } from "./types.js" */
 import { fetchJson } from "./api.js";
 import { openDetails } from "./details.js";
@@ -8,6 +9,8 @@ import { formatCount, formatInteger, formatQuantity } from "./format.js";
 
 /** @type {Tone[]} */
 const TONE_ORDER = ["critical", "warning", "good"];
+/** The other sites are listed by name only, so that 300 fit on one screen. */
+const MAX_TILES = 16;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -33,25 +36,60 @@ function assessSite(site) {
 }
 
 /**
- * Returns one tile per site, those that need attention first.
+ * Orders sites of equal tone: unreachable ones, then those that drop the most.
+ * @param {Site} site
+ */
+function getUrgency(site) {
+  // Rates within a power of two count as equal, so that noise does not reorder the tiles.
+  return site.reachable ? Math.floor(Math.log2(1 + site.traffic.dropped_pps)) : Number.MAX_VALUE;
+}
+
+/**
+ * @param {Site} site
+ * @param {string} className
+ * @param {Content[]} children
+ */
+function createSiteButton(site, className, ...children) {
+  const showServers = () => openDetails(`Servers of ${site.name}`, () => loadServers(site));
+  return createButton(className, showServers, ...children);
+}
+
+/**
+ * Returns tiles of the sites that need attention most, and the others' names, grouped by state.
  * @param {Site[]} sites
  */
-export function createSiteTiles(sites) {
+export function createSiteOverview(sites) {
   const assessed = sites.map((site) => ({ site, ...assessSite(site) }));
   assessed.sort(
     (left, right) =>
       TONE_ORDER.indexOf(left.tone) - TONE_ORDER.indexOf(right.tone) ||
+      (left.tone === "critical" && getUrgency(right.site) - getUrgency(left.site)) ||
+      right.site.missing_servers.length - left.site.missing_servers.length ||
       NAME_ORDER.compare(left.site.name, right.site.name),
   );
-  return assessed.map(({ site, tone, state }) =>
-    createButton(
-      `site ${tone}`,
-      () => openDetails(`Servers of ${site.name}`, () => loadServers(site)),
-      createElement("strong", "", site.name),
-      createElement("span", "state", state),
-      ...describeSite(site).map((line) => createElement("span", "muted", line)),
-    ),
-  );
+  const tiles = assessed
+    .slice(0, MAX_TILES)
+    .map(({ site, tone, state }) =>
+      createSiteButton(
+        site,
+        `site ${tone}`,
+        createElement("strong", "", site.name),
+        createElement("span", "state", state),
+        ...describeSite(site).map((line) => createElement("span", "muted", line)),
+      ),
+    );
+  /** @type {Map<string, HTMLElement[]>} */
+  const buttonsByState = new Map();
+  for (const { site, tone, state } of assessed.slice(MAX_TILES)) {
+    const buttons = buttonsByState.get(state) ?? [];
+    buttons.push(createSiteButton(site, `site-name ${tone}`, site.name));
+    buttonsByState.set(state, buttons);
+  }
+  const groups = [...buttonsByState].flatMap(([state, buttons]) => [
+    createElement("h3", "muted", `${formatCount(buttons.length, "more site")}: ${state}`),
+    createElement("div", "site-names", ...buttons),
+  ]);
+  return [createElement("div", "sites", ...tiles), ...groups];
 }
 
 /** @param {Site} site */

@@ -49,6 +49,7 @@ export interface Rule {
 }
 
 export interface Attack {
+  site_name?: string;
   id: string;
   site: number;
   victim: string;
@@ -65,6 +66,7 @@ export interface Attack {
 export interface AttackList {
   attacks: Attack[];
   active_count: number;
+  unreachable_sites: string[];
 }
 
 export interface HistoryEntry {

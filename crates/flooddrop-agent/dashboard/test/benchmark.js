@@ -52,8 +52,10 @@ async function timeStep(name, runStep) {
     await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${name}.png`, fullPage: true });
 }
 
-async function runStatusCommand() {
-  return (await promisify(execFile)(FLOODDROP, ["status", "--fleet", fleet.directory])).stdout;
+/** @param {string} command */
+async function runCommand(command) {
+  const commandArguments = [...command.split(" "), "--fleet", fleet.directory];
+  return (await promisify(execFile)(FLOODDROP, commandArguments)).stdout;
 }
 
 /** @param {number} agentPid */
@@ -110,9 +112,9 @@ try {
   });
   await sleep(5000);
 
-  await timeStep("status, first", runStatusCommand);
-  await timeStep("status, repeated", runStatusCommand);
-  console.log(await runStatusCommand());
+  await timeStep("status, first", () => runCommand("status"));
+  await timeStep("status, repeated", () => runCommand("status"));
+  await timeStep("search every site for attacks", () => runCommand("attacks --since 1h"));
   await timeStep("overview, from an agent that was not polling", async () => {
     await page.goto(`${viewedAgent.api_url}/#token=${fleet.token}`);
     await waitForText("#headline", `${FLOOD_COUNT} attack`);

@@ -81,6 +81,9 @@ test("a flood at another site has evidence and can be withdrawn", async (context
   await details.getByRole("button", { name: "Close" }).click();
   await page.getByRole("link", { name: "History" }).click();
   await page.getByRole("row", { name: /withdraw .* alice: <b>load test<\/b>/ }).waitFor();
+  await page.getByLabel("Address or prefix").fill("198.18.0.0/24");
+  await page.getByLabel("Category").selectOption("attack");
+  await page.locator("#history-list").getByRole("row", { name: "198.18.0.1 site1" }).waitFor();
 });
 
 test("a full rule table is paginated and searched by the agent", async (context) => {

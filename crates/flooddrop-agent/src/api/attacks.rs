@@ -8,14 +8,15 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use flooddrop_core::{PacketHeader, SiteId};
+use flooddrop_core::{PacketHeader, Prefix, Role, SiteId};
 use flooddrop_traffic::capture::write_pcap;
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length};
-use crate::attacks::{AttackRecord, sort_attacks};
+use crate::attacks::{AttackRecord, AttackSearch, sort_attacks};
 use crate::fleet::{HistoryAnswer, Query};
 use crate::history::{Category, Search, Subject};
 use crate::view::{AttackView, format_attack_id};
@@ -24,69 +25,133 @@ const DEFAULT_PAGE_LENGTH: usize = 200;
 const MAX_PAGE_LENGTH: usize = 2500;
 /// One entry for each match of an attack, before and after a restart.
 const MAX_EVIDENCE_ENTRIES: usize = 32;
+/// Bounds the memory of a search of every site.
+const MAX_CONCURRENT_SEARCHES: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct AttackParameters {
     site: Option<String>,
     active: Option<bool>,
+    address: Option<Prefix>,
+    since_unix_ms: Option<u64>,
+    until_unix_ms: Option<u64>,
     limit: Option<NonZeroUsize>,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct AttackList<'a> {
     attacks: Vec<AttackView<'a>>,
     /// Includes the attacks that `attacks` omits.
     active_count: usize,
+    unreachable_sites: &'a [String],
+}
+
+/// Keeps the first attacks among those of several sites.
+#[derive(Default)]
+struct AttackCollector {
+    required_activity: Option<bool>,
+    limit: usize,
+    records: Vec<AttackRecord>,
+    active_count: usize,
     unreachable_sites: Vec<String>,
+}
+
+impl AttackCollector {
+    fn add_records(&mut self, mut records: Vec<AttackRecord>) {
+        self.active_count += records.iter().filter(|record| record.is_active).count();
+        records.retain(|record| self.required_activity != Some(!record.is_active));
+        self.records.append(&mut records);
+        if self.records.len() > 2 * self.limit {
+            self.truncate_records();
+        }
+    }
+
+    fn truncate_records(&mut self) {
+        sort_attacks(&mut self.records);
+        self.records.truncate(self.limit);
+    }
+
+    /// Adds this site's recent attacks, and the first few of each other site from its latest report.
+    async fn add_recent_attacks(&mut self, api: &Api) -> ApiResult<()> {
+        let (reports, own_site) = (api.fleet.collect_reports().await?, api.fleet.get_own_site());
+        self.add_records(api.responder.attacks.list_attacks().await?);
+        let mut active_count = self.active_count;
+        for (site, result) in reports.iter_sites().filter(|(site, _)| site.id != own_site) {
+            if let Ok(report) = result {
+                active_count = active_count.saturating_add(report.active_attack_count);
+                self.add_records(report.attacks.clone());
+            } else {
+                self.unreachable_sites.push(site.name.clone());
+            }
+        }
+        self.active_count = active_count;
+        Ok(())
+    }
+
+    async fn search_all_sites(&mut self, api: &Api, search: AttackSearch) -> ApiResult<()> {
+        let directory = api.fleet.get_directory().await?;
+        let mut queries = Vec::new();
+        for site in &directory.sites {
+            if site.iter_endpoints(Role::Agent).next().is_some() {
+                let query = api
+                    .fleet
+                    .query_site(site.id, None, Query::SearchAttacks(search));
+                queries.push(async move { (site.name.clone(), query.await) });
+            }
+        }
+        let mut answers = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_SEARCHES);
+        while let Some((site_name, answer)) = answers.next().await {
+            match answer {
+                Ok(records) => self.add_records(records),
+                Err(_) => self.unreachable_sites.push(site_name),
+            }
+        }
+        Ok(())
+    }
 }
 
 pub(super) async fn list_attacks(
     State(api): State<Arc<Api>>,
     Parameters(parameters): Parameters<AttackParameters>,
 ) -> ApiResult {
-    let directory = api.fleet.get_directory().await?;
-    let (mut list, mut records) = (AttackList::default(), Vec::new());
-    let site = if let Some(name) = &parameters.site {
-        api.fleet.find_site(name).await?.id
-    } else {
-        let reports = api.fleet.collect_reports().await?;
-        for (site, result) in reports
-            .iter_sites()
-            .filter(|(site, _)| site.id != api.fleet.get_own_site())
-        {
-            if let Ok(report) = result {
-                list.active_count = list.active_count.saturating_add(report.active_attack_count);
-                records.extend_from_slice(&report.attacks);
-            } else {
-                list.unreachable_sites.push(site.name.clone());
-            }
-        }
-        api.fleet.get_own_site()
+    let search = AttackSearch {
+        id: None,
+        address: parameters.address,
+        since_unix_ms: parameters.since_unix_ms,
+        until_unix_ms: parameters.until_unix_ms,
+        limit: get_page_length(parameters.limit, DEFAULT_PAGE_LENGTH, MAX_PAGE_LENGTH),
     };
-    let site_records: Vec<AttackRecord> = api.fleet.query_site(site, None, Query::Attacks).await?;
-    list.active_count = list.active_count.saturating_add(
-        site_records
-            .iter()
-            .filter(|record| record.is_active)
-            .count(),
-    );
-    records.extend(site_records);
-    records.retain(|record| {
-        parameters
-            .active
-            .is_none_or(|expected| expected == record.is_active)
-    });
-    sort_attacks(&mut records);
-    list.attacks = records
-        .iter()
-        .take(get_page_length(
-            parameters.limit,
-            DEFAULT_PAGE_LENGTH,
-            MAX_PAGE_LENGTH,
-        ))
-        .map(|record| AttackView::with_site_name(record, &directory))
-        .collect();
+    let is_search =
+        search.address.is_some() || search.since_unix_ms.or(search.until_unix_ms).is_some();
+    let mut collector = AttackCollector {
+        required_activity: parameters.active,
+        limit: search.limit,
+        ..AttackCollector::default()
+    };
+    if let Some(name) = &parameters.site {
+        let query = if is_search {
+            Query::SearchAttacks(search)
+        } else {
+            Query::Attacks
+        };
+        let site = api.fleet.find_site(name).await?.id;
+        collector.add_records(api.fleet.query_site(site, None, query).await?);
+    } else if is_search {
+        collector.search_all_sites(&api, search).await?;
+    } else {
+        collector.add_recent_attacks(&api).await?;
+    }
+    collector.truncate_records();
+    let directory = api.fleet.get_directory().await?;
+    let records = collector.records.iter();
+    let list = AttackList {
+        attacks: records
+            .map(|record| AttackView::with_site_name(record, &directory))
+            .collect(),
+        active_count: collector.active_count,
+        unreachable_sites: &collector.unreachable_sites,
+    };
     Ok(Json(list).into_response())
 }
 
@@ -104,11 +169,14 @@ pub(super) fn parse_attack_id(text: &str) -> Result<(SiteId, u64), String> {
 async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
     let (site, number) =
         parse_attack_id(id).map_err(|message| ErrorCode::NotFound.with_message(message))?;
-    let record: Option<AttackRecord> = api
-        .fleet
-        .search_site(site, Query::Attack(number), Option::is_some)
-        .await?;
-    record.ok_or_else(|| {
+    let query = Query::SearchAttacks(AttackSearch {
+        id: Some(number),
+        limit: 1,
+        ..AttackSearch::default()
+    });
+    let has_record = |records: &Vec<AttackRecord>| !records.is_empty();
+    let mut records = api.fleet.search_site(site, query, has_record).await?;
+    records.pop().ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!("attack {id} is unknown or no longer retained"))
     })
 }

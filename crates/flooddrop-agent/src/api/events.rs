@@ -133,6 +133,7 @@ pub(super) async fn search_history(
         attack_id,
         since_unix_ms,
         until_unix_ms,
+        attack_until_unix_ms: None,
         before_id,
         limit: page_length + 1,
     };

@@ -15,11 +15,23 @@ use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, parse_rule_id};
 use super::response::build_json_response;
 use crate::fleet::FleetError;
+use crate::history::{Note, Subject};
 
-async fn save_and_reply(operator: &Operator, operation: Operation) -> ApiResult<Json<Value>> {
-    Ok(Json(
-        json!({"revision": operator.save_operation(operation).await?.revision}),
-    ))
+/// The log does not carry the author of these operations, so this server's history records it.
+async fn save_and_reply(
+    api: &Api,
+    operator: &Operator,
+    operation: Operation,
+    description: String,
+) -> ApiResult<Json<Value>> {
+    let revision = operator.save_operation(operation).await?.revision;
+    let note = Note {
+        author: Some(operator.author.clone()),
+        ..Note::new("request", description)
+    };
+    let history = Arc::clone(&api.responder.history);
+    tokio::spawn(async move { history.append_subject(Subject::Note(Box::new(note))).await });
+    Ok(Json(json!({"revision": revision})))
 }
 
 #[derive(Serialize)]
@@ -37,18 +49,32 @@ pub(super) async fn list_suppressions(State(api): State<Arc<Api>>, _: NoParamete
 }
 
 pub(super) async fn clear_suppression(
+    State(api): State<Arc<Api>>,
     operator: Operator,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult<Json<Value>> {
+    let operation = Operation::ClearSuppression(Some(parse_rule_id(&id)?));
     save_and_reply(
+        &api,
         &operator,
-        Operation::ClearSuppression(Some(parse_rule_id(&id)?)),
+        operation,
+        format!("clear the suppression {id}"),
     )
     .await
 }
 
-pub(super) async fn clear_all_suppressions(operator: Operator) -> ApiResult<Json<Value>> {
-    save_and_reply(&operator, Operation::ClearSuppression(None)).await
+pub(super) async fn clear_all_suppressions(
+    State(api): State<Arc<Api>>,
+    operator: Operator,
+) -> ApiResult<Json<Value>> {
+    let operation = Operation::ClearSuppression(None);
+    save_and_reply(
+        &api,
+        &operator,
+        operation,
+        "clear all suppressions".to_owned(),
+    )
+    .await
 }
 
 pub(super) async fn list_revocations(
@@ -90,6 +116,7 @@ pub(super) async fn revoke_server(
     operator: Operator,
     PathSegments(name): PathSegments<String>,
 ) -> ApiResult<Json<Value>> {
+    let description = format!("revoke the host {name}");
     let (server, node) = (resolve_server(&api, name).await?, &api.context.config.node);
     if server == node.identity.server {
         return Err(ErrorCode::InvalidRequest.with_message(format!(
@@ -106,7 +133,13 @@ pub(super) async fn revoke_server(
             Role::Replica.name()
         )));
     }
-    save_and_reply(&operator, Operation::SetRevoked(server, true)).await
+    save_and_reply(
+        &api,
+        &operator,
+        Operation::SetRevoked(server, true),
+        description,
+    )
+    .await
 }
 
 pub(super) async fn reinstate_server(
@@ -114,22 +147,16 @@ pub(super) async fn reinstate_server(
     operator: Operator,
     PathSegments(name): PathSegments<String>,
 ) -> ApiResult<Json<Value>> {
-    save_and_reply(
-        &operator,
-        Operation::SetRevoked(resolve_server(&api, name).await?, false),
-    )
-    .await
+    let description = format!("reinstate the host {name}");
+    let operation = Operation::SetRevoked(resolve_server(&api, name).await?, false);
+    save_and_reply(&api, &operator, operation, description).await
 }
 
 pub(super) async fn adopt_log(
     State(api): State<Arc<Api>>,
     operator: Operator,
 ) -> ApiResult<Json<Value>> {
-    save_and_reply(
-        &operator,
-        Operation::AdoptLog {
-            unix_ms: api.context.config.node.emulation.read_unix_ms(),
-        },
-    )
-    .await
+    let unix_ms = api.context.config.node.emulation.read_unix_ms();
+    let operation = Operation::AdoptLog { unix_ms };
+    save_and_reply(&api, &operator, operation, "adopt the log".to_owned()).await
 }

@@ -6,11 +6,13 @@ mod sync;
 mod webhook;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use flooddrop_core::Prefix;
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{AttackNotification, AttackReport};
@@ -39,18 +41,69 @@ pub(crate) struct AttackRecord {
     pub(crate) is_active: bool,
 }
 
-/// Puts ongoing attacks first: the unmitigated ones, so that no page limit hides them, then the
-/// largest. Ended ones follow, the latest first.
-pub(crate) fn sort_attacks(records: &mut [AttackRecord]) {
-    records.sort_by_key(|AttackRecord { report, is_active }| {
-        let attack = &report.attack;
-        Reverse(if *is_active {
-            let is_unmitigated = attack.status == AttackStatus::Unmitigated;
-            (true, is_unmitigated, attack.peak_pps)
-        } else {
-            let end_unix_ms = report.started_at_unix_ms.saturating_add(attack.duration_ms);
-            (false, false, end_unix_ms)
+impl AttackRecord {
+    pub(crate) fn get_end_unix_ms(&self) -> Option<u64> {
+        let report = &self.report;
+        (!self.is_active).then(|| {
+            report
+                .started_at_unix_ms
+                .saturating_add(report.attack.duration_ms)
         })
+    }
+}
+
+/// The conditions that an attack must all meet. It must overlap the interval.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AttackSearch {
+    pub(crate) id: Option<u64>,
+    pub(crate) address: Option<Prefix>,
+    pub(crate) since_unix_ms: Option<u64>,
+    pub(crate) until_unix_ms: Option<u64>,
+    pub(crate) limit: usize,
+}
+
+impl AttackSearch {
+    fn matches_record(&self, record: &AttackRecord) -> bool {
+        let (report, attack) = (&record.report, &record.report.attack);
+        self.id.is_none_or(|id| id == attack.id)
+            && self
+                .address
+                .is_none_or(|address| attack.victim.overlaps(&address))
+            && self
+                .until_unix_ms
+                .is_none_or(|time| report.started_at_unix_ms <= time)
+            && record
+                .get_end_unix_ms()
+                .is_none_or(|end| Some(end) >= self.since_unix_ms)
+    }
+}
+
+/// Puts ongoing attacks first: the unmitigated ones, then the largest. Each victim comes once before
+/// any is repeated, so that one flood at 300 sites does not fill the page. Ended ones follow, the latest first.
+pub(crate) fn sort_attacks(records: &mut [AttackRecord]) {
+    records.sort_by_key(|record| {
+        let attack = &record.report.attack;
+        Reverse(match record.get_end_unix_ms() {
+            None => (
+                true,
+                attack.status == AttackStatus::Unmitigated,
+                attack.peak_pps,
+            ),
+            Some(end_unix_ms) => (false, false, end_unix_ms),
+        })
+    });
+    let mut listed = HashSet::new();
+    let mut repeats = HashSet::new();
+    for AttackRecord { report, .. } in records.iter().filter(|record| record.is_active) {
+        if !listed.insert((report.attack.victim, report.attack.status)) {
+            repeats.insert((report.site, report.attack.id));
+        }
+    }
+    records.sort_by_key(|AttackRecord { report, is_active }| {
+        (
+            !is_active,
+            repeats.contains(&(report.site, report.attack.id)),
+        )
     });
 }
 
@@ -114,27 +167,33 @@ impl AttackTracker {
         Ok(records)
     }
 
-    pub(crate) async fn find_attack(
+    /// Like [`Self::list_attacks`], but includes the attacks that only the history retains.
+    pub(crate) async fn search_attacks(
         &self,
-        id: u64,
-    ) -> Result<Option<AttackRecord>, ControlStopped> {
-        let mut records = self.list_attacks().await?.into_iter();
-        if let Some(record) = records.find(|record| record.report.attack.id == id) {
-            return Ok(Some(record));
-        }
-        let search = Search {
+        search: AttackSearch,
+    ) -> Result<Vec<AttackRecord>, ControlStopped> {
+        let entries = self.history.search_entries(Search {
             category: Some(Category::Attack),
-            attack_id: Some(id),
-            limit: 1,
+            attack_id: search.id,
+            address: search.address,
+            since_unix_ms: search.since_unix_ms,
+            attack_until_unix_ms: search.until_unix_ms,
+            limit: search.id.map_or(Search::MAX_LIMIT, |_| 1),
             ..Search::default()
-        };
-        let entry = self.history.search_entries(search).await.pop();
-        Ok(entry.and_then(|entry| {
+        });
+        let stored = entries.await.into_iter().filter_map(|entry| {
             Some(AttackRecord {
                 report: entry.subject.get_attack()?.report.clone(),
                 is_active: false,
             })
-        }))
+        });
+        let (mut records, mut ids) = (self.list_attacks().await?, HashSet::new());
+        records.extend(stored);
+        records
+            .retain(|record| ids.insert(record.report.attack.id) && search.matches_record(record));
+        sort_attacks(&mut records);
+        records.truncate(search.limit);
+        Ok(records)
     }
 
     fn update_ledger<T>(&self, update: impl FnOnce(&mut AttackLedger) -> T) -> T {
@@ -207,5 +266,33 @@ impl AttackTracker {
             self.context.counters.storage_errors.add_count(error_count);
             sleep(MIN_SAVE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::build_attack_report;
+
+    #[test]
+    fn unmitigated_attacks_and_distinct_victims_come_first() {
+        let mut records = [
+            (5, "192.0.2.4", AttackStatus::Unmitigated, false),
+            (3, "192.0.2.1", AttackStatus::Mitigated, true),
+            (4, "192.0.2.1", AttackStatus::Mitigated, true),
+            (2, "192.0.2.2", AttackStatus::Mitigated, true),
+            (1, "192.0.2.3", AttackStatus::Unmitigated, true),
+        ]
+        .map(|(size, victim, status, is_active)| {
+            let mut report = build_attack_report(victim);
+            let attack = &mut report.attack;
+            (attack.id, attack.peak_pps, attack.status) = (size, size, status);
+            AttackRecord { report, is_active }
+        });
+        sort_attacks(&mut records);
+        assert_eq!(
+            records.map(|record| record.report.attack.id),
+            [1, 4, 2, 3, 5]
+        );
     }
 }

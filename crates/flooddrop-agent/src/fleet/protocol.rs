@@ -10,7 +10,7 @@ use flooddrop_node::SiteStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::attacks::{AttackRecord, SyncRequest};
+use crate::attacks::{AttackRecord, AttackSearch, SyncRequest};
 use crate::control::TrafficPoint;
 use crate::history::{Entry, Search};
 use crate::{Alert, Status};
@@ -23,8 +23,8 @@ pub(crate) enum Query {
     Server,
     /// Answered with a `Vec<AttackRecord>`.
     Attacks,
-    /// Answered with an `Option<AttackRecord>`.
-    Attack(u64),
+    /// Answered with a `Vec<AttackRecord>`.
+    SearchAttacks(AttackSearch),
     /// Answered with a [`HistoryAnswer`].
     History(Box<Search>),
     /// Answered with an `Option<SyncReply>`, which is `None` for a server of another site.

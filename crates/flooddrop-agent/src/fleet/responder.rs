@@ -41,7 +41,9 @@ impl Responder {
                 encode_frame(&ServerReport::from(Status::collect(&self.context).await?))
             }
             Query::Attacks => encode_frame(&self.attacks.list_attacks().await?),
-            Query::Attack(id) => encode_frame(&self.attacks.find_attack(id).await?),
+            Query::SearchAttacks(search) => {
+                encode_frame(&self.attacks.search_attacks(search).await?)
+            }
             Query::History(search) => encode_frame(&HistoryAnswer {
                 entries: self.history.search_entries(*search).await,
                 server: identity.server,

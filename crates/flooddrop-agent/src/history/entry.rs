@@ -274,6 +274,8 @@ pub(crate) struct Search {
     pub(crate) attack_id: Option<u64>,
     pub(crate) since_unix_ms: Option<u64>,
     pub(crate) until_unix_ms: Option<u64>,
+    /// Selects attacks that had started by this time, whenever their entries were written.
+    pub(crate) attack_until_unix_ms: Option<u64>,
     pub(crate) before_id: Option<u64>,
     pub(crate) limit: usize,
 }
@@ -290,6 +292,11 @@ impl Search {
             && self
                 .until_unix_ms
                 .is_none_or(|time| entry.time_unix_ms <= time)
+            && self.attack_until_unix_ms.is_none_or(|time| {
+                subject
+                    .get_attack()
+                    .is_some_and(|record| record.report.started_at_unix_ms <= time)
+            })
             && self
                 .rule_id
                 .is_none_or(|id| subject.get_rule_id() == Some(id))

@@ -55,8 +55,7 @@ impl<'a> From<&'a AttackRecord> for AttackView<'a> {
             active: record.is_active,
             status: attack.status,
             started_at_unix_ms: report.started_at_unix_ms,
-            ended_at_unix_ms: (!record.is_active)
-                .then(|| report.started_at_unix_ms.saturating_add(attack.duration_ms)),
+            ended_at_unix_ms: record.get_end_unix_ms(),
             duration_ms: attack.duration_ms,
             excess_pps: attack.excess_pps,
             peak_pps: attack.peak_pps,

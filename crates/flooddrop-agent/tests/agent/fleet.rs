@@ -1,6 +1,6 @@
 //! A fleet inside the test process.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 
 use flooddrop_agent::{Agent, AgentHandle};
@@ -32,9 +32,12 @@ fn plan_host(directory: &Path, name: String, is_agent: bool) -> HostPlan {
         rand::random(),
         rand::random_range(1..255),
     );
-    let first_port = rand::random_range(2000..10_000);
+    // Another program may listen on a port at every address.
+    let mut free_addresses = (rand::random_range(2000..9000)..10_000)
+        .map(|port| SocketAddr::from((address, port)))
+        .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok());
     let [peer_address, api_address, sflow_address] =
-        [0, 1, 2].map(|offset| SocketAddr::from((address, first_port + offset)));
+        std::array::from_fn(|_| free_addresses.next().unwrap());
     HostPlan {
         agent: is_agent.then(|| AgentSettings {
             sflow_address,

@@ -174,6 +174,20 @@ fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
         123
     );
 
+    for (query, expected_count) in [
+        ("address=198.18.0.0/24&since_unix_ms=1", 1),
+        ("address=198.18.1.0/24", 0),
+        ("until_unix_ms=1", 0),
+        ("since_unix_ms=9999999999999", 0),
+    ] {
+        let list = remote.get_json(&format!("/v1/attacks?{query}"));
+        assert_eq!(
+            list["attacks"].as_array().unwrap().len(),
+            expected_count,
+            "{query}"
+        );
+    }
+
     fleet.restart_agent(0);
     let local = fleet.create_client(0);
     wait_until("the attack is listed after the restart", || {

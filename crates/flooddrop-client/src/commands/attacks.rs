@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use flooddrop_core::Prefix;
 use serde_json::Value;
 
 use super::Session;
-use crate::arguments::parse_path_segment;
+use crate::arguments::{parse_path_segment, parse_time};
 use crate::client::Query;
 use crate::format::{
     format_duration, format_fields, format_quantity, format_text, format_time, get_items,
@@ -18,7 +19,7 @@ use crate::output::{format_properties, format_table};
 #[derive(Debug, clap::Args)]
 pub(super) struct AttacksCommand {
     /// The attack to show
-    #[arg(value_parser = parse_path_segment, conflicts_with_all = ["site", "active", "limit"])]
+    #[arg(value_parser = parse_path_segment, conflicts_with_all = ["site", "active", "address", "since", "until", "limit"])]
     id: Option<String>,
     /// Write the attack's example headers to a pcap file
     #[arg(long, value_name = "FILE", requires = "id")]
@@ -29,6 +30,15 @@ pub(super) struct AttacksCommand {
     /// Only ongoing attacks
     #[arg(long)]
     active: bool,
+    /// Search every site's history for attacks on this address or prefix
+    #[arg(long)]
+    address: Option<Prefix>,
+    /// Search for attacks that lasted past this age (2h) or UTC time (2027-01-08T14:30)
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u128>,
+    /// Search for attacks that had started by this age or UTC time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u128>,
     /// At most this many attacks
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -40,6 +50,9 @@ impl AttacksCommand {
             let query = Query::default()
                 .with_optional("site", self.site)
                 .with_optional("active", self.active.then_some(true))
+                .with_optional("address", self.address)
+                .with_optional("since_unix_ms", self.since)
+                .with_optional("until_unix_ms", self.until)
                 .with_optional("limit", self.limit);
             return session.output.print_result(
                 &session.client.query_json("/v1/attacks", &query)?,

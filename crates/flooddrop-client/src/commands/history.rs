@@ -17,6 +17,9 @@ use crate::format::{
 use crate::listing::{ListRequest, Listing};
 use crate::output::{format_table, run_with_spinner};
 
+const OTHER_SITES_HINT: &str =
+    "\nFor attacks at other sites: flooddrop attacks --since TIME, or --address ADDRESS.";
+
 #[derive(Debug, clap::Args)]
 pub(super) struct HistoryCommand {
     /// Only entries about this address or prefix
@@ -47,6 +50,12 @@ pub(super) struct HistoryCommand {
 
 impl HistoryCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
+        let omits_attacks = [&self.site, &self.attack] == [&None; 2]
+            && self.rule.is_none()
+            && self
+                .category
+                .as_deref()
+                .is_none_or(|category| category == "attack");
         let query = Query::default()
             .with_optional("address", self.address)
             .with_optional("since_unix_ms", self.since)
@@ -62,7 +71,10 @@ impl HistoryCommand {
             limit: self.limit.get(),
         };
         let listing = run_with_spinner("Searching", || request.fetch_items(&session.client))?;
-        session.output.try_print_result(&listing, format_entries)
+        let footer = if omits_attacks { OTHER_SITES_HINT } else { "" };
+        session
+            .output
+            .try_print_result(&listing, |listing| Ok(format_entries(listing)? + footer))
     }
 }
 

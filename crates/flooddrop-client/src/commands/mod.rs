@@ -30,7 +30,7 @@ pub enum ClientCommand {
     Status(status::StatusCommand),
     /// List attacks, or show one with its evidence
     #[command(
-        after_help = "Examples:\n  flooddrop attacks --active\n  flooddrop attacks 0-5f3a9c0d12e4b687 --pcap evidence.pcap"
+        after_help = "Examples:\n  flooddrop attacks --active\n  flooddrop attacks --address 198.18.0.1 --since 7d\n  flooddrop attacks 0-5f3a9c0d12e4b687 --pcap evidence.pcap"
     )]
     Attacks(attacks::AttacksCommand),
     /// Name the rule or allowlist entry that decides a packet
