@@ -56,6 +56,24 @@ The history's files are not compressed: within the same size limit, that would o
 
 The 156 s once recorded for a rotation predates the skipping of unchanged files. Classifying 400,000 packets went from 0.26-0.37 s to 0.35-0.36 s; I did not profile it.
 
+A second pass, with one run after against the three above:
+
+| command | before | after | change |
+| --- | --- | --- | --- |
+| `rule list`; `rule export` | 0.81-0.93; 0.64-0.72 | 0.30; 0.34 | Each page is parsed and formatted on its own thread while the next is fetched. The agent's 24 ms per page is now most of the time |
+| Text search, by HTTP | 0.11-0.16 | 0.10 | One reused buffer instead of about ten allocations per rule |
+
+I expected more from the second. The profile is now flat, over decoding and number formatting, and an index would cost every server memory and time under churn.
+
+During an import, `/v1/status`, the fleet view and the rule listings still wait for the filter, 0.34 s at 100,000 rules. That is deliberate: a client that waits for a revision takes it as enforced.
+A cached status would be prompt, but could show a revision below one that a write had just returned. Dry runs, one site's attacks and the webhook no longer wait.
+
+## The dashboard at full size
+
+`benchmarks/run dashboard` runs 300 real sites with 100,000 rules, 30 floods and a dead site. Speed was no problem in its first run: 0.38 s to the overview, and 11% of a core in the browser.
+The screenshot was: 300 tiles made a page of 4,750 pixels, with the dead site as the 31st of 31 red tiles, and the first rows of attacks repeated one victim. Now 16 sites get a tile, unreachable ones first,
+and the others are names grouped by state.
+
 ## Traps
 
 - **A refusal must reach a client that is still sending.** Most clients write the whole body before they read, and see a reset instead of the 413. The first version drained the body

@@ -103,3 +103,29 @@ Both are tested by `sequence_gap_counts_as_one_sample_and_a_reset_ends_the_corre
 - The sFlow correction is a moving average, so the 32 or so samples after an overload carry part of its weight.
 
 `duplicates` finds no identical run of six lines in the new code. One Rust file, `region.rs` in the detector, has just over 500 lines. Every test that `docs/guarantees.md` names exists.
+
+## Third review: the commands and the attack records
+
+By a reviewer who had not written them. Read: the client crate, the command line without `analyze`, the agent's attacks, history, fleet queries and most handlers, and the dashboard's scripts.
+The HTTP interface and most commands were then run against a fleet under an sFlow flood, with `promtool` on the metrics and alert rules, and tshark on the capture.
+The new tests were written with their fixes, and were not run against the earlier code.
+
+| wrong result | fix | test |
+| --- | --- | --- |
+| On a rebooted server that held back its rules, `rule export` replaced the file with one that had no drop rule, and exited with 0. `--skip-existing` would have duplicated every rule | Both fail, and `rule list` warns | `an_export_fails_on_a_server_that_holds_back_the_rules` |
+| Each page of another site's history came from a random server, but the cursor was one server's entry number. Entries were skipped or repeated | The cursor names the server | `history_pages_of_another_site_come_from_one_server` |
+| `history --category attack` said "No entries" during an attack at another site, and no command searched all sites | `attacks --address`, `--since` and `--until`; `history` refers to them | `flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet` |
+| An attack's capture had 4 packets, or the attack was unknown, if the answering server had no samples or had been down | All servers are asked then | `attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal` |
+| `status` listed the 8 largest attacks with no sign of more, so one flood at many sites hid an unmitigated one | Unmitigated attacks and distinct victims come first, and the rest are counted | `unmitigated_attacks_and_distinct_victims_come_first` |
+| Importing `rule list --json` revived expired rules for 1 s, and doubled automatic rules by their local twins | Both are left out | `a_listing_imports_without_expired_rules_and_local_twins` |
+| `policy set protected_prefixes=$UNSET` switched detection off | Refused, like an empty file | `an_import_is_all_or_nothing_and_an_export_reads_back` |
+| Any broken pipe gave exit code 0, also that of a socket in `log backup` | Only where it can only be standard output | none |
+| After a timeout, `rule update` and `policy set` advised a retry with the same idempotency key. Their body depends on the current state, so the log could refuse it | They advise a plain repeat | none |
+| `--user` and `--reason` of a revocation, a cleared suppression or an adoption were discarded | The server that takes the request records them. The log still does not carry them | `revoked_host_loses_access_until_it_is_reinstated` |
+| "Collateral 0.000%" from 0 baseline samples; "Attacks none" beside unreachable sites; no word about a log without a leader | The text says so | none |
+
+Against the style guide: the client had no fuzz test, and now has one, which found nothing. The agent's tests failed once because another program listened on their random port; they now probe it.
+The client reads most replies as untyped JSON, so a renamed key would print an empty cell instead of an error. That stays, since it lets a client ask an agent of an adjacent release.
+
+120 variants of an address list, an export, an inventory and two policy files had no silent misread. `mode = "OBSERVE"` was refused, and is now accepted. An empty list imports nothing and says so.
+A policy file without `mode` means `enforce`, as documented for a whole policy.

@@ -88,3 +88,8 @@ Worked as documented: `demo` and the README's `fleet up` and `run` commands; the
 suppression; every metric in the manual's table; all 32 captures; exit codes 0, 1 and 2 of `run`. A scenario with pulses, ramps, a capture,
 IPv6, churn, clock skew, loss and eight faults of five kinds passed, also with a full log. Of 42 edits meant to make it invalid, 40 were refused with
 their line; the others were that length, and too many preloaded rules, which gets a warning. `install`, `cargo install` and the dashboard were not tried.
+
+## Later fixes
+
+`rule show` and `log status` now give names, and `status` says "no policy yet" before the log's first start. [Attack records](attack-records.md) has the agreed IDs.
+A change of mode during an attack adds a history entry, and by design no webhook: only the start and the end are announced.

@@ -138,6 +138,8 @@ paths:
     post:
       operationId: estimateRule
       summary: Estimate from this server's recent samples what a rule would match
+      parameters:
+        - $ref: "#/components/parameters/Site"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/RuleSpec" } } }

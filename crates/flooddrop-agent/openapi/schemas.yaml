@@ -65,6 +65,7 @@ Evidence:
     baseline_pps: { $ref: "#/components/schemas/Count" }
     threshold_pps: { $ref: "#/components/schemas/Count" }
     threshold_bps: { $ref: "#/components/schemas/OptionalCount" }
+    server_count: { $ref: "#/components/schemas/Count" }
     window_ms: { $ref: "#/components/schemas/Count" }
     sample_count: { $ref: "#/components/schemas/Count" }
     matched_sample_count: { $ref: "#/components/schemas/Count" }

@@ -111,9 +111,8 @@ impl Client {
     }
 
     /// Sends a `POST` that changes nothing.
-    pub(crate) fn post_query(&self, path: &str, body: &Value) -> Result<Value> {
-        let request =
-            self.prepare_request(self.agent.post(self.build_url(path)), &Query::default());
+    pub(crate) fn post_query(&self, path: &str, query: &Query, body: &Value) -> Result<Value> {
+        let request = self.prepare_request(self.agent.post(self.build_url(path)), query);
         parse_body(&self.read_response(request.send(body.to_string()), "")?)
     }
 

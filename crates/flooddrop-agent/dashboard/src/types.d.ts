@@ -89,6 +89,7 @@ export interface Status {
 interface SiteIdentity {
   site: number;
   name: string;
+  missing_servers: string[];
   server_count: number;
 }
 
@@ -100,7 +101,6 @@ export interface UnreachableSite extends SiteIdentity {
 export interface ReachableSite extends SiteIdentity {
   reachable: true;
   current_count: number;
-  missing_servers: string[];
   lag_revisions: number;
   attack_count: number;
   traffic: Rates;

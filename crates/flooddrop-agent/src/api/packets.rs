@@ -5,24 +5,26 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use flooddrop_core::{Action, PacketHeader, Verdict};
+use flooddrop_core::{Action, PacketHeader, Role, Verdict};
 use flooddrop_detect::MatchEstimate;
 use flooddrop_filter::RuleMatch;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::body::{JsonBody, ObjectList};
-use super::error::ApiResult;
-use super::parameters::NoParameters;
+use super::error::{ApiResult, ErrorCode};
+use super::parameters::{NoParameters, Parameters};
 use super::rule_reads::find_rule;
 use super::rule_writes::RuleBody;
+use super::status::SiteParameters;
 use crate::context::run_blocking;
+use crate::fleet::Query;
 use crate::view::RuleView;
 
 const MAX_PACKET_COUNT: usize = 2_000_000;
 /// More packets than this are classified on the blocking pool.
 const MAX_INLINE_PACKET_COUNT: usize = 2000;
-const MAX_EXAMPLE_HEADERS: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,15 +105,57 @@ const fn get_reason(found: RuleMatch) -> &'static str {
     }
 }
 
+#[derive(Default, Serialize)]
+pub(super) struct DryRun {
+    /// The servers whose samples the estimate sums.
+    server_count: usize,
+    #[serde(flatten)]
+    estimate: MatchEstimate,
+}
+
+impl DryRun {
+    fn add_estimate(&mut self, other: MatchEstimate) {
+        let sum = &mut self.estimate;
+        for (total, value) in [
+            (&mut sum.sample_count, other.sample_count),
+            (&mut sum.matched_sample_count, other.matched_sample_count),
+            (&mut sum.total_pps, other.total_pps),
+            (&mut sum.matched_pps, other.matched_pps),
+            (&mut sum.matched_bps, other.matched_bps),
+            (&mut sum.newly_matched_pps, other.newly_matched_pps),
+        ] {
+            *total = total.saturating_add(value);
+        }
+        sum.window_ms = sum.window_ms.max(other.window_ms);
+        if other.example_headers.len() > sum.example_headers.len() {
+            sum.example_headers = other.example_headers;
+        }
+        self.server_count += 1;
+    }
+}
+
 pub(super) async fn estimate_rule(
     State(api): State<Arc<Api>>,
-    _: NoParameters,
+    Parameters(parameters): Parameters<SiteParameters>,
     JsonBody(RuleBody(spec)): JsonBody<RuleBody>,
-) -> ApiResult<Json<MatchEstimate>> {
-    let control = &api.context.control;
-    let mut estimate = control
-        .read_node(move |node, now| node.estimate_match(now, &spec.matcher))
-        .await?;
-    estimate.example_headers.truncate(MAX_EXAMPLE_HEADERS);
-    Ok(Json(estimate))
+) -> ApiResult<Json<DryRun>> {
+    let mut dry_run = DryRun::default();
+    let Some(name) = parameters.site else {
+        dry_run.add_estimate(api.responder.estimate_match(spec.matcher).await?);
+        return Ok(Json(dry_run));
+    };
+    let site = api.fleet.find_site(&name).await?;
+    let query = Query::Estimate(Box::new(spec.matcher));
+    let endpoints = site.iter_endpoints(Role::Agent);
+    let answers =
+        join_all(endpoints.map(|endpoint| api.fleet.query_server(endpoint, &query))).await;
+    for estimate in answers.into_iter().flatten() {
+        dry_run.add_estimate(estimate);
+    }
+    if dry_run.server_count == 0 {
+        return Err(
+            ErrorCode::Unavailable.with_message(format!("no server of site {name} answered"))
+        );
+    }
+    Ok(Json(dry_run))
 }

@@ -87,7 +87,7 @@ pub(super) async fn get_site(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct SiteParameters {
-    site: Option<String>,
+    pub(super) site: Option<String>,
 }
 
 #[derive(Serialize)]

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use flooddrop_core::{Revision, ServerId};
+use flooddrop_core::{Match, Revision, ServerId};
 use flooddrop_node::SiteStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub(crate) enum Query {
     History(Box<Search>),
     /// Answered with an `Option<SyncReply>`, which is `None` for a server of another site.
     SyncAttacks(SyncRequest),
+    /// Answered with a `MatchEstimate`.
+    Estimate(Box<Match>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::PeerIdentity;
+use flooddrop_core::{Match, PeerIdentity};
+use flooddrop_detect::MatchEstimate;
 use flooddrop_net::Connection;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
@@ -20,6 +21,7 @@ const MAX_CONNECTIONS: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keeps the reports of 300 attacked sites within 2 MB. [`Query::Attacks`] has the others.
 const MAX_REPORTED_ATTACKS: usize = 8;
+const MAX_EXAMPLE_HEADERS: usize = 4;
 
 pub(crate) struct Responder {
     pub(crate) context: Arc<AgentContext>,
@@ -40,6 +42,7 @@ impl Responder {
             Query::Server => {
                 encode_frame(&ServerReport::from(Status::collect(&self.context).await?))
             }
+            Query::Estimate(matcher) => encode_frame(&self.estimate_match(*matcher).await?),
             Query::Attacks => encode_frame(&self.attacks.list_attacks().await?),
             Query::SearchAttacks(search) => {
                 encode_frame(&self.attacks.search_attacks(search).await?)
@@ -53,6 +56,19 @@ impl Responder {
                     .then(|| self.attacks.answer_sync(peer.server, &request)),
             ),
         })
+    }
+
+    /// Estimates from this server's recent samples what `matcher` would apply to.
+    pub(crate) async fn estimate_match(
+        &self,
+        matcher: Match,
+    ) -> Result<MatchEstimate, ControlStopped> {
+        let control = &self.context.control;
+        let mut estimate = control
+            .read_node(move |node, now| node.estimate_match(now, &matcher))
+            .await?;
+        estimate.example_headers.truncate(MAX_EXAMPLE_HEADERS);
+        Ok(estimate)
     }
 
     pub(super) async fn build_site_report(&self) -> Result<SiteReport, ControlStopped> {

@@ -332,7 +332,11 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
         id
     );
     wait_until("a dry run counts the suppressed flood", || {
-        let reply = peer.send_request("POST", "/v1/rules/dry-run", &build_drop_rule("198.18.0.1"));
+        let reply = restarted.send_request(
+            "POST",
+            "/v1/rules/dry-run?site=site0",
+            &build_drop_rule("198.18.0.1"),
+        );
         reply.expect_status(200)["newly_matched_pps"].as_u64() > Some(0)
     });
 }

@@ -23,9 +23,11 @@ pub(super) struct ExplainCommand {
 impl ExplainCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
         let packet = parse_match_terms(&self.terms)?;
-        let mut reply = session
-            .client
-            .post_query("/v1/explain", &json!({"packet": packet}))?;
+        let mut reply = session.client.post_query(
+            "/v1/explain",
+            &Query::default(),
+            &json!({"packet": packet}),
+        )?;
         if reply["rule"].is_null() {
             reply["candidate_rules"] = find_candidate_rules(session, &packet)?.into();
         }

@@ -12,7 +12,7 @@ use super::Session;
 use super::rule_list::{RuleFilter, list_rules, show_rule};
 use super::rule_transfer::{ExportCommand, ImportCommand};
 use crate::arguments::{WriteOptions, parse_duration, parse_match_terms};
-use crate::client::Write;
+use crate::client::{Query, Write};
 use crate::format::{
     format_duration, format_fields, format_quantity, format_text, get_items, join_items,
 };
@@ -97,6 +97,9 @@ pub(super) struct AddCommand {
     /// Estimate from recent samples what the rule would match, and save nothing
     #[arg(long)]
     dry_run: bool,
+    /// Estimate for all servers of this site [default: the server that is asked]
+    #[arg(long, requires = "dry_run")]
+    site: Option<String>,
     #[command(flatten)]
     options: RuleOptions,
     #[command(flatten)]
@@ -109,9 +112,11 @@ impl AddCommand {
         self.options.apply_options(action, &mut specification);
         if self.dry_run {
             return session.output.print_result(
-                &session
-                    .client
-                    .post_query("/v1/rules/dry-run", &specification)?,
+                &session.client.post_query(
+                    "/v1/rules/dry-run",
+                    &Query::default().with_optional("site", self.site),
+                    &specification,
+                )?,
                 format_estimate,
             );
         }
@@ -126,9 +131,14 @@ impl AddCommand {
 
 fn format_estimate(estimate: &Value) -> String {
     let get_quantity = |key: &str| format_quantity(&estimate[key]);
+    let servers = match estimate["server_count"].as_u64() {
+        Some(count @ 2..) => format!("{count} servers"),
+        _ => "one server".to_owned(),
+    };
     if estimate["sample_count"] == 0 {
-        return "Nothing was saved. This server has no recent samples, so there is no estimate."
-            .to_owned();
+        return format!(
+            "Nothing was saved. Found no recent samples on {servers}; name a site with traffic in --site."
+        );
     }
     let window = format_duration(Duration::from_millis(
         estimate["window_ms"].as_u64().unwrap_or_default(),
@@ -159,7 +169,7 @@ fn format_estimate(estimate: &Value) -> String {
             join_items(&estimate["example_headers"], "\n", format_fields),
         ),
     ]);
-    format!("Nothing was saved. Estimated for this server:\n{properties}")
+    format!("Nothing was saved. Estimated for {servers}:\n{properties}")
 }
 
 #[derive(Debug, clap::Args)]
