@@ -93,3 +93,4 @@ their line; the others were that length, and too many preloaded rules, which get
 
 `rule show` and `log status` now give names, and `status` says "no policy yet" before the log's first start. [Attack records](attack-records.md) has the agreed IDs.
 A change of mode during an attack adds a history entry, and by design no webhook: only the start and the end are announced.
+`analyze` against `mixed-small-flows.pcap` no longer gives a rule with no coverage on the eight flood captures.
