@@ -14,6 +14,9 @@ use super::{FlowDefinition, KeyError, ScenarioContext};
 use crate::capture::read_capture;
 use crate::generator::{Column, HeaderSource, Sampler};
 
+/// An IPv4 header. Longer packets may still be too short for their protocol, as in malformed floods.
+const MIN_PACKET_BYTES: u32 = 20;
+
 /// The destination addresses that a flow can produce.
 #[derive(Debug)]
 pub(super) enum Destinations {
@@ -207,6 +210,11 @@ fn parse_range(
             let range = field
                 .parse_range(&text)
                 .map_err(|error| error.to_string())?;
+            if field == Field::Length && range.min < MIN_PACKET_BYTES {
+                return Err(format!(
+                    "expected at least {MIN_PACKET_BYTES}, since the length includes the IP header; found {text}"
+                ));
+            }
             Ok(range.min.into()..=range.max.into())
         }
     }

@@ -58,6 +58,8 @@ fn invalid_fields_are_named() {
     for (line, cause) in [
         ("tll = 1", "unknown field"),
         ("ttl = 256", "from 0 to 255"),
+        ("length = 10", "at least 20"),
+        ("length = [40, '19-60']", "found 19-60"),
         ("ttl = 1.5", "expected a string or an integer"),
         ("ttl = []", "empty"),
         ("dst_port = '90-80'", "start is above its end"),
