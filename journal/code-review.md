@@ -57,7 +57,7 @@ keeps its own allocator settings. The effect on the replica's slow growth was no
 
 ## Left at that time
 
-- pcap-file still refuses a string that is not UTF-8 in a section, interface or packet option, and a resolution finer than 1 ns. The error names the offset.
+- pcap-file still refuses a resolution finer than 1 ns. The error names the offset.
 - An sFlow sample's weight ignores the exporter's `drops` counter, so an overloaded exporter's rates are underestimated.
 - The agent syncs no file, so a power loss can lose an override that was set seconds earlier.
 - `LinkDriver` bounds unread events by count, not by bytes. Only authenticated peers can fill that queue.

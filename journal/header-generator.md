@@ -57,7 +57,11 @@ contended host can miss it.
 
 ## Parsers
 
-`pcap-file` reads and writes the capture containers. The frame parser reads IPv4 and transport fields
+`pcap-file` reads and writes the capture containers. It refuses a pcapng block with a string that is not UTF-8, so we split the blocks
+ourselves and remove all options but the timestamp's. `pcap-parser` 0.17 does not decode strings, but its source reads `if_tsoffset` as
+little-endian in every section and refuses power-of-two resolutions.
+
+The frame parser reads IPv4 and transport fields
 by offset, because flood packets are malformed and samples are truncated, and both must still give a header.
 The sFlow decoder is our own: `sflow-parser` 0.7 allocates whatever length a field declares, up to 100 MB,
 before reading it, and one malformed record fails its whole datagram.

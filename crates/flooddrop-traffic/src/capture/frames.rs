@@ -1,17 +1,17 @@
 //! Streams the frames of a pcap or pcapng file in constant memory.
 
 use std::error::Error;
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::path::Path;
 use std::time::Duration;
 
 use flooddrop_core::frame::LinkType;
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapReader, PcapTsResolution};
-use pcap_file::pcapng::blocks::{ENHANCED_PACKET_BLOCK, PACKET_BLOCK, SIMPLE_PACKET_BLOCK};
-use pcap_file::pcapng::{Block, PcapNgReader};
+use pcap_file::pcapng::{Block, PcapNgState};
 
 use super::CaptureError;
+use super::pcapng::BlockReader;
 
 /// The largest pcap record or pcapng block: eight times tcpdump's largest snapshot length.
 pub const MAX_RECORD_BYTES: usize = 2 << 20;
@@ -88,26 +88,12 @@ fn visit_pcap(reader: impl Read, offset: &mut u64, visit: Visit) -> Result<(), S
 }
 
 fn visit_pcapng(reader: impl Read, offset: &mut u64, visit: Visit) -> Result<(), String> {
-    let mut reader =
-        PcapNgReader::with_capacity(reader, MAX_RECORD_BYTES).map_err(describe_error)?;
+    let mut reader = BlockReader::new(BufReader::new(reader));
+    let mut state = PcapNgState::default();
     let mut previous_timestamp = Duration::ZERO;
-    loop {
-        *offset = reader.bytes_parsed();
-        let Some((block, state)) = reader
-            .next_raw_block()
-            .transpose()
-            .map_err(describe_error)?
-        else {
-            return Ok(());
-        };
-        // Decoding a name resolution or statistics block fails on a string that is not UTF-8.
-        if !matches!(
-            block.type_,
-            ENHANCED_PACKET_BLOCK | PACKET_BLOCK | SIMPLE_PACKET_BLOCK
-        ) {
-            continue;
-        }
-        let block = block.try_into_block(state).map_err(describe_error)?;
+    while let Some(block) = reader.read_block(offset).map_err(describe_error)? {
+        let block = block.try_into_block(&state).map_err(describe_error)?;
+        state.update_from_block(&block);
         let (interface_id, timestamp, bytes) = match block {
             Block::EnhancedPacket(packet) => (packet.interface_id, packet.timestamp, packet.data),
             Block::Packet(packet) => (packet.interface_id.into(), packet.timestamp, packet.data),
@@ -127,6 +113,7 @@ fn visit_pcapng(reader: impl Read, offset: &mut u64, visit: Visit) -> Result<(),
             bytes: &bytes,
         })?;
     }
+    Ok(())
 }
 
 fn get_link_type(data_link: DataLink) -> Option<LinkType> {

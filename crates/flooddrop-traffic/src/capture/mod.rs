@@ -1,6 +1,7 @@
 //! pcap and pcapng files. The format is recognized by its magic number, never by the file name.
 
 mod frames;
+mod pcapng;
 mod write;
 
 use std::fs::File;

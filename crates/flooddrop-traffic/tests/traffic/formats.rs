@@ -101,6 +101,34 @@ fn invalid_string_in_an_unused_pcapng_block_is_ignored() {
 }
 
 #[test]
+fn invalid_strings_in_pcapng_options_are_ignored() {
+    let (latin1_comment, millisecond_resolution) =
+        ([0x0001_0003, 0xe9e8_ff00], [0x0009_0001, 3 << 24]);
+    let valid = encode_pcapng();
+    let append_options = |block: &[u8], options: &[u32]| {
+        let length = encode_words(&[u32::try_from(block.len() + 4 * options.len()).unwrap()]);
+        let body = &block[8..block.len() - 4];
+        [&block[..4], &length, body, &encode_words(options), &length].concat()
+    };
+    let bytes = [
+        append_options(&valid[..28], &latin1_comment),
+        append_options(
+            &valid[28..48],
+            &[latin1_comment, millisecond_resolution].concat(),
+        ),
+        append_options(&valid[48..108], &latin1_comment),
+    ];
+    let capture = read_capture_from(&*bytes.concat(), "memory".as_ref()).unwrap();
+    assert_eq!(
+        (
+            capture.packets[0].header.src_port,
+            capture.packets[0].timestamp
+        ),
+        (53, Duration::from_secs(5000))
+    );
+}
+
+#[test]
 fn capture_errors_name_the_file_offset_and_cause() {
     let pcap = encode_pcap(&[build_syn().0; 2]);
     let cases: [(&[u8], &str); 6] = [
