@@ -84,9 +84,13 @@ impl HeaderSample {
 
     pub(crate) fn merge(&mut self, other: &Self) {
         self.threshold = self.threshold.max(other.threshold);
-        self.entries.extend_from_slice(&other.entries);
-        self.sort_entries();
-        self.truncate(MAX_ENTRY_COUNT);
+        let entries = other.entries.iter();
+        self.entries
+            .extend(entries.filter(|entry| entry.get_priority() >= self.threshold));
+        if self.entries.len() > MAX_ENTRY_COUNT {
+            self.sort_entries();
+            self.truncate(MAX_ENTRY_COUNT);
+        }
     }
 
     /// Keeps `min_bytes` of entries, and up to `max_bytes` while they are of interest.

@@ -121,35 +121,34 @@ impl RecentSamples {
             .next()
             .map_or(window, |oldest| now - oldest.time);
         let window = window.min(oldest_age + self.batch_interval.0);
-        let matching = samples
-            .clone()
-            .filter(|sample| matcher.matches(&sample.header));
-        let passed = matching.clone().filter(|sample| !sample.is_dropped);
-        let total = samples
-            .map(RecentSample::get_volume)
-            .sum::<Volume>()
-            .to_rate(window);
-        let rate = matching
-            .clone()
-            .map(RecentSample::get_volume)
-            .sum::<Volume>()
-            .to_rate(window);
+        let [mut total, mut matching, mut newly_matched] = [Volume::default(); 3];
+        let mut example_headers = Vec::new();
+        // The region is the faster test, but takes a field that a packet lacks for zero.
+        let region = Region::from_match(matcher);
+        for sample in samples {
+            let volume = sample.get_volume();
+            total += volume;
+            if region.contains(&sample.header) && matcher.matches(&sample.header) {
+                matching += volume;
+                if !sample.is_dropped {
+                    newly_matched += volume;
+                }
+                if example_headers.len() < ESTIMATE_HEADER_COUNT {
+                    example_headers.push(sample.header);
+                }
+            }
+        }
+        let [total, matching, newly_matched] =
+            [total, matching, newly_matched].map(|volume| volume.to_rate(window));
         MatchEstimate {
             window_ms: convert_to_millis(window),
             sample_count: total.sample_count,
-            matched_sample_count: rate.sample_count,
+            matched_sample_count: matching.sample_count,
             total_pps: total.packets,
-            matched_pps: rate.packets,
-            matched_bps: rate.bits,
-            newly_matched_pps: passed
-                .map(RecentSample::get_volume)
-                .sum::<Volume>()
-                .to_rate(window)
-                .packets,
-            example_headers: matching
-                .take(ESTIMATE_HEADER_COUNT)
-                .map(|sample| sample.header)
-                .collect(),
+            matched_pps: matching.packets,
+            matched_bps: matching.bits,
+            newly_matched_pps: newly_matched.packets,
+            example_headers,
         }
     }
 }
