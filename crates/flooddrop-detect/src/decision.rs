@@ -26,6 +26,8 @@ pub struct Decision {
     pub attack_events: Vec<AttackEvent>,
     /// Whether the next round should start now. This may be set on one server only.
     pub start_next_round: bool,
+    /// Whether a peer is mining a new flood, and will start the next round when it has finished.
+    pub awaits_miner: bool,
 }
 
 /// A rule that the detector derived.

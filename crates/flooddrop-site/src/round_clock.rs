@@ -13,12 +13,17 @@ use crate::schedule::{NOMINAL_INTERVAL_MS, Schedule};
 /// The retry interval on an idle machine: well above a round trip inside a site.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(12);
+/// A postponed round starts this many durations of the previous round after that round's end.
+const POSTPONEMENT_FACTOR: u32 = 4;
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
 
 pub(crate) struct RoundClock {
     exchange: ExchangeKind,
     round: u64,
     start_time: MonotonicTime,
     is_open: bool,
+    /// No periodic round starts before this time.
+    postponed_until: MonotonicTime,
     schedule: Schedule,
     /// The start of the round that `schedule` follows.
     schedule_time: MonotonicTime,
@@ -37,6 +42,7 @@ impl RoundClock {
             round: initial_round,
             start_time: now,
             is_open: false,
+            postponed_until: now,
             schedule: Schedule::default(),
             schedule_time: now,
             datagram_count: 0,
@@ -69,6 +75,13 @@ impl RoundClock {
 
     pub(crate) fn close_round(&mut self, round: u64, start_time: MonotonicTime) {
         (self.round, self.start_time, self.is_open) = (round, start_time, false);
+        self.postponed_until = start_time;
+    }
+
+    /// The duration of the round that ended at `now` measures how long servers wait for a core.
+    pub(crate) fn postpone_next_round(&mut self, now: MonotonicTime) {
+        self.postponed_until =
+            now + ((now - self.start_time) * POSTPONEMENT_FACTOR).min(MAX_POSTPONEMENT);
     }
 
     /// Returns when the next periodic round is due.
@@ -77,7 +90,7 @@ impl RoundClock {
             ExchangeKind::Mesh => NOMINAL_INTERVAL_MS,
             _ => self.schedule.compute_interval_ms(),
         };
-        self.start_time + Duration::from_millis(interval_ms.into())
+        (self.start_time + Duration::from_millis(interval_ms.into())).max(self.postponed_until)
     }
 
     pub(crate) fn allows_extra_round(&self) -> bool {

@@ -210,6 +210,15 @@ impl<S: MergeableSummary> Site<S> {
         self.context.clock.is_open()
     }
 
+    /// Leaves the start of the next round to a peer that is still computing its contribution, for a
+    /// few times the duration of the last round. Call it on [`SiteEvent::Merged`].
+    ///
+    /// With idle cores that ends before the next periodic round. Without them, further rounds would
+    /// take the peer's CPU time and end without its contribution.
+    pub fn postpone_round(&mut self, now: MonotonicTime) {
+        self.context.clock.postpone_next_round(now);
+    }
+
     /// Sends `payload`, of at most [`MAX_MESSAGE_BYTES`], in one authenticated datagram. It arrives
     /// at most once, and not at all if `recipient` is unknown.
     pub fn send_message(&mut self, recipient: ServerId, payload: &[u8]) -> Result<(), SiteError> {

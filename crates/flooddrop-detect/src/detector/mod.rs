@@ -32,8 +32,9 @@ use crate::volume::Volume;
 const MAX_ROUND_GAP: Duration = Duration::from_secs(2);
 /// The time that a resumed process takes to read those tallies. Repair supplies any rule that it skips.
 const BACKLOG_DURATION: Duration = Duration::from_millis(50);
-/// How long a miner repeats a proposal that reached no merge.
-const PROPOSAL_RETRY_DURATION: Duration = Duration::from_millis(500);
+/// A miner repeats a proposal that reached no merge, until this long after mining started. Without an
+/// idle core, mining alone can take a second.
+const PROPOSAL_RETRY_DURATION: Duration = Duration::from_secs(2);
 
 /// Identifies a detector and seeds its random choices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -245,7 +246,7 @@ impl Detector {
                 (None, _) => {}
             }
         }
-        self.due_proposals = self.plan_proposals(round);
+        self.due_proposals = self.plan_proposals(round, &mut decision);
         decision.start_next_round |= self.repeat_lost_proposal(round);
         decision.start_next_round |= self.guard.iter_due_candidates(now).next().is_some();
         decision.attack_events = self.attacks.take_events(now);

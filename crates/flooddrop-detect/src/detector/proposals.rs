@@ -48,7 +48,7 @@ pub(super) struct DueProposals {
 
 impl Detector {
     /// Returns the proposals that are due, if this server has the round's mining duty.
-    pub(super) fn plan_proposals(&mut self, round: Round) -> DueProposals {
+    pub(super) fn plan_proposals(&mut self, round: Round, decision: &mut Decision) -> DueProposals {
         let now = round.now;
         let is_counting = self
             .answered_queries
@@ -60,6 +60,7 @@ impl Detector {
             self.schedule.poll_mining(now)
         };
         if round.merged.miner.server != self.config.server {
+            decision.awaits_miner = mining_window.is_some() && self.schedule.is_active(now);
             return DueProposals::default();
         }
         let may_mine = self.schedule.is_active(now)

@@ -45,6 +45,8 @@ impl Node {
         }
         if decision.start_next_round {
             self.site.request_round(self.now);
+        } else if decision.awaits_miner {
+            self.site.postpone_round(self.now);
         }
     }
 

@@ -77,6 +77,21 @@ fn round_completes_when_its_20_best_candidates_crash() {
 }
 
 #[test]
+fn postponement_delays_only_slow_rounds_and_ends_without_a_request() {
+    let count_rounds = |deschedule_probability, postpones_rounds| {
+        let mut simulation = Simulation::start(ExchangeKind::Combiner, 15, 1);
+        simulation.deschedule_probability = deschedule_probability;
+        for server in &mut simulation.servers {
+            server.postpones_rounds = postpones_rounds;
+        }
+        simulation.run_for(5000);
+        simulation.servers[0].deliveries.len()
+    };
+    assert_eq!(count_rounds(0.0, true), count_rounds(0.0, false));
+    assert!((7..count_rounds(1.0, false) * 2 / 3).contains(&count_rounds(1.0, true)));
+}
+
+#[test]
 fn large_results_survive_10_percent_loss() {
     let mut simulation = Simulation::start(ExchangeKind::Combiner, 60, 1);
     (simulation.sizes, simulation.loss_fraction) = (ATTACK_SIZES, 0.1);

@@ -142,6 +142,8 @@ pub(crate) struct Server {
     pub(crate) paused_until: MonotonicTime,
     /// After each of this many results, the server requests the next round at once.
     pub(crate) extra_round_count: usize,
+    /// Whether the server postpones the next round after each result.
+    pub(crate) postpones_rounds: bool,
     socket: BinaryHeap<Reverse<(MonotonicTime, Vec<u8>)>>,
     timer: MonotonicTime,
 }
@@ -303,6 +305,8 @@ impl Simulation {
                     if server.extra_round_count > 0 {
                         server.extra_round_count -= 1;
                         site.request_round(now);
+                    } else if server.postpones_rounds {
+                        site.postpone_round(now);
                     }
                 }
                 SiteEvent::Message { .. } | SiteEvent::MembersChanged => {}
