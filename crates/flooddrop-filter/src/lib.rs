@@ -37,7 +37,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use flooddrop_core::{Action, FilterChange, PacketHeader, RuleId, Sample, Verdict};
+use flooddrop_core::{Action, FilterChange, PacketHeader, Rule, RuleId, Sample, Verdict};
 use parking_lot::Mutex;
 
 pub use counters::{Counter, Totals};
@@ -45,7 +45,9 @@ use counters::{Counters, ShardWriter};
 use rate_limit::RateLimiters;
 pub use simd::InstructionSet;
 use snapshot::Snapshot;
+use store::CompiledRule;
 pub use worker::{Worker, WorkerConfig};
+pub use writer::Replacement;
 use writer::Writer;
 
 /// The rule that decides a packet.
@@ -80,8 +82,8 @@ struct SharedState {
     sample_counters: Mutex<Option<ShardWriter>>,
 }
 
-/// A shared handle to a rule set and its counters. Only [`Filter::get_rule_counter`] waits for a
-/// concurrent [`Filter::apply`].
+/// A shared handle to a rule set and its counters. Classification never waits for a concurrent
+/// [`Filter::apply`].
 #[derive(Clone, Default)]
 pub struct Filter(Arc<SharedState>);
 
@@ -98,6 +100,44 @@ impl Filter {
             .writer
             .lock()
             .apply_changes(changes.into_iter(), &self.0);
+    }
+
+    /// Returns a copy of the rules in `retained_ids`, with `changes` applied. Other calls wait only
+    /// for the copying, and an unchanged rule shares its memory and its counter with the copy.
+    pub fn prepare_replacement(
+        &self,
+        retained_ids: impl IntoIterator<Item = RuleId>,
+        changes: impl IntoIterator<Item = impl Borrow<FilterChange>>,
+    ) -> Replacement {
+        let mut writer = self.0.writer.lock();
+        let mut replacement = writer.start_replacement(&self.0.published.load());
+        drop(writer);
+        replacement.apply_changes(retained_ids.into_iter(), changes.into_iter(), &self.0);
+        replacement
+    }
+
+    /// Atomically replaces all rules and modes with `replacement`, which this filter must have
+    /// prepared, and applies `changes`. Other changes since the preparation are discarded.
+    pub fn commit_replacement(
+        &self,
+        replacement: Replacement,
+        changes: impl IntoIterator<Item = impl Borrow<FilterChange>>,
+    ) {
+        self.0
+            .writer
+            .lock()
+            .publish_changes(Some(replacement), changes.into_iter(), &self.0);
+    }
+
+    /// Returns whether the filter has a rule with the ID, match and action of `rule`, and does not
+    /// only observe it.
+    pub fn enforces_rule(&self, rule: &Rule) -> bool {
+        let writer = self.0.writer.lock();
+        let snapshot = self.0.published.load();
+        writer.find_slot(rule.id, &snapshot).is_some_and(|slot| {
+            let compiled = snapshot.rules.get_rule(slot);
+            *compiled == CompiledRule::new(rule, false, compiled.generation)
+        })
     }
 
     /// Returns the rule that decides `header`, without sampling or counting.

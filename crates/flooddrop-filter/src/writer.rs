@@ -27,10 +27,13 @@ const MAX_FOREGROUND_RULE_COUNT: usize = 64;
 /// the processor for detection.
 const REBUILD_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
 
+/// The generations that a replacement may assign: more than the rules of any log.
+const RESERVED_GENERATION_COUNT: u32 = 1 << 22;
+
 const PREFETCHED_CHANGE_COUNT: usize = 16;
 
 /// The slot of each live rule. IDs are stored only in the [`RuleStore`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SlotMap {
     /// The hash of the ID, so that growing reads no rule, and the slot.
     entries: HashTable<(u32, Slot)>,
@@ -121,19 +124,72 @@ impl Writer {
         changes: impl Iterator<Item = impl Borrow<FilterChange>>,
         shared: &Arc<SharedState>,
     ) {
+        self.publish_changes(None, changes, shared);
+    }
+
+    /// Returns a copy of the rules in `published`, which shares their memory.
+    pub(crate) fn start_replacement(&mut self, published: &Snapshot) -> Replacement {
+        let (mut writer, mut snapshot) = (Self::default(), Snapshot::default());
+        (writer.slots, writer.last_generation) = (self.slots.clone(), self.last_generation);
+        self.last_generation = self.last_generation.wrapping_add(RESERVED_GENERATION_COUNT);
+        snapshot.copy_changes(published);
+        Replacement { writer, snapshot }
+    }
+
+    /// Applies `changes` to `replacement`, or else to the published rules, and publishes the result.
+    pub(crate) fn publish_changes(
+        &mut self,
+        replacement: Option<Replacement>,
+        changes: impl Iterator<Item = impl Borrow<FilterChange>>,
+        shared: &Arc<SharedState>,
+    ) {
         let mut publisher = std::mem::take(&mut self.publisher);
         publisher.publish_edit(&shared.published, |snapshot| {
-            let mut transaction = Transaction {
-                edit_budget: self.slots.entries.len() + 16,
-                writer: self,
-                snapshot,
-                shared,
-            };
+            if let Some(mut replacement) = replacement {
+                self.cancel_rebuild();
+                self.slots = std::mem::take(&mut replacement.writer.slots);
+                *snapshot = replacement.snapshot;
+            }
+            let mut transaction = Transaction::new(self, snapshot, shared);
             transaction.apply_changes(changes);
             transaction.finish();
         });
         publisher.update_standbys(&shared.published.load());
         self.publisher = publisher;
+    }
+}
+
+/// Rules that [`Filter::commit_replacement`](crate::Filter::commit_replacement) has yet to enforce.
+pub struct Replacement {
+    writer: Writer,
+    snapshot: Snapshot,
+}
+
+impl Replacement {
+    pub(crate) fn apply_changes(
+        &mut self,
+        retained_ids: impl Iterator<Item = RuleId>,
+        changes: impl Iterator<Item = impl Borrow<FilterChange>>,
+        shared: &Arc<SharedState>,
+    ) {
+        let mut is_retained = vec![false; self.writer.slots.highest_slot as usize + 1];
+        for slot in retained_ids.filter_map(|id| self.writer.find_slot(id, &self.snapshot)) {
+            is_retained[slot as usize] = true;
+        }
+        let rules = &self.snapshot.rules;
+        let removed_ids: Vec<_> = rules
+            .iter_live_slots()
+            .filter(|slot| !is_retained[*slot as usize])
+            .map(|slot| rules.get_rule(slot).id)
+            .collect();
+        let mut transaction = Transaction::new(&mut self.writer, &mut self.snapshot, shared);
+        transaction.apply_changes(removed_ids.into_iter().map(FilterChange::Remove));
+        transaction.apply_changes(changes);
+        if transaction.edit_budget == 0
+            || self.snapshot.index.assess_condition() == Condition::Degraded
+        {
+            self.snapshot.index = Index::build(&self.snapshot.rules, &mut self.writer.rng);
+        }
     }
 }
 
@@ -146,7 +202,20 @@ struct Transaction<'a> {
     edit_budget: usize,
 }
 
-impl Transaction<'_> {
+impl<'a> Transaction<'a> {
+    fn new(
+        writer: &'a mut Writer,
+        snapshot: &'a mut Snapshot,
+        shared: &'a Arc<SharedState>,
+    ) -> Self {
+        Self {
+            edit_budget: writer.slots.entries.len() + 16,
+            writer,
+            snapshot,
+            shared,
+        }
+    }
+
     fn apply_changes<C: Borrow<FilterChange>>(&mut self, changes: impl Iterator<Item = C>) {
         let (mut changes, mut group) = (changes.fuse(), Vec::new());
         loop {

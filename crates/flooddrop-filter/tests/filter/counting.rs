@@ -56,6 +56,23 @@ fn counters_sum_live_workers_dropped_workers_and_exported_samples() {
 }
 
 #[test]
+fn replacement_keeps_only_the_counters_of_retained_rules() {
+    let filter = Filter::new();
+    let [retained, prepared, discarded] =
+        [1, 2, 3].map(|id| parse_upsert(id, &format!("dst_port={id}"), Action::Drop));
+    filter.apply([retained]);
+    let replacement = filter.prepare_replacement([RuleId::Global(1)], [prepared]);
+    filter.apply([discarded]);
+    let mut worker = filter.create_worker(WorkerConfig::default());
+    assert_eq!(count_passed(&mut worker, &[1, 2, 3].map(build_header)), 1);
+    filter.commit_replacement(replacement, Vec::<FilterChange>::new());
+    assert_eq!(
+        [1, 2, 3].map(|id| filter.get_rule_counter(RuleId::Global(id))),
+        [Some(build_counter(1)), Some(build_counter(0)), None]
+    );
+}
+
+#[test]
 fn rule_counter_survives_an_update_but_not_a_removal() {
     let (filter, id) = (Filter::new(), RuleId::Global(1));
     let mut worker = filter.create_worker(WorkerConfig::default());

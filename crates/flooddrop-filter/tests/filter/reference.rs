@@ -189,9 +189,18 @@ fn every_instruction_set_equals_the_reference_after_each_batch_of_changes() {
         let mut workers = create_workers(&filter);
         let id_count = generator.select_value(&[4, 30, 200, 200, 1500]);
         let mut headers = Vec::new();
-        for _ in 0..30 {
+        for batch_index in 0..30 {
             let changes = generate_changes(&mut generator, id_count);
-            filter.apply(&changes);
+            if batch_index % 7 == 6 {
+                reference.rules.retain(|id, _| id.number() % 4 != 0);
+                let (prepared, later) = changes.split_at(changes.len() * 3 / 4);
+                let replacement =
+                    filter.prepare_replacement(reference.rules.keys().copied(), prepared);
+                filter.apply(later);
+                filter.commit_replacement(replacement, later);
+            } else {
+                filter.apply(&changes);
+            }
             reference.apply_changes(&changes);
             // The retained headers aim at rules that may just have been replaced or removed.
             headers.drain(..headers.len().saturating_sub(80));

@@ -4,6 +4,8 @@
 //! killed process trust its disk at the next start, so that wait is bounded, and a new local rule
 //! ends it at once. `journal/agent-threads.md` has the reasoning and the measurements.
 
+mod snapshot;
+
 use std::collections::VecDeque;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{Event, EventKind};
 use parking_lot::{Condvar, Mutex};
 
+use self::snapshot::apply_snapshot;
 use crate::context::AgentContext;
 use crate::storage::{MarkFile, WriteTicket};
 
@@ -54,6 +57,20 @@ fn is_divisible(events: &[Event]) -> bool {
         _ => None,
     });
     events.iter().all(is_global_rule_change) && drop_flags.is_sorted()
+}
+
+fn is_large_snapshot(events: &[Event]) -> bool {
+    matches!(
+        events,
+        [Event { kind: EventKind::Snapshot { rules, .. }, .. }] if rules.len() > IMPORT_SLICE_LENGTH
+    )
+}
+
+fn apply_events(context: &AgentContext, events: Vec<Event>) {
+    context
+        .filter
+        .apply(events.iter().flat_map(Event::iter_filter_changes));
+    context.events.append_events(read_system_unix_ms(), events);
 }
 
 impl Step {
@@ -107,30 +124,31 @@ impl StepQueue {
     }
 
     fn poll_step(&mut self, now: Instant) -> Option<Step> {
-        let index = if self.import.len() > 0 {
-            let Some(index) = self.find_overtaking_step() else {
-                let slice = self.import.by_ref().take(IMPORT_SLICE_LENGTH).collect();
-                if self.import.len() == 0 {
-                    // Frees the import's buffer.
-                    self.import = std::vec::IntoIter::default();
-                }
-                return Some(Step::Apply(slice));
-            };
-            index
-        } else {
-            self.has_runnable_step(now).then_some(0)?
-        };
-        self.steps.remove(index).map(|(_, step)| step)
+        if self.import.len() == 0 {
+            return self
+                .has_runnable_step(now)
+                .then(|| self.steps.pop_front().map(|(_, step)| step))?;
+        }
+        let events = self
+            .take_overtaking_events()
+            .unwrap_or_else(|| self.import.by_ref().take(IMPORT_SLICE_LENGTH).collect());
+        if self.import.len() == 0 {
+            // Frees the import's buffer.
+            self.import = std::vec::IntoIter::default();
+        }
+        Some(Step::Apply(events))
     }
 
-    /// Returns the index of a change of the local rules that may run before the earlier steps.
-    fn find_overtaking_step(&self) -> Option<usize> {
+    /// Removes a change of the local rules that may run before the earlier steps.
+    fn take_overtaking_events(&mut self) -> Option<Vec<Event>> {
         let mut steps = self.steps.iter();
-        let index = steps.position(|(_, step)| !step.is_independent_of_local_rules())?;
-        self.steps[index]
-            .1
-            .changes_only_local_rules()
-            .then_some(index)
+        let index = steps
+            .position(|(_, step)| !step.is_independent_of_local_rules())
+            .filter(|index| self.steps[*index].1.changes_only_local_rules())?;
+        match self.steps.remove(index) {
+            Some((_, Step::Apply(events))) => Some(events),
+            _ => None,
+        }
     }
 }
 
@@ -216,12 +234,18 @@ impl Enforcer {
                 {
                     self.queue.lock().import = events.into_iter();
                 }
-                Step::Apply(events) => {
-                    context
-                        .filter
-                        .apply(events.iter().flat_map(Event::iter_filter_changes));
+                // The first event of a process is its snapshot, so nothing overtakes that one.
+                Step::Apply(mut events)
+                    if is_large_snapshot(&events) && context.events.get_last_sequence() > 0 =>
+                {
+                    apply_snapshot(&context.filter, &mut events[0], || {
+                        let events = self.queue.lock().take_overtaking_events()?;
+                        apply_events(context, events.clone());
+                        Some(events)
+                    });
                     context.events.append_events(read_system_unix_ms(), events);
                 }
+                Step::Apply(events) => apply_events(context, events),
                 Step::Reply(send_reply) => send_reply(),
             }
         }

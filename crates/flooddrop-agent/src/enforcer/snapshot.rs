@@ -1,0 +1,178 @@
+//! Enforces a large snapshot atomically, without delaying the local rules that follow it.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use flooddrop_core::{Action, FilterChange, Mode};
+use flooddrop_filter::Filter;
+use flooddrop_node::{DestinationModes, EnforcedRule, Event, EventKind};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Replaces the content of `filter` with `snapshot`, which must be a snapshot event.
+///
+/// Another thread prepares the replacement. Meanwhile `apply_local_step` is called repeatedly; it
+/// applies a later change of the local rules, if there is one, and returns its events. `snapshot` is
+/// updated with those.
+pub(super) fn apply_snapshot(
+    filter: &Filter,
+    snapshot: &mut Event,
+    mut apply_local_step: impl FnMut() -> Option<Vec<Event>>,
+) {
+    let EventKind::Snapshot { rules, modes } = &snapshot.kind else {
+        return;
+    };
+    let prepare = || {
+        let changes = snapshot.iter_filter_changes();
+        filter.prepare_replacement(
+            rules.iter().map(|entry| entry.rule.decode_id()),
+            changes.filter(|change| !matches!(change, FilterChange::Clear)),
+        )
+    };
+    let mut local_events = Vec::new();
+    let replacement = thread::scope(|scope| {
+        let (sender, receiver) = mpsc::channel();
+        let builder = thread::Builder::new().name("filter-snapshot".to_owned());
+        // If the thread cannot start, the channel is closed, and this thread does its work.
+        drop(builder.spawn_scoped(scope, move || drop(sender.send(prepare()))));
+        let allows_local_rules = passes_protected_traffic(filter, rules, modes);
+        loop {
+            while allows_local_rules && let Some(events) = apply_local_step() {
+                local_events.extend(events);
+            }
+            match receiver.recv_timeout(POLL_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => {}
+                result => break result.unwrap_or_else(|_| prepare()),
+            }
+        }
+    });
+    filter.commit_replacement(
+        replacement,
+        local_events.iter().flat_map(Event::iter_filter_changes),
+    );
+    if let EventKind::Snapshot { rules, .. } = &mut snapshot.kind
+        && !local_events.is_empty()
+    {
+        *rules = apply_to_list(rules, local_events).collect();
+    }
+}
+
+/// Returns whether `filter` already passes whatever the allowlist in `rules`, or `modes`, would keep
+/// a new local rule from dropping.
+fn passes_protected_traffic(
+    filter: &Filter,
+    rules: &[EnforcedRule],
+    modes: &DestinationModes,
+) -> bool {
+    let mut allowlist = rules
+        .iter()
+        .filter(|entry| entry.rule.decode_match().0 == Action::Allow);
+    modes.default == Mode::Enforce
+        && modes
+            .prefixes
+            .iter()
+            .all(|(_, mode)| *mode == Mode::Enforce)
+        && allowlist.all(|entry| filter.enforces_rule(&entry.rule.decode()))
+}
+
+fn apply_to_list(rules: &[EnforcedRule], events: Vec<Event>) -> impl Iterator<Item = EnforcedRule> {
+    let mut changes = BTreeMap::new();
+    for event in events {
+        match event.kind {
+            EventKind::Create(entry) | EventKind::Update(entry) => {
+                changes.insert(entry.rule.decode_id(), Some(entry));
+            }
+            EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
+                changes.insert(rule.decode_id(), None);
+            }
+            _ => {}
+        }
+    }
+    let added: Vec<_> = changes.values().flatten().cloned().collect();
+    rules
+        .iter()
+        .filter(move |entry| !changes.contains_key(&entry.rule.decode_id()))
+        .cloned()
+        .chain(added)
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::{Revision, Rule, RuleId};
+
+    use super::*;
+    use crate::fixtures::build_rule;
+
+    fn build_entry(id: RuleId, action: Action) -> EnforcedRule {
+        let rule = Rule {
+            action,
+            ..build_rule(id, "dst_addr=192.0.2.1")
+        };
+        EnforcedRule {
+            rule: (&rule).into(),
+            is_observed: false,
+        }
+    }
+
+    /// Returns the rules that the snapshot event lists, after it has checked that they are enforced.
+    fn apply_with_local_step(
+        filter: &Filter,
+        rules: &[EnforcedRule],
+        default: Mode,
+        local_step: &[EventKind],
+    ) -> Vec<EnforcedRule> {
+        let modes = Box::new(DestinationModes {
+            default,
+            prefixes: Vec::new(),
+        });
+        let mut snapshot = Event {
+            revision: Some(Revision(1)),
+            kind: EventKind::Snapshot {
+                rules: rules.into(),
+                modes,
+            },
+        };
+        let events = local_step.iter().cloned().map(|kind| Event {
+            revision: None,
+            kind,
+        });
+        let mut local_step = Some(events.collect::<Vec<_>>());
+        apply_snapshot(filter, &mut snapshot, || {
+            let events = local_step.take()?;
+            filter.apply(events.iter().flat_map(Event::iter_filter_changes));
+            Some(events)
+        });
+        let EventKind::Snapshot { rules, .. } = snapshot.kind else {
+            unreachable!()
+        };
+        assert!(
+            rules
+                .iter()
+                .all(|entry| filter.enforces_rule(&entry.rule.decode()))
+        );
+        rules.to_vec()
+    }
+
+    #[test]
+    fn local_rule_overtakes_only_a_snapshot_that_protects_no_further_traffic() {
+        let filter = Filter::new();
+        let allow_entry = build_entry(RuleId::Global(1), Action::Allow);
+        let [old_entry, new_entry] =
+            [1, 2].map(|number| build_entry(RuleId::Local(number), Action::Drop));
+        let rules = [allow_entry.clone(), old_entry.clone()];
+        let step = [
+            EventKind::Expire(old_entry.rule.clone()),
+            EventKind::Create(new_entry.clone()),
+        ];
+        for mode in [Mode::Enforce, Mode::Observe] {
+            assert_eq!(apply_with_local_step(&filter, &rules, mode, &step), rules);
+        }
+        assert_eq!(
+            apply_with_local_step(&filter, &rules, Mode::Enforce, &step),
+            [allow_entry, new_entry]
+        );
+        assert!(!filter.enforces_rule(&old_entry.rule.decode()));
+    }
+}
