@@ -26,5 +26,13 @@ fn main() -> anyhow::Result<()> {
         Command::Chatter(arguments) => arguments.run_benchmark()?,
     };
     println!("{}", serde_json::json!({ "results": results }));
+    for result in &results {
+        let violation_count = result["violation_count"].as_u64().unwrap_or(0);
+        anyhow::ensure!(
+            violation_count == 0,
+            "case {} has {violation_count} violations; its report in the output directory lists them",
+            result["case"]
+        );
+    }
     Ok(())
 }

@@ -122,8 +122,7 @@ fn send_churn(fleet: &Fleet, client_index: u32, deadline: Instant) -> anyhow::Re
     Ok(())
 }
 
-/// Returns the CPU seconds of each of a process's threads, by thread name. A blocking thread that
-/// has exited is missing, but none that worked in the last 10 s has.
+/// Returns the CPU seconds of each of a process's threads, by thread name.
 fn read_thread_times(pid: u32) -> anyhow::Result<BTreeMap<(String, std::path::PathBuf), f64>> {
     let mut times = BTreeMap::new();
     for task in fs::read_dir(format!("/proc/{pid}/task"))? {
@@ -142,6 +141,12 @@ fn read_thread_times(pid: u32) -> anyhow::Result<BTreeMap<(String, std::path::Pa
         );
     }
     Ok(times)
+}
+
+/// Returns the CPU seconds of a process, with those of threads that have exited.
+fn read_process_time(pid: u32) -> anyhow::Result<f64> {
+    let clock_id = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid.try_into()?))?;
+    Ok(Duration::from(clock_id.now()?).as_secs_f64())
 }
 
 fn read_memory_mb(pid: u32, key: &str) -> anyhow::Result<f64> {
@@ -190,7 +195,7 @@ fn measure_phase(
     name: &str,
     is_attacked: bool,
     duration: Duration,
-) -> anyhow::Result<[Value; 2]> {
+) -> anyhow::Result<[Value; 3]> {
     let pids: Vec<_> = fleet
         .agents
         .iter()
@@ -199,16 +204,14 @@ fn measure_phase(
         .collect();
     let times_before: Vec<_> = pids
         .iter()
-        .map(|pid| read_thread_times(*pid))
+        .map(|pid| anyhow::Ok((read_process_time(*pid)?, read_thread_times(*pid)?)))
         .collect::<Result<_, _>>()?;
     let revision_before = read_revision(fleet)?;
     apply_load(fleet, is_attacked, duration)?;
-    println!(
-        "{name}: {:.0} changes/s",
-        (read_revision(fleet)? - revision_before) / duration.as_secs_f64()
-    );
+    let changes_per_s = (read_revision(fleet)? - revision_before) / duration.as_secs_f64();
+    println!("{name}: {changes_per_s:.0} changes/s");
     let (mut worst_percent, mut worst_peak_mb) = (0.0_f64, 0.0_f64);
-    for (pid, before) in pids.into_iter().zip(times_before) {
+    for (pid, (process_before, before)) in pids.into_iter().zip(times_before) {
         let mut percents = BTreeMap::<String, f64>::new();
         for (thread, seconds) in read_thread_times(pid)? {
             let percent =
@@ -216,7 +219,7 @@ fn measure_phase(
             *percents.entry(thread.0).or_default() += percent;
         }
         let (percent, peak_mb) = (
-            percents.values().sum::<f64>(),
+            (read_process_time(pid)? - process_before) / duration.as_secs_f64() * 100.0,
             read_memory_mb(pid, "VmHWM:")?,
         );
         println!(
@@ -228,10 +231,13 @@ fn measure_phase(
     Ok([
         build_result(&format!("cpu {name}"), "% of a core", worst_percent),
         build_result(&format!("peak memory {name}"), "MB", worst_peak_mb),
+        build_result(&format!("load {name}"), "changes/s", changes_per_s),
     ])
 }
 
 pub(crate) fn measure_cost(fleet: &Fleet) -> anyhow::Result<Vec<Value>> {
+    // The detector's history is full after 37 s.
+    apply_load(fleet, false, Duration::from_secs(40))?;
     let normal = measure_phase(fleet, "normally", false, Duration::from_secs(15))?;
     fleet.send_request(
         Fleet::SERVERS_PER_SITE,

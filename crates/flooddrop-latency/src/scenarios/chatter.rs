@@ -47,7 +47,8 @@ impl ChatterArguments {
             tables,
             flood_starts_s: Vec::new(),
         };
-        let cost = self.runner.run_scenario(&scenario)?.cost;
+        let report = self.runner.run_scenario(&scenario)?;
+        let cost = &report.cost;
         let format_cell = |ByPeriod { normal, attack }, divisor: usize, precision| {
             format!(
                 "{:.precision$} / {:.precision$}",
@@ -63,8 +64,14 @@ impl ChatterArguments {
             format_cell(cost.agent_cpu_percent, 1, 2),
         ];
         println!("| {server_count} | {} |", cells.join(" | "));
-        Ok(
-            json!({ "case": scenario.name, "unit": "datagrams/s", "value": cost.site_datagrams_per_s.attack, "cost": cost }),
-        )
+        Ok(json!({
+            "case": scenario.name,
+            "unit": "datagrams/s",
+            "value": cost.site_datagrams_per_s.attack,
+            "peer_value": null,
+            "advantage": null,
+            "cost": cost,
+            "violation_count": report.count_violations(),
+        }))
     }
 }

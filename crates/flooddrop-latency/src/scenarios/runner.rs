@@ -46,11 +46,19 @@ pub(super) struct Report {
     pub(super) start_unix_ms: f64,
     pub(super) floods: Vec<FloodReport>,
     pub(super) collateral: Collateral,
-    pub(super) violations: Vec<serde_json::Value>,
+    violations: Vec<serde_json::Value>,
+    exceeded_limits: Vec<serde_json::Value>,
     #[serde(flatten)]
     pub(super) cost: Cost,
     #[serde(skip)]
     pub(super) stages: Vec<Stages>,
+}
+
+impl Report {
+    /// Returns the number of broken promises and exceeded collateral limits.
+    pub(super) const fn count_violations(&self) -> usize {
+        self.violations.len() + self.exceeded_limits.len()
+    }
 }
 
 #[derive(Deserialize)]
@@ -114,7 +122,8 @@ impl Runner {
             .arg(&report_path)
             .arg("--directory")
             .arg(&run_directory)
-            .env("RUST_LOG", LOG_FILTER)
+            // The round log would count toward the agents' CPU time.
+            .envs((!scenario.flood_starts_s.is_empty()).then_some(("RUST_LOG", LOG_FILTER)))
             .stdout(Stdio::null())
             .output()
             .with_context(|| format!("cannot execute {}", self.executable.display()))?;

@@ -101,7 +101,7 @@ fn report_case(case: &Case, reports: &[Report]) -> Value {
         .iter()
         .map(|report| report.collateral.victim)
         .fold(0.0, f64::max);
-    let violation_count: usize = reports.iter().map(|report| report.violations.len()).sum();
+    let violation_count: usize = reports.iter().map(Report::count_violations).sum();
     println!(
         "| {} | {site} | {site_miss_count}/{flood_count} | {fleet} | {fleet_miss_count}/{flood_count} | {:.2}% | {violation_count} | {} |",
         case.name,
@@ -112,6 +112,8 @@ fn report_case(case: &Case, reports: &[Report]) -> Value {
         "case": case.name,
         "unit": "ms",
         "value": site.max,
+        "peer_value": null,
+        "advantage": null,
         "site": site,
         "fleet": fleet,
         "victim_collateral": collateral,
