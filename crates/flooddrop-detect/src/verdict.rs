@@ -17,7 +17,7 @@ use crate::volume::{Volume, scale_count};
 /// Excess at the threshold must get a rule, and excess below this percentage of it must not.
 pub(crate) const NO_RULE_LOAD_PERCENT: u64 = 50;
 /// The least measured load of a flood: about midway between the two on a logarithmic scale.
-const MIN_LOAD_PERCENT: u64 = 68;
+pub(crate) const MIN_LOAD_PERCENT: u64 = 68;
 /// The standard deviations by which the load must exceed [`NO_RULE_LOAD_PERCENT`]. The test is
 /// repeated many times a second, hence the high value.
 const LOAD_Z_SCORE: u64 = 5;

@@ -10,7 +10,7 @@ use crate::decision::Decision;
 use crate::excess::{MAX_SUSPECT_COUNT, find_suspects};
 use crate::header_sample::Interest;
 use crate::mining::{
-    BaselineSample, BaselineView, MiningInput, START_UP_FLOOD_MS, WeightedHeader,
+    BaselineSample, BaselineView, HeaderPredicate, MiningInput, START_UP_FLOOD_MS, WeightedHeader,
     consolidate_rules, limit_candidates, mine_candidates, mine_without_baseline, narrow_rule,
 };
 use crate::pool::{HEADER_RETENTION, PooledHeader};
@@ -20,7 +20,7 @@ use crate::renewal::ActiveRule;
 use crate::samples::START_UP_MS;
 use crate::segments::{SegmentCounts, count_start_up_segments};
 use crate::thresholds::get_host_prefix;
-use crate::verdict::NO_RULE_LOAD_PERCENT;
+use crate::verdict::{MIN_LOAD_PERCENT, NO_RULE_LOAD_PERCENT};
 use crate::volume::Volume;
 
 /// A third of the shortest rule TTL.
@@ -119,16 +119,21 @@ impl Detector {
 
     /// Returns the load of `candidates` over the last second, from the shared headers.
     fn estimate_load_percent(&self, now: MonotonicTime, candidates: &[Candidate]) -> u64 {
-        let is_matched = |pooled: &&PooledHeader| {
-            candidates
-                .iter()
-                .flat_map(|candidate| &candidate.matches)
-                .any(|matcher| matcher.matches(&pooled.header))
-        };
+        self.estimate_selected_load_percent(now, &|header| {
+            let mut matches = candidates.iter().flat_map(|candidate| &candidate.matches);
+            matches.any(|matcher| matcher.matches(header))
+        })
+    }
+
+    fn estimate_selected_load_percent(
+        &self,
+        now: MonotonicTime,
+        is_selected: HeaderPredicate,
+    ) -> u64 {
         let headers = self.pool.iter_newest(now, Duration::from_secs(1));
         self.thresholds.get_highest_load_percent(
             headers
-                .filter(is_matched)
+                .filter(|pooled| is_selected(&pooled.header))
                 .map(PooledHeader::get_volume)
                 .sum::<Volume>(),
         )
@@ -183,8 +188,12 @@ impl Detector {
                 .collect(),
             baseline: self.build_baseline_view(now),
             covered_headers: self.pool.iter_covered().collect(),
+            is_starting_up: span_ms < START_UP_MS,
             find_victim: &|prefix| self.attacks.find_victim(prefix),
             is_protected: &|prefix| self.thresholds.is_protected(prefix),
+            is_near_threshold: &|is_selected| {
+                self.estimate_selected_load_percent(now, is_selected) >= MIN_LOAD_PERCENT
+            },
         };
         let mut candidates = if span_ms >= MIN_BASELINE_MS {
             mine_candidates(&input)

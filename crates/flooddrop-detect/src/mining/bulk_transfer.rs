@@ -70,16 +70,17 @@ pub(super) fn exempt_bulk_transfers(labels: &mut Labels, input: &MiningInput) {
     }
 }
 
+/// Returns whether `header` is a TCP acknowledgement with an open window and no room for data.
+#[inline]
+pub(super) fn is_bare_ack(header: &PacketHeader) -> bool {
+    header.get_tcp_flags() == Some(ACK) && header.length <= MAX_ACK_LENGTH && header.tcp_window != 0
+}
+
 /// Relabels the acknowledgements of a few downloads from an established service as ordinary.
 pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
     let get_service =
         |header: &&PacketHeader| (get_class(header), header.dst_addr, header.dst_port);
-    let is_acknowledgement = |header: &PacketHeader| {
-        header.get_tcp_flags() == Some(ACK)
-            && header.length <= MAX_ACK_LENGTH
-            && header.tcp_window != 0
-    };
-    let mut headers = super::select_headers(&labels.unusual, is_acknowledgement);
+    let mut headers = super::select_headers(&labels.unusual, is_bare_ack);
     headers.sort_by_key(get_service);
     for group in headers.chunk_by(|left, right| get_service(left) == get_service(right)) {
         let group = &remove_stray_clients(group);
@@ -117,7 +118,7 @@ pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
             labels
                 .ordinary
                 .extend(labels.unusual.extract_if(.., |header| {
-                    is_acknowledgement(header) && get_service(&&**header) == get_service(&group[0])
+                    is_bare_ack(header) && get_service(&&**header) == get_service(&group[0])
                 }));
         }
     }

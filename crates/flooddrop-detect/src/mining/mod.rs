@@ -19,6 +19,7 @@ mod protocol_evidence;
 mod relabeling;
 mod sources;
 mod start_up;
+mod weak_evidence;
 
 use flooddrop_core::protocol::{ICMP, ICMPV6, TCP, UDP};
 use flooddrop_core::{PacketHeader, Prefix};
@@ -26,8 +27,8 @@ use flooddrop_core::{PacketHeader, Prefix};
 pub(crate) use baseline_view::{BaselineSample, BaselineView};
 pub(crate) use consolidation::consolidate_rules;
 pub(crate) use narrowing::narrow_rule;
-pub(crate) use protocol_evidence::{find_evidence, may_have_evidence};
-pub(crate) use start_up::{START_UP_FLOOD_MS, mine_without_baseline};
+pub(crate) use protocol_evidence::find_evidence;
+pub(crate) use start_up::{START_UP_FLOOD_MS, may_have_evidence, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
 use bulk_transfer::{exempt_bulk_transfers, exempt_downloads};
@@ -50,6 +51,9 @@ pub(crate) struct WeightedHeader<'a> {
     pub(crate) weight: u64,
 }
 
+/// Selects some headers.
+pub(crate) type HeaderPredicate<'a> = &'a dyn Fn(&PacketHeader) -> bool;
+
 /// The inputs of one mining pass.
 pub(crate) struct MiningInput<'a> {
     /// The anomalous headers. Each group is compared with the baseline separately, so that a large
@@ -63,7 +67,11 @@ pub(crate) struct MiningInput<'a> {
     /// The miner's own samples of that traffic.
     pub(crate) local_traffic: Vec<WeightedHeader<'a>>,
     pub(crate) baseline: BaselineView<'a>,
+    /// Whether servers still favor the headers that may have evidence.
+    pub(crate) is_starting_up: bool,
     pub(crate) is_protected: &'a dyn Fn(&Prefix) -> bool,
+    /// Returns whether the selected traffic of the last second is enough for an attack.
+    pub(crate) is_near_threshold: &'a dyn Fn(HeaderPredicate) -> bool,
     /// Returns the victim of the mitigated attack that covers a destination.
     pub(crate) find_victim: &'a dyn Fn(&Prefix) -> Option<Prefix>,
 }

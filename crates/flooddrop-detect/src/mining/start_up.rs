@@ -9,19 +9,81 @@ use super::generalization::extrapolate_region;
 use super::labeling::{Labels, label_headers};
 use super::partition::list_partitions;
 use super::protocol_evidence::{
-    EvidenceKind, EvidentFlood, find_evidence, find_evident_floods, is_later_udp_fragment,
+    DNS_PORT, EvidenceKind, EvidentFlood, find_evidence, find_evident_floods,
 };
-use super::{MiningInput, select_headers};
+use super::weak_evidence::{find_weak_evidence, find_weak_floods};
+use super::{HeaderPredicate, MiningInput, select_headers};
 use crate::query::{Candidate, Comparison};
-use crate::region::{RangeField, Region, extend_range, get_width};
-use crate::thresholds::get_host_prefix;
+use crate::region::{FIRST_EPHEMERAL_PORT, RangeField, Region, extend_range, get_width};
 
 /// Once the history is this long, what has been in it from the start is taken as legitimate.
 pub(crate) const START_UP_FLOOD_MS: u64 = 60_000;
 /// Packets that legitimate traffic has too must be 1 in this many of a flood's headers.
 const MAX_VECTOR_RATIO: usize = 7;
+/// The same for the errors with which some reflectors answer.
+const MAX_ERROR_RATIO: usize = 70;
 /// The options of every common stack's SYN are longer than this.
 const MAX_PADDING_BYTES: u64 = 11;
+
+/// Returns whether mining without a baseline has a use for `header`.
+#[inline]
+pub(crate) fn may_have_evidence(header: &PacketHeader) -> bool {
+    find_evidence(header).is_some()
+        || find_weak_evidence(header).is_some()
+        || is_icmp_error(header)
+        || header.fragment() == Fragment::First
+        || header.protocol == protocol::UDP && header.src_port == DNS_PORT
+}
+
+/// Returns whether `header` reports an unreachable destination or an exceeded hop limit.
+fn is_icmp_error(header: &PacketHeader) -> bool {
+    matches!(
+        (header.protocol, header.src_port),
+        (protocol::ICMP, 3 | 11) | (protocol::ICMPV6, 1 | 3)
+    )
+}
+
+/// Returns the later fragments in `shared` that are the rest of the replies of `flood`.
+fn find_reply_fragments<'a>(
+    flood: &EvidentFlood,
+    shared: &[&'a PacketHeader],
+) -> Vec<&'a PacketHeader> {
+    let fragments = select_headers(shared, |header| {
+        header.fragment() == Fragment::Later
+            && header.protocol == protocol::UDP
+            && flood.is_victim(header)
+    });
+    let is_fragmented = flood.headers[0].protocol == protocol::UDP
+        && (fragments.len() * MAX_VECTOR_RATIO >= flood.headers.len()
+            || flood
+                .headers
+                .iter()
+                .any(|header| header.fragment() == Fragment::First));
+    if is_fragmented { fragments } else { Vec::new() }
+}
+
+/// Returns the ICMP errors in `shared` with which some reflectors of `flood` answer.
+fn find_reflected_errors<'a>(
+    flood: &EvidentFlood,
+    shared: &[&'a PacketHeader],
+) -> Vec<&'a PacketHeader> {
+    let errors = select_headers(shared, |header| {
+        is_icmp_error(header) && flood.is_victim(header)
+    });
+    if is_reflected(&flood.headers) && errors.len() * MAX_ERROR_RATIO >= flood.headers.len() {
+        errors
+    } else {
+        Vec::new()
+    }
+}
+
+/// Returns whether most of `headers`, which have protocol evidence, are replies from servers.
+fn is_reflected(headers: &[&PacketHeader]) -> bool {
+    let replies = select_headers(headers, |header| {
+        header.protocol == protocol::UDP || u32::from(header.src_port) < FIRST_EPHEMERAL_PORT
+    });
+    replies.len() * 2 > headers.len()
+}
 
 /// Returns candidates for the floods with protocol evidence. If `has_history`, only for those that
 /// the history has no time without.
@@ -32,27 +94,36 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .map(|weighted| weighted.header)
         .collect();
     let mut floods = find_evident_floods(&shared, input);
-    floods.retain(|flood| !has_history || is_as_old_as_history(flood, input));
+    floods.retain(|flood| {
+        let is_in_flood = |header: &PacketHeader| {
+            flood.is_victim(header) && find_evidence(header) == Some(flood.kind)
+        };
+        !has_history || is_as_old_as_history(&is_in_flood, input)
+    });
+    let mut weak_floods = if input.is_starting_up {
+        find_weak_floods(&shared, input)
+    } else {
+        Vec::new()
+    };
+    weak_floods.retain(|flood| is_as_old_as_history(&|header| flood.contains(header), input));
+    let is_in_weak_flood =
+        |header: &PacketHeader| weak_floods.iter().any(|flood| flood.contains(header));
 
-    let is_victim =
-        |flood: &EvidentFlood, header: &PacketHeader| flood.victim.covers(&get_host_prefix(header));
     // A reflection flood's fragments may remain after its other packets have a rule.
     let covered_floods = find_evident_floods(&input.covered_headers, input);
-    let fragmented: Vec<_> = floods
-        .iter()
-        .chain(&covered_floods)
-        .filter(|flood| flood.headers[0].protocol == protocol::UDP)
-        .collect();
-    let mut fragments = select_headers(&shared, |header| {
-        is_later_udp_fragment(header) && fragmented.iter().any(|flood| is_victim(flood, header))
-    });
-    let replies = || fragmented.iter().flat_map(|flood| &flood.headers);
-    if fragments.len() * MAX_VECTOR_RATIO < replies().count()
-        && replies().all(|header| header.fragment() == Fragment::None)
-    {
-        fragments.clear();
-    }
-    if floods.is_empty() && fragments.is_empty() {
+    let all_floods: Vec<_> = floods.iter().chain(&covered_floods).collect();
+    let mut others = select_headers(&shared, is_in_weak_flood);
+    others.extend(
+        all_floods
+            .iter()
+            .flat_map(|flood| find_reply_fragments(flood, &shared)),
+    );
+    others.extend(
+        floods
+            .iter()
+            .flat_map(|flood| find_reflected_errors(flood, &shared)),
+    );
+    if floods.is_empty() && others.is_empty() {
         return Vec::new();
     }
     let all_headers = input
@@ -62,20 +133,17 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .map(|sample| sample.header)
         .chain(shared.iter().copied());
     let bystanders = BaselineView::from_established(all_headers.filter(|header| {
-        !floods
-            .iter()
-            .chain(&covered_floods)
-            .any(|flood| is_victim(flood, header))
+        !is_in_weak_flood(header) && !all_floods.iter().any(|flood| flood.is_victim(header))
     }));
 
-    let (mut handshakes, mut others) = (Vec::<&PacketHeader>::new(), fragments);
+    let mut handshakes = Vec::<&PacketHeader>::new();
     for flood in &floods {
         let headers = remove_legitimate_headers(flood, &shared, &bystanders);
         if flood.kind == EvidenceKind::Handshake {
             handshakes.extend(headers);
         } else {
             others.extend(find_longer_variants(&headers, &shared));
-            if flood.kind == EvidenceKind::LargeDnsReply {
+            if flood.kind == EvidenceKind::AbnormalDnsReply {
                 others.extend(find_shorter_replies(&headers, &shared));
             }
             others.extend(headers);
@@ -83,11 +151,20 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
     }
     let mut covering = Covering::new(input, &bystanders, &[]);
     covering.cover_headers(&others, Comparison::NoBaseline);
-    // Only their quantity makes handshakes suspicious, so a small vector is the victim's own clients.
-    covering.min_vector_size = handshakes.len() / MAX_VECTOR_RATIO;
     // The hull of SYNs and RSTs would hold every ACK, and no baseline is there to object.
     handshakes.sort_by_key(|header| header.tcp_flags);
     for group in handshakes.chunk_by(|left, right| left.tcp_flags == right.tcp_flags) {
+        // Only their quantity makes handshakes suspicious, so a small vector is the victim's own
+        // clients, unless it is the resets with which some reflectors answer.
+        let is_error = group[0].tcp_flags & tcp_flags::RST != 0
+            && is_reflected(group)
+            && is_reflected(&handshakes);
+        covering.min_vector_size = handshakes.len()
+            / if is_error {
+                MAX_ERROR_RATIO
+            } else {
+                MAX_VECTOR_RATIO
+            };
         if group.len() >= covering.min_vector_size {
             covering.cover_headers(group, Comparison::NoBaseline);
         }
@@ -152,12 +229,8 @@ fn find_shorter_replies<'a>(
     replies
 }
 
-/// Returns whether `flood` had about its present share, or was rising, when the history began.
-fn is_as_old_as_history(flood: &EvidentFlood, input: &MiningInput) -> bool {
-    let is_in_flood = |header: &PacketHeader| {
-        flood.victim.contains(header.family(), header.dst_addr)
-            && find_evidence(header) == Some(flood.kind)
-    };
+/// Returns whether a flood had about its present share, or was rising, when the history began.
+fn is_as_old_as_history(is_in_flood: HeaderPredicate, input: &MiningInput) -> bool {
     let baseline = &input.baseline;
     let mut samples = select_samples(&baseline.samples, is_in_flood);
     samples.retain(|sample| sample.remote_weight.is_none());
@@ -195,18 +268,24 @@ fn remove_legitimate_headers<'a>(
     }
     let mut headers = flood.headers.clone();
     let is_ordinary_reply = |header: &&PacketHeader| {
-        flood.victim.covers(&get_host_prefix(header))
+        flood.is_victim(header)
             && header.protocol == protocol::UDP
             && header.src_port == flood.headers[0].src_port
             && find_evidence(header).is_none()
     };
     let has_legitimate_part = flood.kind == EvidenceKind::Handshake
-        || flood.kind == EvidenceKind::LargeDnsReply && shared.iter().any(is_ordinary_reply);
+        || flood.kind == EvidenceKind::AbnormalDnsReply && shared.iter().any(is_ordinary_reply);
+    // A resolver's own large replies are just above the size limit, and so near the flood's.
+    let min_gain_bits = if flood.kind == EvidenceKind::Handshake {
+        2.0
+    } else {
+        1.0
+    };
     // With nothing to compare with, the flood is taken to be the dense majority.
     while has_legitimate_part
         && let Some(partition) = list_partitions(&headers, flood.headers.len() * 2 / 3)
             .into_iter()
-            .filter(|partition| partition.gain_bits > 2.0 * headers.len() as f64)
+            .filter(|partition| partition.gain_bits > min_gain_bits * headers.len() as f64)
             .max_by(|left, right| left.gain_bits.total_cmp(&right.gain_bits))
     {
         headers = partition.cluster;
