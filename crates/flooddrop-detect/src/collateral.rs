@@ -33,7 +33,7 @@ pub(crate) struct Collateral {
     pub(crate) baseline_sample_count: u64,
     pub(crate) sample_count: u64,
     /// The established samples that only the reference matches.
-    reference_count: u64,
+    pub(crate) reference_count: u64,
     /// The share of all of the site's packets.
     pub(crate) site_ppm: u64,
     /// The share of the packets to the candidate's destination.
@@ -57,8 +57,7 @@ impl Collateral {
             && discount(self.destination_ppm) <= get_share(DESTINATION_LIMIT_PPM)
             && self.destination_ppm <= DESTINATION_LIMIT_PPM
             && (self.sample_count <= 1
-                // The thinned samples of a rare service usually understate its rate.
-|| self.sample_count <= 2 && self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
+                || self.sample_count <= 2 && self.rate_pps <= SMALL_FLOW_LIMIT_PPS / 2
                 || self.reference_count >= MIN_REFERENCE_RATIO * self.sample_count)
     }
 
@@ -230,7 +229,7 @@ impl CountedCandidate<'_> {
         // Without a baseline, the history's rate is mostly the flood's own.
         let baseline = match self.candidate.comparison {
             Comparison::NoBaseline => self.counts.unmatched_rate,
-            Comparison::Site | Comparison::Destination => self.get_baseline_rate(),
+            _ => self.get_baseline_rate(),
         };
         Evidence {
             victim: Some(victim),

@@ -38,6 +38,9 @@ pub(crate) enum Comparison {
     /// With the baseline of its destination. It has protocol evidence, or mining has already
     /// compared it with the similar traffic to other destinations.
     Destination,
+    /// With the baseline of its destination, which must not have its reference either. It is a
+    /// transfer if its service normally has large packets.
+    Reference,
     /// None: it has protocol evidence, and the history has no time without it.
     NoBaseline,
 }

@@ -7,7 +7,7 @@ use crate::baseline::SiteRate;
 use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, MAX_ENTRY_COUNT, MAX_SAMPLE_BYTES};
 use crate::query::{Query, QueryKind, Tally};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// One proposed and one counted query of each kind.
 const MAX_INQUIRY_COUNT: usize = 8;
 

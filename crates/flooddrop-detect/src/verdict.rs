@@ -61,6 +61,9 @@ pub(crate) fn is_contradicted(counted: &CountedCandidate) -> bool {
     match counted.candidate.comparison {
         Comparison::Site => has_collateral() || counted.resembles_ordinary_service(),
         Comparison::Destination => has_collateral(),
+        Comparison::Reference => {
+            has_collateral() || counted.estimate_collateral().reference_count > 1
+        }
         Comparison::NoBaseline => false,
     }
 }
@@ -159,7 +162,7 @@ fn may_be_legitimate(counted: &CountedCandidate, thresholds: &Thresholds) -> boo
 fn get_collateral(counted: &CountedCandidate) -> Collateral {
     match counted.candidate.comparison {
         Comparison::NoBaseline => Collateral::default(),
-        Comparison::Site | Comparison::Destination => counted.estimate_collateral(),
+        _ => counted.estimate_collateral(),
     }
 }
 

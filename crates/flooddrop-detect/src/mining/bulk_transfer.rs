@@ -6,9 +6,9 @@ use flooddrop_core::tcp_flags::{ACK, CWR, ECE, PSH};
 use flooddrop_core::{Fragment, PacketHeader, ValueRange, protocol};
 
 use super::baseline_view::{BaselineView, select_samples};
-use super::labeling::Labels;
 use super::sources::MAX_CLIENT_COUNT;
-use super::{MiningInput, count_distinct, find_evidence, get_class};
+use super::{MiningInput, count_distinct, find_evidence, get_class, select_headers};
+use crate::query::{Candidate, Comparison};
 use crate::region::{BitPattern, FIRST_EPHEMERAL_PORT, MaskField, RangeField, Region};
 
 /// Packets of at least this IP length carry bulk data.
@@ -21,53 +21,126 @@ const MAX_STREAM_COUNT: usize = 16;
 const MIN_PATH_MTU: u32 = 1330;
 /// This many independent hosts do not change in the same way at the same time.
 const MIN_IMITATED_CLIENT_COUNT: usize = 3;
+/// Fewer headers of a transfer may all have different sources.
+const MIN_JUDGED_HEADER_COUNT: usize = 40;
+/// With fewer samples of a service, the miner does not know whether it has large packets.
+const MIN_SERVICE_SAMPLE_COUNT: f64 = 48.0;
 
-/// Relabels bulk transfers as ordinary: large data packets from a few sources to one address.
-///
-/// A transfer's source, port, TTL and window are constant, so it is unlike the baseline. But they
-/// are constant in every connection, and so are no evidence of a flood.
-pub(super) fn exempt_bulk_transfers(labels: &mut Labels, input: &MiningInput) {
-    let get_service = |header: &&PacketHeader| {
-        (
-            get_class(header),
-            header.dst_addr,
-            header.dst_port.min(1024),
-        )
-    };
-    let mut large = super::select_headers(&labels.unusual, |header| {
-        header.length >= LARGE_LENGTH
-            && header.fragment() == Fragment::None
-            && header.get_tcp_flags().is_none_or(|flags| {
-                flags & !(PSH | ECE | CWR) == ACK && (header.tcp_window != 0 || header.ttl == 0)
-            })
-            && find_evidence(header).is_none()
-    });
-    large.sort_by_key(get_service);
-    for group in large.chunk_by(|left, right| get_service(left) == get_service(right)) {
-        let group = &remove_stray_clients(group);
-        if !has_few_connections(group) || !has_full_segments(group) {
-            continue;
-        }
-        let is_in_transfer = |header: &&PacketHeader| {
-            get_service(header) == get_service(&group[0])
-                && group.iter().any(|large| large.src_addr == header.src_addr)
+/// The headers that belong to transfers.
+#[derive(Default)]
+pub(super) struct Transfers<'a> {
+    pub(super) confirmed: BTreeSet<&'a PacketHeader>,
+    /// Transfers if the site's baseline has large packets of their service. The miner's is too small.
+    unconfirmed: BTreeSet<&'a PacketHeader>,
+}
+
+impl<'a> Transfers<'a> {
+    /// Adds the uploads and the downloads among `headers`.
+    pub(super) fn add_headers(&mut self, headers: &[&'a PacketHeader], input: &MiningInput) {
+        self.add_uploads(headers, input);
+        self.confirmed.extend(find_downloads(headers, input));
+    }
+
+    /// Adds large data packets from a few sources to one address.
+    ///
+    /// A transfer's source, port, TTL and window are constant, so it is unlike the baseline. But they
+    /// are constant in every connection, and so are no evidence of a flood.
+    fn add_uploads(&mut self, headers: &[&'a PacketHeader], input: &MiningInput) {
+        let get_service = |header: &PacketHeader| {
+            (
+                get_class(header),
+                header.dst_addr,
+                header.dst_port.min(1024),
+            )
         };
-        let service_count = labels
-            .unusual
-            .iter()
-            .filter(|header| is_in_transfer(header))
-            .count();
-        if group.len() * 10 >= service_count * 7
-            && is_bulk_service(group, &input.baseline)
-            && !imitates_clients(group, input)
-        {
-            labels.ordinary.extend(
-                labels
-                    .unusual
-                    .extract_if(.., |header| is_in_transfer(header)),
-            );
+        let mut sorted = headers.to_vec();
+        sorted.sort_by_key(|header| get_service(header));
+        for service in sorted.chunk_by(|left, right| get_service(left) == get_service(right)) {
+            let large = select_headers(service, carries_bulk_data);
+            if large.is_empty() {
+                continue;
+            }
+            let is_mostly_large = |count: usize| large.len() * 10 >= count * 7;
+            let is_undecided = large.len() < MIN_JUDGED_HEADER_COUNT
+                && is_mostly_large(service.len())
+                && large[0].protocol == protocol::TCP
+                && !input
+                    .covered_headers
+                    .iter()
+                    .any(|header| get_service(header) == get_service(large[0]))
+                && large.len() * 8 >= headers.len();
+            let group = &remove_stray_clients(&large);
+            if !(is_undecided || has_few_connections(group)) || !has_full_segments(group) {
+                continue;
+            }
+            let sources: BTreeSet<_> = group.iter().map(|header| header.src_addr).collect();
+            let shape =
+                Region::from_headers(group).with_pattern(MaskField::Source, BitPattern::ANY);
+            let transfer = select_headers(service, |header| {
+                sources.contains(&header.src_addr) || shape.contains(header)
+            });
+            if is_mostly_large(transfer.len()) && !imitates_clients(group, input) {
+                match is_bulk_service(group, &input.baseline) {
+                    Some(true) => self.confirmed.extend(transfer),
+                    None => self.unconfirmed.extend(transfer),
+                    Some(false) => {}
+                }
+            }
         }
     }
+}
+
+/// Returns `candidate`, unless most of the anomalous headers that it matches are a transfer's.
+///
+/// Labeling may take a part of a transfer for ordinary, and a few other headers then span it.
+pub(super) fn spare_transfers(mut candidate: Candidate, input: &MiningInput) -> Option<Candidate> {
+    let regions: Vec<_> = candidate.matches.iter().map(Region::from_match).collect();
+    let anomalous = input.header_groups.concat();
+    let matched = select_headers(&anomalous, |header| {
+        regions.iter().any(|region| region.contains(header))
+    });
+    let sources: BTreeSet<_> = matched.iter().map(|header| header.src_addr).collect();
+    if sources.len() * 2 > matched.len() {
+        return Some(candidate);
+    }
+    let mut transfers = Transfers::default();
+    transfers.add_headers(
+        &select_headers(&anomalous, |header| sources.contains(&header.src_addr)),
+        input,
+    );
+    let holds_majority = |set: &BTreeSet<&PacketHeader>| {
+        select_headers(&matched, |header| set.contains(header)).len() * 2 > matched.len()
+    };
+    if holds_majority(&transfers.unconfirmed) {
+        let service = Region::from_headers(&matched).build_service();
+        let service = service.with_range(RangeField::SrcPort, RangeField::SrcPort.get_full_range());
+        let reference = regions
+            .iter()
+            .fold(with_large_lengths(service), Region::join);
+        candidate.reference = Some(reference.to_match());
+        candidate.comparison = Comparison::Reference;
+    }
+    (!holds_majority(&transfers.confirmed)).then_some(candidate)
+}
+
+pub(super) fn is_large(header: &PacketHeader) -> bool {
+    header.length >= LARGE_LENGTH
+}
+
+fn with_large_lengths(region: Region) -> Region {
+    region.with_range(
+        RangeField::Length,
+        ValueRange::new(LARGE_LENGTH.into(), u16::MAX.into()),
+    )
+}
+
+fn carries_bulk_data(header: &PacketHeader) -> bool {
+    is_large(header)
+        && header.fragment() == Fragment::None
+        && header.get_tcp_flags().is_none_or(|flags| {
+            flags & !(PSH | ECE | CWR) == ACK && (header.tcp_window != 0 || header.ttl == 0)
+        })
+        && find_evidence(header).is_none()
 }
 
 /// Returns whether `header` is a TCP acknowledgement with an open window and no room for data.
@@ -76,14 +149,16 @@ pub(super) fn is_bare_ack(header: &PacketHeader) -> bool {
     header.get_tcp_flags() == Some(ACK) && header.length <= MAX_ACK_LENGTH && header.tcp_window != 0
 }
 
-/// Relabels the acknowledgements of a few downloads from an established service as ordinary.
-pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
+/// Returns the acknowledgements of a few downloads from an established service.
+fn find_downloads<'a>(headers: &[&'a PacketHeader], input: &MiningInput) -> Vec<&'a PacketHeader> {
+    let mut downloads = Vec::new();
     let get_service =
         |header: &&PacketHeader| (get_class(header), header.dst_addr, header.dst_port);
-    let mut headers = super::select_headers(&labels.unusual, is_bare_ack);
+    let mut headers = select_headers(headers, is_bare_ack);
     headers.sort_by_key(get_service);
-    for group in headers.chunk_by(|left, right| get_service(left) == get_service(right)) {
-        let group = &remove_stray_clients(group);
+    for acknowledgements in headers.chunk_by(|left, right| get_service(left) == get_service(right))
+    {
+        let group = &remove_stray_clients(acknowledgements);
         if count_distinct(group, |header| header.src_addr)
             > (2 * MAX_STREAM_COUNT).min(group.len() * 4 / 5)
         {
@@ -115,13 +190,10 @@ pub(super) fn exempt_downloads(labels: &mut Labels, input: &MiningInput) {
                 .count_local(|header| service.contains(header))
                 > 0.0
         {
-            labels
-                .ordinary
-                .extend(labels.unusual.extract_if(.., |header| {
-                    is_bare_ack(header) && get_service(&&**header) == get_service(&group[0])
-                }));
+            downloads.extend(acknowledgements);
         }
     }
+    downloads
 }
 
 /// Returns `headers` without the sources that occur once, if those are a small minority.
@@ -172,43 +244,48 @@ fn has_full_segments(headers: &[&PacketHeader]) -> bool {
     (lengths.is_exact() || lengths.max >= MIN_PATH_MTU) && !repeats_payload
 }
 
-/// Returns whether `headers` are TCP, or of a service that normally has large packets.
-fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> bool {
+/// Returns whether `headers` are TCP, or of a service that normally has large packets, or `None`
+/// if `baseline` has too few samples of it.
+fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> Option<bool> {
     if headers[0].protocol == protocol::TCP {
-        return true;
+        return Some(true);
     }
     // Many sources with a new port in every packet are not a few connections.
     if count_connections(headers) * 10 > headers.len() * 9
         && count_distinct(headers, |header| header.src_addr) > 4
     {
-        return false;
+        return Some(false);
     }
     let hull = Region::from_headers(headers);
     // One connection has two constant ports, of which either may be the service's.
     let [first, second] = RangeField::PORTS;
-    let mut services = [(first, second), (second, first)]
+    let services = [(first, second), (second, first)]
         .into_iter()
         .filter(|(service_field, _)| hull.get_range(*service_field).is_exact())
         .map(|(_, field)| {
             hull.build_service()
                 .with_range(field, field.get_full_range())
         });
-    let count_established = |region: &Region| {
-        baseline
-            .select_established(&select_samples(&baseline.samples, |header| {
-                region.contains_shape(header)
-            }))
-            .len()
-    };
-    let lengths = ValueRange::new(LARGE_LENGTH.into(), u16::MAX.into());
-    services.any(|service| {
-        count_established(&service.with_range(RangeField::Length, lengths)) * 10
-            > count_established(&service)
-    })
+    // Counterexamples come from the regions of earlier candidates, and would distort the share.
+    let count_established =
+        |region: &Region| baseline.count_local(|header| region.contains_shape(header));
+    let mut verdict = Some(false);
+    for service in services {
+        let sample_count = count_established(&service);
+        if count_established(&with_large_lengths(service)) * 10.0 > sample_count {
+            return Some(true);
+        }
+        if sample_count < MIN_SERVICE_SAMPLE_COUNT
+            && service.get_range(RangeField::DstPort).is_exact()
+        {
+            verdict = None;
+        }
+    }
+    verdict
 }
 
 /// Counts TCP and UDP connections by port, and tunnels by the start of their header.
-fn count_connections(headers: &[&PacketHeader]) -> usize {
+pub(super) fn count_connections(headers: &[&PacketHeader]) -> usize {
     count_distinct(headers, |header| match header.protocol {
         protocol::TCP | protocol::UDP => (header.src_addr, header.src_port.into()),
         _ => (header.src_addr, header.payload_prefix),

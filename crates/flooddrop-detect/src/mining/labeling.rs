@@ -3,6 +3,8 @@
 //! This is a decision tree that splits only where the two distributions differ significantly, and
 //! ignores the addresses. A surge of an ordinary service has no such split, at any address.
 
+use std::collections::BTreeSet;
+
 use flooddrop_core::PacketHeader;
 
 use super::baseline_view::{BaselineSample, BaselineView, estimate_local_count, select_samples};
@@ -28,6 +30,16 @@ const MIN_NETWORK_GROWTH_RATIO: usize = 16;
 pub(super) struct Labels<'a> {
     pub(super) unusual: Vec<&'a PacketHeader>,
     pub(super) ordinary: Vec<&'a PacketHeader>,
+}
+
+impl Labels<'_> {
+    /// Relabels the unusual headers that are in `legitimate` as ordinary.
+    pub(super) fn exempt_headers(&mut self, legitimate: &BTreeSet<&PacketHeader>) {
+        self.ordinary.extend(
+            self.unusual
+                .extract_if(.., |header| legitimate.contains(*header)),
+        );
+    }
 }
 
 /// Adds each of `headers` to one of the lists of `labels`. `goal` says which differences count.

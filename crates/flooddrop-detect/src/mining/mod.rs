@@ -12,6 +12,7 @@ mod contrast;
 mod covering;
 mod exclusion;
 mod generalization;
+mod hosts;
 mod labeling;
 mod narrowing;
 mod partition;
@@ -31,12 +32,13 @@ pub(crate) use protocol_evidence::find_evidence;
 pub(crate) use start_up::{START_UP_FLOOD_MS, may_have_evidence, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
-use bulk_transfer::{exempt_bulk_transfers, exempt_downloads};
+use bulk_transfer::{Transfers, spare_transfers};
 use contrast::ContrastGoal;
 use covering::Covering;
+use hosts::mine_host_floods;
 use labeling::{Labels, label_headers};
 use protocol_evidence::find_evident_floods;
-use relabeling::{relabel_flood_parts, relabel_moved_clients};
+use relabeling::{find_moved_clients, relabel_flood_parts};
 
 /// Fewer headers make no candidate.
 pub(crate) const MIN_CLUSTER_SIZE: usize = 4;
@@ -90,10 +92,9 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     // A SYN flood may have the exact shape of other addresses' SYNs, but a surge is not all SYNs.
     let floods = find_evident_floods(&labels.ordinary, input);
     let is_evident = |header: &mut &PacketHeader| {
-        floods.iter().any(|flood| {
-            flood.victim.contains(header.family(), header.dst_addr)
-                && find_evidence(header) == Some(flood.kind)
-        })
+        floods
+            .iter()
+            .any(|flood| flood.is_victim(header) && find_evidence(header) == Some(flood.kind))
     };
     let mut evident: Vec<_> = labels.ordinary.extract_if(.., is_evident).collect();
     evident.extend(
@@ -103,15 +104,28 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
             .copied()
             .filter(|header| is_evident(&mut &**header)),
     );
-    relabel_moved_clients(&mut labels, input);
+    labels.exempt_headers(
+        &find_moved_clients(&labels.unusual, input)
+            .into_iter()
+            .collect(),
+    );
     relabel_flood_parts(&mut labels, input);
-    exempt_bulk_transfers(&mut labels, input);
-    exempt_downloads(&mut labels, input);
+    let mut transfers = Transfers::default();
+    transfers.add_headers(&labels.unusual, input);
+    labels.exempt_headers(&transfers.confirmed);
 
     let mut covering = Covering::new(input, &input.baseline, &labels.ordinary);
     covering.cover_headers(&labels.unusual, Comparison::Site);
     covering.cover_headers(&evident, Comparison::Destination);
-    covering.into_candidates()
+    let candidates = covering
+        .into_candidates()
+        .into_iter()
+        .filter_map(|candidate| spare_transfers(candidate, input));
+    limit_candidates(
+        mine_host_floods(&labels.ordinary, input)
+            .into_iter()
+            .chain(candidates),
+    )
 }
 
 /// Returns the first `candidates` that fit in one query.

@@ -50,10 +50,15 @@ pub(super) fn relabel_flood_parts(labels: &mut Labels, input: &MiningInput) {
     }
 }
 
-/// Relabels the clients that the site has taken over from another one. They come from other regions,
-/// over other paths, but send ordinary packets to the usual addresses in the usual proportions.
-pub(super) fn relabel_moved_clients(labels: &mut Labels, input: &MiningInput) {
-    for headers in group_by_class(&std::mem::take(&mut labels.unusual)) {
+/// Returns the `unusual` headers of clients that the site has taken over from another one. They come
+/// from other regions, over other paths, but send ordinary packets to the usual addresses in the usual
+/// proportions.
+pub(super) fn find_moved_clients<'a>(
+    unusual: &[&'a PacketHeader],
+    input: &MiningInput,
+) -> Vec<&'a PacketHeader> {
+    let mut moved = Vec::new();
+    for headers in group_by_class(unusual) {
         let is_spread = |headers: &[&PacketHeader]| {
             count_distinct(headers, |header| header.dst_addr) >= MIN_DESTINATION_COUNT
         };
@@ -67,12 +72,10 @@ pub(super) fn relabel_moved_clients(labels: &mut Labels, input: &MiningInput) {
             );
         }
         if is_spread(&tolerant.ordinary) && has_usual_destinations(&tolerant.ordinary, input) {
-            labels.unusual.extend(tolerant.unusual);
-            labels.ordinary.extend(tolerant.ordinary);
-        } else {
-            labels.unusual.extend(headers);
+            moved.extend(tolerant.ordinary);
         }
     }
+    moved
 }
 
 fn has_usual_destinations(headers: &[&PacketHeader], input: &MiningInput) -> bool {
