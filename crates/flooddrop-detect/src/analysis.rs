@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use flooddrop_core::{
-    Action, Author, Family, Match, MergeableSummary, MonotonicTime, Origin, PacketHeader, Policy,
-    Prefix, Rule, RuleId, Sample, ServerId, SiteId, Verdict,
+    Action, Family, Match, MergeableSummary, MonotonicTime, PacketHeader, Policy, Prefix, RuleId,
+    ServerId, SiteId,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use crate::mining::START_UP_FLOOD_MS;
-use crate::{Detector, DetectorConfig, RuleView};
+use crate::{Detector, DetectorConfig, RuleList};
 
 const SAMPLE_WEIGHT: u32 = 1000;
 const ROUND_MS: u64 = 100;
@@ -61,7 +61,7 @@ pub fn analyze(headers: &[PacketHeader], baseline: Option<&[PacketHeader]>) -> A
         replay.run_for(CAPTURE_MS, &[baseline, headers]);
     }
     let mut matches: Vec<Match> = Vec::new();
-    for rule in replay.rules.0 {
+    for rule in replay.table.rules {
         matches.retain(|earlier| !rule.matcher.covers(earlier));
         matches.push(rule.matcher);
     }
@@ -94,22 +94,10 @@ pub fn analyze(headers: &[PacketHeader], baseline: Option<&[PacketHeader]>) -> A
     }
 }
 
-struct RuleList(Vec<Rule>);
-
-impl RuleView for RuleList {
-    fn get_rule(&self, id: RuleId) -> Option<Rule> {
-        self.0.iter().find(|rule| rule.id == id).cloned()
-    }
-
-    fn is_log_full(&self) -> bool {
-        false
-    }
-}
-
 /// A site of one server that protects every address.
 struct Replay {
     detector: Detector,
-    rules: RuleList,
+    table: RuleList,
     now: MonotonicTime,
     rng: SmallRng,
 }
@@ -129,7 +117,7 @@ impl Replay {
         });
         Self {
             detector,
-            rules: RuleList(Vec::new()),
+            table: RuleList::default(),
             now: MonotonicTime::ZERO,
             rng: SmallRng::seed_from_u64(0),
         }
@@ -141,26 +129,8 @@ impl Replay {
             self.now += Duration::from_millis(1);
             for source in sources.iter().cycle().take(sources.len() * SAMPLES_PER_MS) {
                 if let Some(&header) = source.choose(&mut self.rng) {
-                    let rule = self
-                        .rules
-                        .0
-                        .iter()
-                        .find(|rule| rule.matcher.matches(&header))
-                        .map(|rule| rule.id);
-                    let verdict = if rule.is_some() {
-                        Verdict::Drop
-                    } else {
-                        Verdict::Pass
-                    };
-                    self.detector.add_sample(
-                        self.now,
-                        &Sample {
-                            header,
-                            weight: SAMPLE_WEIGHT,
-                            rule,
-                            verdict,
-                        },
-                    );
+                    self.detector
+                        .add_sample(self.now, &self.table.build_sample(header, SAMPLE_WEIGHT));
                 }
             }
             if self.now.as_millis().is_multiple_of(ROUND_MS) {
@@ -175,25 +145,14 @@ impl Replay {
         summary.compact();
         let decision = self
             .detector
-            .handle_merged(self.now, round, &summary, &self.rules);
+            .handle_merged(self.now, round, &summary, &self.table);
         for new_rule in decision
             .new_rules
             .into_iter()
             .filter(|rule| rule.action == Action::Drop)
         {
-            let rule = Rule {
-                id: RuleId::Local(self.rules.0.len() as u64),
-                version: 1,
-                origin: Origin::Automatic,
-                action: new_rule.action,
-                matcher: new_rule.matcher,
-                created_at_unix_ms: 0,
-                expires_at_unix_ms: None,
-                author: Author::default(),
-                evidence: Some(new_rule.evidence.into()),
-            };
-            self.detector.handle_rule_added(self.now, &rule);
-            self.rules.0.push(rule);
+            let rule = self.table.add_rule(RuleId::Local, SiteId(0), new_rule);
+            self.detector.handle_rule_added(self.now, rule);
         }
         self.detector.propose_queries(self.now);
     }

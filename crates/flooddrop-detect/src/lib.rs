@@ -38,6 +38,7 @@ mod query;
 mod recent;
 mod region;
 mod renewal;
+mod rule_list;
 mod samples;
 mod schedule;
 mod segments;
@@ -54,4 +55,5 @@ pub use decision::{
     RuleView,
 };
 pub use detector::{Detector, DetectorConfig};
+pub use rule_list::RuleList;
 pub use summary::Summary;

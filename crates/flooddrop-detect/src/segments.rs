@@ -25,10 +25,10 @@ pub(crate) const FRACTION_BITS: u32 = 24;
 const TABLE_BITS: u32 = 10;
 /// The log-likelihood ratio, in bits, above which a rise is taken as real.
 pub(crate) const CHANGE_POINT_BITS: i128 = 13;
-/// An episode has over this many times the normal share.
-const MIN_EPISODE_RATIO: u128 = 2;
 /// The same for the first, sparse samples of a ramp whose later rise is certain.
 const RAMP_START_BITS: i128 = 3;
+/// An episode has over this many times the normal share.
+const MIN_EPISODE_RATIO: u128 = 2;
 
 /// Returns the least age of each segment's samples, oldest segment first, for a history that began
 /// `span_ms` ago. Younger samples than the last segment's are not in the baseline.

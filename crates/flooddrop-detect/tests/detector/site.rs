@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use flooddrop_core::{
-    Action, Author, Match, MergeableSummary, MonotonicTime, Origin, PacketHeader, Policy, Rule,
-    RuleId, Sample, ServerId, SiteId, Verdict,
+    Action, Match, MergeableSummary, MonotonicTime, PacketHeader, Policy, RuleId, ServerId, SiteId,
 };
 use flooddrop_detect::{
-    AttackEvent, Decision, Detector, DetectorConfig, NewRule, RuleView, Summary,
+    AttackEvent, Decision, Detector, DetectorConfig, NewRule, RuleList, Summary,
 };
 use flooddrop_traffic::{FlowGenerator, ScenarioContext, parse_flows};
 use rand::rngs::SmallRng;
@@ -65,22 +64,6 @@ pub(crate) struct TestFlow {
     pub(crate) server: Option<usize>,
     /// The expected number of samples until the next one.
     next_sample: f64,
-}
-
-#[derive(Default)]
-pub(crate) struct RuleList {
-    pub(crate) rules: Vec<Rule>,
-    pub(crate) is_log_full: bool,
-}
-
-impl RuleView for RuleList {
-    fn get_rule(&self, id: RuleId) -> Option<Rule> {
-        self.rules.iter().find(|rule| rule.id == id).cloned()
-    }
-
-    fn is_log_full(&self) -> bool {
-        self.is_log_full
-    }
 }
 
 pub(crate) struct TestSite {
@@ -175,28 +158,12 @@ impl TestSite {
             while flow.next_sample < 0.0 {
                 flow.next_sample -= (1.0 - self.rng.random::<f64>()).ln();
                 let header = flow.generator.draw_header();
-                let rule = self
-                    .table
-                    .rules
-                    .iter()
-                    .find(|rule| rule.matcher.matches(&header))
-                    .map(|rule| rule.id);
-                let verdict = if rule.is_some() {
-                    Verdict::Drop
-                } else {
-                    Verdict::Pass
-                };
                 let server = flow
                     .server
                     .unwrap_or_else(|| self.rng.random_range(0..self.detectors.len()));
                 self.detectors[server].add_sample(
                     self.now,
-                    &Sample {
-                        header,
-                        weight: flow.sampling_rate,
-                        rule,
-                        verdict,
-                    },
+                    &self.table.build_sample(header, flow.sampling_rate),
                 );
             }
         }
@@ -253,29 +220,15 @@ impl TestSite {
         site: SiteId,
         new_rule: NewRule,
     ) -> usize {
-        let rule = Rule {
-            id: create_id(self.table.rules.len() as u64),
-            version: 1,
-            origin: Origin::Automatic,
-            action: new_rule.action,
-            matcher: new_rule.matcher,
-            created_at_unix_ms: self.now.as_millis(),
-            expires_at_unix_ms: None,
-            author: Author {
-                site,
-                ..Author::default()
-            },
-            evidence: Some(new_rule.evidence.into()),
-        };
+        let rule = self.table.add_rule(create_id, site, new_rule);
         let holds = self
             .detectors
             .iter_mut()
-            .map(|detector| detector.handle_rule_added(self.now, &rule));
+            .map(|detector| detector.handle_rule_added(self.now, rule));
         let hold_count = holds.filter(|is_held| *is_held).count();
         if hold_count > 0 {
             self.next_round_ms = self.now.as_millis() + EXTRA_ROUND_MS;
         }
-        self.table.rules.push(rule);
         hold_count
     }
 
