@@ -5,5 +5,6 @@ mod captures;
 mod floods;
 mod guard;
 mod site;
+mod start_up;
 mod summary;
 mod surges;

@@ -68,3 +68,26 @@ fn baseline_outlasts_a_drain() {
         site.list_attack_events()
     );
 }
+
+#[test]
+fn transfer_on_a_service_that_most_servers_never_sampled_gets_no_rule() {
+    let mut site = TestSite::new(12);
+    let tunnel = override_fields(RANDOM_UDP, "dst_port = 51820");
+    site.add_flow(3e6, WEB);
+    site.add_flow(3000.0, &tunnel);
+    site.run_for(8000);
+    let transfer = override_fields(&tunnel, "src_addr = '8.8.4.4'; length = 1480");
+    site.add_flow(2e6, &transfer);
+    site.run_for(3000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn crowd_with_a_few_very_busy_clients_gets_no_rule() {
+    let mut site = TestSite::with_web_baseline(4, Policy::default());
+    let crowd =
+        "dst_addr = '198.18.0.1'; src_addr = { over = '0.0.0.0/0', count = 300, zipf = 1.3 }";
+    site.add_flow(5e6, &override_fields(WEB, crowd));
+    site.run_for(3000);
+    site.assert_no_drop_rule();
+}

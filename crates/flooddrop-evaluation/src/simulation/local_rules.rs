@@ -34,6 +34,9 @@ impl LocalRules {
         for hold in &decision.holds {
             trace(format_args!("{hold:?}"));
         }
+        for held in held_ids.iter().filter_map(|id| log.table.rules.get(id)) {
+            self.table.retain_covered(&held.matcher, time_s + 1.0);
+        }
         let mut renewals = decision.renewals.clone();
         for rule in &decision.new_rules {
             let tables = [&self.table, &log.table].into_iter();

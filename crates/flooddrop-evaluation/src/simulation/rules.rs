@@ -65,6 +65,15 @@ impl RuleTable {
             .and_modify(|deadline_s| *deadline_s = time_s + self.ttl_s);
     }
 
+    /// Keeps the rules that `matcher` covers until at least `deadline_s`.
+    pub(super) fn retain_covered(&mut self, matcher: &Match, deadline_s: f64) {
+        for id in self.list_covered(matcher) {
+            self.deadlines_s
+                .entry(id)
+                .and_modify(|current_s| *current_s = current_s.max(deadline_s));
+        }
+    }
+
     /// Removes and returns the rules whose deadline has passed.
     pub(super) fn expire_rules(&mut self, time_s: f64) -> Vec<RuleId> {
         let expired = self

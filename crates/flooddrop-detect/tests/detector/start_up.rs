@@ -1,0 +1,48 @@
+//! Floods that begin before the site has a baseline.
+
+use crate::site::{RANDOM_UDP, TestSite, WEB, override_fields};
+
+/// Returns a site with web traffic and `services`, 3 s after `fields` began at `start_ms`.
+fn run_site(services: &[&str], start_ms: u64, fields: &str) -> TestSite {
+    let mut site = TestSite::new(6);
+    site.add_flow(12e6, WEB);
+    for service in services {
+        site.add_flow(5e4, service);
+    }
+    site.run_for(start_ms);
+    site.add_flow(2e6, fields);
+    site.run_for(3000);
+    site
+}
+
+#[test]
+fn implausible_packets_are_dropped_if_they_were_already_running() {
+    for overrides in [
+        "protocol = 'icmp'; icmp_type = 8",
+        "fragment = 'later'",
+        "dst_addr = '198.18.4.0/24'; protocol = 'tcp'; dst_port = 443; tcp_flags = 'S'; length = 44",
+    ] {
+        let flood = override_fields(RANDOM_UDP, overrides);
+        let ping = override_fields(RANDOM_UDP, "protocol = 'icmp'; icmp_type = 8; length = 84");
+        let site = run_site(&[&ping], 0, &flood);
+        site.assert_dropped(&flood);
+        site.assert_passed(&ping);
+        site.assert_passed(WEB);
+    }
+}
+
+#[test]
+fn ambiguous_packets_are_dropped_only_if_they_began_after_other_traffic() {
+    for overrides in [
+        "",
+        "protocol = 'gre'",
+        "protocol = 'tcp'; dst_port = 443; length = 40; ttl = '230-250'",
+    ] {
+        let fields = override_fields(RANDOM_UDP, overrides);
+        let game = override_fields(RANDOM_UDP, "dst_port = 27015");
+        run_site(&[&game], 0, &fields).assert_no_drop_rule();
+        let site = run_site(&[&game], 100, &fields);
+        site.assert_dropped(&fields);
+        site.assert_passed(&game);
+    }
+}
