@@ -12,6 +12,9 @@ pub(crate) const SEGMENT_COUNT: usize = 16;
 pub(crate) const OLD_SEGMENT_COUNT: usize = 5;
 /// Traffic that has passed for this long is established.
 pub(crate) const MAX_RAMP_MS: u64 = 600_000;
+/// Younger samples are not in the baseline. Once a flood's own samples are, they contradict its
+/// candidates and cost further rounds, so this is as long as a site without idle cores may take.
+const MAX_LAG_MS: u64 = 3000;
 
 /// Where each segment ends, in thousandths of the history before the lag. Segments are short at
 /// both ends, because a flood may have begun just now, or just after the history did.
@@ -34,7 +37,7 @@ const MIN_EPISODE_RATIO: u128 = 2;
 /// `span_ms` ago. Younger samples than the last segment's are not in the baseline.
 pub(crate) fn list_segment_ages(span_ms: u64) -> [u64; SEGMENT_COUNT] {
     let span_ms = span_ms.min(MAX_RAMP_MS);
-    let lag_ms = (span_ms / 5).min(1000);
+    let lag_ms = (span_ms / 5).min(MAX_LAG_MS);
     let first_segment_ms = (span_ms / 25).max(1000);
     let rest_ms = span_ms.saturating_sub(first_segment_ms + lag_ms);
     SEGMENT_END_PERMILLE.map(|permille| lag_ms + rest_ms * permille / 1000)

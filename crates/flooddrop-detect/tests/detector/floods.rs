@@ -42,6 +42,22 @@ fn proposal_that_misses_its_round_is_repeated() {
 }
 
 #[test]
+fn flood_takes_three_rounds_even_if_each_lasts_700_ms() {
+    let quic = "dst_addr = { over = '198.18.0.0/20', zipf = 1.0 }; dst_port = 443";
+    let flood = override_fields(RANDOM_UDP, "dst_addr = '198.18.0.0/22'; ttl = '20-250'");
+    let mut site = TestSite::new(6);
+    site.add_flow(5e6, WEB);
+    site.add_flow(1e6, &override_fields(RANDOM_UDP, quic));
+    site.run_for(12_000);
+    site.round_duration_ms = 700;
+    site.run_for(50);
+    site.add_flow(10e6, &flood);
+    site.run_for(3 * 700);
+    site.assert_dropped(&flood);
+    site.assert_passed(&override_fields(RANDOM_UDP, quic));
+}
+
+#[test]
 fn flood_that_differs_in_one_field_is_dropped() {
     for difference in [
         "tcp_window = 1234",

@@ -79,6 +79,8 @@ pub(crate) struct TestSite {
     pub(crate) rounds: Vec<Vec<Summary>>,
     /// Whether a miner's first contribution after it has proposed is lost.
     pub(crate) loses_proposals: bool,
+    /// The least time between two rounds.
+    pub(crate) round_duration_ms: u64,
     next_round_ms: u64,
     rng: SmallRng,
 }
@@ -114,6 +116,7 @@ impl TestSite {
             decisions: Vec::new(),
             rounds: Vec::new(),
             loses_proposals: false,
+            round_duration_ms: 0,
             next_round_ms: 0,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -209,7 +212,8 @@ impl TestSite {
                 EXTRA_ROUND_MS
             } else {
                 ROUND_INTERVAL_MS
-            };
+            }
+            .max(self.round_duration_ms);
         self.decisions.push(decisions[0].clone());
     }
 
