@@ -15,6 +15,7 @@ mod generalization;
 mod hosts;
 mod labeling;
 mod narrowing;
+mod onset;
 mod partition;
 mod protocol_evidence;
 mod relabeling;
@@ -64,7 +65,7 @@ pub(crate) struct MiningInput<'a> {
     /// Headers that new rules cover. A flood's remainder is mined together with them, which gives
     /// one better rule in place of many that each rest on a few headers.
     pub(crate) covered_headers: Vec<&'a PacketHeader>,
-    /// A sample of all traffic that the site currently passes.
+    /// A sample of all traffic that the site currently passes, newest first.
     pub(crate) site_traffic: Vec<WeightedHeader<'a>>,
     /// The miner's own samples of that traffic.
     pub(crate) local_traffic: Vec<WeightedHeader<'a>>,
@@ -91,19 +92,12 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     }
     // A SYN flood may have the exact shape of other addresses' SYNs, but a surge is not all SYNs.
     let floods = find_evident_floods(&labels.ordinary, input);
-    let is_evident = |header: &mut &PacketHeader| {
-        floods
-            .iter()
-            .any(|flood| flood.is_victim(header) && find_evidence(header) == Some(flood.kind))
-    };
-    let mut evident: Vec<_> = labels.ordinary.extract_if(.., is_evident).collect();
-    evident.extend(
-        labels
-            .unusual
-            .iter()
-            .copied()
-            .filter(|header| is_evident(&mut &**header)),
-    );
+    let is_evident = |header: &PacketHeader| floods.iter().any(|flood| flood.contains(header));
+    let mut evident: Vec<_> = labels
+        .ordinary
+        .extract_if(.., |header| is_evident(header))
+        .collect();
+    evident.extend(select_headers(&labels.unusual, is_evident));
     labels.exempt_headers(
         &find_moved_clients(&labels.unusual, input)
             .into_iter()

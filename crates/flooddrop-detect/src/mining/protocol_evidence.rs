@@ -18,7 +18,7 @@ pub(super) const DNS_PORT: u16 = 53;
 /// The UDP and DNS headers, the shortest question and the shortest record.
 const MIN_DNS_ANSWER_LENGTH: u16 = 8 + 12 + 5 + 11;
 const MAX_DNS_REPLY_LENGTH: u16 = 500;
-const NTP_PORT: u16 = 123;
+pub(super) const NTP_PORT: u16 = 123;
 const MIN_HEADER_COUNT: usize = 16;
 /// The fields that are equal in all packets of a connection, and by which a flood can be located.
 const CONNECTION_DIMENSIONS: [Dimension; 3] = [
@@ -133,6 +133,10 @@ pub(super) struct EvidentFlood<'a> {
 }
 
 impl EvidentFlood<'_> {
+    pub(super) fn contains(&self, header: &PacketHeader) -> bool {
+        self.is_victim(header) && find_evidence(header) == Some(self.kind)
+    }
+
     pub(super) fn is_victim(&self, header: &PacketHeader) -> bool {
         self.victim.contains(header.family(), header.dst_addr)
     }

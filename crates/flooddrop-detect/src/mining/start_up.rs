@@ -7,12 +7,13 @@ use super::contrast::ContrastGoal;
 use super::covering::Covering;
 use super::generalization::extrapolate_region;
 use super::labeling::{Labels, label_headers};
+use super::onset::select_before_onset;
 use super::partition::list_partitions;
 use super::protocol_evidence::{
     DNS_PORT, EvidenceKind, EvidentFlood, find_evidence, find_evident_floods,
 };
 use super::weak_evidence::{find_weak_evidence, find_weak_floods};
-use super::{HeaderPredicate, MiningInput, select_headers};
+use super::{HeaderPredicate, MiningInput, get_class, select_headers};
 use crate::query::{Candidate, Comparison};
 use crate::region::{FIRST_EPHEMERAL_PORT, RangeField, Region, extend_range, get_width};
 
@@ -30,7 +31,7 @@ const MAX_PADDING_BYTES: u64 = 11;
 pub(crate) fn may_have_evidence(header: &PacketHeader) -> bool {
     find_evidence(header).is_some()
         || find_weak_evidence(header).is_some()
-        || is_icmp_error(header)
+        || [protocol::ICMP, protocol::ICMPV6].contains(&header.protocol)
         || header.fragment() == Fragment::First
         || header.protocol == protocol::UDP && header.src_port == DNS_PORT
 }
@@ -70,7 +71,14 @@ fn find_reflected_errors<'a>(
     let errors = select_headers(shared, |header| {
         is_icmp_error(header) && flood.is_victim(header)
     });
-    if is_reflected(&flood.headers) && errors.len() * MAX_ERROR_RATIO >= flood.headers.len() {
+    // An address that receives much other ICMP receives errors of its own too.
+    let icmp = select_headers(shared, |header| {
+        [protocol::ICMP, protocol::ICMPV6].contains(&header.protocol) && flood.is_victim(header)
+    });
+    if is_reflected(&flood.headers)
+        && errors.len() * 2 > icmp.len()
+        && errors.len() * MAX_ERROR_RATIO >= flood.headers.len()
+    {
         errors
     } else {
         Vec::new()
@@ -95,10 +103,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .collect();
     let mut floods = find_evident_floods(&shared, input);
     floods.retain(|flood| {
-        let is_in_flood = |header: &PacketHeader| {
-            flood.is_victim(header) && find_evidence(header) == Some(flood.kind)
-        };
-        !has_history || is_as_old_as_history(&is_in_flood, input)
+        !has_history || is_as_old_as_history(&|header| flood.contains(header), input)
     });
     let mut weak_floods = if input.is_starting_up {
         find_weak_floods(&shared, input)
@@ -112,7 +117,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
     // A reflection flood's fragments may remain after its other packets have a rule.
     let covered_floods = find_evident_floods(&input.covered_headers, input);
     let all_floods: Vec<_> = floods.iter().chain(&covered_floods).collect();
-    let mut others = select_headers(&shared, is_in_weak_flood);
+    let mut others = Vec::new();
     others.extend(
         all_floods
             .iter()
@@ -123,7 +128,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             .iter()
             .flat_map(|flood| find_reflected_errors(flood, &shared)),
     );
-    if floods.is_empty() && others.is_empty() {
+    if floods.is_empty() && weak_floods.is_empty() && others.is_empty() {
         return Vec::new();
     }
     let all_headers = input
@@ -132,9 +137,25 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
         .iter()
         .map(|sample| sample.header)
         .chain(shared.iter().copied());
-    let bystanders = BaselineView::from_established(all_headers.filter(|header| {
+    let unrelated = all_headers.filter(|header| {
         !is_in_weak_flood(header) && !all_floods.iter().any(|flood| flood.is_victim(header))
-    }));
+    });
+    let earlier = floods.iter().flat_map(|flood| {
+        let traffic = select_before_onset(&input.site_traffic, &|header| flood.contains(header));
+        // The round of the onset holds the flood's first headers too.
+        let headers = traffic[traffic.len() / 8..]
+            .iter()
+            .map(|weighted| weighted.header);
+        headers.filter(|header| {
+            flood.is_victim(header)
+                && get_class(header) == get_class(flood.headers[0])
+                && !is_in_weak_flood(header)
+                && !all_floods
+                    .iter()
+                    .any(|other| other.kind != flood.kind && other.contains(header))
+        })
+    });
+    let bystanders = BaselineView::from_established(unrelated.chain(earlier));
 
     let mut handshakes = Vec::<&PacketHeader>::new();
     for flood in &floods {
@@ -151,6 +172,16 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
     }
     let mut covering = Covering::new(input, &bystanders, &[]);
     covering.cover_headers(&others, Comparison::NoBaseline);
+    for flood in &weak_floods {
+        let headers = select_headers(&shared, |header| flood.contains(header));
+        covering.min_vector_size = headers.len() / MAX_VECTOR_RATIO;
+        covering.cover_headers(&headers, Comparison::NoBaseline);
+    }
+    cover_handshakes(&mut covering, handshakes);
+    covering.into_candidates()
+}
+
+fn cover_handshakes<'a>(covering: &mut Covering<'a>, mut handshakes: Vec<&'a PacketHeader>) {
     // The hull of SYNs and RSTs would hold every ACK, and no baseline is there to object.
     handshakes.sort_by_key(|header| header.tcp_flags);
     for group in handshakes.chunk_by(|left, right| left.tcp_flags == right.tcp_flags) {
@@ -169,7 +200,6 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             covering.cover_headers(group, Comparison::NoBaseline);
         }
     }
-    covering.into_candidates()
 }
 
 /// Returns the SYNs of `shared` that differ from the `invalid` ones only by a few more bytes, if they

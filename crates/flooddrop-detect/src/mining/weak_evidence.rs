@@ -8,8 +8,9 @@ use flooddrop_core::protocol::{ESP, ICMP, ICMPV6, TCP, UDP};
 use flooddrop_core::{Fragment, PacketHeader, Prefix};
 
 use super::bulk_transfer::is_bare_ack;
+use super::onset::select_before_onset;
 use super::protocol_evidence::{find_evidence, group_by_victim};
-use super::{MiningInput, WeightedHeader, count_distinct, select_headers};
+use super::{MiningInput, count_distinct, select_headers};
 use crate::region::{RangeField, Region};
 
 /// UDP services so common that their headers would displace those of a flood.
@@ -21,10 +22,6 @@ const DEFAULT_ECHO_LENGTHS: [u16; 4] = [60, 84, 80, 104];
 const MAX_PROBE_LENGTH: u16 = 200;
 /// The highest initial TTL of common client stacks.
 const MAX_CLIENT_TTL: u8 = 128;
-/// Before its onset, a flood has under 1 in this many of the headers that its later share predicts.
-const MIN_ONSET_RATIO: f64 = 8.0;
-/// The least prediction for which that is significant.
-const MIN_EXPECTED_HEADER_COUNT: f64 = 20.0;
 
 /// A kind of packet that legitimate traffic has too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,10 +67,14 @@ pub(super) struct WeakFlood {
 }
 
 impl WeakFlood {
+    /// `headers` are sorted by destination.
     fn new(kind: WeakEvidence, headers: &[&PacketHeader]) -> Self {
+        // A few legitimate packets to other addresses must not widen the victim.
+        let stray_count = headers.len() / 32;
         let mut flood = Self {
             kind,
-            victim: Region::from_headers(headers).get_destination(),
+            victim: Region::from_headers(&headers[stray_count..headers.len() - stray_count])
+                .get_destination(),
             service_ports: Vec::new(),
         };
         if kind == WeakEvidence::UncommonPorts {
@@ -116,6 +117,9 @@ impl WeakFlood {
         };
         // A NAT pool, a tunnel concentrator or a fleet of devices receives the last three kinds
         // steadily, so those must also have begun after the site's other traffic.
+        let has_onset = || {
+            !select_before_onset(&input.site_traffic, &|header| self.contains(header)).is_empty()
+        };
         match self.kind {
             WeakEvidence::Echo => {
                 get_percent(&headers, &|header| header.length > MAX_PROBE_LENGTH) > 50
@@ -127,11 +131,11 @@ impl WeakFlood {
             WeakEvidence::UncommonPorts => {
                 (0..4).all(|quarter| {
                     get_percent(&headers, &|header| header.dst_port >> 14 == quarter) >= 15
-                }) && self.has_onset(&input.site_traffic)
+                }) && has_onset()
             }
             WeakEvidence::Tunnel => {
                 count_distinct(&headers, |header| header.src_addr) * 100 >= headers.len() * 99
-                    && self.has_onset(&input.site_traffic)
+                    && has_onset()
             }
             WeakEvidence::BareAck => {
                 let is_other_packet = |header: &PacketHeader| {
@@ -149,33 +153,9 @@ impl WeakFlood {
                     .len(),
                     select_headers(&local, |header| self.contains(header)).len(),
                 ];
-                other_count * 20 < ack_count && self.has_onset(&input.site_traffic)
+                other_count * 20 < ack_count && has_onset()
             }
         }
-    }
-
-    /// Returns whether the oldest part of `traffic`, which is sorted newest first, lacks the flood.
-    fn has_onset(&self, traffic: &[WeightedHeader]) -> bool {
-        let sum_weights = |is_flood_only: bool| -> f64 {
-            let selected = traffic
-                .iter()
-                .filter(|weighted| !is_flood_only || self.contains(weighted.header));
-            selected.map(|weighted| weighted.weight as f64).sum()
-        };
-        let header_count = traffic
-            .iter()
-            .filter(|weighted| self.contains(weighted.header))
-            .count();
-        let (total_weight, flood_weight) = (sum_weights(false), sum_weights(true));
-        let (mut total_share, mut flood_share) = (0.0, 0.0);
-        traffic.iter().rev().any(|weighted| {
-            total_share += weighted.weight as f64 / total_weight;
-            if self.contains(weighted.header) {
-                flood_share += weighted.weight as f64 / flood_weight;
-            }
-            total_share * header_count as f64 >= MIN_EXPECTED_HEADER_COUNT
-                && flood_share * MIN_ONSET_RATIO < total_share
-        })
     }
 }
 
