@@ -45,6 +45,14 @@ impl Report {
         }
     }
 
+    /// Whether the replica runs Raft, and has no entry from any leader of its epoch.
+    pub(crate) fn is_member_at_epoch_base(&self) -> bool {
+        self.member_epoch().is_some()
+            && self
+                .position
+                .is_some_and(|position| position.last_log_id.index == 0)
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         matches!(
             self.phase,

@@ -94,8 +94,12 @@ pub(crate) async fn start_epoch(
             base: base.clone(),
         })
     });
-    for result in join_all(installs).await {
-        result.with_context(|| format!("cannot install epoch {epoch}"))?;
+    let results = join_all(installs).await;
+    // A majority elects a leader, which admits the others, possibly before their installs arrive.
+    if results.iter().flatten().count() <= peers.replica_count() / 2 {
+        for result in results {
+            result.with_context(|| format!("cannot install epoch {epoch}"))?;
+        }
     }
     Ok(epoch)
 }
@@ -120,7 +124,7 @@ fn choose_epoch(previous_epoch: u64) -> u64 {
 }
 
 /// An absent replica gets a voter ID that nobody holds, so a majority stays a majority of all.
-fn build_base(peers: &Peers, reports: &[Report], state: Bytes) -> Snapshot {
+pub(crate) fn build_base(peers: &Peers, reports: &[Report], state: Bytes) -> Snapshot {
     let voters = peers.iter().map(|peer| {
         let mut node_ids = reports.iter().map(|report| report.node_id);
         node_ids

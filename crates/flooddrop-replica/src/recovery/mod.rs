@@ -11,6 +11,8 @@ mod monitor;
 mod state;
 
 pub(crate) use decision::{LogPosition, Phase, Report, can_elect_leader};
+#[cfg(test)]
+pub(crate) use epoch::build_base;
 pub(crate) use epoch::{EpochSource, start_epoch};
 pub(crate) use lifecycle::{Lifecycle, Supervisor};
 pub(crate) use monitor::{monitor_admission, monitor_quorum};

@@ -1,17 +1,19 @@
 //! What a replica does while it is not a voter under a live leader.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
 
-use super::decision::{can_elect_leader, includes_all_voters};
+use super::decision::{Report, can_elect_leader, includes_all_voters};
 use super::epoch::{EpochSource, start_epoch};
 use super::lifecycle::Lifecycle;
 use crate::storage::{Identity, LogImage};
 use crate::transport::{Peers, Request, Response};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an epoch that only a minority has may still be on its way from an operator's command.
+const EPOCH_INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks every replica for admission, since the leader is unknown, until this replica is a voter.
 pub(crate) async fn monitor_admission(lifecycle: Lifecycle, peers: Peers) {
@@ -60,7 +62,7 @@ async fn request_admission(lifecycle: &Lifecycle, peers: &Peers) -> anyhow::Resu
 /// Starts a new epoch whenever all replicas respond and they cannot elect a leader. That needs
 /// every replica anyway, so it is enough that the first one runs this.
 pub(crate) async fn monitor_quorum(lifecycle: Lifecycle, peers: Peers) {
-    let mut previous_reports = Vec::new();
+    let (mut previous_reports, mut changed_at) = (Vec::new(), Instant::now());
     let mut previous_error = String::new();
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -74,8 +76,15 @@ pub(crate) async fn monitor_quorum(lifecycle: Lifecycle, peers: Peers) {
             .flatten()
             .collect();
         // Reports are not simultaneous, so a change in progress can look like a lost quorum.
-        let is_stable = reports == previous_reports
-            || reports.iter().all(|report| report.member_epoch().is_none());
+        if reports != previous_reports {
+            changed_at = Instant::now();
+        }
+        let is_stable = if reports.iter().any(Report::is_member_at_epoch_base) {
+            changed_at.elapsed() >= EPOCH_INSTALL_TIMEOUT
+        } else {
+            reports == previous_reports
+                || reports.iter().all(|report| report.member_epoch().is_none())
+        };
         if reports.len() == peers.replica_count()
             && includes_all_voters(&reports)
             && is_stable

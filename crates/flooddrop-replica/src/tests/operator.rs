@@ -1,11 +1,18 @@
 //! The procedures of `docs/replicas.md`.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use clap::Parser;
 use flooddrop_config::FIRST_START_FILE;
+use flooddrop_net::Network;
 
 use super::cluster::{Cluster, Host};
 use super::support::wait_until;
 use crate::LogCommand;
+use crate::recovery::build_base;
+use crate::storage::Identity;
+use crate::transport::{Peers, Request};
 
 #[derive(Parser)]
 struct CommandLine {
@@ -172,4 +179,36 @@ async fn rebooted_replica_that_lists_only_itself_starts_no_epoch() {
     cluster.fleet.write_files();
     cluster.start_replicas([0]).await;
     cluster.check_log_unavailable().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn automatic_recovery_does_not_interrupt_a_slow_install() {
+    let mut cluster = Cluster::new(3);
+    let data_directory = cluster.load_config(1).node.data_directory;
+    std::fs::remove_file(data_directory.join(FIRST_START_FILE)).unwrap();
+    cluster.start_replicas(0..3).await;
+    let node = cluster.load_config(0).node;
+    let network = Network::new(&node, &node.load_credentials().unwrap()).unwrap();
+    let peers = Peers::new(&network, &node);
+    let reports: Vec<_> = peers
+        .collect_reports()
+        .await
+        .into_iter()
+        .map(Result::unwrap)
+        .collect();
+    for (peer, report) in peers.iter().zip(&reports).take(2) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let request = Request::InstallEpoch {
+            identity: Identity {
+                fleet_id: node.fleet_id,
+                epoch: 7,
+                node_id: report.node_id,
+            },
+            base: build_base(&peers, &reports, Bytes::new()),
+        };
+        peer.send_request(&request).await.unwrap();
+    }
+    cluster.save_rules(1).await;
+    cluster.check_replicas().await;
+    assert_eq!(cluster.get_status(2).await.epoch, 7);
 }
