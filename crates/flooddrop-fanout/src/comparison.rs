@@ -17,15 +17,15 @@ fn measure_medians(options: &TrialOptions, get_figure: fn(&Report) -> f64) -> Re
             run_trial(options, rule_log::start_system)?,
             run_trial(options, etcd::start_system)?,
         ];
-        ensure!(
-            reports[0].refused_count == 0,
-            "the rule log refused {} writes",
-            reports[0].refused_count
-        );
         for ((name, report), figures) in
             ["flooddrop", "etcd"].iter().zip(&reports).zip(&mut figures)
         {
             println!("{name}: {}", serde_json::to_string(report)?);
+            ensure!(
+                report.refused_count == 0,
+                "{name} refused {} writes",
+                report.refused_count
+            );
             figures.push(get_figure(report));
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use flooddrop_core::RuleId;
-use flooddrop_log::{Operation, Proposal, RuleSpec};
+use flooddrop_log::{Operation, Proposal, Request, RuleSpec};
 use flooddrop_net::Conditions;
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -47,6 +47,9 @@ struct Options {
     /// How often each fault is repeated
     #[arg(long, default_value_t = 3)]
     fault_count: usize,
+    /// Gives each write an idempotency key, to measure the memory of the replicas' key table
+    #[arg(long)]
+    idempotency_keys: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +61,7 @@ struct Window {
 
 struct Load {
     agent: Agent,
+    uses_idempotency_keys: bool,
     operations_per_s: AtomicU32,
     window: Mutex<Window>,
     /// The saved rules that never expire.
@@ -118,7 +122,13 @@ impl Load {
                 Operation::Update(ids[rand::random_range(0..ids.len()) >> (choice % 16)], rule)
             }
         };
-        let Ok(outcome) = self.agent.submit_operation(operation).await else {
+        let request = Request {
+            idempotency_key: self
+                .uses_idempotency_keys
+                .then(|| rand::random::<u64>().to_string()),
+            ..operation.into()
+        };
+        let Ok(outcome) = self.agent.submit_request(request).await else {
             self.window.lock().refusal_count += 1;
             return;
         };
@@ -292,6 +302,7 @@ async fn run_benchmark(options: Options) {
     );
     let load = Arc::new(Load {
         agent,
+        uses_idempotency_keys: options.idempotency_keys,
         operations_per_s: 0.into(),
         window: Mutex::default(),
         permanent_ids,

@@ -50,10 +50,11 @@ impl Agent {
 
     /// Returns once the operation is refused, or saved and applied by this agent.
     pub(crate) async fn submit_operation(&self, operation: Operation) -> Reply {
-        let request = Request {
-            token: Some(Arc::clone(&self.token)),
-            ..operation.into()
-        };
+        self.submit_request(operation.into()).await
+    }
+
+    pub(crate) async fn submit_request(&self, mut request: Request) -> Reply {
+        request.token = Some(Arc::clone(&self.token));
         let (sender, reply) = oneshot::channel();
         self.inputs
             .send(Input::Submit(Box::new(request), sender))
