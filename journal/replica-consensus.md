@@ -85,3 +85,9 @@ From minute 5 to 15 it gained 3.7 MB a minute, which looked like a leak. It was 
 
 A second run, at 4121874 with the new rule table and no keys, went from 81 MB at minute 3 to 86 MB at minute 10 and 91 MB at minute 17, and stayed within 1 MB of that to minute 22,
 while the rules grew by 3%. Its disk was at most 14 MB. Neither run had faults, and nothing longer was run.
+
+## Two races that the promise check found
+
+- **Rules expired up to 1.2 s early** after all replicas had restarted before their first snapshot. The new leader issued a command before it had applied its log, so it
+  proposed a genesis with its wall-clock time. The genesis was ignored, but the time was not; now both are. Waiting for an entry of its own term would add a round trip to every failover.
+- **`log restore` failed although it took effect.** Its epoch reached two replicas 0.7 s before the others, and automatic recovery took that for a lost quorum. Recovery now waits 5 s if a member has only its epoch's base.

@@ -71,7 +71,7 @@ pub struct Command {
     pub time_ms: u64,
     /// A value above the state's starts that epoch.
     pub epoch: u64,
-    /// Initializes an empty log, and is otherwise ignored.
+    /// Initializes an empty log, and is otherwise ignored, together with `time_ms`.
     pub genesis: Option<Genesis>,
     /// The leader's list of replicas, if the state's differs.
     pub replicas: Option<Vec<Endpoint>>,

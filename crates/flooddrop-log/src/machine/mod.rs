@@ -119,7 +119,10 @@ impl StateMachine {
     /// Applies a committed command: advances the time, expires rules, then runs each operation.
     pub fn apply(&mut self, command: &Command) -> AppliedCommand {
         let previous = self.state.cursor();
-        self.state.advance_time(command.time_ms);
+        // A restarted leader that has not yet applied its own log proposes its wall-clock time.
+        if command.genesis.is_none() || previous.is_empty() {
+            self.state.advance_time(command.time_ms);
+        }
         if previous.is_empty() {
             if let Some(genesis) = &command.genesis {
                 self.initialize_log(genesis, command.epoch);

@@ -347,3 +347,15 @@ fn the_retry_of_a_local_withdrawal_matches_its_idempotency_key() {
     });
     assert_eq!(retry_outcome, first_outcome);
 }
+
+#[test]
+fn the_wall_clock_of_a_leader_that_has_not_applied_its_log_expires_nothing() {
+    let mut log = TestLog::new(build_policy());
+    let expected = log.machine.clone();
+    log.machine.apply(&flooddrop_log::Command {
+        time_ms: log.state().time_ms() + 3_600_000,
+        genesis: Some(build_genesis(build_policy())),
+        ..Default::default()
+    });
+    assert_eq!(log.machine, expected);
+}
