@@ -10,7 +10,7 @@ use super::labeling::{Labels, label_headers};
 use super::onset::select_before_onset;
 use super::partition::list_partitions;
 use super::protocol_evidence::{
-    DNS_PORT, EvidenceKind, EvidentFlood, find_evidence, find_evident_floods,
+    DNS_PORT, EvidenceKind, EvidentFlood, NTP_PORT, find_evidence, find_evident_floods,
 };
 use super::weak_evidence::{find_weak_evidence, find_weak_floods};
 use super::{HeaderPredicate, MiningInput, get_class, select_headers};
@@ -33,7 +33,7 @@ pub(crate) fn may_have_evidence(header: &PacketHeader) -> bool {
         || find_weak_evidence(header).is_some()
         || [protocol::ICMP, protocol::ICMPV6].contains(&header.protocol)
         || header.fragment() == Fragment::First
-        || header.protocol == protocol::UDP && header.src_port == DNS_PORT
+        || header.protocol == protocol::UDP && [DNS_PORT, NTP_PORT].contains(&header.src_port)
 }
 
 /// Returns whether `header` reports an unreachable destination or an exceeded hop limit.
@@ -164,7 +164,14 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             handshakes.extend(headers);
         } else {
             others.extend(find_longer_variants(&headers, &shared));
-            if flood.kind == EvidenceKind::AbnormalDnsReply {
+            let is_own_reply =
+                |header: &PacketHeader| flood.is_victim(header) && header.src_port == DNS_PORT;
+            if flood.kind == EvidenceKind::AbnormalDnsReply
+                && !bystanders
+                    .samples
+                    .iter()
+                    .any(|sample| is_own_reply(sample.header))
+            {
                 others.extend(find_shorter_replies(&headers, &shared));
             }
             others.extend(headers);
