@@ -34,7 +34,10 @@ impl Region {
                 0
             };
         }
-        if let Some(fragment) = matcher.get_range(Field::Fragment) {
+        if let Some(fragment) = matcher
+            .get_range(Field::Fragment)
+            .filter(|range| range.is_exact())
+        {
             attribute_mask |= PacketHeader::FRAGMENT_MASK;
             attributes |= fragment.min.to_le_bytes()[0] & PacketHeader::FRAGMENT_MASK;
         }
@@ -96,5 +99,24 @@ impl Region {
             );
         }
         matcher
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn region_holds_every_header_of_a_match_with_no_family_and_several_fragment_states() {
+        let mut matcher: Match = "protocol=udp".parse().unwrap();
+        matcher.set_range(Field::Fragment, Some(ValueRange::new(0, 1)));
+        for address in ["192.0.2.1", "2001:db8::1"] {
+            for fragment in [0, 1] {
+                let mut header = PacketHeader::new(address.parse().unwrap(), protocol::UDP);
+                header.attributes |= fragment;
+                assert!(matcher.matches(&header));
+                assert!(Region::from_match(&matcher).contains(&header), "{header:?}");
+            }
+        }
     }
 }

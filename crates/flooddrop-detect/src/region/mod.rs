@@ -186,7 +186,9 @@ impl Region {
 
     #[inline]
     pub(crate) fn contains(&self, header: &PacketHeader) -> bool {
-        self.contains_destination(header) && self.contains_shape(header)
+        self.get_pattern(MaskField::Destination)
+            .matches(header.dst_addr)
+            && self.contains_shape(header)
     }
 
     /// Extends the narrow conditions on fields whose adjacent values mean similar things.
