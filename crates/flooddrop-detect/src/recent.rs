@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flooddrop_core::{Match, MonotonicTime, PacketHeader, convert_to_millis};
+use flooddrop_core::{Match, MonotonicTime, PacketHeader, Sample, convert_to_millis};
 
 use crate::decision::MatchEstimate;
 use crate::region::Region;
@@ -30,6 +30,8 @@ pub(crate) struct RecentSample {
     pub(crate) header: PacketHeader,
     /// Whether a drop rule matches the header.
     pub(crate) is_dropped: bool,
+    /// Whether a suppression hides the sample from detection.
+    is_suppressed: bool,
     weight: u32,
     time: MonotonicTime,
 }
@@ -80,16 +82,35 @@ impl RecentSamples {
         self.samples.push_back(RecentSample {
             header: *header,
             is_dropped,
+            is_suppressed: false,
             weight,
             time: now,
         });
+    }
+
+    /// Adds a sample that only [`Self::estimate_match`] counts.
+    pub(crate) fn add_suppressed_sample(&mut self, now: MonotonicTime, sample: &Sample) {
+        self.add_sample(now, &sample.header, sample.weight, sample.rule.is_some());
+        if let Some(added) = self.samples.back_mut() {
+            added.is_suppressed = true;
+        }
+    }
+
+    /// Returns the result of [`Self::select_all_samples`] without the suppressed samples.
+    pub(crate) fn select_window(
+        &self,
+        now: MonotonicTime,
+        window: Duration,
+    ) -> (impl DoubleEndedIterator<Item = &RecentSample>, Duration) {
+        let (samples, interval) = self.select_all_samples(now, window);
+        (samples.filter(|sample| !sample.is_suppressed), interval)
     }
 
     /// Returns the samples of the last `window`, and the interval whose traffic they stand for.
     ///
     /// An exporter may send a second's samples at once. The interval includes the longest recent
     /// pause, so that a batch is not mistaken for a high rate.
-    pub(crate) fn select_window(
+    fn select_all_samples(
         &self,
         now: MonotonicTime,
         window: Duration,
@@ -115,7 +136,7 @@ impl RecentSamples {
     }
 
     pub(crate) fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
-        let (samples, window) = self.select_window(now, LONGEST_WINDOW);
+        let (samples, window) = self.select_all_samples(now, LONGEST_WINDOW);
         let oldest_age = samples
             .clone()
             .next()

@@ -39,8 +39,6 @@ const PASSED_RATE_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct LocalSamples {
     pub(crate) history: History,
     pub(crate) recent: RecentSamples,
-    /// The recent samples that a suppression hides from detection.
-    pub(crate) suppressed: RecentSamples,
     scorer: AnomalyScorer,
     rng: SmallRng,
     /// The headers for the next round.
@@ -65,7 +63,6 @@ impl LocalSamples {
         Self {
             history: History::default(),
             recent: RecentSamples::default(),
-            suppressed: RecentSamples::default(),
             scorer: AnomalyScorer::new(rng.random()),
             rng,
             pending_headers: HeaderSample::default(),

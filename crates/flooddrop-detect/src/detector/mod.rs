@@ -338,31 +338,12 @@ impl Detector {
 
     /// Estimates what `matcher` applies to, from this server's last few seconds of samples.
     pub fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {
-        let [mut estimate, suppressed] = [&self.samples.recent, &self.samples.suppressed]
-            .map(|samples| samples.estimate_match(now, matcher));
-        if suppressed.sample_count > 0 {
-            estimate.window_ms = estimate.window_ms.max(suppressed.window_ms);
-            estimate.sample_count += suppressed.sample_count;
-            estimate.matched_sample_count += suppressed.matched_sample_count;
-            estimate.total_pps += suppressed.total_pps;
-            estimate.matched_pps += suppressed.matched_pps;
-            estimate.matched_bps = estimate.matched_bps.saturating_add(suppressed.matched_bps);
-            estimate.newly_matched_pps += suppressed.newly_matched_pps;
-            if estimate.example_headers.is_empty() {
-                estimate.example_headers = suppressed.example_headers;
-            }
-        }
-        estimate
+        self.samples.recent.estimate_match(now, matcher)
     }
 
     /// Adds a sample that detection ignores, and that only [`Self::estimate_match`] counts.
     pub fn add_suppressed_sample(&mut self, now: MonotonicTime, sample: &Sample) {
-        self.samples.suppressed.add_sample(
-            now,
-            &sample.header,
-            sample.weight,
-            sample.rule.is_some(),
-        );
+        self.samples.recent.add_suppressed_sample(now, sample);
     }
 
     /// Encodes the baseline for storage, in at most about 260 KB.
