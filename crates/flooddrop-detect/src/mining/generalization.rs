@@ -155,10 +155,12 @@ pub(super) fn extend_until_baseline(
             .filter(|header| extended.contains_shape(header))
         {
             let value = field.get_value(header);
-            // A port is one service. Any other value is the edge of a distribution that may reach
-            // further than its samples, so half of the distance is left.
+            // A port is one service, and a payload of 0 is no payload. Any other value is the edge of
+            // a distribution that may reach further than its samples, so half of the distance is left.
             let get_allowed = |distance: u32| {
-                if RangeField::PORTS.contains(&field) && value < 1024 {
+                if RangeField::PORTS.contains(&field) && value < FIRST_EPHEMERAL_PORT
+                    || field == RangeField::Payload && value == 0
+                {
                     distance - 1
                 } else {
                     distance / 2

@@ -33,11 +33,10 @@ pub(super) fn mine_host_floods(ordinary: &[&PacketHeader], input: &MiningInput) 
         if hosts.len() < MIN_SOURCE_COUNT {
             continue;
         }
-        let old_samples = input
-            .baseline
-            .samples
-            .iter()
-            .filter(|sample| SegmentSet::OLD.contains(sample.segment));
+        let old_samples = input.baseline.samples.iter().filter(|sample| {
+            SegmentSet::OLD.contains(sample.segment)
+                && get_class(sample.header) == get_class(passed[0])
+        });
         let baseline: Vec<_> = old_samples.map(|sample| sample.header).collect();
         let mut new_sources: BTreeSet<_> = hosts.iter().map(|host| host[0].src_addr).collect();
         for header in &baseline {

@@ -76,3 +76,15 @@ fn analysis_of_benign_captures_derives_no_rule() {
         }
     }
 }
+
+#[test]
+#[ignore = "needs FLOODDROP_CAPTURES"]
+fn flood_captures_with_protocol_evidence_need_no_baseline() {
+    for (path, headers) in read_captures("floods") {
+        let percent = analyze(&headers, None).matched_count * 100 / headers.len();
+        println!("{} {percent}%", path.display());
+        // Large UDP packets from ten hosts to one port are also what a tunnel sends.
+        let has_evidence = !path.ends_with("pkt.UDP.rdm.fixedlength.pcapng");
+        assert_eq!(percent >= 90, has_evidence, "{}", path.display());
+    }
+}
