@@ -38,7 +38,7 @@ so an emptied replica does not count.
 
 An agent sends its barrier to every replica, through its relays, with the time since its start. A replica answers with its position as soon as
 its *t* is no earlier than the arrival minus that age. Network delay only makes this stricter. It needs clock rates within 1%, and no
-wall clock. A relay adds the time for which it held the request, so a compromised relay can have a stale replica answer.
+wall clock. A relay adds the time for which it held the request, so a compromised relay can have a stale replica answer. So could a stopped clock; one such answer no longer suffices (`suspended-hosts.md`).
 
 The cost is 200 requests a second among five replicas. A barrier takes no log entry any more, so a fleet that reboots adds no writes.
 

@@ -70,5 +70,9 @@ Seeds 0 to 99,999 all passed at a5ed64c, but they had been debugged on. Four of 
 | 111,989 and 187,876 (P4) | Three to nine samples of an earlier burst, in a history of 250, made the flood look established | A history of under 1,000 samples cannot rule out a flood with protocol evidence |
 | 149,490 (P4) | A server restarted in a partition and stayed unknown to its three peers, which each probed one of seven absent servers every 500 ms (inferred from the trace and the fix) | A part of a site sends two probes for each absent server |
 
-With these, 1 of the 100,000 seeds from 300,000 failed, and it is not fixed. In 332,971 a server with no state resumes in a one-way partition. It probably still hears the replicas, and so does not ask its peer until the
-2.5 s have passed. A shorter timeout might fix it, but has to be tried against a whole fleet reconnecting at once. Treating an unanswered subscription as no access is the other option.
+With these, 1 of the 100,000 seeds from 300,000 failed. In 332,971 a server with no state resumes in a one-way partition. It still hears the replicas, which all offer the stream, so it never counted as
+unserved and never asked its peer.
+
+I had listed two fixes: a shorter timeout for a subscription, and treating an unanswered one as no access. Neither is enough (computed): the server would try five replicas in turn, at 0.7 s each with a 300 ms
+round trip. It now judges by progress instead. If a peer has been ahead for 500 ms and the selected upstream has delivered nothing, it takes that peer's state. In that seed
+it drops the flood 0.65 s after resuming, not 3.2 s.

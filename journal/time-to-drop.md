@@ -59,7 +59,8 @@ A random third seldom includes a chain of combiners. The `duty_holders` fault re
 The exchange stage rises from 51 ms with a random third to 112 ms, and the site's worst is 211 ms of the 500 allowed.
 
 **With them paused, 5 of 45 floods missed the fleet's 1 s**, by up to 195 ms. Killed, none of 100 did. A killed relay refuses connections at once, while each paused one costs a timeout in turn;
-that is the likely cause, and it was not fixed.
+that was the cause. In virtual time, with both relays and both standbys paused, a rule took 1,712 ms, because the next four servers began their WAN handshakes only after three timeouts.
+They now begin at the first, and it takes 1,408 ms. (That model has three round trips per handshake.) Eight permanent standbys would save the handshake too, but would double each replica's idle connections.
 
 The 458 ms once seen with the leader killed did not recur: 71 (40-126) in 45 floods. That run had three fleets on the VM and this one two, so it was probably the contention below.
 

@@ -209,7 +209,13 @@ impl Simulation {
 
     pub(super) fn is_connected(&self, host: HostIndex) -> bool {
         let voters = self.iter_reachable_voters(host);
+        let reaches_leader = |leader| {
+            voters
+                .clone()
+                .any(|voter| self.network.are_connected(voter, leader))
+        };
         voters.clone().count() >= MAJORITY && self.is_clique(&voters)
+            || self.find_leader().is_some_and(reaches_leader)
     }
 
     fn has_local_disagreement(&self, host: HostIndex, statuses: &[Option<NodeStatus>]) -> bool {
