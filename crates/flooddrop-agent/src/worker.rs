@@ -15,7 +15,7 @@ use crate::sources::DataPlane;
 
 /// About 30 s of samples at 1 Mpps, and at least 1 s under any flood, at 1 in 1,000.
 const MAX_QUEUED_SAMPLES: usize = 32_768;
-/// The control thread drains the queue in each round, so only a long queue has to wake it.
+/// The control thread drains the queue before each input, so only a long queue has to wake it.
 const WAKE_SAMPLE_COUNT: usize = 2048;
 /// A data plane delivers its samples without delay, so it needs only a short burst.
 const SUBSAMPLING_BURST: Duration = Duration::from_millis(100);

@@ -107,11 +107,8 @@ impl ControlLoop {
     }
 
     fn handle_input(&mut self, input: Input) {
-        // A round's summary must include every sample taken so far. The log's inputs are the most
-        // frequent, and start only rounds that examine a foreign rule.
-        if !matches!(input, Input::Link(_) | Input::Job(Job::Submit(..))) {
-            self.driver.collect_samples(&mut self.sflow_socket);
-        }
+        // Any input can start a round, whose summary must include every sample taken so far.
+        self.driver.collect_samples(&mut self.sflow_socket);
         match input {
             Input::SiteReadable => self.read_site_socket(),
             Input::Timeout => {
