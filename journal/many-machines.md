@@ -30,3 +30,8 @@ for its declared interval, so the third flood's fleet figure was 0 ms: the log h
 
 The 32-core run leaves one more question, which was not run: whether 1,000 servers meet 250 ms when they are not 31 to a core
 (see [test-fleet.md](test-fleet.md)). Sixteen 8-core hosts would give the density at which 250 servers met it.
+
+## The test fleet with more cores
+
+On one 32-core VM, the worst site of 1,000 agents takes 0.6 to 1.2 s, and the VM is saturated (`test-fleet.md`). Is that only the wait for a core, or does
+something else grow with the fleet? Twelve VMs of 8 cores are the smallest cluster that leaves about as many agents per core as the time-to-drop benchmark has.
