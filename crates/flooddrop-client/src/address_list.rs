@@ -5,6 +5,8 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, ensure};
 use flooddrop_core::{AddressRange, Match};
 
+use crate::arguments::refuse_mapped_addresses;
+
 /// The field that a list's bare addresses match.
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
@@ -89,7 +91,7 @@ fn parse_line(line: &str, field: AddressField, confirm_broad: bool) -> Result<Op
         confirm_broad || !matcher.is_broad(),
         "{entry} is broader than /8 (IPv6: /16), which needs --confirm-broad"
     );
-    Ok(Some(matcher))
+    refuse_mapped_addresses(matcher).map(Some)
 }
 
 #[cfg(test)]
@@ -123,6 +125,7 @@ mod tests {
             "192.0.2.1 192.0.2.2",
             "192.0.2.1;192.0.2.2",
             "0.0.0.0/0",
+            "::ffff:192.0.2.1",
             "192.0.2.9-192.0.2.1",
         ] {
             let error = parse_entries(&format!("192.0.2.1\n\n{line}\n")).unwrap_err();

@@ -41,7 +41,11 @@ pub(crate) fn format_fields(fields: &Value) -> String {
     };
     let mut terms = String::new();
     for (name, value) in fields {
-        terms.extend([" ", name, "=", &format_text(value)]);
+        let text = match value.as_u64() {
+            Some(bytes) if name == "payload_prefix" => format!("{bytes:#010x}"),
+            _ => format_text(value),
+        };
+        terms.extend([" ", name, "=", &text]);
     }
     terms.strip_prefix(' ').unwrap_or("any").to_owned()
 }

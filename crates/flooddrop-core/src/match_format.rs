@@ -72,7 +72,14 @@ impl Match {
             }
             match value {
                 ConditionValue::Addresses(range) => write!(output, "{range}"),
-                ConditionValue::Other(scalar) => output.write_str(&scalar.0),
+                ConditionValue::Other(Scalar(text)) => {
+                    if name == Field::PayloadPrefix.name()
+                        && let Ok(bytes) = text.parse::<u32>()
+                    {
+                        return write!(output, "{bytes:#010x}");
+                    }
+                    output.write_str(&text)
+                }
             }
         })?;
         output.write_str(if separator.is_empty() { "any" } else { "" })

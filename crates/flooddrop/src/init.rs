@@ -1,5 +1,6 @@
 //! `init`: provisions real hosts from an inventory.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -32,6 +33,7 @@ impl InitCommand {
         let fleet = run_with_spinner("Writing keys and configuration", || {
             Ok(provision_inventory(&self.inventory, &self.output, options)?)
         })?;
+        self.warn_of_removed_hosts(&fleet)?;
         let hosts: Vec<_> = fleet
             .hosts
             .iter()
@@ -40,6 +42,27 @@ impl InitCommand {
         output.print_result(&json!({"hosts": hosts}), |_| {
             self.format_instructions(&fleet)
         })
+    }
+
+    /// The directory of a host that has left the inventory still holds a valid credential.
+    fn warn_of_removed_hosts(&self, fleet: &ProvisionedFleet) -> Result<()> {
+        let names: HashSet<_> = fleet.hosts.iter().map(|host| host.name.as_str()).collect();
+        for entry in std::fs::read_dir(self.output.join("hosts"))? {
+            let entry = entry?;
+            if names.contains(&*entry.file_name().to_string_lossy()) {
+                continue;
+            }
+            let remedy = if entry.path().join("replica.toml").exists() {
+                "The set of replicas has changed, so install every host again. Do not start this one, and delete it"
+            } else {
+                "If it was deployed, run `flooddrop host revoke` on it. Then delete it"
+            };
+            eprintln!(
+                "warning: {} is not in the inventory. {remedy}.",
+                entry.path().display()
+            );
+        }
+        Ok(())
     }
 
     fn format_instructions(&self, fleet: &ProvisionedFleet) -> String {

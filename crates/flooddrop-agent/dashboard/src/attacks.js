@@ -11,7 +11,13 @@ import {
   createTable,
   createTile,
 } from "./dom.js";
-import { formatDateTime, formatDuration, formatInteger, formatQuantity } from "./format.js";
+import {
+  formatDateTime,
+  formatDuration,
+  formatFieldValue,
+  formatInteger,
+  formatQuantity,
+} from "./format.js";
 import { loadHistoryTable } from "./history.js";
 import { loadRuleTable } from "./rules.js";
 
@@ -107,7 +113,7 @@ function createHeaderTable(evidence) {
     headers,
     fields.map((field) => ({
       title: field,
-      render: (header) => createElement("code", "", String(header[field] ?? "")),
+      render: (header) => createElement("code", "", formatFieldValue(field, header[field] ?? "")),
     })),
     "No header was kept.",
   );

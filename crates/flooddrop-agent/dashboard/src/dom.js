@@ -1,6 +1,8 @@
 // Builds elements. Strings always become text nodes, so no value from the API is parsed as markup.
 
 /** @import { Match, Tone } from "./types.js" */
+import { formatFieldValue } from "./format.js";
+
 /** @typedef {Node | string} Content */
 
 /**
@@ -125,7 +127,12 @@ export function createTile(title, value, detail, tone = "") {
 /** @param {Match} match */
 export function createMatch(match) {
   const terms = Object.entries(match).map(([field, value]) =>
-    createElement("code", "", createElement("span", "muted", `${field}=`), `${value} `),
+    createElement(
+      "code",
+      "",
+      createElement("span", "muted", `${field}=`),
+      `${formatFieldValue(field, value)} `,
+    ),
   );
   return createElement("div", "match", ...(terms.length > 0 ? terms : ["every packet"]));
 }

@@ -48,3 +48,13 @@ export function formatTime(unixMs) {
 export function formatDateTime(unixMs) {
   return new Date(unixMs).toISOString().slice(0, 19).replace("T", " ");
 }
+
+/**
+ * @param {string} field A field of a match or a header.
+ * @param {string | number} value
+ */
+export function formatFieldValue(field, value) {
+  return field === "payload_prefix" && typeof value === "number"
+    ? `0x${value.toString(16).padStart(8, "0")}`
+    : String(value);
+}

@@ -29,8 +29,8 @@ export function describeCause({ origin, evidence, author }) {
 
 /** @param {Rule} rule */
 export function createActionBadge({ action, mode, pps = 0 }) {
-  if (mode === "observe") return createBadge("neutral", `${action}, observed`);
-  if (mode === "mixed") return createBadge("warning", `${action}, partly observed`);
+  if (mode === "observe") return createBadge("neutral", `${action}, observed here`);
+  if (mode === "mixed") return createBadge("warning", `${action}, partly observed here`);
   if (action === "rate_limit") return createBadge("warning", `limit ${formatQuantity(pps, "pps")}`);
   return createBadge(action === "allow" ? "good" : "critical", action);
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::error::{ApiResult, ErrorCode};
-use super::parameters::{NoParameters, Parameters, PathSegments, get_page_length};
+use super::parameters::{NoParameters, Parameters, PathSegments, check_interval, get_page_length};
 use crate::attacks::{AttackRecord, AttackSearch, sort_attacks};
 use crate::fleet::{HistoryAnswer, Query};
 use crate::history::{Category, Search, Subject};
@@ -115,6 +115,7 @@ pub(super) async fn list_attacks(
     State(api): State<Arc<Api>>,
     Parameters(parameters): Parameters<AttackParameters>,
 ) -> ApiResult {
+    check_interval(parameters.since_unix_ms, parameters.until_unix_ms)?;
     let search = AttackSearch {
         id: None,
         address: parameters.address,

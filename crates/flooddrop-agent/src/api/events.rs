@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Api;
 use super::attacks::{parse_attack_id, search_attack_history};
 use super::error::{ApiResult, ErrorCode};
-use super::parameters::{Parameters, get_page_length};
+use super::parameters::{Parameters, check_interval, get_page_length};
 use super::response::build_json_response;
 use crate::Event;
 use crate::fleet::{HistoryAnswer, Query};
@@ -100,6 +100,7 @@ pub(super) async fn search_history(
     State(api): State<Arc<Api>>,
     Parameters(parameters): Parameters<HistoryParameters>,
 ) -> ApiResult {
+    check_interval(parameters.since_unix_ms, parameters.until_unix_ms)?;
     let HistoryParameters {
         category,
         address,

@@ -61,3 +61,14 @@ pub(super) fn parse_rule_id(segment: &str) -> ApiResult<RuleId> {
         .parse()
         .map_err(|error| ErrorCode::NotFound.with_message(error))
 }
+
+/// Refuses a reversed interval, whose empty result would look like the absence of entries.
+pub(super) fn check_interval(
+    since_unix_ms: Option<u64>,
+    until_unix_ms: Option<u64>,
+) -> ApiResult<()> {
+    match since_unix_ms.zip(until_unix_ms) {
+        Some((since, until)) if since > until => Err(ErrorCode::InvalidRequest.with_message(format!("the interval is reversed: since_unix_ms {since} is later than until_unix_ms {until}"))),
+        _ => Ok(()),
+    }
+}

@@ -74,8 +74,10 @@ impl AttacksCommand {
 
 pub(super) fn format_attack_list(reply: &Value) -> String {
     let attacks = get_items(&reply["attacks"]);
+    let sites = join_items(&reply["unreachable_sites"], ", ", format_text);
     let mut lines = vec![match attacks {
-        [] => "No attacks.".to_owned(),
+        [] if sites.is_empty() => "No attacks.".to_owned(),
+        [] => "No attacks at the reachable sites.".to_owned(),
         _ => format_attack_table(attacks),
     }];
     let listed_count = attacks
@@ -88,7 +90,6 @@ pub(super) fn format_attack_list(reply: &Value) -> String {
             "{omitted_count} more ongoing: flooddrop attacks --limit COUNT, or --site SITE."
         ));
     }
-    let sites = join_items(&reply["unreachable_sites"], ", ", format_text);
     if !sites.is_empty() {
         lines.push(format!("These sites did not answer: {sites}"));
     }

@@ -19,7 +19,7 @@ use crate::format::{
 use crate::listing::{ListRequest, Listing};
 use crate::output::{format_properties, format_table, print_json, print_text, run_with_spinner};
 
-const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS", "EXPIRES", "MATCH"];
+const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS HERE", "EXPIRES", "MATCH"];
 const HELD_BACK_MESSAGE: &str = "this server has not caught up with the log since it started, so it does not list the log's drop rules; ask another server";
 
 /// The criteria that rules and allowlist entries share.
@@ -179,8 +179,8 @@ impl From<RuleRowFields> for RuleRow {
 fn format_action_with_mode(action: &Value, pps: &Value, mode: &Value) -> String {
     format_action(action, pps)
         + match mode.as_str() {
-            Some("observe") => " (observed)",
-            Some("mixed") => " (partly observed)",
+            Some("observe") => " (observed here)",
+            Some("mixed") => " (partly observed here)",
             _ => "",
         }
 }

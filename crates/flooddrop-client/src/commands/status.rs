@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
 use super::Session;
@@ -51,6 +51,10 @@ impl StatusCommand {
 /// Returns the server's status with further keys. If one of those fails, the rest is still shown.
 fn collect_status(client: &Client) -> Result<Value> {
     let mut status = client.get_json("/v1/status")?;
+    ensure!(
+        status.get("is_leader").is_none(),
+        "this node is a replica; ask an agent, or run `flooddrop log status` on the replica's host"
+    );
     let limited = Query::default().with("limit", MAX_LISTED_ITEMS);
     for (key, path, query) in [
         ("fleet", "/v1/fleet", Query::default()),
