@@ -76,3 +76,11 @@ unserved and never asked its peer.
 I had listed two fixes: a shorter timeout for a subscription, and treating an unanswered one as no access. Neither is enough (computed): the server would try five replicas in turn, at 0.7 s each with a 300 ms
 round trip. It now judges by progress instead. If a peer has been ahead for 500 ms and the selected upstream has delivered nothing, it takes that peer's state. In that seed
 it drops the flood 0.65 s after resuming, not 3.2 s.
+
+## Seed addresses
+
+In seed 520,219, and in one of 80,000 with three times the faults, two servers of a site of ten restarted while all five of its seed servers were down. They had no address
+at which to find each other. `init` wrote 8 seeds, which left the same gap open with a third of a site down (1 in 6,561, computed). It now writes 32, which closes it up to 95 servers.
+Seeds from 500,000 configure their agents in the same way. Lower ones keep five addresses, and so still test discovery. Storing the members on disk was rejected, since it would not help two wiped servers.
+
+The heavier fault mix also found one miss of P3, with three leader failures in a row, which is the limit that `leaderless-reads.md` derives. It is not part of the standard seeds.

@@ -50,4 +50,14 @@ Each summary now carries a site clock, which merges by maximum and is named by t
 lost that time. Log time is the reference when a whole site was suspended. Round numbers could not serve: they jump at a restart, and one half of a split site
 runs extra rounds. A server that has missed 10 rounds contributes no traffic to the next, since it learns the lost time only from that round's result.
 
+## The correction broke P4
+
+The next sweep failed 22 of 100,000 seeds, 20 of them because the correction expired the rule of a running flood.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 15 | Log time did outrun real time: a restarted leader stamped an entry with its wall clock. The check on processes had just found the same bug as an early expiry (`replica-consensus.md`) | That time is ignored. The simulator had no check of early expiry, and now has one |
+| 3 | A real suspension, during a flood that went on | A correction leaves each rule a third of its TTL, or 3 s, in which to be renewed |
+| 2 | A restarted server's first tick was seconds old, so the next looked like lost time. Its peers then copied the error from the site clock. A user trial reproduced this on processes | The first five readings only set the reference, and a correction from the log stays out of the site clock |
+
 A whole site that is suspended during a flood, and resumes cut off, has no reference. It keeps its local rules for up to one more TTL.

@@ -22,8 +22,9 @@ const CREDENTIALS_FILE: &str = "credentials.toml";
 /// The [`FleetDirectory`], beside each node's configuration.
 pub const DIRECTORY_FILE: &str = "directory.json";
 
-/// With a third of a site down, all seeds are down with probability 1 in 6,561.
-const SEED_COUNT: usize = 8;
+/// Two servers that restart while every seed is down cannot find each other. With a third of a site
+/// down that is impossible up to 95 servers, and has a probability below 1e-15 above.
+const SEED_COUNT: usize = 32;
 
 /// A fleet to provision.
 #[derive(Clone, Debug, Default)]

@@ -48,6 +48,11 @@ impl LocalRule {
         self
     }
 
+    /// Returns a deadline with which the rule is idle for over half of its TTL, and so is not proposed.
+    fn get_idle_deadline(&self, now: MonotonicTime) -> MonotonicTime {
+        now + (self.ttl / 3).min(MAX_RETENTION_INTERVAL)
+    }
+
     /// Returns the time since the site last reported the rule's flood.
     pub(crate) fn get_idle_time(&self, now: MonotonicTime) -> Duration {
         self.ttl.saturating_sub(self.deadline - now)
@@ -253,12 +258,14 @@ impl LocalRules {
         }
     }
 
-    /// Makes every rule expire `duration` sooner.
-    pub(crate) fn shorten_lifetimes(&mut self, duration: Duration) {
+    /// Makes every rule expire `duration` sooner, but leaves a continuing flood the time to renew it.
+    pub(crate) fn shorten_lifetimes(&mut self, now: MonotonicTime, duration: Duration) {
         for entry in self.rules.values_mut() {
-            entry.deadline = entry.deadline - duration;
+            entry.deadline = entry
+                .get_idle_deadline(now)
+                .clamp(entry.deadline - duration, entry.deadline);
         }
-        self.next_expiry = self.next_expiry.map(|time| time - duration);
+        self.next_expiry = self.iter().map(|entry| entry.deadline).min();
     }
 
     /// Ends the rules whose deadline has passed, other than those that `is_retained` selects.
@@ -266,8 +273,7 @@ impl LocalRules {
         if self.next_expiry.is_some_and(|time| time <= now) {
             for entry in self.rules.values_mut() {
                 if entry.deadline <= now && is_retained(&entry.rule) {
-                    // The rule stays idle for over half of its TTL, and so is never proposed.
-                    entry.deadline = now + (entry.ttl / 3).min(MAX_RETENTION_INTERVAL);
+                    entry.deadline = entry.get_idle_deadline(now);
                 }
             }
             self.end_rules(EndCause::Expired, |entry| entry.deadline <= now);

@@ -15,6 +15,8 @@ const MIN_LOST_TIME_MS: u64 = 1500;
 const MAX_CORRECTION: Duration = Duration::from_hours(1);
 /// Lets the log's lead follow an outage of the replicas, in which log time stands still.
 const LEAD_DECAY_PER_ROUND_MS: u64 = 10;
+/// The first tick can be seconds old, if it waited in a socket or at a peer that is cut off.
+const MIN_LOG_READING_COUNT: u32 = 5;
 
 /// A reading of the site's clock. Every server adopts the greatest one that it hears.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,7 +32,9 @@ pub(crate) struct LostTime {
     /// The last adopted reading, and the corrected time of its adoption.
     site_anchor: (SiteTime, MonotonicTime),
     /// The recent maximum of log time minus the corrected time.
-    max_log_lead_ms: Option<u64>,
+    max_log_lead_ms: u64,
+    last_log_time_ms: u64,
+    log_reading_count: u32,
 }
 
 impl LostTime {
@@ -38,7 +42,9 @@ impl LostTime {
         Self {
             total: Duration::ZERO,
             site_anchor: (SiteTime { origin, time_ms: 0 }, now),
-            max_log_lead_ms: None,
+            max_log_lead_ms: 0,
+            last_log_time_ms: 0,
+            log_reading_count: 0,
         }
     }
 
@@ -69,24 +75,35 @@ impl LostTime {
             }
             self.site_anchor = (site_time, self.correct_time(now));
         }
-        if let Some(log_time_ms) = log_time_ms {
-            let lead_ms = log_time_ms.saturating_sub(self.correct_time(now).as_millis());
-            let max_lead_ms = self.max_log_lead_ms.unwrap_or(lead_ms);
-            if !self.add_lost_time(lead_ms.saturating_sub(max_lead_ms)) {
-                self.max_log_lead_ms =
-                    Some(lead_ms.max(max_lead_ms.saturating_sub(LEAD_DECAY_PER_ROUND_MS)));
-            }
+        if let Some(log_time_ms) = log_time_ms.filter(|time_ms| *time_ms != self.last_log_time_ms) {
+            self.compare_log_time(now, log_time_ms);
         }
         self.total.saturating_sub(previous_total)
     }
 
-    /// Adds `gain_ms` of a reference clock unless a delay explains it, and returns whether it did.
-    fn add_lost_time(&mut self, gain_ms: u64) -> bool {
-        let is_lost = gain_ms >= MIN_LOST_TIME_MS;
-        if is_lost {
-            self.total += Duration::from_millis(gain_ms).min(MAX_CORRECTION);
+    fn compare_log_time(&mut self, now: MonotonicTime, log_time_ms: u64) {
+        let compute_lead_ms =
+            |this: &Self| log_time_ms.saturating_sub(this.correct_time(now).as_millis());
+        if self.log_reading_count >= MIN_LOG_READING_COUNT {
+            // The site clock omits this correction, so that one server's error cannot spread.
+            let correction =
+                self.add_lost_time(compute_lead_ms(self).saturating_sub(self.max_log_lead_ms));
+            self.site_anchor.1 += correction;
         }
-        is_lost
+        self.max_log_lead_ms =
+            compute_lead_ms(self).max(self.max_log_lead_ms.saturating_sub(LEAD_DECAY_PER_ROUND_MS));
+        self.last_log_time_ms = log_time_ms;
+        self.log_reading_count = self.log_reading_count.saturating_add(1);
+    }
+
+    /// Adds `gain_ms` of a reference clock unless a delay explains it, and returns what it added.
+    fn add_lost_time(&mut self, gain_ms: u64) -> Duration {
+        if gain_ms < MIN_LOST_TIME_MS {
+            return Duration::ZERO;
+        }
+        let correction = Duration::from_millis(gain_ms).min(MAX_CORRECTION);
+        self.total += correction;
+        correction
     }
 }
 
@@ -97,7 +114,8 @@ mod tests {
     /// Returns the milliseconds lost after readings of (own clock, origin, site clock, log time).
     fn measure_lost_ms(readings: &[(u64, u8, u64, Option<u64>)]) -> u128 {
         let mut lost_time = LostTime::new(MonotonicTime::ZERO, [1; 4]);
-        for &(own_ms, origin, time_ms, log_time_ms) in readings {
+        let first_ticks = (89_990..90_000).map(|log_time_ms| (0, 1, 0, Some(log_time_ms)));
+        for (own_ms, origin, time_ms, log_time_ms) in first_ticks.chain(readings.iter().copied()) {
             let site_time = SiteTime {
                 origin: [origin; 4],
                 time_ms,
@@ -113,7 +131,7 @@ mod tests {
             let readings = [
                 (0, 1, 0, Some(90_000)),
                 (100, 1, site_ms, log_ms),
-                (200, 1, 7200, Some(97_200)),
+                (200, 1, site_ms + 100, Some(97_200)),
             ];
             assert_eq!(measure_lost_ms(&readings), 7000);
         }

@@ -79,6 +79,8 @@ pub enum PlantedBug {
 pub struct FleetConfig {
     /// Determines every random choice.
     pub seed: u64,
+    /// The agents of a site whose addresses every agent is configured with.
+    pub seed_address_count: usize,
     /// The number of sites. Replica `i` shares the faults of site `i` modulo this.
     pub site_count: u16,
     /// The agents at each site.
@@ -99,6 +101,7 @@ impl Default for FleetConfig {
     fn default() -> Self {
         Self {
             seed: 0,
+            seed_address_count: 5,
             site_count: 3,
             servers_per_site: 6,
             wan_rtt: Duration::from_millis(200),

@@ -25,6 +25,8 @@ const MIN_RECOVERY_DURATION: Duration = Duration::from_millis(5500);
 const MAX_EXPIRY_WAIT_S: u32 = 200;
 /// Lower seeds draw no suspension, so that the counterexamples among them keep their faults.
 const FIRST_SEED_WITH_SUSPENSION: u64 = 400_000;
+/// From this seed on, agents have as many seed addresses as `flooddrop init` writes.
+const FIRST_SEED_WITH_32_ADDRESSES: u64 = 500_000;
 
 enum Step {
     Inject(Fault),
@@ -55,6 +57,11 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>, is_traced: bool) -> 
         seed,
         planted_bug,
         is_traced,
+        seed_address_count: if seed < FIRST_SEED_WITH_32_ADDRESSES {
+            5
+        } else {
+            32
+        },
         ..draw_fleet(&mut rng)
     };
     let mut simulation = Simulation::new(config.clone());

@@ -303,10 +303,6 @@ impl Node {
 
     fn begin_input(&mut self, now: MonotonicTime) {
         self.now = now;
-        self.expire_local_rules();
-    }
-
-    fn expire_local_rules(&mut self) {
         // The narrower parts of a held rule replace it at this site for as long as it lives.
         self.local_rules.expire_rules(self.now, |rule| {
             let mut covering = self.log.state().rules().iter_covering(&rule.matcher);

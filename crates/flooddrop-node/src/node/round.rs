@@ -174,8 +174,7 @@ impl Node {
                 ?lost_time,
                 "the monotonic clock stood still, as on a suspended host"
             );
-            self.local_rules.shorten_lifetimes(lost_time);
-            self.expire_local_rules();
+            self.local_rules.shorten_lifetimes(self.now, lost_time);
         }
     }
 

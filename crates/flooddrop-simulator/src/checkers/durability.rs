@@ -1,10 +1,16 @@
 //! P1: a saved rule is never lost.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use flooddrop_log::{Change, Operation, Outcome};
 use flooddrop_node::{EventKind, PolicyChange};
 
 use super::{CheckResult, FinalLog, describe_moment};
 use crate::History;
+
+/// Each leader rounds log time to milliseconds.
+const LOG_CLOCK_TOLERANCE: Duration = Duration::from_millis(10);
 
 /// Every acknowledged write, and every change that any agent enforced, is in the final log at the
 /// revision that it was given.
@@ -32,6 +38,35 @@ pub(super) fn check_durability(history: &History, log: &FinalLog) -> CheckResult
                     ));
                 }
             }
+        }
+    }
+    check_no_early_expiry(history)
+}
+
+/// Log time does not outrun the simulation's: no rule expires before the TTL that it was created with.
+fn check_no_early_expiry(history: &History) -> CheckResult {
+    let mut deadlines = BTreeMap::new();
+    for (applied, &append_time) in history.final_log.iter().zip(&history.append_times) {
+        match &applied.change {
+            Change::Create(rule) => {
+                let rule = rule.decode();
+                let ttl = rule
+                    .expires_at_unix_ms
+                    .map(|time_ms| Duration::from_millis(time_ms - rule.created_at_unix_ms));
+                deadlines.extend(ttl.map(|ttl| (rule.id, append_time + ttl)));
+            }
+            Change::Update(rule) => {
+                deadlines.remove(&rule.decode_id());
+            }
+            Change::Expire(id)
+                if deadlines.get(id) > Some(&(append_time + LOG_CLOCK_TOLERANCE)) =>
+            {
+                return Err(format!(
+                    "rule {id} expired {:?} before its TTL",
+                    deadlines[id] - append_time
+                ));
+            }
+            _ => {}
         }
     }
     Ok(())

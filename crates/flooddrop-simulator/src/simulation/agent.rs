@@ -18,15 +18,13 @@ use super::{Agent, OPERATOR_TOKEN, Process, Simulation};
 use crate::fleet::resolve_address;
 use crate::{AppliedBatch, HostIndex, OperationRecord, PlantedBug, ReferenceFilter};
 
-const SEED_ADDRESS_COUNT: usize = 5;
-
 impl Simulation {
     pub(super) fn create_agent(&mut self, host: HostIndex) -> Agent {
         let config = &self.config;
         let local = config.build_endpoint(host);
         let seed_hosts = config
             .get_site_agents(config.get_site(host))
-            .take(SEED_ADDRESS_COUNT);
+            .take(config.seed_address_count);
         let node_config = NodeConfig {
             verifier: Arc::new(SimulatedStreamKey::default()),
             site: SiteConfig {

@@ -29,8 +29,10 @@ fn fixed_seeds_keep_every_promise() {
     // Seed 187,590 loses a subscription in a one-way partition.
     // Seed 332,971 resumes a server with no state in a one-way partition.
     // Seed 417,379 resumes a suspended relay that holds the local rule of an ended flood.
+    // Seed 467,485 gives a restarted server an old first tick.
+    // Seed 537,322 resumes a suspended server during a flood.
     let counterexamples = [
-        94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971, 417_379,
+        94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971, 417_379, 467_485, 537_322,
     ];
     for seed in (0..50).chain(400_000..400_015).chain(counterexamples) {
         assert_eq!(
