@@ -87,6 +87,7 @@ impl Agent {
             events: Arc::default(),
             traffic: TrafficSeries::default(),
             counters: AtomicCounters::default(),
+            is_webhook_overdue: false.into(),
         });
         let (attacks, attack_receiver) = mpsc::channel(ATTACK_QUEUE_LENGTH);
         let (queries, query_receiver) = mpsc::channel(QUERY_QUEUE_LENGTH);

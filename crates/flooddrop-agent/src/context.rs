@@ -1,6 +1,7 @@
 //! The state that an agent's threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use flooddrop_config::AgentConfig;
 use flooddrop_filter::Filter;
@@ -27,6 +28,7 @@ pub(crate) struct AgentContext {
     pub(crate) events: Arc<EventBuffer>,
     pub(crate) traffic: TrafficSeries,
     pub(crate) counters: AtomicCounters,
+    pub(crate) is_webhook_overdue: AtomicBool,
 }
 
 /// Runs `work` on the blocking pool, so that the calling thread goes on serving other tasks.

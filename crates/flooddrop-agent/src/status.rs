@@ -1,5 +1,7 @@
 //! One server's status, and the alerts that follow from it.
 
+use std::sync::atomic::Ordering;
+
 use flooddrop_core::{Mode, PeerIdentity, Revision, ServerId, SiteId};
 use flooddrop_node::{EnforcementLevel, NodeStatus, SiteStatus};
 use serde::{Deserialize, Serialize};
@@ -117,11 +119,18 @@ impl Status {
             alerts: Vec::new(),
         };
         status.alerts = status.list_alerts(&node, context.writes.get_error());
+        if context.is_webhook_overdue.load(Ordering::Relaxed) {
+            status.alerts.push(Alert {
+                code: "webhook_failing".to_owned(),
+                message: "the webhook's receiver has not accepted a notification of this site"
+                    .to_owned(),
+            });
+        }
         Ok(status)
     }
 
     /// Every value of [`Alert::code`].
-    pub(crate) const ALERT_CODES: [&str; 9] = [
+    pub(crate) const ALERT_CODES: [&str; 10] = [
         "rules_held_back",
         "log_disconnected",
         "log_diverged",
@@ -131,6 +140,7 @@ impl Status {
         "collateral_hold",
         "no_sample_source",
         "no_data_plane",
+        "webhook_failing",
     ];
 
     fn list_alerts(&self, node: &NodeStatus, storage_error: Option<String>) -> Vec<Alert> {

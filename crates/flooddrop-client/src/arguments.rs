@@ -7,6 +7,8 @@ use std::{env, fmt};
 use anyhow::{Context, Result, ensure};
 use flooddrop_core::{AddressRange, Match, Prefix};
 
+use crate::client::Query;
+
 /// The context of an error in arguments that the command parses itself.
 #[derive(Debug)]
 pub struct UsageError(pub(crate) String);
@@ -39,6 +41,26 @@ impl WriteOptions {
                 .into_iter()
                 .find_map(|name| env::var(name).ok())
         })
+    }
+}
+
+/// The time range of a search.
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub(crate) struct IntervalOptions {
+    /// From this age (2h) or UTC time (2027-01-08T14:30)
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u128>,
+    /// Up to this age or UTC time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u128>,
+}
+
+impl IntervalOptions {
+    pub(crate) fn build_query(self) -> Query {
+        Query::default()
+            .with_optional("since_unix_ms", self.since)
+            .with_optional("until_unix_ms", self.until)
     }
 }
 

@@ -147,13 +147,10 @@ impl Client {
             .send(body);
         let retry_hint = match write {
             // The body depends on the current state, so a retry with the same key would be refused.
-            Write::Put(_) | Write::PutIfMatch(..) => "
-It is safe to repeat the command."
-                .to_owned(),
-            _ => format!(
-                "
-To retry without applying it twice, add --idempotency-key {key}"
-            ),
+            Write::Put(_) | Write::PutIfMatch(..) => {
+                "\nIt is safe to repeat the command.".to_owned()
+            }
+            _ => format!("\nTo retry without applying it twice, add --idempotency-key {key}"),
         };
         parse_body(&self.read_response(result, &retry_hint)?)
     }

@@ -18,7 +18,7 @@ import {
   formatInteger,
   formatQuantity,
 } from "./format.js";
-import { loadHistoryTable } from "./history.js";
+import { loadTimelineTable } from "./history.js";
 import { loadRuleTable } from "./rules.js";
 
 const MAX_LISTED_MATCHES = 3;
@@ -126,7 +126,7 @@ async function loadAttack(id) {
   const { evidence } = attack;
   const [rules, timeline] = await Promise.all([
     loadRuleTable({ address: attack.victim, origin: "automatic", limit: "20" }),
-    loadHistoryTable({ attack: id, category: "attack" }),
+    loadTimelineTable({ attack: id, category: "attack" }),
   ]);
   const tiles = [
     createTile(

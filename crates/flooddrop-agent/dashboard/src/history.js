@@ -41,3 +41,5 @@ const COLUMNS = [
 ];
 
 export const loadHistoryTable = createTableLoader("v1/history", "entries", COLUMNS);
+/** The entries of an attack have no author. */
+export const loadTimelineTable = createTableLoader("v1/history", "entries", COLUMNS.slice(0, -1));

@@ -1,5 +1,6 @@
 //! Attacks at any site, with their evidence.
 
+use std::cmp::Reverse;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,8 @@ const MAX_PAGE_LENGTH: usize = 2500;
 const MAX_EVIDENCE_ENTRIES: usize = 32;
 /// Bounds the memory of a search of every site.
 const MAX_CONCURRENT_SEARCHES: usize = 100;
+/// One server may have been down during an attack, or have a new disk.
+const SEARCHED_SERVER_COUNT: usize = 3;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,9 +97,7 @@ impl AttackCollector {
         let mut queries = Vec::new();
         for site in &directory.sites {
             if site.iter_endpoints(Role::Agent).next().is_some() {
-                let query = api
-                    .fleet
-                    .query_site(site.id, None, Query::SearchAttacks(search));
+                let query = search_one_site(api, site.id, search);
                 queries.push(async move { (site.name.clone(), query.await) });
             }
         }
@@ -111,6 +112,25 @@ impl AttackCollector {
     }
 }
 
+/// Merges the answers of several servers. Of each attack it keeps the latest record.
+async fn search_one_site(
+    api: &Api,
+    site: SiteId,
+    search: AttackSearch,
+) -> ApiResult<Vec<AttackRecord>> {
+    let query = Query::SearchAttacks(search);
+    let answers: Vec<Vec<AttackRecord>> = api
+        .fleet
+        .sample_site(site, SEARCHED_SERVER_COUNT, &query)
+        .await?;
+    let mut records: Vec<_> = answers.into_iter().flatten().collect();
+    records.sort_by_key(|AttackRecord { report, .. }| {
+        (report.attack.id, Reverse(report.attack.duration_ms))
+    });
+    records.dedup_by_key(|record| record.report.attack.id);
+    Ok(records)
+}
+
 pub(super) async fn list_attacks(
     State(api): State<Arc<Api>>,
     Parameters(parameters): Parameters<AttackParameters>,
@@ -118,6 +138,7 @@ pub(super) async fn list_attacks(
     check_interval(parameters.since_unix_ms, parameters.until_unix_ms)?;
     let search = AttackSearch {
         id: None,
+        is_active: parameters.active,
         address: parameters.address,
         since_unix_ms: parameters.since_unix_ms,
         until_unix_ms: parameters.until_unix_ms,
@@ -131,13 +152,12 @@ pub(super) async fn list_attacks(
         ..AttackCollector::default()
     };
     if let Some(name) = &parameters.site {
-        let query = if is_search {
-            Query::SearchAttacks(search)
-        } else {
-            Query::Attacks
-        };
         let site = api.fleet.find_site(name).await?.id;
-        collector.add_records(api.fleet.query_site(site, None, query).await?);
+        collector.add_records(if is_search {
+            search_one_site(&api, site, search).await?
+        } else {
+            api.fleet.query_site(site, None, Query::Attacks).await?
+        });
     } else if is_search {
         collector.search_all_sites(&api, search).await?;
     } else {

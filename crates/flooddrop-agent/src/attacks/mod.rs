@@ -56,6 +56,7 @@ impl AttackRecord {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AttackSearch {
     pub(crate) id: Option<u64>,
+    pub(crate) is_active: Option<bool>,
     pub(crate) address: Option<Prefix>,
     pub(crate) since_unix_ms: Option<u64>,
     pub(crate) until_unix_ms: Option<u64>,
@@ -66,6 +67,7 @@ impl AttackSearch {
     fn matches_record(&self, record: &AttackRecord) -> bool {
         let (report, attack) = (&record.report, &record.report.attack);
         self.id.is_none_or(|id| id == attack.id)
+            && self.is_active != Some(!record.is_active)
             && self
                 .address
                 .is_none_or(|address| attack.victim.overlaps(&address))
@@ -188,6 +190,7 @@ impl AttackTracker {
             })
         });
         let (mut records, mut ids) = (self.list_attacks().await?, HashSet::new());
+        records.extend(self.ledger.lock().iter_undetected_records());
         records.extend(stored);
         records
             .retain(|record| ids.insert(record.report.attack.id) && search.matches_record(record));
@@ -225,13 +228,15 @@ impl AttackTracker {
     }
 
     async fn refresh_measurements(&self) -> Result<(), ControlStopped> {
-        let read = self
-            .context
-            .control
-            .read_node(|node, _| node.list_attacks());
-        for report in read.await? {
-            self.update_ledger(|ledger| ledger.handle_report(Instant::now(), None, report));
-        }
+        let (control, read_time) = (&self.context.control, Instant::now());
+        let reports = control.read_node(|node, _| node.list_attacks()).await?;
+        let ids = reports.iter().map(|report| report.attack.id).collect();
+        self.update_ledger(|ledger| {
+            ledger.retain_detections(read_time, &ids);
+            for report in reports {
+                ledger.handle_report(read_time, None, report);
+            }
+        });
         Ok(())
     }
 
@@ -241,12 +246,19 @@ impl AttackTracker {
 
     async fn load_ledger(&self) {
         let path = self.get_ledger_path();
-        let read =
-            run_blocking(move || postcard::from_bytes(&read_valid_records(&path).pop()?).ok());
-        if let Ok(Some(stored)) = timeout(LOAD_TIMEOUT, read).await {
-            let (now, unix_ms) = (Instant::now(), read_system_unix_ms());
-            self.update_ledger(|ledger| ledger.import_entries(now, unix_ms, stored));
-            self.sync_requested.notify_one();
+        let read = run_blocking(move || read_valid_records(&path).pop());
+        let stored = match timeout(LOAD_TIMEOUT, read).await {
+            Ok(None) => return,
+            Ok(Some(payload)) => postcard::from_bytes(&payload).map_err(|error| error.to_string()),
+            Err(elapsed) => Err(elapsed.to_string()),
+        };
+        match stored {
+            Ok(stored) => {
+                let (now, unix_ms) = (Instant::now(), read_system_unix_ms());
+                self.update_ledger(|ledger| ledger.import_entries(now, unix_ms, stored));
+                self.sync_requested.notify_one();
+            }
+            Err(error) => tracing::warn!(file = LEDGER_FILE, error, "ignoring an unreadable file"),
         }
     }
 

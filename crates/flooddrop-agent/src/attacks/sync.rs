@@ -94,6 +94,7 @@ impl<'a> SyncClient<'a> {
             let lease_deadline = self.sync_with_site(&members, rank).await;
             tracker.update_ledger(|ledger| ledger.finish_sync(start_time, Instant::now()));
             tracker.lease_deadline.send_replace(lease_deadline);
+            tracker.update_webhook_alert();
             tracker.save_requested.notify_one();
             interval = if start_time < start_up_end {
                 start_up_end - start_time

@@ -20,6 +20,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const LEASE_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for every other server to request the lease.
 const LEASE_YIELD_DURATION: Duration = Duration::from_secs(2);
+/// A notification that is this old raises an alert.
+const OVERDUE_AGE: Duration = Duration::from_secs(30);
 /// Statuses that refuse the body itself. A retry cannot succeed, and would block later notifications.
 const PERMANENT_FAILURE_STATUSES: [u16; 3] = [400, 413, 422];
 
@@ -85,6 +87,14 @@ impl Notification {
 }
 
 impl AttackTracker {
+    pub(super) fn update_webhook_alert(&self) {
+        let notification = self.ledger.lock().find_notification(Instant::now());
+        let is_overdue = notification.is_some_and(|(_, age)| age >= OVERDUE_AGE);
+        self.context
+            .is_webhook_overdue
+            .store(is_overdue, Ordering::Relaxed);
+    }
+
     /// Never returns.
     pub(super) async fn deliver_notifications(&self) {
         let mut lease = self.lease_deadline.subscribe();

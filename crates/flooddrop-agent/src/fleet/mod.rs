@@ -275,6 +275,36 @@ impl Fleet {
         Ok(first_answer)
     }
 
+    /// Returns the answers of up to `count` servers of `site`, and at least one.
+    pub(crate) async fn sample_site<T: DeserializeOwned>(
+        &self,
+        site: SiteId,
+        count: usize,
+        query: &Query,
+    ) -> Result<Vec<T>, FleetError> {
+        let endpoints = self.list_agents(site).await?;
+        let mut results = FuturesUnordered::new();
+        for index in 0..count.min(endpoints.len()) {
+            let mut client = self.create_client(endpoints[index..].iter().step_by(count).copied());
+            results.push(async move { client.fetch_answer(query, SITE_QUERY_TIMEOUT).await });
+        }
+        let (mut answers, mut cause) = (Vec::new(), io::Error::other("the site has no agent"));
+        let mut result_timeout = SITE_QUERY_TIMEOUT * 2;
+        while let Ok(Some(result)) = timeout(result_timeout, results.next()).await {
+            match result {
+                Ok(answer) => {
+                    answers.push(answer);
+                    result_timeout = QUERY_TIMEOUT;
+                }
+                Err(error) => cause = error,
+            }
+        }
+        if answers.is_empty() {
+            return Err(FleetError::Unreachable { site, cause });
+        }
+        Ok(answers)
+    }
+
     pub(crate) async fn query_server<T: DeserializeOwned>(
         &self,
         endpoint: Endpoint,

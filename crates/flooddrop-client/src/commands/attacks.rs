@@ -8,7 +8,7 @@ use flooddrop_core::Prefix;
 use serde_json::Value;
 
 use super::Session;
-use crate::arguments::{parse_path_segment, parse_time};
+use crate::arguments::{IntervalOptions, parse_path_segment};
 use crate::client::Query;
 use crate::format::{
     format_duration, format_fields, format_quantity, format_text, format_time, get_items,
@@ -33,12 +33,8 @@ pub(super) struct AttacksCommand {
     /// Search every site's history for attacks on this address or prefix
     #[arg(long)]
     address: Option<Prefix>,
-    /// Search for attacks that lasted past this age (2h) or UTC time (2027-01-08T14:30)
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<u128>,
-    /// Search for attacks that had started by this age or UTC time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<u128>,
+    #[command(flatten)]
+    interval: IntervalOptions,
     /// At most this many attacks
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -47,12 +43,12 @@ pub(super) struct AttacksCommand {
 impl AttacksCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
         let Some(id) = self.id else {
-            let query = Query::default()
+            let query = self
+                .interval
+                .build_query()
                 .with_optional("site", self.site)
                 .with_optional("active", self.active.then_some(true))
                 .with_optional("address", self.address)
-                .with_optional("since_unix_ms", self.since)
-                .with_optional("until_unix_ms", self.until)
                 .with_optional("limit", self.limit);
             return session.output.print_result(
                 &session.client.query_json("/v1/attacks", &query)?,

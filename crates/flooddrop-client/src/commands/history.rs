@@ -8,8 +8,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::Session;
-use crate::arguments::parse_time;
-use crate::client::Query;
+use crate::arguments::IntervalOptions;
 use crate::format::{
     format_author, format_fields, format_quantity, format_rule_line, format_text, format_time,
     get_items,
@@ -25,12 +24,8 @@ pub(super) struct HistoryCommand {
     /// Only entries about this address or prefix
     #[arg(long)]
     address: Option<Prefix>,
-    /// From this age (2h) or UTC time (2027-01-08T14:30)
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<u128>,
-    /// Up to this age or UTC time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<u128>,
+    #[command(flatten)]
+    interval: IntervalOptions,
     /// Only entries of this category
     #[arg(long, value_parser = ["attack", "operator", "automatic", "policy"])]
     category: Option<String>,
@@ -56,10 +51,10 @@ impl HistoryCommand {
                 .category
                 .as_deref()
                 .is_none_or(|category| category == "attack");
-        let query = Query::default()
+        let query = self
+            .interval
+            .build_query()
             .with_optional("address", self.address)
-            .with_optional("since_unix_ms", self.since)
-            .with_optional("until_unix_ms", self.until)
             .with_optional("category", self.category)
             .with_optional("rule", self.rule)
             .with_optional("attack", self.attack)

@@ -67,7 +67,11 @@ impl OverrideCommand {
                 "warning: the change is in force, but not on this server's disk, so a restart may undo it"
             );
         }
-        session.output.print_result(&reply, format_overrides)
+        session.output.print_result(&reply, |reply| {
+            let status = session.client.get_json("/v1/status").unwrap_or_default();
+            let [server, site] = ["name", "site_name"].map(|key| format_text(&status[key]));
+            format!("{}\nThis covers only {server} and its site, {site}. For another site, ask one of its agents with --api-url.", format_overrides(reply))
+        })
     }
 }
 

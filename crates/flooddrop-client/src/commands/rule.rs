@@ -281,7 +281,7 @@ pub(super) fn withdraw_rules(
     ids: &[RuleId],
     write: &WriteOptions,
 ) -> Result<()> {
-    const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at one site.";
+    const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at the site of the agent that you ask. Send it to each affected site with --api-url.";
     let operations: Value = ids
         .iter()
         .map(|id| json!({"operation": "withdraw", "id": id}))

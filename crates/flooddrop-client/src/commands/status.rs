@@ -58,6 +58,7 @@ fn collect_status(client: &Client) -> Result<Value> {
     let limited = Query::default().with("limit", MAX_LISTED_ITEMS);
     for (key, path, query) in [
         ("fleet", "/v1/fleet", Query::default()),
+        ("suppressions", "/v1/suppressions", Query::default()),
         (
             "attacks",
             "/v1/attacks",
@@ -131,6 +132,12 @@ fn format_overview(status: &Value) -> String {
         )
     });
     let mut properties = list_fleet_properties(&status["fleet"]);
+    if let count @ 1.. = get_items(&status["suppressions"]["suppressions"]).len() {
+        properties.push((
+            "Suppressions",
+            format!("{count}, whose traffic passes undetected: flooddrop suppression list"),
+        ));
+    }
     properties.extend([
         (
             "This server",
@@ -151,7 +158,7 @@ fn format_overview(status: &Value) -> String {
             .map(|alert| ("Alert", format_text(&alert["message"]))),
     );
     properties.extend(
-        ["fleet", "attacks", "automatic_rules"]
+        ["fleet", "suppressions", "attacks", "automatic_rules"]
             .map(|key| ("Error", format_text(&status[key]["error"]))),
     );
     format_properties(properties)

@@ -235,6 +235,29 @@ impl AttackLedger {
             .collect()
     }
 
+    /// Returns as ended every attack that the detector does not list, even one that it may find again.
+    pub(super) fn iter_undetected_records(&self) -> impl Iterator<Item = AttackRecord> {
+        let entries = self
+            .entries
+            .iter()
+            .filter(|entry| entry.detection.is_none());
+        entries.map(|entry| AttackRecord {
+            report: entry.record.report.clone(),
+            is_active: false,
+        })
+    }
+
+    /// Ends the attacks from before `read_time` whose detector ID is not in `ids`. A full queue drops events.
+    pub(super) fn retain_detections(&mut self, read_time: Instant, ids: &HashSet<u64>) {
+        let has_ended =
+            |detection: Detection| detection.start_time < read_time && !ids.contains(&detection.id);
+        for entry in &mut self.entries {
+            if entry.detection.is_some_and(has_ended) {
+                entry.end_attack(&mut self.steps);
+            }
+        }
+    }
+
     /// Returns the steps for the history, oldest first.
     pub(super) fn take_steps(&mut self) -> Vec<AttackStep> {
         std::mem::take(&mut self.steps)

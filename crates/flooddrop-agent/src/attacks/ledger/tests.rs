@@ -183,3 +183,12 @@ fn evicted_attacks_are_not_announced_again() {
     site.sync_ledgers(1, 0);
     assert_eq!(site.deliver_notifications(1), []);
 }
+
+#[test]
+fn attack_ends_even_if_its_end_event_is_lost() {
+    let mut site = build_attacked_site();
+    site.ledgers[0].retain_detections(site.now, &HashSet::from([5]));
+    assert_eq!(site.take_steps(0), []);
+    site.ledgers[0].retain_detections(site.now, &HashSet::new());
+    assert_eq!(site.take_steps(0), [(Ended, 5)]);
+}
