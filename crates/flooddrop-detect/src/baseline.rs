@@ -103,6 +103,9 @@ impl History {
             self.reservoir
                 .retain(|_| !rng.random_ratio(1, EVICTION_RATIO));
         }
+        // Growing would copy up to 1 MB. Unused capacity is not resident.
+        self.reservoir
+            .reserve_exact(RESERVOIR_CAPACITY - self.reservoir.len());
         self.reservoir.push_back(entry);
     }
 

@@ -22,7 +22,7 @@ const MIN_PATH_MTU: u32 = 1330;
 /// This many independent hosts do not change in the same way at the same time.
 const MIN_IMITATED_CLIENT_COUNT: usize = 3;
 /// Fewer headers of a transfer may all have different sources.
-const MIN_JUDGED_HEADER_COUNT: usize = 40;
+const MIN_CLASSIFIED_HEADER_COUNT: usize = 40;
 /// With fewer samples of a service, the miner does not know whether it has large packets.
 const MIN_SERVICE_SAMPLE_COUNT: f64 = 48.0;
 
@@ -61,7 +61,7 @@ impl<'a> Transfers<'a> {
                 continue;
             }
             let is_mostly_large = |count: usize| large.len() * 10 >= count * 7;
-            let is_undecided = large.len() < MIN_JUDGED_HEADER_COUNT
+            let is_undecided = large.len() < MIN_CLASSIFIED_HEADER_COUNT
                 && is_mostly_large(service.len())
                 && large[0].protocol == protocol::TCP
                 && !input
@@ -69,16 +69,12 @@ impl<'a> Transfers<'a> {
                     .iter()
                     .any(|header| get_service(header) == get_service(large[0]))
                 && large.len() * 8 >= headers.len();
-            let group = &remove_stray_clients(&large);
+            let group = &remove_single_header_sources(&large);
             if !(is_undecided || has_few_connections(group)) || !has_full_segments(group) {
                 continue;
             }
             let sources: BTreeSet<_> = group.iter().map(|header| header.src_addr).collect();
-            let shape =
-                Region::from_headers(group).with_pattern(MaskField::Source, BitPattern::ANY);
-            let transfer = select_headers(service, |header| {
-                sources.contains(&header.src_addr) || shape.contains(header)
-            });
+            let transfer = select_headers(service, |header| sources.contains(&header.src_addr));
             if is_mostly_large(transfer.len()) && !imitates_clients(group, input) {
                 match is_bulk_service(group, &input.baseline) {
                     Some(true) => self.confirmed.extend(transfer),
@@ -93,7 +89,10 @@ impl<'a> Transfers<'a> {
 /// Returns `candidate`, unless most of the anomalous headers that it matches are a transfer's.
 ///
 /// Labeling may take a part of a transfer for ordinary, and a few other headers then span it.
-pub(super) fn spare_transfers(mut candidate: Candidate, input: &MiningInput) -> Option<Candidate> {
+pub(super) fn exclude_transfers(
+    mut candidate: Candidate,
+    input: &MiningInput,
+) -> Option<Candidate> {
     let regions: Vec<_> = candidate.matches.iter().map(Region::from_match).collect();
     let anomalous = input.header_groups.concat();
     let matched = select_headers(&anomalous, |header| {
@@ -158,7 +157,7 @@ fn find_downloads<'a>(headers: &[&'a PacketHeader], input: &MiningInput) -> Vec<
     headers.sort_by_key(get_service);
     for acknowledgements in headers.chunk_by(|left, right| get_service(left) == get_service(right))
     {
-        let group = &remove_stray_clients(acknowledgements);
+        let group = &remove_single_header_sources(acknowledgements);
         if count_distinct(group, |header| header.src_addr)
             > (2 * MAX_STREAM_COUNT).min(group.len() * 4 / 5)
         {
@@ -197,7 +196,7 @@ fn find_downloads<'a>(headers: &[&'a PacketHeader], input: &MiningInput) -> Vec<
 }
 
 /// Returns `headers` without the sources that occur once, if those are a small minority.
-fn remove_stray_clients<'a>(headers: &[&'a PacketHeader]) -> Vec<&'a PacketHeader> {
+fn remove_single_header_sources<'a>(headers: &[&'a PacketHeader]) -> Vec<&'a PacketHeader> {
     let mut sorted = headers.to_vec();
     sorted.sort_unstable_by_key(|header| header.src_addr);
     let runs = sorted.chunk_by(|left, right| left.src_addr == right.src_addr);

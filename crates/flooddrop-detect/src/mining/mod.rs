@@ -33,7 +33,7 @@ pub(crate) use protocol_evidence::find_evidence;
 pub(crate) use start_up::{START_UP_FLOOD_MS, may_have_evidence, mine_without_baseline};
 
 use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
-use bulk_transfer::{Transfers, spare_transfers};
+use bulk_transfer::{Transfers, exclude_transfers};
 use contrast::ContrastGoal;
 use covering::Covering;
 use hosts::mine_host_floods;
@@ -114,7 +114,7 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     let candidates = covering
         .into_candidates()
         .into_iter()
-        .filter_map(|candidate| spare_transfers(candidate, input));
+        .filter_map(|candidate| exclude_transfers(candidate, input));
     limit_candidates(
         mine_host_floods(&labels.ordinary, input)
             .into_iter()

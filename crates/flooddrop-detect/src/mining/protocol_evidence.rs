@@ -143,7 +143,7 @@ impl EvidentFlood<'_> {
 }
 
 /// Returns the headers to each address that has at least `min_count`, and those to the other
-/// addresses of each family. Groups that are too small to judge are left out.
+/// addresses of each family. Groups that are too small to test are left out.
 pub(super) fn group_by_victim<'a>(
     headers: &[&'a PacketHeader],
     min_count: usize,
@@ -168,15 +168,15 @@ fn has_abnormal_share(
     is_in_scope: HeaderPredicate,
     input: &MiningInput,
 ) -> bool {
-    let judge_traffic =
+    let test_traffic =
         |traffic: &[WeightedHeader]| kind.is_abnormal_share(traffic.iter().copied(), is_in_scope);
     let history = input.baseline.samples.iter().map(|sample| WeightedHeader {
         header: sample.header,
         weight: 1,
     });
     // The shared headers favor anomalies, so the miner's own samples must agree.
-    judge_traffic(&input.site_traffic) != Some(false)
-        && judge_traffic(&input.local_traffic)
+    test_traffic(&input.site_traffic) != Some(false)
+        && test_traffic(&input.local_traffic)
             .or_else(|| kind.is_abnormal_share(history, is_in_scope))
             != Some(false)
 }

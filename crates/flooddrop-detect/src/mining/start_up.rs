@@ -155,11 +155,11 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
                     .any(|other| other.kind != flood.kind && other.contains(header))
         })
     });
-    let bystanders = BaselineView::from_established(unrelated.chain(earlier));
+    let substitute_baseline = BaselineView::from_established(unrelated.chain(earlier));
 
     let mut handshakes = Vec::<&PacketHeader>::new();
     for flood in &floods {
-        let headers = remove_legitimate_headers(flood, &shared, &bystanders);
+        let headers = remove_legitimate_headers(flood, &shared, &substitute_baseline);
         if flood.kind == EvidenceKind::Handshake {
             handshakes.extend(headers);
         } else {
@@ -167,7 +167,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             let is_own_reply =
                 |header: &PacketHeader| flood.is_victim(header) && header.src_port == DNS_PORT;
             if flood.kind == EvidenceKind::AbnormalDnsReply
-                && !bystanders
+                && !substitute_baseline
                     .samples
                     .iter()
                     .any(|sample| is_own_reply(sample.header))
@@ -177,7 +177,7 @@ pub(crate) fn mine_without_baseline(input: &MiningInput, has_history: bool) -> V
             others.extend(headers);
         }
     }
-    let mut covering = Covering::new(input, &bystanders, &[]);
+    let mut covering = Covering::new(input, &substitute_baseline, &[]);
     covering.cover_headers(&others, Comparison::NoBaseline);
     for flood in &weak_floods {
         let headers = select_headers(&shared, |header| flood.contains(header));
@@ -291,13 +291,13 @@ fn is_as_old_as_history(is_in_flood: HeaderPredicate, input: &MiningInput) -> bo
 fn remove_legitimate_headers<'a>(
     flood: &EvidentFlood<'a>,
     shared: &[&PacketHeader],
-    bystanders: &BaselineView,
+    substitute_baseline: &BaselineView,
 ) -> Vec<&'a PacketHeader> {
     let mut labels = Labels::default();
     label_headers(
         &flood.headers,
         ContrastGoal::ShapeDifference,
-        bystanders,
+        substitute_baseline,
         &mut labels,
     );
     if !labels.ordinary.is_empty() && labels.unusual.len() >= labels.ordinary.len() {

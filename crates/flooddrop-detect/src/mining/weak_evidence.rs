@@ -70,10 +70,10 @@ impl WeakFlood {
     /// `headers` are sorted by destination.
     fn new(kind: WeakEvidence, headers: &[&PacketHeader]) -> Self {
         // A few legitimate packets to other addresses must not widen the victim.
-        let stray_count = headers.len() / 32;
+        let outlier_count = headers.len() / 32;
         let mut flood = Self {
             kind,
-            victim: Region::from_headers(&headers[stray_count..headers.len() - stray_count])
+            victim: Region::from_headers(&headers[outlier_count..headers.len() - outlier_count])
                 .get_destination(),
             service_ports: Vec::new(),
         };
