@@ -209,6 +209,13 @@ fn late_convergence_is_caught() {
 }
 
 #[test]
+fn unavailable_log_is_caught() {
+    assert_caught(timeliness::check_availability, |record| {
+        record.writes[1].status = 503;
+    });
+}
+
+#[test]
 fn late_drop_is_caught() {
     assert_caught(timeliness::check_time_to_drop, |record| {
         get_observation(record, 2).passed.push(Probe::Flood(VICTIM));

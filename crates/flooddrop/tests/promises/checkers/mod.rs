@@ -31,7 +31,7 @@ impl Report {
 
 pub(crate) type Checker = fn(&Record, &mut Report);
 
-pub(crate) const CHECKERS: [(&str, Checker); 18] = [
+pub(crate) const CHECKERS: [(&str, Checker); 19] = [
     ("P1 majority", durability::check_majority),
     ("P1 durability", durability::check_durability),
     ("P1 agreement", durability::check_agreement),
@@ -52,6 +52,7 @@ pub(crate) const CHECKERS: [(&str, Checker); 18] = [
     ("verdicts", filtering::check_verdicts),
     ("idempotency", durability::check_idempotency),
     ("invalid input", filtering::check_invalid_input),
+    ("availability", timeliness::check_availability),
     ("recovery", timeliness::check_recovery),
 ];
 

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
 use crate::record::{Fault, FaultKind, Observation, Probe, Record};
 
+/// Two elections at a 300 ms round trip, and two attempts of a client that time out.
+const REPLY_GAP_LIMIT_MS: u64 = 10_000;
+
 /// Returns the latest end of the selected faults that started before `observation` ended.
 fn find_last_fault_end(
     record: &Record,
@@ -105,6 +108,30 @@ pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
                 }
             }
         }
+    }
+}
+
+/// While a majority can vote, some client's write is answered at least every 10 s.
+pub(crate) fn check_availability(record: &Record, report: &mut Report) {
+    let mut reply_times: Vec<_> = record
+        .writes
+        .iter()
+        .filter(|write| write.status != 503)
+        .map(|write| write.time.end)
+        .collect();
+    reply_times.sort_unstable();
+    for &[previous_ms, time_ms] in reply_times.array_windows() {
+        let start_ms = record
+            .faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::LogOutage && fault.time.start <= time_ms)
+            .map(|fault| fault.time.end)
+            .fold(previous_ms, u64::max);
+        let delay_ms = time_ms.saturating_sub(start_ms);
+        report.max_delay_ms = report.max_delay_ms.max(Some(delay_ms));
+        report.check_condition(delay_ms <= REPLY_GAP_LIMIT_MS, || {
+            format!("no write was answered from {start_ms} to {time_ms}")
+        });
     }
 }
 
