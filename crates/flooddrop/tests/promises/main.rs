@@ -41,7 +41,7 @@ fn promises_hold_under_faults_floods_and_churn() {
 }
 
 #[test]
-#[ignore = "takes 4 minutes"]
+#[ignore = "takes 3 minutes"]
 fn promises_hold_under_host_faults_and_maintenance() {
     check_promises(list_all_scenarios());
 }

@@ -266,6 +266,14 @@ fn silently_lost_rule_is_caught() {
     assert_caught(filtering::check_published_or_refused, |record| {
         record.agents[0][0].events.truncate(3);
     });
+    // Another site has a rule for the victim's prefix, but it does not match this flood.
+    assert_caught(filtering::check_published_or_refused, |record| {
+        record.agents[0][0].events.truncate(3);
+        let observation = get_observation(record, 2);
+        observation.rules[0].addresses.dst_addr = Some("198.18.0.0/16".into());
+        observation.dropped.clear();
+        record.agents.push(record.agents[0].clone());
+    });
 }
 
 #[test]

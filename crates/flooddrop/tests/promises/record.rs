@@ -42,6 +42,14 @@ impl Rule {
         self.addresses.src_addr.as_ref()?.parse().ok()
     }
 
+    pub(crate) fn covers_destination(&self, address: Ipv4Addr) -> bool {
+        let text = self.addresses.dst_addr.as_deref().unwrap_or_default();
+        let (network, length) = text.split_once('/').unwrap_or((text, "32"));
+        network.parse().is_ok_and(|network: Ipv4Addr| {
+            (network.to_bits() ^ address.to_bits()).leading_zeros() >= length.parse().unwrap()
+        })
+    }
+
     pub(crate) fn get_destination(&self) -> Option<Ipv4Addr> {
         self.addresses.dst_addr.as_ref()?.parse().ok()
     }

@@ -136,7 +136,8 @@ pub(crate) fn check_no_silent_loss(record: &Record, report: &mut Report) {
     }
 }
 
-/// A flood without a concurrent fault gets a global rule or a `refuse` event.
+/// A flood without a concurrent fault gets a global rule by which another site drops it, or a
+/// `refuse` event at its own site.
 pub(crate) fn check_published_or_refused(record: &Record, report: &mut Report) {
     for flood in record.floods.iter().filter(|flood| {
         record
@@ -144,15 +145,25 @@ pub(crate) fn check_published_or_refused(record: &Record, report: &mut Report) {
             .iter()
             .all(|fault| fault.time.start > flood.time.end || fault.time.end < flood.time.start)
     }) {
-        let has_outcome = record.list_events().any(|(_, event)| {
-            flood.time.contains(&event.time_unix_ms)
-                && event.get_ended_rule().is_none()
-                && event.rule.as_ref().is_some_and(|rule| {
-                    rule.get_destination() == Some(flood.victim)
-                        && (rule.is_global() || event.kind == "refuse")
-                })
+        let is_published = record.list_observations().any(|(agent, observation)| {
+            !flood.agents.contains(&agent)
+                && flood.time.contains(&observation.time.start)
+                && observation.dropped.contains(&Probe::Flood(flood.victim))
+                && observation
+                    .rules
+                    .iter()
+                    .any(|rule| rule.is_global_drop() && rule.covers_destination(flood.victim))
         });
-        report.check_condition(has_outcome, || {
+        let is_refused = record.list_events().any(|(agent, event)| {
+            event.kind == "refuse"
+                && flood.agents.contains(&agent)
+                && flood.time.contains(&event.time_unix_ms)
+                && event
+                    .rule
+                    .as_ref()
+                    .is_some_and(|rule| rule.covers_destination(flood.victim))
+        });
+        report.check_condition(is_published || is_refused, || {
             format!("{flood:?} has no outcome in the log")
         });
     }
