@@ -11,7 +11,7 @@ use crate::anomaly::AnomalyScorer;
 use crate::baseline::History;
 use crate::counting::{count_baseline, measure_rates};
 use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, Interest, SampledHeader};
-use crate::mining::may_have_evidence;
+use crate::mining::{START_UP_FLOOD_MS, find_evidence, may_have_evidence};
 use crate::query::{Query, Tally};
 use crate::recent::RecentSamples;
 use crate::region::Region;
@@ -20,6 +20,8 @@ use crate::volume::Volume;
 
 /// While the history is shorter than this, headers with protocol evidence are of interest.
 pub(crate) const START_UP_MS: u64 = 4000;
+/// Until [`START_UP_FLOOD_MS`] they remain so while they are this many of the last 64 samples.
+const MIN_EVIDENT_SAMPLE_COUNT: u32 = 24;
 /// The history admits an anomalous sample per this interval, so that no flood can evict it.
 const ANOMALY_ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 /// The burst size of that admission, as its refill time.
@@ -45,7 +47,9 @@ pub(crate) struct LocalSamples {
     pending_headers: HeaderSample,
     /// The destinations whose headers are of interest, and until when.
     suspects: Vec<(Prefix, MonotonicTime)>,
-    is_starting_up: bool,
+    history_span_ms: u64,
+    /// One bit for each of the last 64 protected samples: whether it had protocol evidence.
+    evidence_bits: u64,
     /// A token bucket, as the time at which it will be full again.
     anomaly_admission_time: MonotonicTime,
     /// The passed traffic in the current interval, and the interval's start.
@@ -67,7 +71,8 @@ impl LocalSamples {
             rng,
             pending_headers: HeaderSample::default(),
             suspects: Vec::new(),
-            is_starting_up: true,
+            history_span_ms: 0,
+            evidence_bits: 0,
             anomaly_admission_time: MonotonicTime::ZERO,
             passed: Default::default(),
             passed_pps: 0,
@@ -106,12 +111,11 @@ impl LocalSamples {
             .iter()
             .filter(|(prefix, _)| prefix.covers(&destination));
         let suspect_end_time = suspects.map(|(_, end_time)| *end_time).max();
+        let may_be_start_up_flood = self.record_evidence(header);
         // The last percent of a flood is too sparse for one server's CUSUM test.
         if suspect_end_time.is_some() && self.scorer.is_rare(header) {
             interest = Interest::NewShape;
-        } else if suspect_end_time.is_some_and(|end_time| now < end_time)
-            || self.is_starting_up && may_have_evidence(header)
-        {
+        } else if suspect_end_time.is_some_and(|end_time| now < end_time) || may_be_start_up_flood {
             interest = interest.max(Interest::Suspect);
         }
         let rank = self.rng.random();
@@ -121,6 +125,21 @@ impl LocalSamples {
             interest,
             header: *header,
         });
+    }
+
+    /// Returns whether `header` may belong to a flood that the history began with. The anomaly
+    /// score and the normal rates include such a flood, and so would hide it if it returned.
+    #[inline]
+    fn record_evidence(&mut self, header: &PacketHeader) -> bool {
+        match self.history_span_ms {
+            0..START_UP_MS => may_have_evidence(header),
+            START_UP_MS..START_UP_FLOOD_MS => {
+                let has_evidence = find_evidence(header).is_some();
+                self.evidence_bits = self.evidence_bits << 1 | u64::from(has_evidence);
+                has_evidence && self.evidence_bits.count_ones() >= MIN_EVIDENT_SAMPLE_COUNT
+            }
+            _ => false,
+        }
     }
 
     fn admit_anomaly(&mut self, now: MonotonicTime) -> bool {
@@ -195,7 +214,7 @@ impl LocalSamples {
         if !regions.is_empty() {
             self.history.remove_matches(&regions);
         }
-        self.is_starting_up = self.history.get_span_ms(now) < START_UP_MS;
+        self.history_span_ms = self.history.get_span_ms(now);
         self.scorer.train_if_due(now, &self.history);
         let (volume, start_time) = self.passed;
         // An interval without samples is extended, because a batch may yet report its traffic.
