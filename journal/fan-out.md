@@ -148,3 +148,33 @@ average of about 25 from other jobs.
   18 s that covers the burst. **The cause is unknown**: the replicas' logs were off. Six repetitions of the burst on the
   same machine refused no withdrawal, though one fell 2.6 s behind, so I suspect CPU starvation. Priority ends where
   consensus begins: a withdrawal waits for the entries that a starved leader has already proposed.
+
+That cause was found later: see [overload.md](overload.md).
+
+## Shorter batches for a small fleet
+
+At 3,000/s with no WAN, our p99 is ten times etcd's, because a batch lasts 100 ms whatever the fleet's size. To see what an interval that follows the size could gain, I varied it for 120 watchers
+(one 4 s run each; etcd had 11 ms and 27,000 to 34,000 on VMs of the same kind):
+
+| Interval at 3,000/s | p99, ms | Deliveries per server core-second | Before Raft had one thread, on another VM | Subscribers' cores |
+| --- | --- | --- | --- | --- |
+| 100 ms | 105 | 420,000 | 393,000 | 0.24 |
+| 25 ms | 29 | 304,000 | 214,000 | 0.42 |
+| 6 ms | 15 | 172,000 | 101,000 | 0.85 |
+| 2 ms | 11 | 95,000 | 56,000 | 1.78 |
+
+No interval meets both targets. Half of etcd's p99 needs at least 400 batches/s, for which the relays' sends alone take the 1.2 cores that ten times its deliveries allow. 25 ms would still miss, and every agent would pay
+for four times as many batches out of a CPU budget that is nearly spent. New floods and single withdrawals wait 4 ms either way. The interval stays.
+
+## Raft on one thread
+
+That trial showed 10 ms of replica CPU for each batch, a fifth of it in task switches: 127 per batch on five replicas. Raft's tasks moved between eight workers, and each change of its metrics woke the service's thread.
+Raft now has the main thread, and tells the service only of changes of role. Handshakes and agents' connections keep the workers, which removes the objection above.
+
+| 120 watchers, 300/s, three alternating runs | Before | After |
+| --- | --- | --- |
+| Replicas' cores | 1.59, 1.59, 1.78 | 1.16, 1.14, 1.21 |
+| Median, ms | 2.6, 2.6, 3.1 | 2.8, 2.8, 2.9 |
+| p99, ms | 3.5, 3.4, 4.2 | 4.1, 3.9, 4.0 |
+
+Switches fell to 68. I had expected lower latency, and it is the same or slightly worse, perhaps because the leader now writes to its four followers in turn. At 3,000/s there is no gain. I kept it for the CPU, and because no reconnect storm shares a thread with heartbeats.

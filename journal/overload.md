@@ -30,15 +30,16 @@ I had expected an election storm. There was one too, but it needs a slow disk.
 
 The same command on a 32-core VM, with twelve trials at a time. Failed withdrawals and new floods of 118,000, in three runs. Slow syncs came from a preloaded library, and lasted 18 s.
 
-| Fault | Before | Window (1) and backoff (4) | And no repetition on the same route, and (2) | And (3) |
+| Fault | Before | Window (1) and backoff (4) | And no repetition on the same route, and (2) | Final: (3), the probe, and Raft on one thread |
 | --- | --- | --- | --- | --- |
-| Replicas, writer and a busy loop on one core | 67,294, 77,459, 72,935 | 58,463, 8, 5 | 1, 1, 1 | CORE |
-| 600 ms a sync: all failed writes, which are overload refusals | 124,000-135,000 | 125,000-133,000 | 81,000-89,000 | FSYNC |
-| The same, and a pause of 1.2 s | 84,338, 84,574, 82,032 | 88,605, 88,242, 89,046 | 21,170, 86,616, 86,623 | FSPAUSE |
+| Replicas, writer and a busy loop on one core | 67,294, 77,459, 72,935 | 58,463, 8, 5 | 1, 1, 1 | 0, 0, 14,261 |
+| 600 ms a sync: all failed writes, which are overload refusals | 124,000-135,000 | 125,000-133,000 | 81,000-89,000 | 80,000-82,000 |
+| The same, and a pause of 1.2 s | 84,338, 84,574, 82,032 | 88,605, 88,242, 89,046 | 21,170, 86,616, 86,623 | 67,421, 69,030, 66,981 |
 | The pause alone, with spare CPU: all failed writes, likewise | 54,000-59,000 | 60,000-67,000 | 62,000-66,000 | |
 
-The last row is the cost: the window needs two or three round trips to open, and routine writes are refused meanwhile. The third row shows that the backoff gained nothing
-until (3) was fixed, although the log showed one election instead of seven.
+The last row is the cost: the window needs two or three round trips to open, and routine writes are refused meanwhile. In the third row the backoff gained nothing
+until (3) was fixed, although the log showed one election instead of seven. With (3) alone added, it was 49,175, 65,590 and 35,030. That row is still an outage: on such disks the log had no leader for 9 s,
+which is the requests' timeout. The 14,261 had no election, and latencies past that timeout, so the writer itself had fallen behind.
 
 The tests of the window, of (3) and of (4) were each run with their fix disabled, and failed. The first version of the election test, with 700 ms syncs and 60 s to succeed, passed without the fix; it now uses 1 s and counts terms.
 

@@ -86,7 +86,15 @@ From minute 5 to 15 it gained 3.7 MB a minute, which looked like a leak. It was 
 A second run, at 4121874 with the new rule table and no keys, went from 81 MB at minute 3 to 86 MB at minute 10 and 91 MB at minute 17, and stayed within 1 MB of that to minute 22,
 while the rules grew by 3%. Its disk was at most 14 MB. Neither run had faults, and nothing longer was run.
 
-## Two races that the promise check found
+The soak's late rise was still unexplained at its own rate, so we sampled `mallinfo2` in replicas under 150 operations/s and 5,000 rules, with no faults:
+
+| minute | 3 | 9 | 15 | 18 | 27 | 36 |
+| --- | --- | --- | --- | --- | --- | --- |
+| heap in use, MB | 7.6 | 11.7 | 15.9 | 16.8 | 16.7 | 18.0 |
+| resident, MB | 23.4 | 28.2 | 32.0 | 33.0 | 33.0 | 33.6 |
+
+It is neither a leak nor the allocator: the 12 MB history takes 17 minutes to fill at that rate, and the soak's faults restart the replicas, so each gets there late.
+ that the promise check found
 
 - **Rules expired up to 1.2 s early** after all replicas had restarted before their first snapshot. The new leader issued a command before it had applied its log, so it
   proposed a genesis with its wall-clock time. The genesis was ignored, but the time was not; now both are. Waiting for an entry of its own term would add a round trip to every failover.
