@@ -217,6 +217,8 @@ impl Writer<'_> {
             );
         }
         if name == RULES_FILE {
+            // An unreported failure from before a complete file would make the node stop writing.
+            self.queue.state.lock().has_new_rules_failure &= result.is_err();
             self.rules_file = result.ok();
         } else if result.is_ok() {
             self.retries.remove(name);
@@ -275,6 +277,16 @@ mod tests {
         assert_eq!(stored.records, ["snapshot", "batch"]);
         assert_eq!(stored.baseline.unwrap(), "baseline");
         assert_eq!(tickets, [last_ticket]);
+    }
+
+    #[test]
+    fn successful_replacement_clears_an_unreported_failure() {
+        let (directory, queue) = (tempfile::tempdir().unwrap(), WriteQueue::default());
+        queue.state.lock().has_new_rules_failure = true;
+        queue.replace_records("snapshot".into());
+        queue.close_queue();
+        run_storage_writer(&queue, directory.path(), &AtomicCounters::default(), |_| {});
+        assert!(!queue.take_rules_failure());
     }
 
     #[test]
