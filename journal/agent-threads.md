@@ -87,3 +87,33 @@ two for each round, ten log ticks, and timers and probes.
 
 Cost under churn follows the batch rate, not the change rate. A pacer that ended a batch at any 3 ms pause in the requests raised the benchmark from 7.0-8.6% to 9.3-11.3% on the VM, together with a costlier filter update.
 An agent then had 274 context switches a second.
+
+## A snapshot delayed local rules
+
+A site with 80,000 rules was cut off for 105 s of full churn, and got a new flood every 150 ms around its reconnection. The snapshot cleared the filter and rebuilt it, while local rules waited:
+up to 2.8 s on an overloaded 8-core machine. The old and the new rules also existed together, which explains the 112 MB of the ten-minute churn run.
+
+Slices, as for an import, would show a mix of two states. Instead the difference is applied to a copy that shares the unchanged pages, on a thread of its own. Local rules go into both. They still wait
+if the snapshot has a new allowlist entry or an observe mode, and for the control thread to decode it. Two runs of each, at the same time on a 32-core VM:
+
+| | slowest flood (the usual ones take up to 105 ms) | largest agent after the snapshot |
+| --- | --- | --- |
+| Before | 254 and 400 ms | 117 and 112 MB |
+| After | 200 and 112 ms | 104 and 106 MB |
+
+## What did not lower the cost
+
+In that run each agent also served 330 writes/s through its API. At 167 writes/s, a profile put a quarter of the process's time in the API thread and a tenth in forwarding, mostly in wake-ups and
+system calls. That is most of the difference between testbed runs and `benchmarks/run agent cost`, whose agents serve none. Filter updates take about 4 µs each, against 1.8 with warm caches.
+
+| attempt | idle CPU | under churn | memory | kept |
+| --- | --- | --- | --- | --- |
+| glibc's allocator, beside the next three on a busy 8-core machine, at 1,900 changes/s | 0.90-1.18% | 3.1-3.6% | 22-23 MB, peak 71-86 | yes |
+| mimalloc 2 | 0.90-1.21% | 3.1-3.6% | 24-25 MB, peak 78-98 | no |
+| jemalloc 5.3 | 0.96-1.24% | 3.1-3.7% | 24-26 MB, peak 87-99 | no |
+| `glibc.malloc.tcache_count=1000` | 0.89-1.17% | 3.2-3.7% | 23-24 MB, peak 79-85 | no |
+| No collection of samples before the log's inputs; 30 servers on a 32-core VM, three alternating runs | 0.85-0.92%, from 0.84-0.90% | | | no |
+| Fat LTO with one code generation unit, in the same runs | 0.79-0.84%, from 0.85-0.92% | | 20 MB, from 22.5 | no |
+
+The allocator had a fifth of the samples under churn, so I had expected more. Presumably those are cache misses on the memory itself, which any allocator's caller then takes.
+Fat LTO does gain 9%, but a build takes 240 s instead of 77 s on 32 cores. `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` selects it.

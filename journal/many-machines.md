@@ -34,4 +34,8 @@ The 32-core run leaves one more question, which was not run: whether 1,000 serve
 ## The test fleet with more cores
 
 On one 32-core VM, the worst site of 1,000 agents takes 0.6 to 1.2 s, and the VM is saturated (`test-fleet.md`). Is that only the wait for a core, or does
-something else grow with the fleet? Twelve VMs of 8 cores are the smallest cluster that leaves about as many agents per core as the time-to-drop benchmark has.
+something else grow with the fleet? Twelve VMs of 8 cores leave 10 agents per core instead of 31, which should keep them below saturation.
+
+**It is mostly the wait for a core.** In one run of `test-fleet-15gpps.toml` at ba94246, the median site took 166 ms and the worst 254 ms, against about 445 and 620 to 850 ms on one VM. The site that
+lost a third took 162 ms, the fleet at most 576 ms, and all promises held. The busiest VM was still 53% busy before the attack and 81% at its peak, since traffic between these VMs
+goes through tunnels in user space. Their clocks agree to tens of milliseconds.

@@ -46,7 +46,7 @@ A run marked * was profiled during the flood's start, which added load.
 Two runs of one version differ by nearly 2 times, so only the CPU columns rank the last rows. What the profiles of the flood's first 1.5 s showed:
 
 - In the third row, the floods' rules made all 1,000 filters plan new tables at once, which took 31% of the VM and held it at 100% for 4 s. Connected sites took up to 2.5 s. The 4.7 s was
-  one vector at the cut-off site, which had dropped the others in 579 ms. It did not recur in five later runs, and its cause was not found.
+  one vector at the cut-off site, which had dropped the others in 579 ms. It did not recur in five later runs, and `cpu-starvation.md` has the causes found later.
 - Verifying signatures took 14% of the control threads, examining foreign rules 11%, and mining 9 to 17%.
 - From reading the code: a miner that waits for a core contributes to a round that has ended, and its proposal was lost. It is now repeated for 0.5 s. A test shows the repeat; these runs show no gain from it.
 
@@ -56,7 +56,7 @@ I had expected subsampling to bring 15 Gpps under 500 ms. It brought it near 2 G
 
 The VM is 45 to 70% busy before the attack and over 90% at its start. Even at 55%, control threads spend seven times as long waiting for a core as running, presumably because a log batch
 wakes all 1,000 at once. The same 2 Gpps on 250 servers (`full-churn.toml`) is dropped in 163 ms, with 15 times the churn. That points to queueing for cores, not the protocol,
-but 1,000 servers were not run on more cores to prove it.
+and a run on 96 cores confirmed it (`many-machines.md`).
 
 With 99,000 rules and 3,000 writes/s an agent takes about 4.5% of a core, so 1,000 of them need 45 cores (computed). The test fleet has 21,900 rules, and `full-churn.toml` has
 the rest on a quarter of the servers.
