@@ -1,11 +1,11 @@
 # An independent check of the promises
 
 The simulator and the testbed share code and assumptions with the product. `crates/flooddrop/tests/promises/` was written
-from the design and the manual. It uses only the binary, `fleet.json`, HTTP, sFlow, signals, the nodes' directories and
-the conditions file. The only product code that it links is the sFlow encoder.
+from the design and the manual. It uses only the binary, `fleet.json`, HTTP, sFlow, signals, the nodes' directories,
+the conditions file and a preloaded library. The only product code that it links is the sFlow encoder.
 
 ```sh
-FLOODDROP_PROMISES_SEED=4 FLOODDROP_PROMISES_SECONDS=200 cargo test -p flooddrop --test promises -- --nocapture
+FLOODDROP_PROMISES_SEED=4 FLOODDROP_PROMISES_SECONDS=200 cargo test -p flooddrop --test promises -- --nocapture --ignored
 ```
 
 ## Workload
@@ -21,8 +21,9 @@ rules, the verdicts on about 65 packets, and its events. A phase lasts about 6 s
 | The third site | A flood whose local or global rule the operator withdraws |
 | The log | One of: the leader paused or cut off; the leader killed, and (added after the runs below) its successor too; three followers killed; three to five rebooted; a rolling restart; two disks damaged while two other replicas are stale and the fifth is paused |
 
-After every seventh phase, two scenarios run alone, under churn. In one, no agent reaches the leader, and an agent returns
-restored and rebooted. In the other, such an agent reaches only a deposed leader and one follower.
+After each cycle of the log's faults, three scenarios run alone, under churn and a flood. In each, an agent returns restored and rebooted:
+while no agent reaches the leader; where it reaches only a deposed leader and one follower; and where it reaches only a leader that was suspended.
+That is the default test. The ignored test adds the [host faults and maintenance](#third-check-host-faults-and-maintenance).
 
 Cuts are two-way or one-way. `FLOODDROP_PROMISES_RTT_MS` changes the round trip. A seed selects the faults, but does not reproduce thread timing.
 
@@ -47,17 +48,18 @@ Cuts are two-way or one-way. `FLOODDROP_PROMISES_RTT_MS` changes the round trip.
 | P5: an automatic rule is published or visibly refused. Judged on one flood per run, without faults | `check_published_or_refused` |
 | The filter drops what the listing says, and passes the victim's normal traffic | `check_verdicts` |
 | A missing, wrong or read-only token, or an unknown key, changes nothing | `check_invalid_input` |
+| While a majority can vote, some write is answered at least every 10 s | `check_availability` |
 | Nodes recover with no operator. None exits, also after random bytes on its peer and sFlow ports | `check_recovery`, and the harness |
 
 Promises that this check does **not** cover:
 
 | subject | promises |
 | --- | --- |
-| Disks | fsync and power loss: SIGKILL keeps the page cache, and a "reboot" only empties the runtime directory. Full disks. An unreadable or foreign `replica.log` |
-| Recovery | Three or more disks that lose data, `log_diverged` and adoption; `log backup`, `restore`, `recover` and `bootstrap`; replacing a replica |
-| Log | A long time without a leader while a majority is connected; a replica whose clock stops; the age limit of proposals. That rules do expire on time; clock jumps; compaction; merging at the limit; the 1% reserve and a site's quota; one rule for a flood at many sites; longer TTLs for pulses; slow subscribers; that a 409 comes only when the log is full |
-| Sites | Datagram loss; floods near the threshold, or hard to separate; IPv6; the limit of local rules; how soon a server with a damaged disk in a cut-off site gets a peer's allowlist, and how new that is |
-| Security | A forged rule stream, forged or replayed datagrams, mutual TLS, the API's TLS, an agent's credential used as another role, revocation, key rotation, bounds on memory, false sampling rates |
+| Disks | Torn or reordered writes at a power loss; the sync of an override; a full runtime directory. An unreadable or foreign `replica.log` |
+| Recovery | Three or more disks that lose data, `log_diverged` and adoption; a restore from a backup that lacks saved writes; `log bootstrap`; a replacement at a new address |
+| Log | A long time without a leader while a majority is connected; a majority of replicas whose clocks stop; the age limit of proposals. That rules do expire on time; clock jumps; compaction; merging at the limit; the 1% reserve and a site's quota; one rule for a flood at many sites; longer TTLs for pulses; slow subscribers; that a 409 comes only when the log is full |
+| Sites | Floods near the threshold, or hard to separate; IPv6; the limit of local rules; how soon a server with a damaged disk in a cut-off site gets a peer's allowlist, and how new that is |
+| Security | A forged rule stream, forged or replayed datagrams, mutual TLS, the API's TLS, an agent's credential used as another role, revocation, retired node keys, bounds on memory, false sampling rates |
 | API | Import, batch, dry run, paging, `If-Match`, overrides, observe mode, rate limits, history, attacks, metrics, and the 503 within 10 s: the clients give up on an attempt after 2 s |
 | Scale | More than 9 agents. A wrong verdict that lasts less than a polling interval |
 
@@ -92,7 +94,7 @@ stalls connections and delivers their data when it ends, so the replicas behind 
 The bug then shows as writes that time out, not as a missing rule, presumably because agents that are ahead of the log
 keep their rules.
 
-An acknowledgement without a majority was planted only in a record, and a skipped fsync not at all.
+An acknowledgement without a majority was planted only in a record, and a skipped fsync only in the third check.
 
 ## Runs
 
@@ -180,3 +182,101 @@ All runs without a planted bug: a development build on a shared 8-core machine, 
 | 25c4f1a | 23 | 40 | 212 | 164 | 59 | 2745 | 20861 | 1480 | 523 | Pass |
 | same | 24 | 300 | 223 | 125 | 45 | 649 | 21677 | 2852 | 520 | Pass |
 | 7c77c3e | 25 | 40 | 58 | 40 | 15 | 863 | 5737 | 895 | 506 | Pass |
+
+## Third check: host faults and maintenance
+
+By a model that wrote neither the product nor the earlier harness.
+
+### Audit at 0a6cc5c
+
+Every required feature was built, and each listed operator report and openraft pitfall had a test. We read the tests of most reports, and matched the pitfalls by test name.
+
+| gap | outcome |
+| --- | --- |
+| One of 100,000 simulator seeds broke P4 | Fixed; the seed is in the fixed set |
+| The read barrier trusted one replica's clock, and nothing tested a clock that stops | Redesigned. The simulator and this check suspend hosts |
+| fsync was tested only on the simulated disk, so removing the real `sync_data` failed no test | The power loss below |
+| Key rotation had only unit tests, and a replica's stalled disk none | Scenarios below |
+| Misaddressed Raft requests were refused but not counted | Counted |
+| The parser of import lists had no fuzz test | Fuzzed |
+| The barrier has no model check. The soak on starved threads and the larger models are not in CI | Still so |
+
+`docs/guarantees.md` was narrower than necessary in two main respects, both since widened: it excluded any suspended replica, and P3 required a server to reach a
+majority, where one replica with a leader suffices. Floods that imitate a transfer are a real miss of P4. We judged these conditions necessary: three leaders
+that fail in a row, P5 over P4, each part of a split site counting its own share, and local rule IDs after a lost disk.
+
+### Emulating the host
+
+| option | outcome |
+| --- | --- |
+| A time namespace | Rejected on paper: its offset is fixed once a process has entered it |
+| libfaketime, and a FUSE or device-mapper disk | Rejected on paper: they need packages, and the disks root |
+| Fault switches in the product | Rejected: they would bypass the system calls that we wanted to test |
+| A preloaded library, `host_faults.c` | Chosen. It needs only the C compiler that the build needs. It misses system calls that bypass the C library |
+
+| fault | how |
+| --- | --- |
+| A suspended agent, leader or follower | SIGSTOP, and the stopped time is subtracted from the monotonic clock |
+| Power loss on all five replicas | The library records each file's length at its last sync, and each directory's entries. The rest is discarded |
+| Full or stalled disks: a whole site's, or three replicas'. The leader's stalled alone | Writes and syncs return `ENOSPC`, or block. An agent's disk excuses no delay |
+| A starved agent or leader | It runs for 2% of each 100 to 900 ms |
+| 10% datagram loss with a third of the site down; agents that reach only one follower | The conditions file. Such agents count as connected |
+| Replacing the leader under a new name; `log backup`, five new disks and `log restore`; `log recover` without two replicas, which then return; three steps of key rotation | The manual's commands, during floods and churn |
+
+| bug in the product | failed assertions |
+| --- | --- |
+| 0a6cc5c as it was: a suspended replica answers a barrier. Seeds 26 and 27 | `check_no_resurrection` 142 and 240, and two other checkers. Both seeds pass with the new barrier |
+| Planted: appends are not synced. Seed 52 | `check_convergence` 901, and four others |
+| Planted: the directory is not synced. Seed 53 | `check_convergence` 8,696, and four others |
+
+`check_durability` saw neither lost sync, presumably because agents that are ahead of the log keep their rules.
+
+### Findings
+
+| what the record showed | cause | fix |
+| --- | --- | --- |
+| No write was answered for 17 to 20 s, although a follower was reachable. Seed 27, which no checker rejected; with the new `check_availability`, 11 of 24 runs | Under a one-way cut, agents heard the leader and kept sending to it | Agents probe the route of unanswered requests |
+| Rules expired up to 1.24 s before their TTL, after all replicas had restarted. Seed 32, twice | A leader that had not yet applied its own log proposed its wall-clock time as log time | That time is ignored |
+| `log restore` exited with an error, and took effect all the same. Seed 45, twice, at 300 ms | The replicas took the half-installed epoch for a lost majority, and started another | They wait 5 s |
+| A cut-off agent restarted 3 s after its full disk had recovered, and enforced nothing. Seed 42, in one of three runs | A failure was reported to the node after a later write had succeeded and cleared the alert. It then wrote nothing for 5 s | A successful replacement clears the failure |
+
+One fault was in the check. `check_published_or_refused` required an event for the victim's exact address, and so rejected a flood that a live, renewed /16 rule
+covered (seed 31). It now requires that another site lists a covering rule and drops the flood, or that the attacked site reports a refusal. A second model reviewed that change, and judged it stricter.
+
+### Review of the new barrier
+
+A final answer rests on a quorum read that started after the barrier arrived, and on no clock. Provisional answers from a majority are sound unless a majority have lost clock time.
+By reading, not run: three replicas are suspended together, one of them just after it has appended a withdrawal that the other two then commit. On resuming, all three answer below it.
+Making each wait for its own log's tail would close that, but break P3 without a leader, so the manual states the condition.
+
+### Changed tests
+
+| change | verdict |
+| --- | --- |
+| Simulator: suspended hosts, a planted stale barrier, a wider `is_connected`, no early expiry | Stricter |
+| Simulator: from seed 500,000, agents have 32 seed addresses, not 5. Changed after seed 520,219 failed | **Less strict**: every simulated server is then a seed, whereas 28 of a real 60 are not. It matches `init`, and P4 states the condition. Accepted as long as sweeps also include seeds from 400,000 to 499,999 |
+| Simulator: the test of one webhook sender per site is replaced | Accepted. The logic moved to the agent, which has a test of a stopped sender |
+
+### Runs
+
+All runs without a planted bug, with a development build. Single runs were on a shared 8-core machine at load averages of up to 75; the others 26 at a time on a 32-core VM, for 200 s each.
+The last delay is the longest time without any reply to a write. Counts are sums, and delays the worst.
+
+| commit | seeds | round trip, ms | faults | floods | writes | listings | P3 delay, ms | P4 delay, ms | reply delay, ms | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0a6cc5c | 26, default test | 40 | 42 | 18 | 836 | 6,108 | 935 | 508 | | P2 broken |
+| same | 27 | 40 | 96 | 40 | 2,203 | 13,312 | 1,058 | 544 | 19,361 | P2 broken |
+| 7aebbb8 | 26, default test | 40 | 42 | 18 | 981 | 7,859 | 885 | 521 | | Pass |
+| same | 27 | 40 | 99 | 42 | 2,182 | 12,645 | 641 | 442 | | Pass |
+| same | 28 to 39 | 40 | | | | | | | 20,065 | 5 pass. Availability: 30, 35, 36. Durability: 30, 32. Publication: 28, 31, 39 |
+| same | 40 to 51 | 300 | | | | | | | 20,263 | 3 pass. Recovery: 45. Availability: the other 8. Durability: 42 too |
+| same | 45, to diagnose | 300 | 4 | 3 | 196 | 3,554 | 154 | 2 | 938 | Recovery |
+| same | 32, to diagnose | 40 | 148 | 64 | 3,494 | 19,160 | 1,410 | 63 | 2,463 | Durability |
+| same | 28, to diagnose | 40 | 150 | 68 | 3,052 | 18,799 | 1,297 | 528 | 3,164 | Not reproduced |
+| same | 31, to diagnose | 40 | 139 | 58 | 2,927 | 18,870 | 1,034 | 522 | 19,924 | Publication, availability |
+| f2e9909 | 30 to 32, 54 to 63 | 40 | 1,981 | 856 | 37,559 | 226,678 | 1,667 | 715 | 6,083 | 13 pass |
+| same | 42, 45, 64 to 74 | 300 | 1,465 | 622 | 8,667 | 237,552 | 3,279 | 552 | 5,338 | 12 pass. Rules kept: 42 |
+| same | 42, to diagnose | 300 | 99 | 42 | 583 | 17,267 | 1,783 | 523 | 5,611 | Not reproduced |
+
+We lost the records of seeds 28 to 51 by releasing the VM before checking that they had been copied. One failure of each checker was reproduced and diagnosed;
+that the others had the same causes is an inference.
