@@ -39,6 +39,8 @@ const EARLY_MAINTENANCE_WINDOW: Duration = Duration::from_millis(110);
 /// The interval while the last tick's age is in [`FAILOVER_TICK_AGES`].
 const FAILOVER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILOVER_TICK_AGES: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
+/// Without a tick for this long, a server tests whether the replicas still receive its frames.
+const PROBE_TICK_AGE: Duration = Duration::from_millis(500);
 /// A server is connected for this long after a tick of the leader at its own position.
 const TICK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a new server waits to learn its site's members, without which it would rank first.
@@ -293,6 +295,12 @@ impl LogClient {
                         Some(age) if age < FAILOVER_TICK_AGES.end => FAILOVER_MAINTENANCE_INTERVAL,
                         _ => MAINTENANCE_INTERVAL,
                     };
+                if self
+                    .last_tick_at
+                    .is_none_or(|time| now - time >= PROBE_TICK_AGE)
+                {
+                    self.upstreams.probe_replicas();
+                }
                 self.upstreams.detect_failures(now, &self.state);
                 self.update_links(now);
                 if let Some(barrier) = self.barrier.as_mut().and_then(|own| own.poll_send(now)) {

@@ -16,6 +16,9 @@ use crate::{Cursor, LogState, Operation, Outcome, Refusal, RefusalKind, Reply, S
 
 /// Every request is answered within this time.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
+/// A proposal is not sent after this time. The log refuses old ones too, but its time stands still
+/// while the replicas are down. It spans one change of leader at a 300 ms round trip.
+const MAX_PROPOSAL_DELAY: Duration = Duration::from_millis(3500);
 /// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
 pub const MAX_OPERATION_BYTES: usize = 24 << 20;
 /// The requests of one priority that a new route is sent before it has answered any. Sending the
@@ -255,6 +258,11 @@ impl PendingRequests {
                 && let Some(request) = self.requests.get_mut(&id)
             {
                 request.route = Some(route);
+                if request.priority == Priority::Automatic
+                    && request.deadline - now + MAX_PROPOSAL_DELAY < REQUEST_TIMEOUT
+                {
+                    continue;
+                }
                 if let Some(state) = current_state.filter(|_| needs_current_position) {
                     let submission = &mut request.submission;
                     (submission.seen_cursor, submission.seen_time_ms) =

@@ -80,9 +80,12 @@ impl Upstream {
         self.endpoint.identity.role == Role::Replica
     }
 
-    /// Returns the advertised access, unless the upstream is silent or stale.
-    pub(super) const fn get_access(&self) -> Access {
-        if self.is_silent || self.avoided_until.is_some() {
+    /// Returns the advertised access, unless the upstream is silent or stale, or is a replica that
+    /// would not receive a subscription.
+    pub(super) fn get_access(&self) -> Access {
+        let is_streaming = self.is_subscribed && self.is_answered;
+        let is_unreachable = self.is_replica() && self.probe.has_failed && !is_streaming;
+        if self.is_silent || self.avoided_until.is_some() || is_unreachable {
             Access::None
         } else {
             self.advertisement.access

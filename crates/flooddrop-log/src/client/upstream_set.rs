@@ -209,6 +209,14 @@ impl UpstreamSet {
         }
     }
 
+    /// Tests every replica that offers the stream at once, which subscribing would do in turn.
+    pub(super) fn probe_replicas(&mut self) {
+        for upstream in &mut self.upstreams {
+            upstream.probe.is_requested |=
+                upstream.is_replica() && upstream.advertisement.access >= Access::Follower;
+        }
+    }
+
     /// Sets the peer that is ahead of this server, and returns whether that is a change.
     pub(super) fn set_catch_up_peer(&mut self, now: MonotonicTime, peer: Option<Endpoint>) -> bool {
         let (previous, stalled_since) = self.catch_up_peer.unzip();

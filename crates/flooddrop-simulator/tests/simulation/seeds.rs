@@ -31,8 +31,12 @@ fn fixed_seeds_keep_every_promise() {
     // Seed 417,379 resumes a suspended relay that holds the local rule of an ended flood.
     // Seed 467,485 gives a restarted server an old first tick.
     // Seed 537,322 resumes a suspended server during a flood.
+    // Seed 498,765 repeats a flood that began at start-up and got no rule then.
+    // Seed 651,665 leaves a site's relays hearing replicas that do not hear them.
+    // Seed 727,413 holds a proposal while log time stands still.
     let counterexamples = [
         94_890, 95_413, 111_989, 149_490, 187_590, 187_876, 332_971, 417_379, 467_485, 537_322,
+        498_765, 651_665, 727_413,
     ];
     for seed in (0..50).chain(400_000..400_015).chain(counterexamples) {
         assert_eq!(
