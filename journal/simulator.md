@@ -84,3 +84,15 @@ at which to find each other. `init` wrote 8 seeds, which left the same gap open 
 Seeds from 500,000 configure their agents in the same way. Lower ones keep five addresses, and so still test discovery. Storing the members on disk was rejected, since it would not help two wiped servers.
 
 The heavier fault mix also found one miss of P3, with three leader failures in a row, which is the limit that `leaderless-reads.md` derives. It is not part of the standard seeds.
+
+## With a wider P3 and a check of early expiry
+
+A server now counts as connected through a single replica that reaches the leader. Two of 130,000 seeds failed at c088d80.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 651,665 (P3) | Six of ten servers, the relays among them, heard the replicas but were not heard. They went on advertising the log, so the four healthy servers stayed with them for 5.5 s | After 500 ms without a tick, a server probes all of its replicas at once, and offers none that does not answer |
+| 727,413 (P2) | A proposal waited in its agent for a leader. Log time stood still meanwhile, so the log took it as recent | An agent sends no proposal that is over 3.5 s old |
+
+With three times the faults, 8 of 40,000 failed. The second change fixed four. The other four are left, and `docs/guarantees.md` states them, because both follow from log time standing still in an outage (inferred from the traces):
+one rule was renewed 13 s after its flood, and three rules that a recovering log had appended expired 0.3 to 2.1 s early. Advancing log time by a wall clock would let one wrong clock expire every rule.

@@ -94,3 +94,35 @@ their line; the others were that length, and too many preloaded rules, which get
 `rule show` and `log status` now give names, and `status` says "no policy yet" before the log's first start. [Attack records](attack-records.md) has the agreed IDs.
 A change of mode during an attack adds a history entry, and by design no webhook: only the start and the end are announced.
 `analyze` against `mixed-small-flows.pcap` no longer gives a rule with no coverage on the eight flood captures.
+
+## The third trial
+
+A model that had read no source followed the manual at 03230c0, on a debug build: 6 agents at three sites and 3 replicas, from `init` on loopback.
+Synthetic sFlow gave each site 300k pps of HTTPS, then NTP and SYN floods, and a new 1.6M pps UDP service as the false positive. The commands asked an agent
+at a site that was *not* attacked, which exposed the first two findings. Each change was tried again at 8d59c14, except where noted.
+
+| finding | change |
+| --- | --- |
+| With the log down, `rule withdraw` suggested `override set ID --scope site`. That succeeded at the asked agent's site, named no site, and the attacked site kept dropping 3M pps | The output and the hint say which site it covers, and how to reach another |
+| During the rollout, `status` showed a rule as `drop (observed)` with 0 packets while it dropped 2M pps at the enforcing site | The columns say "here" |
+| Just after a whole site was killed and restarted, one server gave an attack as 963k pps for 0 s, and the others as 2.57M pps for 3 or 4 s | The search uses the stored record of an attack that awaits resumption, instead of its first history entry |
+| A webhook receiver failed for 57 s with no alert, and the manual omitted the webhook's metrics | The alert `webhook_failing`; the metrics are listed |
+| After a site was renamed, `init` silently left the old hosts' directories. Starting all directories gave certificate errors and a failed bootstrap | A warning for each, with the remedy |
+| `rule add ::ffff:192.0.2.77`, as dual-stack logs print a client, saved a rule that does not match that client | The commands refuse it. The API still accepts it, as a valid IPv6 match |
+| After a withdrawal, `status` said "Attacks none" while 1.6M pps passed under a suppression | It counts the suppressions |
+| `status` against a replica printed empty fields and exited with 0. A reversed `--since` and `--until` gave "No entries" | Errors |
+| `attacks` began with "No attacks." while the attacked site was down | It adds "at the reachable sites" (not tried again) |
+| `payload_prefix` was decimal | Hexadecimal (the dashboard was not tried again) |
+
+Not changed: after every agent of a site restarts, the traffic plot lacks that site's past, which the manual now says. `explain` does not mention a suppression.
+An attack's timeline does not show who withdrew its rule. Only the button opens an attack, not its row.
+
+Worked as documented:
+
+- The rollout from observe mode; allowlist, withdrawal from the dashboard, suppression, and an override with two of three replicas down.
+- Webhooks arrived in order and were accepted once each, across replies of 503 and 404, a receiver that hung, and `kill -9` of all three agents of the site. The attack kept its ID.
+- The dashboard in Chromium, with no console error. At 400 px the history table is wider than the screen.
+- An inventory, a token and an address list with a byte order mark and CRLF, and a list with CR alone. UTF-16, CSV, two addresses on a line and leading zeros were refused with their line.
+  Six malformed API requests named their key or value. The webhook's URL was in no log.
+
+Not tried: `install` and systemd, HTTPS, key rotation, revocation, backup and restore, a split site, IPv6 traffic, an embedded data plane, `analyze`, `demo` and `run`.
