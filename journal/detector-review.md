@@ -62,9 +62,12 @@ The last three overlap: without all of them, 129 pass.
 
 ## Floods from scattered hosts
 
-Ordinary packets from 10 to 50 hosts were dropped in 0 of 28 cases. With `hosts.rs`, 26 meet the 3 s and 24 every target. The misses have 50 hosts at 24 servers, where a server
+Ordinary packets from 10 to 50 hosts were dropped in 0 of 28 cases. `mining/hosts.rs` (last at c088d80) gave each of 8 to 64 new, equally busy hosts a rule. Then 26 met the 3 s
+and 24 every target, as did 65 of 80 fresh cases. The two late ones had 50 hosts at 24 servers, where a server
 samples each host a few times a second and does not find it anomalous. No crowd got a rule (148 cases, Zipf exponents 0 to 1.3), because a crowd's busiest clients are unequally busy.
-The cost is that traffic which moves behind 8 to 64 new proxies has the same headers, and is now dropped.
+
+We removed it. A trial on real agents moved a service's clients behind 24 proxies, which send the same headers, and all 24 got global drop rules. A surge that keeps a
+normal shape must get an alert and no rule, and dropping a customer at every site is the worse error. Such floods get an alert, and a rate limit at overload.
 
 ## Ambiguous traffic
 

@@ -119,11 +119,12 @@ pub(super) fn exclude_transfers(
         candidate.reference = Some(reference.to_match());
         candidate.comparison = Comparison::Reference;
     }
-    (!holds_majority(&transfers.confirmed)).then_some(candidate)
-}
-
-pub(super) fn is_large(header: &PacketHeader) -> bool {
-    header.length >= LARGE_LENGTH
+    // Together with the clients that it imitates, a flood passes for a transfer too.
+    let mut matched_transfers = Transfers::default();
+    if holds_majority(&transfers.confirmed) {
+        matched_transfers.add_headers(&matched, input);
+    }
+    (!holds_majority(&matched_transfers.confirmed)).then_some(candidate)
 }
 
 fn with_large_lengths(region: Region) -> Region {
@@ -134,7 +135,7 @@ fn with_large_lengths(region: Region) -> Region {
 }
 
 fn carries_bulk_data(header: &PacketHeader) -> bool {
-    is_large(header)
+    header.length >= LARGE_LENGTH
         && header.fragment() == Fragment::None
         && header.get_tcp_flags().is_none_or(|flags| {
             flags & !(PSH | ECE | CWR) == ACK && (header.tcp_window != 0 || header.ttl == 0)
@@ -284,7 +285,7 @@ fn is_bulk_service(headers: &[&PacketHeader], baseline: &BaselineView) -> Option
 }
 
 /// Counts TCP and UDP connections by port, and tunnels by the start of their header.
-pub(super) fn count_connections(headers: &[&PacketHeader]) -> usize {
+fn count_connections(headers: &[&PacketHeader]) -> usize {
     count_distinct(headers, |header| match header.protocol {
         protocol::TCP | protocol::UDP => (header.src_addr, header.src_port.into()),
         _ => (header.src_addr, header.payload_prefix),

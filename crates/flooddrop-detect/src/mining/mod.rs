@@ -12,7 +12,6 @@ mod contrast;
 mod covering;
 mod exclusion;
 mod generalization;
-mod hosts;
 mod labeling;
 mod narrowing;
 mod onset;
@@ -36,7 +35,6 @@ use crate::query::{Candidate, Comparison, MAX_CANDIDATE_COUNT, MAX_MATCH_COUNT};
 use bulk_transfer::{Transfers, exclude_transfers};
 use contrast::ContrastGoal;
 use covering::Covering;
-use hosts::mine_host_floods;
 use labeling::{Labels, label_headers};
 use protocol_evidence::find_evident_floods;
 use relabeling::{find_moved_clients, relabel_flood_parts};
@@ -111,15 +109,11 @@ pub(crate) fn mine_candidates(input: &MiningInput) -> Vec<Candidate> {
     let mut covering = Covering::new(input, &input.baseline, &labels.ordinary);
     covering.cover_headers(&labels.unusual, Comparison::Site);
     covering.cover_headers(&evident, Comparison::Destination);
-    let candidates = covering
+    covering
         .into_candidates()
         .into_iter()
-        .filter_map(|candidate| exclude_transfers(candidate, input));
-    limit_candidates(
-        mine_host_floods(&labels.ordinary, input)
-            .into_iter()
-            .chain(candidates),
-    )
+        .filter_map(|candidate| exclude_transfers(candidate, input))
+        .collect()
 }
 
 /// Returns the first `candidates` that fit in one query.

@@ -279,14 +279,3 @@ fn match_estimate_gives_the_recent_rate() {
     );
     assert_eq!(estimate.example_headers[0].dst_port, 80);
 }
-
-#[test]
-fn ordinary_packets_from_twenty_scattered_hosts_are_dropped() {
-    let mut site = TestSite::with_web_baseline(4, Policy::default());
-    let clients = override_fields(WEB, VICTIM);
-    let flood = override_fields(&clients, "src_addr = { over = '0.0.0.0/0', count = 20 }");
-    site.add_flow(5e6, &flood);
-    site.run_for(1000);
-    site.assert_dropped(&flood);
-    site.assert_passed(&clients);
-}

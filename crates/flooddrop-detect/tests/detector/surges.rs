@@ -91,3 +91,12 @@ fn crowd_with_a_few_very_busy_clients_gets_no_rule() {
     site.run_for(3000);
     site.assert_no_drop_rule();
 }
+
+#[test]
+fn clients_that_move_behind_new_proxies_get_no_rule() {
+    let mut site = TestSite::with_web_baseline(4, Policy::default());
+    let proxies = "dst_addr = '198.18.0.1'; src_addr = { over = '0.0.0.0/0', count = 24 }";
+    site.add_flow(5e6, &override_fields(WEB, proxies));
+    site.run_for(3000);
+    site.assert_no_drop_rule();
+}
