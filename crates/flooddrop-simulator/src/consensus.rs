@@ -266,6 +266,7 @@ impl Replica {
                         disk.entries.truncate(index);
                         disk.synced_length = disk.synced_length.min(index);
                         disk.entries.push(entry);
+                        self.server.record_append(now);
                     }
                 }
                 if let Some(snapshot) = snapshot.filter(|(length, _)| *length > self.applied_length)

@@ -341,6 +341,14 @@ impl LogServer {
         Some(command.encode())
     }
 
+    /// Says that this follower has received entries. Their leader's clock may lag this replica's, so
+    /// only the time from now on is known to count toward the TTLs of their rules.
+    pub fn record_append(&mut self, now: MonotonicTime) {
+        if !self.state().cursor().is_empty() {
+            self.clock_anchor = (self.state().time_ms(), now);
+        }
+    }
+
     /// Never runs ahead of the previous leader's clock, so a change of leader expires nothing early.
     fn read_log_clock_ms(&self, now: MonotonicTime) -> u64 {
         let (time_ms, reached_at) = self.clock_anchor;
