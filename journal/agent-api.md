@@ -63,16 +63,18 @@ A second pass, with one run after against the three above:
 | `rule list`; `rule export` | 0.81-0.93; 0.64-0.72 | 0.30; 0.34 | Each page is parsed and formatted on its own thread while the next is fetched. The agent's 24 ms per page is now most of the time |
 | Text search, by HTTP | 0.11-0.16 | 0.10 | One reused buffer instead of about ten allocations per rule |
 
-I expected more from the second. The profile is now flat, over decoding and number formatting, and an index would cost every server memory and time under churn.
+Three later runs, on another VM and not alternated with the old code, gave 0.42-0.46 s, 0.36-0.42 s and 0.07-0.11 s. In those, an import took 0.88-0.98 s, against 0.72-0.76 s before; I did not find out why.
 
-During an import, `/v1/status`, the fleet view and the rule listings still wait for the filter, 0.34 s at 100,000 rules. That is deliberate: a client that waits for a revision takes it as enforced.
+I expected more from the text search. The profile is now flat, over decoding and number formatting, and an index would cost every server memory and time under churn.
+
+During an import, `/v1/status`, the fleet view and the rule listings still wait for the filter, up to 0.54 s at 100,000 rules. That is deliberate: a client that waits for a revision takes it as enforced.
 A cached status would be prompt, but could show a revision below one that a write had just returned. Dry runs, one site's attacks and the webhook no longer wait.
 
 ## The dashboard at full size
 
 `benchmarks/run dashboard` runs 300 real sites with 100,000 rules, 30 floods and a dead site. Speed was no problem in its first run: 0.38 s to the overview, and 11% of a core in the browser.
 The screenshot was: 300 tiles made a page of 4,750 pixels, with the dead site as the 31st of 31 red tiles, and the first rows of attacks repeated one victim. Now 16 sites get a tile, unreachable ones first,
-and the others are names grouped by state.
+and the others are names grouped by state. The browser then used 9% of a core.
 
 ## Traps
 
