@@ -94,5 +94,9 @@ A server now counts as connected through a single replica that reaches the leade
 | 651,665 (P3) | Six of ten servers, the relays among them, heard the replicas but were not heard. They went on advertising the log, so the four healthy servers stayed with them for 5.5 s | After 500 ms without a tick, a server probes all of its replicas at once, and offers none that does not answer |
 | 727,413 (P2) | A proposal waited in its agent for a leader. Log time stood still meanwhile, so the log took it as recent | An agent sends no proposal that is over 3.5 s old |
 
-With three times the faults, 8 of 40,000 failed. The second change fixed four. The other four are left, and `docs/guarantees.md` states them, because both follow from log time standing still in an outage (inferred from the traces):
-one rule was renewed 13 s after its flood, and three rules that a recovering log had appended expired 0.3 to 2.1 s early. Advancing log time by a wall clock would let one wrong clock expire every rule.
+With three times the faults, 8 of 40,000 failed. The second change fixed four. One is left: a rule was renewed 13 s after its flood, probably by a proposal that was in transit while log time stood still.
+Advancing log time by a wall clock would let one wrong clock expire every rule.
+
+In the last three, a rule expired 0.3 to 2.1 s early. I put that down to outages of the log and only documented it, and then 2 of the 100,000 standard seeds from 800,000 failed in the same way.
+A new leader continued log time from the last entry that it had *applied*. If the old leader's clock had lagged since, by a suspension or by the delay of its own start, the rules in its last entries lost that time.
+A follower's log clock now restarts when it *receives* an entry, which fixed all five. Holding writes until a leader's first commit would have cost a round trip, and missed the suspended leader.

@@ -36,6 +36,8 @@ pub(crate) struct ServiceRole {
     pub(crate) is_serving: bool,
     /// Set while Raft accepts commands.
     pub(crate) leader_term: Option<u64>,
+    /// On a leader, when it last received entries as a follower.
+    pub(crate) last_append_time: Option<Instant>,
     /// How often Raft has refused commands.
     pub(crate) refusal_count: u64,
 }
@@ -210,6 +212,10 @@ impl LogService {
         let (now, role) = (self.read_clock(), *self.role.borrow_and_update());
         let is_leader = role.leader_term.is_some();
         tracing::info!(term = role.leader_term, is_leader, "role changed");
+        if let Some(time) = role.last_append_time {
+            self.server
+                .record_append(MonotonicTime::ZERO + (time - self.clock_origin));
+        }
         self.server.set_serving(now, role.is_serving);
         self.server.set_leader(now, false);
         self.server.set_leader(now, is_leader);

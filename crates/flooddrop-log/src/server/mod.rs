@@ -341,11 +341,11 @@ impl LogServer {
         Some(command.encode())
     }
 
-    /// Says that this follower has received entries. Their leader's clock may lag this replica's, so
-    /// only the time from now on is known to count toward the TTLs of their rules.
-    pub fn record_append(&mut self, now: MonotonicTime) {
-        if !self.state().cursor().is_empty() {
-            self.clock_anchor = (self.state().time_ms(), now);
+    /// Says that this replica received entries as a follower at `time`. Their leader's clock may lag
+    /// this replica's, so only the time since then is known to count toward the TTLs of their rules.
+    pub fn record_append(&mut self, time: MonotonicTime) {
+        if time > self.clock_anchor.1 && !self.state().cursor().is_empty() {
+            self.clock_anchor = (self.state().time_ms(), time);
         }
     }
 
