@@ -58,4 +58,5 @@ Shares of the 32-core VM in the first 0.55 s of 15 Gpps on 1,000 agents, when it
 I had taken mining for the load. It is only the step that suffers most. The copies were probably the history's reservoir, which doubles after 20.5 s, just as this scenario's attack starts; it is now reserved at once.
 A rule's evidence took four scans of the recent samples and now takes one, and a combiner no longer sorts its headers for each contribution. Those three were not measured by themselves.
 
-With all changes but the reservoir's, the median site took 440 and 449 ms in two runs, against 550 ms in one before. The worst took 850 and 623 ms, against 730. `many-machines.md` has the run with more cores.
+With all changes but the reservoir's, the median site took 440 and 449 ms in two runs, against 550 ms in one before. The worst took 850 and 623 ms, against 730. At 4fb5704, with the
+reservoir and later detector changes, one run had 294 and 506 ms. `many-machines.md` has the run with more cores.
