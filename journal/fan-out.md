@@ -178,3 +178,11 @@ Raft now has the main thread, and tells the service only of changes of role. Han
 | p99, ms | 3.5, 3.4, 4.2 | 4.1, 3.9, 4.0 |
 
 Switches fell to 68. I had expected lower latency, and it is the same or slightly worse, perhaps because the leader now writes to its four followers in turn. At 3,000/s there is no gain. I kept it for the CPU, and because no reconnect storm shares a thread with heartbeats.
+
+## The fleet that reconnects, again
+
+It still misses 5 s. Three runs took 9.6, 7.3 and 5.5 s, which looked like a regression, but alternating runs showed none: 9.4, 5.1 and 5.6 s at 0241d86, and 6.0, 5.6 and 5.2 s now. The first run on a
+VM was the slowest both times. In one profiled run of 10.5 s, the kernel spent 39% of all time clearing pages.
+
+At 100 operations/s, with hardly any backlog, it takes 3.0 s. That is probably the handshakes: eight servers of each site connect to all five replicas, 12,000 in all. Letting ranks 4 to 7 probe one replica
+at a time would remove 40% of them, but lengthen the search when only some paths work. It is not built.
