@@ -82,3 +82,21 @@ Each row has the same headers and rates as such a flood, so it is dropped.
 | A transfer from 200 sources, or 32 with one window | Full-size ACKs from a small botnet. Sequence numbers would tell, and samples lack them |
 
 The reverse holds for full-size ACKs from 8 hosts: they are a transfer's headers, a transfer must get no rule, and they get an alert only.
+
+## Fresh seeds
+
+| cases | before | at bb75163 | at 4fb5704, without `hosts.rs` |
+| --- | --- | --- | --- |
+| 960 from the third generator, host floods left out | 753 | 920 | not run |
+| The 178 files of the second set ([surges.md](surges.md)), which were tuning data | 154 | 165, four of them host floods | not run |
+| 1,000 floods | | 998 (from seed 6,000,000) | 999 (from 7,000,000); one took 278 ms |
+| 48 captures | | 48 | 48 |
+| 24 site-hours of surges | | no rule | not run |
+
+Both misses among the 998 pass on the old code. Seed 6,000,356 got no rule: its candidate was discarded as a transfer, because the clients that it imitates hid its constant
+payload. The matched headers must now be a transfer by themselves too. Seed 6,000,383 took 450 ms, and was not traced.
+
+The 40 misses among the 960 were not traced either: 30 floods in the first 3 s, 7 transfers that got a rule, and 3 ramps that stayed at 97 to 99%. In two such ramps among the tuning
+cases, which began 2 and 3 s after start-up, the rules excluded single random ports, probably those of the ramp's own first samples.
+
+Raising the baseline's lag from 1 to 3 s, for sites that lack CPU time, changed no outcome of 1,000 floods. The slowest fell from 1,985 to 1,814 ms.
