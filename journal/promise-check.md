@@ -277,6 +277,17 @@ The last delay is the longest time without any reply to a write. Counts are sums
 | f2e9909 | 30 to 32, 54 to 63 | 40 | 1,981 | 856 | 37,559 | 226,678 | 1,667 | 715 | 6,083 | 13 pass |
 | same | 42, 45, 64 to 74 | 300 | 1,465 | 622 | 8,667 | 237,552 | 3,279 | 552 | 5,338 | 12 pass. Rules kept: 42 |
 | same | 42, to diagnose | 300 | 99 | 42 | 583 | 17,267 | 1,783 | 523 | 5,611 | Not reproduced |
+| af92127 | 1, default test | 40 | 43 | 18 | 847 | 6,725 | 770 | 521 | 3,839 | Pass |
+| same | 75 | 300 | 116 | 50 | 639 | 20,329 | 2,573 | 57 | 4,871 | Pass |
+| same | 76 | 40 | | | | | | | | An agent exited; see below |
+| 4fb5704 | 76, to diagnose | 40 | 158 | 68 | 3,069 | 18,717 | 1,653 | 93 | 3,423 | Not reproduced |
+| same | 77 | 300 | 114 | 48 | 674 | 20,278 | 2,799 | 54 | 4,692 | Pass |
+| 8c55434 | 1, default test | 40 | 43 | 18 | 822 | 6,781 | 831 | 532 | 2,511 | Pass |
+| same | 78 to 90 | 40 | 1,981 | 864 | 42,278 | 255,609 | 1,734 | 529 | 3,487 | 13 pass |
+| same | 91 to 103 | 300 | 1,485 | 644 | 8,959 | 267,132 | 2,934 | 739 | 5,708 | 13 pass |
 
 We lost the records of seeds 28 to 51 by releasing the VM before checking that they had been copied. One failure of each checker was reproduced and diagnosed;
 that the others had the same causes is an inference.
+
+**Seed 76 is unexplained.** After 197 s, an agent whose threads had all been seen stopped was gone when the harness came to resume it, with nothing in its log or the kernel's.
+A stopped process runs no code, so we suspect a signal from another job on the shared machine, but found no sender. No checker ran on that record.
