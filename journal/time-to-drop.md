@@ -82,3 +82,16 @@ The 540-agent run was meant to be the final one. The 360-agent row repeats it wi
 - With two sites, three of the five replicas are at one site and commit without the WAN. The scenarios use three.
 - `benchmarks/run detection` first scored a correct rule as a miss. It checked generated headers, whose 40-byte SYN packets have a random `payload_prefix`, while the sFlow frames have no payload.
 - FastNetMon 1.2.4 never banned a flood of later fragments. Counting those as infinite raised its median at 50x from 374 ms to 454 ms, so they are left out of its median.
+
+## After the changes to start-up detection, starvation and relay failover
+
+0a6cc5c against 92ef35f, in alternating runs of 33 floods, with one seed per pair and two fleets at a time:
+
+| run | 5x, site: before | after | duty holders paused, fleet: before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 65 (41-99) | 70 (40-117) | 769 (632-2,155), 6 over 1 s | 764 (638-881), none |
+| 2 | 68 (36-112) | 68 (33-107) | 769 (627-2,218), 7 | 764 (637-2,242), 1 |
+| 3 | 62 (30-100) | 65 (30-93) | 781 (639-2,233), 5 | 761 (618-2,227), 2 |
+
+The headline's median is 3 ms higher, which is within the range of the runs. Misses with paused duty holders fell from 18 of 99 to 3. The worst are as long as the 2 s pause,
+so something probably still waits for a paused server to resume. It was not traced.
