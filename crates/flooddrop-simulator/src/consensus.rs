@@ -200,6 +200,7 @@ impl Replica {
             Input::Synced => self.complete_sync(now, disk),
             Input::Datagram(_) => {}
         }
+        self.confirm_reads(now, disk, None);
         while let Some(requests) = self.server.poll_forwarded_requests() {
             let message = ConsensusMessage::Forward {
                 term: disk.term,

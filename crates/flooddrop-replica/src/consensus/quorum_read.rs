@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::Member;
@@ -30,6 +31,7 @@ impl Member {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let own_server = self.identity().node_id.server;
         let (mut requests, mut reports) = (FuturesUnordered::new(), Vec::<TimedReport>::new());
+        let mut metrics = self.raft.metrics();
         loop {
             tokio::select! {
                 _ = interval.tick() => {
@@ -41,6 +43,8 @@ impl Member {
                     }
                 }
                 Some(report) = requests.next() => reports.extend(report),
+                // A new leader's first commit completes the reads that have waited for it.
+                result = metrics.changed() => result?,
             }
             if let Some(read_time) = self.find_read_time(&reports) {
                 reports.retain(|(time, _)| *time > read_time);
