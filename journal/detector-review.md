@@ -91,7 +91,7 @@ The reverse holds for full-size ACKs from 8 hosts: they are a transfer's headers
 | The 178 files of the second set ([surges.md](surges.md)), which were tuning data | 154 | 165, four of them host floods | not run |
 | 1,000 floods | | 998 (from seed 6,000,000) | 999 (from 7,000,000); one took 278 ms |
 | 48 captures | | 48 | 48 |
-| 24 site-hours of surges | | no rule | not run |
+| 24 site-hours of surges | | no rule | no rule |
 
 Both misses among the 998 pass on the old code. Seed 6,000,356 got no rule: its candidate was discarded as a transfer, because the clients that it imitates hid its constant
 payload. The matched headers must now be a transfer by themselves too. Seed 6,000,383 took 450 ms, and was not traced.
