@@ -100,3 +100,8 @@ Advancing log time by a wall clock would let one wrong clock expire every rule.
 In the last three, a rule expired 0.3 to 2.1 s early. I put that down to outages of the log and only documented it, and then 2 of the 100,000 standard seeds from 800,000 failed in the same way.
 A new leader continued log time from the last entry that it had *applied*. If the old leader's clock had lagged since, by a suspension or by the delay of its own start, the rules in its last entries lost that time.
 A follower's log clock now restarts when it *receives* an entry, which fixed all five. Holding writes until a leader's first commit would have cost a round trip, and missed the suspended leader.
+
+One of the next 100,000, seed 958,797, missed P3 by 96 ms: a server rebooted just before two elections of almost 2 s each. A replica looked for a completed quorum read only when it polled, and now does so whenever it applies an entry.
+That gains up to 100 ms, so the seed passes with almost no margin. All 100,000 then passed at 9b72ccd.
+
+A reviewer accepted the 32 seed addresses on condition that seeds with five are still swept. 30,000 from 460,000 passed at 4fb5704, and 15,000 from 400,000 at 8c55434. Both ranges had been run before.

@@ -52,7 +52,7 @@ runs extra rounds. A server that has missed 10 rounds contributes no traffic to 
 
 ## The correction broke P4
 
-The next sweep failed 22 of 100,000 seeds, 20 of them because the correction expired the rule of a running flood.
+The next sweep failed 22 of 100,000 seeds. In about 20 the correction expired the rule of a running flood; I traced nine, and the counts below are those that each change fixed.
 
 | seeds | cause | change |
 | --- | --- | --- |
