@@ -285,6 +285,8 @@ The last delay is the longest time without any reply to a write. Counts are sums
 | 8c55434 | 1, default test | 40 | 43 | 18 | 822 | 6,781 | 831 | 532 | 2,511 | Pass |
 | same | 78 to 90 | 40 | 1,981 | 864 | 42,278 | 255,609 | 1,734 | 529 | 3,487 | 13 pass |
 | same | 91 to 103 | 300 | 1,485 | 644 | 8,959 | 267,132 | 2,934 | 739 | 5,708 | 13 pass |
+| 9b72ccd | 104 to 116 | 40 | 1,916 | 828 | 34,772 | 208,825 | 2,554 | 1,581 | 3,692 | 13 pass |
+| same | 117 to 129 | 300 | 1,395 | 602 | 8,402 | 216,308 | 3,855 | 548 | 5,623 | 13 pass |
 
 We lost the records of seeds 28 to 51 by releasing the VM before checking that they had been copied. One failure of each checker was reproduced and diagnosed;
 that the others had the same causes is an inference.
