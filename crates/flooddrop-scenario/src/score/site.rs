@@ -11,7 +11,7 @@ use super::cost::{ResourceUsage, list_usage};
 use super::coverage::CoverageTimeline;
 use super::effect::get_fraction;
 use super::population::{ReplayedHeaders, is_near_limit};
-use super::promise::{check_allowlist, check_filter_counters};
+use super::promise::{check_agent_progress, check_allowlist, check_filter_counters};
 use super::time_to_drop::{ByEffect, PulseTiming};
 use super::traffic::{PacketTotals, SiteTraffic, is_sending};
 use crate::check::{Propagation, ServerHistory};
@@ -160,6 +160,7 @@ impl Scorer<'_> {
         };
         let timeline = CoverageTimeline::replay_records(scenario, sample, site, &records);
         let (mut violations, propagation) = history.check_promises();
+        violations.extend(check_agent_progress(self.facts, &history));
         violations.extend(check_allowlist(scenario, &history, &timeline));
         violations.extend(check_filter_counters(scenario, &history, sample, &timeline));
         let mut score = ServerScore {

@@ -6,7 +6,9 @@ use super::automatic_rules::add_automatic_rules;
 use super::collateral::CollateralKind;
 use super::cost::compute_cost;
 use super::population::ReplayedHeaders;
-use super::promise::{check_fleet_mitigation, check_run_validity, check_site_mitigation};
+use super::promise::{
+    check_combined_floods, check_fleet_mitigation, check_run_validity, check_site_mitigation,
+};
 use super::site::{ServerScore, SiteScore};
 use super::time_to_drop::ByEffect;
 use super::traffic::{BINS_PER_S, PacketTotals};
@@ -75,6 +77,9 @@ impl Scorer<'_> {
         report
             .violations
             .extend(iter_servers(sites).flat_map(|server| server.violations.clone()));
+        report
+            .violations
+            .extend(check_combined_floods(facts, &self.attacks, sites));
         report.violations = limit_violations(report.violations);
         add_collateral(&mut report, sites);
         add_propagation(&mut report, sites);

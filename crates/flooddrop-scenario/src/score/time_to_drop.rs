@@ -63,23 +63,26 @@ struct ServerTimes<'a> {
 }
 
 impl<'a> ServerTimes<'a> {
-    /// Returns `None` unless the server is healthy until it drops or the deadline passes.
+    /// Returns `None` for a server that has a fault before it drops or the deadline passes, unless it
+    /// also fails to drop after it has recovered.
     fn measure_pulse(&self, pulse: &Range<f64>, deadline_s: f64) -> Option<TimeToDrop> {
         let first_drop_s = self
             .dropping
             .find_first_from(pulse.start)
             .unwrap_or(f64::INFINITY);
-        if !self
-            .healthy
-            .covers(pulse.start, first_drop_s.min(pulse.start + deadline_s))
-        {
-            return None;
-        }
         let last_failure_s = self
             .failing
             .iter_within(pulse.clone())
             .last()
             .map_or(pulse.start, |failure| failure.end);
+        let deadline_s = pulse.start + deadline_s;
+        if !self
+            .healthy
+            .covers(pulse.start, first_drop_s.min(deadline_s))
+            && last_failure_s <= deadline_s
+        {
+            return None;
+        }
         Some(match self.dropping.find_first_from(last_failure_s) {
             Some(time_s) => TimeToDrop::Milliseconds(convert_to_ms(time_s - pulse.start)),
             None => TimeToDrop::Never,

@@ -1,10 +1,43 @@
-//! The run did what its scenario says: no node exited, no fault was skipped and no write failed.
+//! The run did what its scenario says: no node exited or hung, no fault was skipped and no write
+//! failed.
 
+use crate::check::ServerHistory;
 use crate::file::FaultAction;
+use crate::interval::IntervalSet;
 use crate::record::{HostRecord, RecordedOutcome, RecordedWrite};
 use crate::report::{Promise, Violation};
 use crate::score::PROPAGATION_DEADLINE_S;
 use crate::score::run_facts::RunFacts;
+
+/// An agent that records no counters for this long, without a fault, has hung.
+const MAX_COUNTER_GAP_S: f64 = 5.0;
+
+/// Without this check, a hung agent would count as enforcing its last rules to the end of the run.
+pub(in crate::score) fn check_agent_progress(
+    facts: &RunFacts,
+    server: &ServerHistory,
+) -> Option<Violation> {
+    // Only a launcher of processes records the load. In virtual time, no agent can hang.
+    let mut host_records = facts.history.host_records.iter();
+    host_records.find(|(_, record)| matches!(record, HostRecord::CpuLoad { .. }))?;
+    let record_times = server
+        .iter_counters()
+        .map(|(time_s, _)| time_s)
+        .chain([0.0]);
+    let responsive: IntervalSet = record_times
+        .map(|time_s| time_s..time_s + MAX_COUNTER_GAP_S)
+        .collect();
+    let hung = facts
+        .availability
+        .select_times(|phase| phase.is_running[server.node])
+        .delay_starts(PROPAGATION_DEADLINE_S)
+        .subtract(&responsive);
+    let gap = hung.iter_within(0.0..facts.scenario.duration_s).next()?;
+    let finding = format!(
+        "the agent recorded no counters for {MAX_COUNTER_GAP_S} s, and no fault explains it"
+    );
+    Some(server.report_violation(Promise::NodeExit, gap.start, &finding))
+}
 
 pub(in crate::score) fn check_run_validity(facts: &RunFacts) -> Vec<Violation> {
     let mut violations = Vec::new();

@@ -376,3 +376,68 @@ fn a_failed_write_is_a_violation_unless_a_fault_explains_it() {
     records.add_operation(11.0, request, RecordedOutcome::UnexpectedStatus(429));
     records.assert_violation(Promise::FailedWrite, "429");
 }
+
+#[test]
+fn brief_pause_does_not_exempt_a_server_that_never_drops() {
+    let fault = "[[fault]]\nat_s = 11\naction = \"pause\"\nsite = 0\nduration_s = 0.1";
+    let violations = Records::new(fault).score_records().violations;
+    assert!(
+        violations
+            .iter()
+            .any(|violation| violation.promise == Promise::Mitigation)
+    );
+    assert_eq!(
+        Records::with_mitigation(fault, EXACT_MATCH)
+            .score_records()
+            .violations,
+        []
+    );
+}
+
+#[test]
+fn small_floods_at_one_victim_must_be_dropped_together() {
+    let build_records = |addresses: [&str; 2]| {
+        let flows = addresses.iter().enumerate().map(|(index, address)| {
+            format!(
+                "[[flow]]\nname = \"udp-{index}\"\nkind = \"flood\"\npps = 0.9e6\nsites = [0]\nstart_s = 10\n\
+                 fields = {{ dst_addr = \"{address}\", protocol = \"udp\", src_port = {index} }}\n"
+            )
+        });
+        Records::with_mitigation(&flows.collect::<Vec<_>>().concat(), EXACT_MATCH)
+    };
+    assert_eq!(
+        build_records(["198.18.1.1", "198.18.1.2"])
+            .score_records()
+            .violations,
+        []
+    );
+    let mut records = build_records(["198.18.1.1"; 2]);
+    records.assert_violation(Promise::Mitigation, "together exceed the threshold");
+    let rule = build_upsert(
+        RuleId::Local(2),
+        1,
+        "dst_addr=198.18.1.1 protocol=udp src_port=1",
+    );
+    records.add_event(&[0, 1], 12.0, None, &rule);
+    assert_eq!(records.score_records().violations, []);
+}
+
+#[test]
+fn agent_that_stops_recording_fails_a_run_of_processes() {
+    for last_record_s in [12, 35] {
+        let mut records = Records::with_mitigation("", EXACT_MATCH);
+        records
+            .host
+            .insert(0, (0.0, HostRecord::CpuLoad { busy_percent: 1.0 }));
+        for agent in &mut records.agents {
+            let counters = AgentRecord::Counters(CounterRecord::new(2).into());
+            agent.extend((0..=last_record_s).map(|time_s| (f64::from(time_s), counters.clone())));
+            agent.sort_by(|left, right| left.0.total_cmp(&right.0));
+        }
+        if last_record_s == 12 {
+            records.assert_violation(Promise::NodeExit, "recorded no counters");
+        } else {
+            assert_eq!(records.score_records().violations, []);
+        }
+    }
+}
