@@ -20,18 +20,26 @@ const MAX_DATA_SOURCE_COUNT: usize = 1024;
 const MAX_QUEUED_SAMPLES: usize = 65_536;
 const EXPORTER_TIMEOUT: Duration = Duration::from_mins(1);
 
-/// The datagram's IP source, agent address and sub-agent ID.
-type ExporterKey = (IpAddr, Option<IpAddr>, u32);
+/// An interface counts as sampling on ingress for this long after such a sample, which an exporter
+/// may hold for 1 s.
+const INGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
-struct DataSource {
-    drops: DropEstimator,
-    samples_ingress: bool,
+/// The datagram's IP source and agent address.
+type DeviceKey = (IpAddr, Option<IpAddr>);
+/// The device and the sub-agent ID.
+type ExporterKey = (DeviceKey, u32);
+
+/// When the interfaces of one device, in any of its sub-agents, last sampled on ingress.
+#[derive(Default)]
+struct IngressTimes {
+    by_source: BTreeMap<[u32; 2], MonotonicTime>,
+    latest: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
 struct Exporter {
     pacer: SamplePacer,
-    data_sources: BTreeMap<[u32; 2], DataSource>,
+    data_sources: BTreeMap<[u32; 2], DropEstimator>,
     /// `drops` of the latest sample.
     drop_count: u32,
     last_heard_time: MonotonicTime,
@@ -46,41 +54,40 @@ impl Exporter {
         {
             return 0;
         }
-        let source = self
+        let drops = self
             .data_sources
             .entry(details.source_id)
-            .or_insert_with(|| DataSource {
-                drops: DropEstimator::new(details.counters, sample.sampling_rate),
-                samples_ingress: false,
-            });
-        source.samples_ingress |= details.direction == SampleDirection::Ingress;
-        let drop_count =
-            source
-                .drops
-                .add_sample(details.counters, sample.sampling_rate, previous_count);
-        sample.sampling_rate = source.drops.correct_sampling_rate(sample.sampling_rate);
+            .or_insert_with(|| DropEstimator::new(details.counters, sample.sampling_rate));
+        let drop_count = drops.add_sample(details.counters, sample.sampling_rate, previous_count);
+        sample.sampling_rate = drops.correct_sampling_rate(sample.sampling_rate);
         drop_count
     }
+}
 
-    /// Returns whether a sample shows a packet that the exporter sent itself, or one that it could
+impl IngressTimes {
+    /// Returns whether the sample shows a packet that the device sent itself, or one that it could
     /// already sample on the way in.
-    fn is_redundant(&self, direction: SampleDirection) -> bool {
-        match direction {
-            SampleDirection::Ingress => false,
+    fn record_sample(&mut self, now: MonotonicTime, details: &SampleDetails) -> bool {
+        let ingress_time = match details.direction {
+            SampleDirection::Ingress => {
+                self.latest = Some(now);
+                if self.by_source.len() < MAX_DATA_SOURCE_COUNT
+                    || self.by_source.contains_key(&details.source_id)
+                {
+                    self.by_source.insert(details.source_id, now);
+                }
+                None
+            }
+            SampleDirection::Unknown => None,
             SampleDirection::Egress {
                 input: INTERFACE_INTERNAL,
-            } => true,
+            } => return true,
             SampleDirection::Egress {
                 input: INTERFACE_UNKNOWN,
-            } => self
-                .data_sources
-                .values()
-                .any(|source| source.samples_ingress),
-            SampleDirection::Egress { input } => self
-                .data_sources
-                .get(&[0, input])
-                .is_some_and(|source| source.samples_ingress),
-        }
+            } => self.latest,
+            SampleDirection::Egress { input } => self.by_source.get(&[0, input]).copied(),
+        };
+        ingress_time.is_some_and(|time| now - time < INGRESS_TIMEOUT)
     }
 }
 
@@ -100,6 +107,7 @@ pub struct DatagramReport {
 #[derive(Default)]
 pub struct Collector {
     exporters: BTreeMap<ExporterKey, Exporter>,
+    ingress_times: BTreeMap<DeviceKey, IngressTimes>,
     undelayed_samples: Vec<FlowSample>,
     queued_count: usize,
     /// The time of the latest [`Self::release_samples`].
@@ -116,20 +124,29 @@ impl Collector {
         datagram: &Datagram,
         tunnel_sources: &[Prefix],
     ) -> DatagramReport {
-        let key = (source, datagram.agent_address, datagram.sub_agent_id);
+        let device = (source, datagram.agent_address);
+        let key = (device, datagram.sub_agent_id);
         let is_tracked =
             self.exporters.len() < MAX_EXPORTER_COUNT || self.exporters.contains_key(&key);
-        let exporter = if is_tracked {
-            self.exporters.entry(key).or_default()
+        let (exporter, ingress_times) = if is_tracked {
+            (
+                self.exporters.entry(key).or_default(),
+                self.ingress_times.entry(device).or_default(),
+            )
         } else {
-            &mut Exporter::default()
+            (&mut Exporter::default(), &mut IngressTimes::default())
         };
         exporter.last_heard_time = now;
         let mut report = DatagramReport::default();
         for (mut sample, details) in datagram.samples.iter().copied().zip(&datagram.details) {
             report.drop_count += exporter.correct_for_drops(&mut sample, details) as usize;
-            if exporter.is_redundant(details.direction) {
+            let is_redundant = ingress_times.record_sample(now, details);
+            if is_redundant {
                 report.egress_count += 1;
+                continue;
+            }
+            if sample.header.is_later_tunnel_fragment() && sample.header.is_from_any(tunnel_sources)
+            {
                 continue;
             }
             match details.inner_header {
@@ -157,6 +174,11 @@ impl Collector {
         self.exporters.retain(|_, exporter| {
             exporter.pacer.release_samples(now, &mut samples);
             now - exporter.last_heard_time < EXPORTER_TIMEOUT
+        });
+        self.ingress_times.retain(|_, times| {
+            times
+                .latest
+                .is_some_and(|time| now - time < INGRESS_TIMEOUT)
         });
         self.queued_count -= samples.len();
         samples.append(&mut self.undelayed_samples);

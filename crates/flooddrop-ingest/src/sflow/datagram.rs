@@ -75,6 +75,8 @@ pub(super) enum SampleDirection {
     /// Also stands for an exporter that does not say.
     #[default]
     Ingress,
+    /// The interfaces do not show the direction, as for a multicast packet at an output interface.
+    Unknown,
     /// `input` is the interface on which the packet had entered the device.
     Egress { input: u32 },
 }

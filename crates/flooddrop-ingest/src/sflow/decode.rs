@@ -132,14 +132,17 @@ fn decode_flow_sample(
 }
 
 /// sFlow has no field for the direction. A sample is from egress if its data source is the output
-/// interface, or if the device itself sent the packet, which is all that pmacct shows.
+/// interface, or if the device itself sent the packet, which is all that pmacct shows. It is from
+/// ingress if its data source is only the input interface, or the packet left by one other interface.
 fn find_direction(source_id: [u32; 2], input: [u32; 2], output: [u32; 2]) -> SampleDirection {
     let has_left =
         !matches!(output, [0, INTERFACE_UNKNOWN | INTERFACE_INTERNAL]) && output != input;
     if has_left && (source_id == output || input == [0, INTERFACE_INTERNAL]) {
         SampleDirection::Egress { input: input[1] }
-    } else {
+    } else if has_left && output[0] == 0 || source_id == input && output != input {
         SampleDirection::Ingress
+    } else {
+        SampleDirection::Unknown
     }
 }
 

@@ -12,15 +12,17 @@ const SMOOTHING_FACTOR: f64 = 1.0 / 32.0;
 /// A sequence number that is further behind than this shows a reset, and not reordering.
 const MAX_REORDERED_SAMPLES: u32 = 1024;
 /// hsflowd's pcap module adds its total of drops to `drops` again with every sample. Real drops
-/// come in bursts, so an increment above this that repeats exactly is such a total.
+/// come in bursts, so an increment above this that repeats exactly is such a total, unless the
+/// pool confirms it.
 const MAX_CONSTANT_INCREMENT: u32 = 19;
 
 pub(super) struct DropEstimator {
     latest: SampleCounters,
     /// The increment of `drops` per sample, in the latest sample and the one before it.
     increments: [u32; 2],
-    /// The increment that was last found to be a repeated total.
-    repeated_total: u32,
+    /// The increment that was last found to be a repeated total, or else the first one. A total from
+    /// before the first sample is not new.
+    repeated_total: Option<u32>,
     drops_per_sample: f64,
     packets_per_sample: f64,
 }
@@ -30,7 +32,7 @@ impl DropEstimator {
         Self {
             latest: counters,
             increments: [0; 2],
-            repeated_total: 0,
+            repeated_total: None,
             drops_per_sample: 0.0,
             packets_per_sample: sampling_rate.into(),
         }
@@ -63,7 +65,8 @@ impl DropEstimator {
         self.latest = counters;
         // The specification allows one total for all of an exporter's data sources.
         let increment = increment.min(counters.drop_count.wrapping_sub(exporter_drop_count));
-        let drop_count = self.confirm_previous_increment(increment / sample_count);
+        let is_in_pool = packet_count / sampling_rate.max(1) > increment / 2;
+        let drop_count = self.confirm_previous_increment(increment / sample_count, is_in_pool);
         // A pool that grows by exactly the sampling rate is computed from the samples that were
         // sent, so it says nothing about the others.
         let packets_per_sample = if packet_count == sampling_rate.wrapping_mul(sample_count) {
@@ -78,11 +81,15 @@ impl DropEstimator {
     }
 
     /// Returns the drops of the previous sample, which only `increment` can tell from a total.
-    fn confirm_previous_increment(&mut self, increment: u32) -> u32 {
+    fn confirm_previous_increment(&mut self, increment: u32, is_in_pool: bool) -> u32 {
+        let repeated_total = self.repeated_total.get_or_insert(increment);
         let [previous, earlier] = self.increments;
         self.increments = [increment, previous];
-        if previous > MAX_CONSTANT_INCREMENT && (previous == increment || previous == earlier) {
-            previous.saturating_sub(std::mem::replace(&mut self.repeated_total, previous))
+        if !is_in_pool
+            && previous > MAX_CONSTANT_INCREMENT
+            && (previous == increment || previous == earlier)
+        {
+            previous.saturating_sub(std::mem::replace(repeated_total, previous))
         } else {
             previous
         }
@@ -146,11 +153,26 @@ mod tests {
 
     #[test]
     fn total_that_is_added_with_every_sample_counts_once() {
-        let increments = [[[1, 1000, 700]; 100], [[1, 1000, 1500]; 100]].concat();
+        let increments = [
+            [[1, 1000, 0]; 100],
+            [[1, 1000, 700]; 100],
+            [[1, 1000, 1500]; 100],
+        ]
+        .concat();
         assert_eq!(
             estimate_rate([&increments[..], &[[1, 1000, 1500]; 400]].concat()),
             (1000, 1500)
         );
+    }
+
+    #[test]
+    fn total_from_before_the_first_sample_adds_no_drops() {
+        assert_eq!(estimate_rate([[1, 1000, 50_000]; 5]), (1000, 0));
+    }
+
+    #[test]
+    fn even_loss_that_a_measured_pool_confirms_is_no_repeated_total() {
+        assert_eq!(estimate_rate([[1, 30_000, 29]; 500]).0, 30_000);
     }
 
     #[test]

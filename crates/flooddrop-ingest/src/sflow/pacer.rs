@@ -30,6 +30,9 @@ pub(super) struct SamplePacer {
     /// When the first datagram of the latest batch was read.
     batch_read_time: Option<MonotonicTime>,
     last_read_time: Option<MonotonicTime>,
+    /// After a pause of the collector, the time of reading says nothing about the next batch's
+    /// interval. This is the interval from before that pause.
+    min_next_interval: Duration,
 }
 
 impl SamplePacer {
@@ -48,10 +51,20 @@ impl SamplePacer {
             }
             _ => {
                 self.batch_read_time = Some(now);
+                let before_pause = self
+                    .batches
+                    .last()
+                    .filter(|_| now - poll_time > MAX_BATCH_INTERVAL);
+                let min_interval = std::mem::replace(
+                    &mut self.min_next_interval,
+                    before_pause.map_or(Duration::ZERO, |batch| batch.interval),
+                );
                 self.batches.push(Batch {
                     start_time: poll_time,
                     // Without a long pause, the latest batch was the start of a steady stream.
-                    interval: batch_age.min(2 * pause).min(MAX_BATCH_INTERVAL),
+                    interval: batch_age
+                        .min(2 * pause)
+                        .clamp(min_interval, MAX_BATCH_INTERVAL),
                     released_count: 0,
                     samples: [sample].into(),
                 });

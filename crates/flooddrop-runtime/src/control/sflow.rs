@@ -12,10 +12,14 @@ use crate::subsampler::Subsampler;
 
 /// An exporter may send a second's samples at once.
 const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
+/// An exporter on this host is ignored for this long after a sample of the data plane.
+const DATA_PLANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct SflowReceiver {
     collector: sflow::Collector,
     subsampler: Subsampler,
+    /// Until this time, the data plane samples the packets that an exporter on this host sees.
+    data_plane_expiry: MonotonicTime,
 }
 
 impl SflowReceiver {
@@ -23,7 +27,12 @@ impl SflowReceiver {
         Self {
             collector: sflow::Collector::default(),
             subsampler: Subsampler::new(Instant::now(), SUBSAMPLING_BURST, rand::random()),
+            data_plane_expiry: MonotonicTime::ZERO,
         }
+    }
+
+    pub(super) fn record_data_plane_sample(&mut self, now: MonotonicTime) {
+        self.data_plane_expiry = now + DATA_PLANE_TIMEOUT;
     }
 
     /// `source` is the datagram's IP source; the agent address inside the datagram is not trusted.
@@ -39,6 +48,15 @@ impl SflowReceiver {
         let Some(datagram) = accept_datagram(context, payload, source) else {
             return;
         };
+        let is_local =
+            source.is_loopback() || source == context.config.node.get_endpoint().address.ip();
+        if is_local && now < self.data_plane_expiry {
+            context
+                .counters
+                .sflow_skipped_samples
+                .add_count(datagram.samples.len());
+            return;
+        }
         let report = self
             .collector
             .add_datagram(now, source, &datagram, &policy.tunnel_sources);

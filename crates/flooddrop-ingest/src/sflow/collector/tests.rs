@@ -167,3 +167,44 @@ fn only_tunnels_from_tunnel_sources_are_opened() {
         (vec![(outer.source(), inner)], outer)
     );
 }
+
+#[test]
+fn ingress_sample_of_any_sub_agent_makes_egress_redundant_until_it_expires() {
+    let build_sample = |index, direction| {
+        let details = SampleDetails {
+            source_id: [0, index],
+            direction,
+            ..SampleDetails::default()
+        };
+        build_datagram(index, PacketHeader::default(), vec![details])
+    };
+    for (direction, time_ms, expected_count) in [
+        (SampleDirection::Ingress, 100, 1),
+        (SampleDirection::Ingress, 2500, 0),
+        (SampleDirection::Unknown, 100, 0),
+    ] {
+        let mut collector = Collector::default();
+        collector.add_datagram(convert_time(0), SOURCE, &build_sample(1, direction), &[]);
+        let egress = build_sample(2, SampleDirection::Egress { input: 1 });
+        let report = collector.add_datagram(convert_time(time_ms), SOURCE, &egress, &[]);
+        assert_eq!(
+            report.egress_count, expected_count,
+            "{direction:?} {time_ms}"
+        );
+    }
+}
+
+#[test]
+fn batch_that_follows_a_pause_of_the_collector_keeps_its_exporters_interval() {
+    let mut collector = Collector::default();
+    let datagram = build_datagram(
+        0,
+        PacketHeader::default(),
+        vec![SampleDetails::default(); 100],
+    );
+    for time_ms in [0, 1000, 2000, 5800, 6000] {
+        collector.add_datagram(convert_time(time_ms), SOURCE, &datagram, &[]);
+        collector.release_samples(convert_time(time_ms));
+    }
+    assert_eq!(collector.release_samples(convert_time(6100)).len(), 10);
+}
