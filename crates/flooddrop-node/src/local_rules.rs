@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 use crate::format::hash_value;
 use crate::match_index::MatchIndex;
+use crate::summary::Position;
 
 /// From this many local rules on, a new one evicts an idle one, and the detector derives wider ones.
 pub const MAX_LOCAL_RULES: usize = 4096;
@@ -35,9 +36,12 @@ pub(crate) struct LocalRule {
     pub(crate) rule: Rule,
     /// The round that decided the rule.
     pub(crate) round: u64,
+    /// The position in the log whose policy and suppressions permitted the rule. Earlier changes,
+    /// which a server replays when it catches up, end it only on that server.
+    pub(crate) position: Position,
     pub(crate) ttl: Duration,
     pub(crate) deadline: MonotonicTime,
-    /// False while only another site's rule confirms this one. That site proposes it to the log.
+    /// False while only another site's rule, or a rule that it was split from, confirms this one.
     pub(crate) is_proposed: bool,
 }
 
@@ -50,8 +54,19 @@ impl LocalRule {
             is_proposed: ImportCause::from_rule(&rule) != Some(ImportCause::SiteRule),
             rule,
             round,
+            position: Position::default(),
             ttl,
             deadline,
+        }
+    }
+
+    /// Returns how a change at `position` that forbids the rule ends it. If the log has permitted the
+    /// rule since, the end binds no peer, and this server fetches a successor once it has caught up.
+    pub(crate) fn get_end_cause(&self, position: Position) -> EndCause {
+        if self.position.is_after(position) {
+            EndCause::Expired
+        } else {
+            EndCause::Withdrawn
         }
     }
 
@@ -163,6 +178,13 @@ impl LocalRules {
             .filter_map(|(_, number)| self.rules.get(number))
     }
 
+    /// Returns the rules that share a packet with `matcher`.
+    pub(crate) fn iter_overlapping(&self, matcher: &Match) -> impl Iterator<Item = &LocalRule> {
+        self.index
+            .iter_overlapping(matcher)
+            .filter_map(|(_, number)| self.rules.get(number))
+    }
+
     /// Returns the IDs of the rules that a new one with `matcher` and `action` makes redundant.
     pub(crate) fn list_covered(&self, matcher: &Match, action: Action) -> Vec<RuleId> {
         self.iter_nested(matcher)
@@ -226,7 +248,8 @@ impl LocalRules {
 
     /// Adds a peer's live rule, or a successor if the rule has expired here.
     pub(crate) fn adopt_rule(&mut self, now: MonotonicTime, entry: LocalRule) {
-        let is_expiring = entry.deadline - now <= MAX_EXPIRY_SKEW.min(entry.ttl / 2);
+        // A retained rule never has more than a third of its TTL left.
+        let is_expiring = entry.deadline - now <= MAX_EXPIRY_SKEW.min(entry.ttl / 6);
         if is_expiring
             || self.len() >= MAX_ADOPTED_RULES
             || self.find_binding_end(entry.rule.id.number()).is_some()
@@ -237,7 +260,10 @@ impl LocalRules {
         // Every server that has expired the rule derives the same successor.
         while self.tombstones.contains_key(&entry.rule.id.number()) {
             let round = entry.round.wrapping_add(1);
-            entry = LocalRule::new(entry.rule, round, entry.ttl, entry.deadline);
+            entry = LocalRule {
+                position: entry.position,
+                ..LocalRule::new(entry.rule, round, entry.ttl, entry.deadline)
+            };
         }
         self.insert_rule(entry);
     }
@@ -289,6 +315,17 @@ impl LocalRules {
         }
     }
 
+    /// Keeps the rule with `matcher` from the log until it is renewed, unless `renewals` lists it.
+    pub(crate) fn defer_proposal(&mut self, matcher: &Match, renewals: &[RuleId]) {
+        if let Some(entry) = self
+            .index
+            .get(matcher)
+            .and_then(|number| self.rules.get_mut(number))
+        {
+            entry.is_proposed &= renewals.contains(&entry.rule.id);
+        }
+    }
+
     pub(crate) fn end_rules(&mut self, cause: EndCause, should_end: impl Fn(&LocalRule) -> bool) {
         let ids: Vec<_> = self
             .iter()
@@ -313,27 +350,30 @@ impl LocalRules {
                 };
                 self.insert_rule(LocalRule {
                     is_proposed: false,
+                    position: entry.position,
                     ..LocalRule::new(rule, entry.round, entry.ttl, entry.deadline)
                 });
             }
         }
     }
 
-    /// Withdraws, in the name of `author`, the rules that share a packet with `matcher`, and
-    /// returns them as they were.
+    /// Withdraws, in the name of `author`, the rules that share a packet with `matcher`, because of
+    /// the change at `position`. Returns them as they were.
     pub(crate) fn withdraw_overlapping_rules(
         &mut self,
         matcher: &Match,
         author: &Author,
+        position: Position,
     ) -> Vec<LocalRule> {
         let mut withdrawn = Vec::new();
         let overlapping = self.index.iter_overlapping(matcher);
         for number in overlapping.map(|(_, number)| *number).collect::<Vec<_>>() {
-            self.rules.entry(number).and_modify(|entry| {
+            if let Some(entry) = self.rules.get_mut(&number) {
                 withdrawn.push(entry.clone());
                 entry.rule.author = author.clone();
-            });
-            self.end_rule(RuleId::Local(number), EndCause::Withdrawn);
+                let cause = entry.get_end_cause(position);
+                self.end_rule(RuleId::Local(number), cause);
+            }
         }
         withdrawn
     }
@@ -394,5 +434,24 @@ impl LocalRules {
             .iter()
             .map(|number| (*number, self.tombstones[number]));
         std::mem::take(&mut self.has_unstored_tombstones).then(|| tombstones.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::Origin;
+
+    use super::*;
+
+    #[test]
+    fn retained_rule_with_the_shortest_ttl_is_adopted() {
+        let matcher = "dst_addr=198.18.0.1".parse().unwrap();
+        let rule = Rule::new(RuleId::Local(0), Origin::Automatic, Action::Drop, matcher);
+        let now = MonotonicTime::from_millis(3000);
+        let (mut peer, mut restarted) = (LocalRules::default(), LocalRules::default());
+        peer.insert_rule(LocalRule::new(rule, 1, Duration::from_secs(3), now));
+        peer.expire_rules(now, |_| true);
+        restarted.adopt_rule(now, peer.iter().next().unwrap().clone());
+        assert_eq!(restarted.digest(), peer.digest());
     }
 }

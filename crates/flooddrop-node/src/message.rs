@@ -8,8 +8,9 @@ use flooddrop_site::DatagramSize;
 use serde::{Deserialize, Serialize};
 
 use crate::local_rules::EndCause;
-use crate::overrides::OverrideRegister;
+use crate::overrides::VersionedRegister;
 use crate::startup::StateReport;
+use crate::summary::Position;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -43,9 +44,10 @@ pub(crate) enum RepairItem {
     Live {
         rule: Rule,
         round: u64,
+        position: Position,
         ttl: Duration,
         remaining: Duration,
     },
     Ended(u64, EndCause),
-    Override(OverrideRegister),
+    Override(VersionedRegister),
 }

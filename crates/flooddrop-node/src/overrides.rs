@@ -1,8 +1,10 @@
 //! Operator overrides of one server or one site. They do not use the log.
 //!
-//! Each target is a last-writer-wins register. Those of the site travel with the digest repair.
+//! The overrides are an observed-remove set. A target has one register for each process that has set
+//! it, and is in force while any of them is set. A clear ends only the registers that its server has
+//! seen, so no clock orders concurrent writes. The site's registers travel with the digest repair.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flooddrop_core::{Author, Match, Origin, RuleId, ServerId, SiteId};
 use flooddrop_log::EncodedRule;
@@ -81,13 +83,52 @@ pub enum OverrideError {
 pub(crate) struct OverrideRegister {
     pub(crate) value: Override,
     pub(crate) is_set: bool,
-    /// The site's round at the write, and the writer. The highest wins.
+    /// The site's round at the write, and the server that took the request.
     pub(crate) stamp: (u64, ServerId),
+}
+
+/// Identifies a register among those of its target, and orders the writes to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RegisterVersion {
+    /// The only process that sets the register. Any process may clear it.
+    writer_id: u64,
+    sequence: u64,
+}
+
+impl RegisterVersion {
+    /// Up to 0.2.0, a target had one register, whose writes were ordered by their rounds.
+    const fn from_unversioned(register: &OverrideRegister) -> Self {
+        Self {
+            writer_id: 0,
+            sequence: register.stamp.0,
+        }
+    }
+}
+
+/// The scope, the target and [`RegisterVersion::writer_id`].
+type RegisterKey = (OverrideScope, OverrideTarget, u64);
+pub(crate) type VersionedRegister = (RegisterVersion, OverrideRegister);
+
+const fn get_key((version, register): &VersionedRegister) -> RegisterKey {
+    (
+        register.value.scope,
+        register.value.target,
+        version.writer_id,
+    )
+}
+
+/// Of two writes to one register, the higher wins. A clear and a set with equal sequences are
+/// concurrent, so the set wins.
+const fn get_precedence((version, register): &VersionedRegister) -> (u64, bool, (u64, ServerId)) {
+    (version.sequence, register.is_set, register.stamp)
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Overrides {
-    registers: BTreeMap<(OverrideScope, OverrideTarget), OverrideRegister>,
+    registers: BTreeMap<RegisterKey, VersionedRegister>,
+    /// The registers that were fetched from peers that may belong to another fleet. They are not stored.
+    unconfirmed_keys: BTreeSet<RegisterKey>,
+    writer_id: u64,
     site_digest: u64,
     site_changed_round: u64,
     /// Whether the stored registers were unreadable, and no override has been set since.
@@ -96,8 +137,12 @@ pub(crate) struct Overrides {
 
 impl Overrides {
     /// Restores the result of [`Self::encode_registers`], unless it was stored at another site.
-    pub(crate) fn restore(stored: Option<&[u8]>, site: SiteId) -> Self {
-        let mut overrides = Self::default();
+    /// `writer_id` must be unique to this process.
+    pub(crate) fn restore(stored: Option<&[u8]>, site: SiteId, writer_id: u64) -> Self {
+        let mut overrides = Self {
+            writer_id,
+            ..Self::default()
+        };
         let Some(bytes) = stored else {
             return overrides;
         };
@@ -117,8 +162,14 @@ impl Overrides {
                 tracing::warn!(%other_site, "ignoring overrides that were stored at another site");
             }
             _ => {
+                let stored =
+                    decode_value::<(Vec<OverrideRegister>, SiteId, Vec<RegisterVersion>)>(bytes);
+                let mut versions = stored.into_iter().flat_map(|(_, _, versions)| versions);
                 for register in registers {
-                    overrides.merge_register(register);
+                    let version = versions
+                        .next()
+                        .unwrap_or(RegisterVersion::from_unversioned(&register));
+                    overrides.merge_register((version, register), true);
                 }
             }
         }
@@ -126,17 +177,29 @@ impl Overrides {
     }
 
     pub(crate) fn encode_registers(&self, site: SiteId) -> Vec<u8> {
-        encode_value(&(self.iter_registers().collect::<Vec<_>>(), site))
+        let (versions, registers): (Vec<_>, Vec<_>) = self
+            .registers
+            .iter()
+            .filter(|(key, _)| !self.unconfirmed_keys.contains(key))
+            .map(|(_, (version, register))| (*version, register))
+            .unzip();
+        encode_value(&(registers, site, versions))
     }
 
     pub(crate) const fn is_lost(&self) -> bool {
         self.is_lost
     }
 
-    pub(crate) fn discard_site_registers(&mut self) {
-        self.registers
-            .retain(|(scope, _), _| *scope != OverrideScope::Site);
-        (self.site_digest, self.site_changed_round) = (0, 0);
+    pub(crate) fn discard_unconfirmed_registers(&mut self) {
+        for key in std::mem::take(&mut self.unconfirmed_keys) {
+            self.registers.remove(&key);
+        }
+        self.update_site_digest();
+    }
+
+    /// Accepts the unconfirmed registers as this fleet's, and returns whether there were any.
+    pub(crate) fn confirm_registers(&mut self) -> bool {
+        !std::mem::take(&mut self.unconfirmed_keys).is_empty()
     }
 
     /// Returns the hash of the site's registers.
@@ -149,18 +212,35 @@ impl Overrides {
     }
 
     pub(crate) fn iter_registers(&self) -> impl Iterator<Item = &OverrideRegister> {
-        self.registers.values()
+        self.registers.values().map(|(_, register)| register)
     }
 
-    pub(crate) fn iter_site_registers(&self) -> impl Iterator<Item = &OverrideRegister> {
-        self.iter_registers()
-            .filter(|register| register.value.scope == OverrideScope::Site)
+    pub(crate) fn iter_site_registers(&self) -> impl Iterator<Item = &VersionedRegister> {
+        self.registers
+            .values()
+            .filter(|(_, register)| register.value.scope == OverrideScope::Site)
     }
 
+    fn iter_target_registers(
+        &self,
+        scope: OverrideScope,
+        target: OverrideTarget,
+    ) -> impl Iterator<Item = &VersionedRegister> {
+        self.registers
+            .range((scope, target, 0)..=(scope, target, u64::MAX))
+            .map(|(_, entry)| entry)
+    }
+
+    /// Returns the overrides in force, with one for each scope and target.
     pub(crate) fn iter_set(&self) -> impl Iterator<Item = &Override> {
+        let mut previous_key = None;
         self.iter_registers()
             .filter(|register| register.is_set)
             .map(|register| &register.value)
+            .filter(move |value| {
+                let key = (value.scope, value.target);
+                previous_key.replace(key) != Some(key)
+            })
     }
 
     pub(crate) fn disables_all(&self) -> bool {
@@ -180,10 +260,8 @@ impl Overrides {
 
     /// Returns whether an operator said to trust the disk after the site's round `round`.
     pub(crate) fn trusts_disk_since(&self, round: u64) -> bool {
-        let register = self
-            .registers
-            .get(&(OverrideScope::Site, OverrideTarget::TrustDisk));
-        register.is_some_and(|register| register.is_set && register.stamp.0 > round)
+        self.iter_target_registers(OverrideScope::Site, OverrideTarget::TrustDisk)
+            .any(|(_, register)| register.is_set && register.stamp.0 > round)
     }
 
     pub(crate) fn set_override(
@@ -204,7 +282,8 @@ impl Overrides {
         {
             return Err(OverrideError::Limit);
         }
-        self.write_register(value, true, stamp);
+        self.clear_registers(value.scope, value.target, stamp);
+        self.write_register(self.writer_id, value, true, stamp);
         self.is_lost = false;
         Ok(())
     }
@@ -215,56 +294,107 @@ impl Overrides {
         target: OverrideTarget,
         stamp: (u64, ServerId),
     ) -> Result<(), OverrideError> {
-        let register = self
-            .registers
-            .get(&(scope, target))
-            .filter(|register| register.is_set);
-        let value = Override {
-            author: Author::default(),
-            matcher: None,
-            ..register.ok_or(OverrideError::NotSet)?.value
-        };
-        self.write_register(value, false, stamp);
-        Ok(())
+        self.clear_registers(scope, target, stamp)
+            .then_some(())
+            .ok_or(OverrideError::NotSet)
     }
 
-    fn write_register(&mut self, value: Override, is_set: bool, (round, server): (u64, ServerId)) {
-        let previous = self.registers.get(&(value.scope, value.target));
-        let round = previous.map_or(round, |register| {
-            round.max(register.stamp.0.saturating_add(1))
-        });
-        self.merge_register(OverrideRegister {
+    /// Clears the registers of `target` that are set, and returns whether there were any.
+    fn clear_registers(
+        &mut self,
+        scope: OverrideScope,
+        target: OverrideTarget,
+        stamp: (u64, ServerId),
+    ) -> bool {
+        let set_registers: Vec<_> = self
+            .iter_target_registers(scope, target)
+            .filter(|(_, register)| register.is_set)
+            .cloned()
+            .collect();
+        for (version, register) in &set_registers {
+            let value = Override {
+                author: Author::default(),
+                matcher: None,
+                ..register.value
+            };
+            self.write_register(version.writer_id, value, false, stamp);
+        }
+        !set_registers.is_empty()
+    }
+
+    fn write_register(
+        &mut self,
+        writer_id: u64,
+        value: Override,
+        is_set: bool,
+        (round, server): (u64, ServerId),
+    ) {
+        let previous = self.registers.get(&(value.scope, value.target, writer_id));
+        let sequence = previous.map_or(0, |(version, _)| version.sequence.saturating_add(1));
+        // Peers fetch first from the server with the latest round.
+        let round = self
+            .iter_target_registers(value.scope, value.target)
+            .map(|(_, register)| register.stamp.0.saturating_add(1))
+            .fold(round, u64::max);
+        let register = OverrideRegister {
             value,
             is_set,
             stamp: (round, server),
-        });
+        };
+        self.merge_register(
+            (
+                RegisterVersion {
+                    writer_id,
+                    sequence,
+                },
+                register,
+            ),
+            true,
+        );
     }
 
-    /// Keeps `register` if it is newer than this server's, and returns whether anything changed.
-    pub(crate) fn merge_register(&mut self, register: OverrideRegister) -> bool {
-        let key = (register.value.scope, register.value.target);
+    /// Keeps `entry` if it is newer than this server's, and returns whether anything changed.
+    /// `is_confirmed` is whether its source is known to belong to this fleet.
+    pub(crate) fn merge_register(&mut self, entry: VersionedRegister, is_confirmed: bool) -> bool {
+        let key = get_key(&entry);
         if self
             .registers
             .get(&key)
-            .is_some_and(|own| own.stamp >= register.stamp)
+            .is_some_and(|own| get_precedence(own) >= get_precedence(&entry))
         {
             return false;
         }
-        self.registers.insert(key, register);
+        let is_new = self.registers.insert(key, entry).is_none();
+        if is_confirmed {
+            self.unconfirmed_keys.remove(&key);
+        } else if is_new {
+            self.unconfirmed_keys.insert(key);
+        }
         let in_scope = self
             .registers
             .iter()
-            .filter(|((scope, _), _)| *scope == key.0);
+            .filter(|((scope, ..), _)| *scope == key.0);
         if in_scope.clone().count() > MAX_REGISTERS
-            && let Some((&oldest, _)) =
-                in_scope.min_by_key(|(_, register)| (register.is_set, register.stamp))
+            && let Some((&oldest, _)) = in_scope.min_by_key(|((_, target, _), (_, register))| {
+                // A forgotten clear of one rule does less harm than one of all dropping.
+                let is_general = !matches!(target, OverrideTarget::DisableRule(_));
+                (register.is_set, is_general, register.stamp)
+            })
         {
             self.registers.remove(&oldest);
+            self.unconfirmed_keys.remove(&oldest);
         }
+        self.update_site_digest();
+        self.registers.contains_key(&key)
+    }
+
+    fn update_site_digest(&mut self) {
         let site_registers: Vec<_> = self.iter_site_registers().collect();
-        let changed_round = site_registers.iter().map(|register| register.stamp.0).max();
+        let changed_round = site_registers
+            .iter()
+            .map(|(_, register)| register.stamp.0)
+            .max();
         (self.site_digest, self.site_changed_round) =
             changed_round.map_or((0, 0), |round| (hash_value(&site_registers), round));
-        self.registers.contains_key(&key)
     }
 }

@@ -156,6 +156,7 @@ pub(crate) fn build_replies(
         .map(|entry| RepairItem::Live {
             rule: entry.rule.clone(),
             round: entry.round,
+            position: entry.position,
             ttl: entry.ttl,
             remaining: entry.deadline - now,
         });

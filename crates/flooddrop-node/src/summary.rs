@@ -47,6 +47,17 @@ pub(crate) struct Position {
     pub(crate) revision: Revision,
 }
 
+impl Position {
+    /// Returns whether this is a later revision of the epoch of `other`.
+    pub(crate) fn is_after(self, other: Self) -> bool {
+        self.epoch == other.epoch && self.revision > other.revision
+    }
+
+    pub(crate) const fn with_revision(self, revision: Revision) -> Self {
+        Self { revision, ..self }
+    }
+}
+
 impl From<Cursor> for Position {
     fn from(cursor: Cursor) -> Self {
         Self {

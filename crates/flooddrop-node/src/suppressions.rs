@@ -63,29 +63,35 @@ impl SuppressionIndex {
             .is_some()
     }
 
-    /// Splits `matcher` into one match for each range of its destinations in which it overlaps no
-    /// suppression. Of more than `MAX_SPLIT_RULES` ranges, the largest are kept.
+    /// Returns the parts of `matcher` that overlap no suppression.
     pub(crate) fn split_match(&self, matcher: &Match) -> Vec<Match> {
-        let [Some(destination), source] = matcher.get_address_ranges() else {
-            return vec![matcher.clone()];
-        };
-        let suppressed = self
-            .reference_counts
-            .iter_overlapping(matcher)
-            .filter_map(|(other, _)| other.get_address_ranges()[0]);
-        let mut ranges = subtract_ranges(destination, suppressed.collect());
-        ranges.sort_by_key(|range| Reverse(range.bounds()[1] - range.bounds()[0]));
-        let build_match = |range| {
-            let mut part = matcher.clone();
-            part.set_address_ranges([Some(range), source]);
-            part
-        };
-        ranges
-            .into_iter()
-            .take(MAX_SPLIT_RULES)
-            .map(build_match)
-            .collect()
+        let overlapping = self.reference_counts.iter_overlapping(matcher);
+        split_around(matcher, overlapping.map(|(other, _)| other))
     }
+}
+
+/// Splits `matcher` into one match for each range of its destinations outside those of the
+/// `overlapping` matches. Of more than `MAX_SPLIT_RULES` ranges, the largest are kept.
+pub(crate) fn split_around<'a>(
+    matcher: &Match,
+    overlapping: impl Iterator<Item = &'a Match>,
+) -> Vec<Match> {
+    let [Some(destination), source] = matcher.get_address_ranges() else {
+        return vec![matcher.clone()];
+    };
+    let suppressed = overlapping.filter_map(|other| other.get_address_ranges()[0]);
+    let mut ranges = subtract_ranges(destination, suppressed.collect());
+    ranges.sort_by_key(|range| Reverse(range.bounds()[1] - range.bounds()[0]));
+    let build_match = |range| {
+        let mut part = matcher.clone();
+        part.set_address_ranges([Some(range), source]);
+        part
+    };
+    ranges
+        .into_iter()
+        .take(MAX_SPLIT_RULES)
+        .map(build_match)
+        .collect()
 }
 
 /// Returns the parts of `range` outside the `excluded` ranges, each of which overlaps it.

@@ -145,7 +145,16 @@ impl Enforcement {
         };
         let covering_id = self.local_rules.find_covering(&rule.matcher, rule.action);
         let covered_ids = self.local_rules.list_covered(&rule.matcher, rule.action);
-        for local_id in covered_ids.into_iter().chain(covering_id) {
+        // A narrower rule may have no traffic of its own, so it is kept but not proposed.
+        for local_id in covered_ids {
+            self.local_rules.extend_rule(now, local_id, false);
+        }
+        let equal = self.local_rules.find_equal(&rule.matcher);
+        for local_id in equal
+            .map(|entry| entry.rule.id)
+            .into_iter()
+            .chain(covering_id)
+        {
             self.local_rules.renew_rule(now, local_id);
         }
         // An attacked site must not depend on the log: the global rule expires if its renewal is
@@ -204,7 +213,10 @@ impl Enforcement {
             evidence: Some(Arc::new(new_rule.evidence)),
             ..Rule::new(RuleId::Local(0), Origin::Automatic, action, matcher)
         };
-        let entry = LocalRule::new(rule, site.status.round, ttl, clock.now + ttl);
+        let entry = LocalRule {
+            position: state.cursor().into(),
+            ..LocalRule::new(rule, site.status.round, ttl, clock.now + ttl)
+        };
         if replaced_ids.is_empty() {
             self.make_room(context);
         }

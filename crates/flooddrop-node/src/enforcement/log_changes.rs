@@ -1,10 +1,18 @@
 //! Converts the log's batches and snapshots to events.
 
-use flooddrop_log::{AppliedChange, Change, LogState};
+use std::time::Duration;
+
+use flooddrop_core::{MonotonicTime, Origin};
+use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 
 use super::{Enforcement, EnforcementContext};
-use crate::suppressions::SuppressionIndex;
+use crate::local_rules::EndCause;
+use crate::summary::Position;
+use crate::suppressions::{SuppressionIndex, split_around};
 use crate::{EnforcementLevel, EventKind, PolicyChange};
+
+/// A flood that the site has reported within this time is still running.
+const MAX_RUNNING_REPORT_AGE: Duration = Duration::from_secs(2);
 
 impl Enforcement {
     /// Enforces the snapshot that has replaced `previous`.
@@ -14,7 +22,59 @@ impl Enforcement {
             self.unregister_rule(context, id);
         }
         self.suppressions = SuppressionIndex::from_state(state);
+        self.apply_unseen_withdrawals(context.clock.now, state, previous);
         self.replace_rules(context, previous.rules());
+    }
+
+    /// Ends the local rules that overlap an automatic rule which ended between `previous` and the
+    /// snapshot `state`. Its suppression may have ended too, so the snapshot shows no withdrawal.
+    ///
+    /// If that rule can have expired instead, a local rule whose flood is running stays: without a
+    /// suppression, the site would derive it again.
+    fn apply_unseen_withdrawals(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        previous: &LogState,
+    ) {
+        let position = Position::from(previous.cursor());
+        if self.local_rules.len() == 0 || !Position::from(state.cursor()).is_after(position) {
+            return;
+        }
+        let ended_rules = state
+            .rules()
+            .iter_ended_since(previous.rules())
+            .filter_map(|id| previous.rules().get(id))
+            .filter(|rule| rule.decode_origin() == Origin::Automatic)
+            .map(EncodedRule::decode)
+            .filter(|rule| {
+                state
+                    .find_covering_rule(&rule.matcher, rule.action)
+                    .is_none()
+            });
+        for rule in ended_rules {
+            let can_have_expired = rule
+                .expires_at_unix_ms
+                .is_some_and(|expiry_ms| expiry_ms <= state.time_ms());
+            // A live suppression ends and splits the rules that it overlaps by itself.
+            let copies: Vec<_> = self
+                .local_rules
+                .iter_overlapping(&rule.matcher)
+                .filter(|entry| {
+                    let is_running = entry.get_idle_time(now) <= MAX_RUNNING_REPORT_AGE;
+                    !(entry.position.is_after(position)
+                        || self.suppressions.suppresses_match(&entry.rule.matcher)
+                        || can_have_expired && is_running)
+                })
+                .cloned()
+                .collect();
+            for entry in copies {
+                self.local_rules
+                    .end_rule(entry.rule.id, EndCause::Withdrawn);
+                let parts = split_around(&entry.rule.matcher, [&rule.matcher].into_iter());
+                self.local_rules.insert_split_rules(&entry, parts);
+            }
+        }
     }
 
     /// Enforces `changes`, which the state already includes.
@@ -27,7 +87,8 @@ impl Enforcement {
         let mut needs_snapshot = false;
         self.events.reserve(if is_full { changes.len() } else { 0 });
         for applied in changes {
-            self.update_suppressions(&applied.change);
+            let position = Position::from(state.cursor()).with_revision(applied.revision);
+            self.update_suppressions(&applied.change, position);
             if is_full {
                 let revision = applied.revision;
                 if let Some(kind) = self.convert_change(context, applied) {
@@ -45,7 +106,7 @@ impl Enforcement {
         }
     }
 
-    fn update_suppressions(&mut self, change: &Change) {
+    fn update_suppressions(&mut self, change: &Change, position: Position) {
         match change {
             Change::Withdraw {
                 suppression: Some(suppression),
@@ -54,9 +115,11 @@ impl Enforcement {
             | Change::Suppress(suppression) => {
                 self.suppressions.insert(suppression);
                 // The suppression may end in the same batch, so the local rules end now.
-                let withdrawn = self
-                    .local_rules
-                    .withdraw_overlapping_rules(&suppression.matcher, &suppression.author);
+                let withdrawn = self.local_rules.withdraw_overlapping_rules(
+                    &suppression.matcher,
+                    &suppression.author,
+                    position,
+                );
                 self.split_rules(&withdrawn);
             }
             Change::EndSuppression(id) => self.suppressions.remove(*id),

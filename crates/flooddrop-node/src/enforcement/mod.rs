@@ -7,7 +7,7 @@ mod rule_set;
 mod splitting;
 
 use flooddrop_core::{
-    Match, MonotonicTime, Origin, PacketHeader, Revision, RuleId, Sample, SiteId, Verdict,
+    Action, Match, MonotonicTime, Origin, PacketHeader, Revision, RuleId, Sample, SiteId, Verdict,
 };
 use flooddrop_detect::{Attack, AttackStatus};
 use flooddrop_log::{EncodedRule, LogState, Refusal, RuleTable};
@@ -101,14 +101,18 @@ impl Enforcement {
         self.suppressions.suppresses_header(header)
     }
 
-    /// Returns `sample` without its rule if that is staged, and so must not hide a flood.
+    /// Returns `sample` without its rule, if that is an operator's rule that does not drop all that
+    /// it matches. Such a rule must hide neither a flood nor a service from the detector.
     pub(crate) fn remove_staged_rule(&self, state: &LogState, mut sample: Sample) -> Sample {
-        if sample.verdict == Verdict::Pass {
-            let is_staged = |rule| self.modes.is_staged(rule);
-            sample
-                .rule
-                .take_if(|id| state.rules().get(*id).is_some_and(is_staged));
-        }
+        let is_passed = sample.verdict == Verdict::Pass;
+        let passes_packets = |rule: &EncodedRule| {
+            rule.decode_origin() == Origin::Operator
+                && (rule.decode_match().0 != Action::Drop
+                    || is_passed && self.modes.is_observed(rule.decode_id()))
+        };
+        sample
+            .rule
+            .take_if(|id| state.rules().get(*id).is_some_and(passes_packets));
         sample
     }
 
@@ -191,6 +195,11 @@ impl Enforcement {
             for rule in state.rules().iter_changed_since(registered) {
                 self.register_rule(context, rule.clone());
             }
+        } else {
+            let (modes, rules) = self.split_modes(state);
+            for rule in rules.iter_global_rules(0) {
+                modes.update_rule(rule);
+            }
         }
         self.collect_local_changes(context);
         self.update_overridden_rules(state);
@@ -211,9 +220,12 @@ impl Enforcement {
         self.modes.update_destinations(state.policy());
         if self.is_active() {
             self.split_suppressed_rules();
-            self.local_rules.end_rules(EndCause::Withdrawn, |entry| {
-                !is_permitted(state, &self.suppressions, &entry.rule.matcher)
-            });
+            for cause in [EndCause::Withdrawn, EndCause::Expired] {
+                self.local_rules.end_rules(cause, |entry| {
+                    entry.get_end_cause(state.cursor().into()) == cause
+                        && !is_permitted(state, &self.suppressions, &entry.rule.matcher)
+                });
+            }
         }
     }
 

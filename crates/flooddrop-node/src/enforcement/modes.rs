@@ -18,6 +18,8 @@ pub(crate) struct RuleModes {
     held_rules: BTreeSet<RuleId>,
     /// The rules that the filter only observes.
     observed_rules: BTreeSet<RuleId>,
+    /// The rules that a hold or an override disables. Unlike staged rules, they are few.
+    disabled_rules: BTreeSet<RuleId>,
     destinations: DestinationModes,
 }
 
@@ -55,6 +57,11 @@ impl RuleModes {
     pub(super) fn remove_rule(&mut self, id: RuleId) {
         self.held_rules.remove(&id);
         self.observed_rules.remove(&id);
+        self.disabled_rules.remove(&id);
+    }
+
+    pub(super) fn is_observed(&self, id: RuleId) -> bool {
+        self.observed_rules.contains(&id)
     }
 
     pub(crate) fn attach_mode(&self, rule: EncodedRule) -> EnforcedRule {
@@ -73,6 +80,7 @@ impl RuleModes {
     pub(super) fn update_rule(&mut self, rule: &EncodedRule) -> bool {
         let id = rule.decode_id();
         let is_disabled = self.held_rules.contains(&id) || self.overrides.disables_rule(id, rule);
+        set_membership(&mut self.disabled_rules, id, is_disabled);
         let is_observed =
             self.is_staged(rule) || is_disabled && rule.decode_match().0 != Action::Allow;
         set_membership(&mut self.observed_rules, id, is_observed)
@@ -92,9 +100,9 @@ impl RuleModes {
         ids.into_iter().filter_map(update).collect()
     }
 
-    /// Decides the mode of every rule that is observed or that an override may disable.
+    /// Decides the mode of every rule that is disabled or that an override may disable.
     pub(super) fn update_overridden_rules(&mut self, rules: CombinedRules) -> Vec<PolicyChange> {
-        let mut ids = self.observed_rules.clone();
+        let mut ids = self.disabled_rules.clone();
         let table = rules.state.rules();
         for entry in self.overrides.iter_set() {
             if let OverrideTarget::DisableRule(id) = entry.target {
@@ -135,7 +143,7 @@ impl RuleModes {
         let destination = Match::from_destination(*victim);
         let mut observed = self
             .observed_rules
-            .iter()
+            .range(RuleId::Local(0)..=RuleId::Local(u64::MAX))
             .filter_map(|id| rules.local_rules.get(*id));
         self.overrides.disables_all()
             || policy.mode == Mode::Observe

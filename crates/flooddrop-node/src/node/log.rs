@@ -1,12 +1,17 @@
 //! The log's events. The record is written and synced first, then the mark, and then the filter changes.
 
+use std::time::Duration;
+
 use flooddrop_core::RuleId;
-use flooddrop_log::{Change, ClientEvent, Reply, RequestId};
+use flooddrop_log::{Change, ClientEvent, RefusalKind, Reply, RequestId};
 
 use super::Node;
 use crate::local_rules::EndCause;
 use crate::storage::needs_sync;
 use crate::{EnforcementLevel, Output, StorageCommand};
+
+/// How long the reply to a saved write waits for this server to become ready.
+const ENFORCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) fn handle_log_event(&mut self, event: ClientEvent) {
@@ -55,13 +60,18 @@ impl Node {
     }
 
     /// A server without state follows its first peer. If that belonged to another fleet with the
-    /// same keys, the site's overrides and local rules came from there.
+    /// same keys, the overrides and local rules that it fetched came from there.
     pub(super) fn follow_log_id(&mut self) {
-        if self.site.set_log_id(self.log.state().cursor().log_id) && !self.enforcement.is_active() {
+        if self.site.set_log_id(self.log.state().cursor().log_id)
+            && self.startup.is_unconfirmed_copy
+        {
             self.enforcement
                 .local_rules
                 .end_rules(EndCause::Withdrawn, |_| true);
-            self.enforcement.modes.overrides.discard_site_registers();
+            self.enforcement
+                .modes
+                .overrides
+                .discard_unconfirmed_registers();
             self.apply_overrides();
         }
     }
@@ -106,7 +116,29 @@ impl Node {
             return;
         };
         // The caller must find its write in the filter.
+        if reply.is_ok() && !self.is_ready() {
+            self.held_replies
+                .push_back((now + ENFORCEMENT_TIMEOUT, id, reply));
+            return;
+        }
         self.flush_events();
         self.outputs.push_back(Output::Reply(id, reply));
+    }
+
+    /// Outputs the held replies once this server is ready. One whose deadline passes before that
+    /// becomes a refusal that leaves the outcome open.
+    pub(super) fn release_held_replies(&mut self) {
+        let (now, is_ready) = (self.clock.now, self.is_ready());
+        while let Some((_, id, mut reply)) = self
+            .held_replies
+            .pop_front_if(|(deadline, ..)| is_ready || *deadline <= now)
+        {
+            if !is_ready {
+                let message =
+                    "the change is saved, but this server is starting and does not enforce it yet";
+                reply = Err(RefusalKind::Unavailable.with_message(message));
+            }
+            self.outputs.push_back(Output::Reply(id, reply));
+        }
     }
 }

@@ -19,7 +19,7 @@ use flooddrop_core::{
 };
 use flooddrop_detect::DetectorConfig;
 use flooddrop_exchange::{FleetExchange, FleetLayout};
-use flooddrop_log::{ClientConfig, LogClient, LogState};
+use flooddrop_log::{ClientConfig, LogClient, LogState, Reply, RequestId};
 use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent};
 use serde::de::DeserializeOwned;
 
@@ -33,7 +33,7 @@ use crate::peer_addresses::PeerAddresses;
 use crate::publisher::Publisher;
 use crate::repair::Repair;
 use crate::site_view::SiteView;
-use crate::startup::Startup;
+use crate::startup::{Mark, Startup};
 use crate::storage::RecordFile;
 use crate::summary::SiteSummary;
 use crate::withdrawals::Withdrawals;
@@ -78,6 +78,8 @@ pub struct Node {
     repair: Repair,
     record_file: RecordFile,
     withdrawals: Withdrawals,
+    /// The replies to saved writes that the filter does not enforce yet, each with its deadline.
+    held_replies: VecDeque<(MonotonicTime, RequestId, Reply)>,
     traffic_rates: TrafficRates,
     alert_flags: u64,
     counters: NodeCounters,
@@ -98,7 +100,8 @@ impl Node {
             fleet,
             verifier,
         } = config;
-        let overrides = Overrides::restore(stored.overrides.as_deref(), site.site);
+        let writer_id = hash_value(&(site.session_seed, site.local.identity.server));
+        let overrides = Overrides::restore(stored.overrides.as_deref(), site.site, writer_id);
         let has_overrides = overrides.iter_registers().next().is_some();
         let stored_addresses = decode_stored::<PeerAddresses>(stored.peer_addresses);
         let has_moved = stored_addresses
@@ -155,13 +158,18 @@ impl Node {
                 now,
             ),
             fleet: FleetExchange::new(&fleet, now),
-            startup: Startup::new(now, state.cursor(), decode_stored(stored.mark)),
+            startup: Startup::new(
+                now,
+                state.cursor(),
+                stored.mark.as_deref().and_then(Mark::decode),
+            ),
             enforcement: Enforcement::new(identity.site, &state, overrides, tombstones),
             record_file: RecordFile::new(state.cursor().is_empty()),
             log: LogClient::new(client_config, state, now),
             publisher: Publisher::default(),
             repair: Repair::default(),
             withdrawals: Withdrawals::default(),
+            held_replies: VecDeque::new(),
             traffic_rates: TrafficRates::default(),
             alert_flags: 0,
             counters: NodeCounters {
@@ -301,6 +309,7 @@ impl Node {
             .extend(std::iter::from_fn(|| self.site.poll_transmit()).map(Output::Datagram));
         self.queue_link_commands();
         self.flush_events();
+        self.release_held_replies();
     }
 
     fn queue_link_commands(&mut self) {

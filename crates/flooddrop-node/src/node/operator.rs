@@ -11,7 +11,8 @@ use crate::{
 
 impl Node {
     /// Sends a request to the log. Exactly one [`crate::Output::Reply`] follows, within
-    /// [`flooddrop_log::REQUEST_TIMEOUT`]. A withdrawal also takes a local rule's ID.
+    /// [`flooddrop_log::REQUEST_TIMEOUT`], or 2 s more on a server that is not ready. A withdrawal
+    /// also takes a local rule's ID.
     pub fn submit_request(&mut self, now: MonotonicTime, request: Request) -> RequestId {
         self.begin_input(now);
         let local_rules = &self.enforcement.local_rules;
@@ -36,6 +37,8 @@ impl Node {
                 .enforcement
                 .view_rules(self.log.state())
                 .find_rule(id)
+                // A stored rule can be disabled before the server enforces it.
+                .or_else(|| self.log.state().rules().get(id).cloned())
                 .ok_or(OverrideError::UnknownRule(id))?
                 .decode();
             matcher = (rule.origin == Origin::Automatic).then_some(rule.matcher);
@@ -92,14 +95,18 @@ impl Node {
         self.finish_input();
     }
 
-    /// Stores and enforces the overrides after a change.
-    pub(super) fn apply_overrides(&mut self) {
+    pub(super) fn store_overrides(&mut self) {
         let bytes = self
             .enforcement
             .modes
             .overrides
             .encode_registers(self.identity.site);
         self.queue_write(StorageCommand::WriteOverrides(bytes.into()));
+    }
+
+    /// Stores and enforces the overrides after a change.
+    pub(super) fn apply_overrides(&mut self) {
+        self.store_overrides();
         self.enforce(Enforcement::apply_overrides);
         if self
             .site_view

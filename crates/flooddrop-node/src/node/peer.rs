@@ -57,8 +57,12 @@ impl Node {
                     items.retain(|item| !matches!(item, RepairItem::Ended(_, EndCause::Withdrawn)));
                 }
                 if let Some(delay) = self.repair.accept_reply(now, sender, nonce) {
+                    let override_digest = self.enforcement.modes.overrides.site_digest();
                     for item in items {
                         self.apply_repair_item(item, delay);
+                    }
+                    if override_digest != self.enforcement.modes.overrides.site_digest() {
+                        self.apply_overrides();
                     }
                 }
             }
@@ -78,6 +82,7 @@ impl Node {
             RepairItem::Live {
                 rule,
                 round,
+                position,
                 ttl,
                 remaining,
             } => {
@@ -85,7 +90,12 @@ impl Node {
                 let is_valid = rule.origin == Origin::Automatic
                     && rule.action != Action::Allow
                     && rule.matcher.validate().is_ok();
-                let entry = LocalRule::new(rule, round, ttl, now + remaining.min(ttl) - delay);
+                // A suspended peer overstates `remaining`, so only a renewal makes the rule proposed.
+                let entry = LocalRule {
+                    is_proposed: false,
+                    position,
+                    ..LocalRule::new(rule, round, ttl, now + remaining.min(ttl) - delay)
+                };
                 if !is_valid || entry.rule.id != id {
                     self.counters.malformed_messages += 1;
                 } else if self
@@ -100,11 +110,10 @@ impl Node {
                 local_rules.merge_rule(RuleId::Local(number), RuleId::Local(result));
             }
             RepairItem::Ended(number, cause) => local_rules.end_rule(RuleId::Local(number), cause),
-            RepairItem::Override(register) => {
-                let overrides = &mut self.enforcement.modes.overrides;
-                if register.value.scope == OverrideScope::Site && overrides.merge_register(register)
-                {
-                    self.apply_overrides();
+            RepairItem::Override(entry) => {
+                if entry.1.value.scope == OverrideScope::Site {
+                    let overrides = &mut self.enforcement.modes.overrides;
+                    overrides.merge_register(entry, !self.startup.is_unconfirmed_copy);
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use flooddrop_core::{Endpoint, Match, MonotonicTime, RuleId};
 use flooddrop_detect::MatchEstimate;
-use flooddrop_log::{EncodedRule, LogState};
+use flooddrop_log::{EncodedRule, LogState, Suppression};
 use flooddrop_site::{DatagramSize, SiteCounters};
 
 use super::Node;
@@ -112,6 +112,16 @@ impl Node {
                     None => shift_expiry(&rule, self.compute_log_clock_offset_ms(now)),
                 }),
         )
+    }
+
+    /// Returns the suppressions, with their expiry converted from log time to the wall clock.
+    pub fn list_suppressions(&self, now: MonotonicTime) -> impl Iterator<Item = Suppression> {
+        let offset_ms = self.compute_log_clock_offset_ms(now);
+        let suppressions = self.log.state().suppressions().values();
+        suppressions.map(move |suppression| Suppression {
+            expires_at_unix_ms: suppression.expires_at_unix_ms.saturating_add(offset_ms),
+            ..suppression.clone()
+        })
     }
 
     /// Returns how far log time, which omits outages of the whole log, is behind the wall clock. An

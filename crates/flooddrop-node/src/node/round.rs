@@ -1,6 +1,8 @@
 //! One round of the site exchange: this server's contribution, and the merged result.
 
-use flooddrop_core::MonotonicTime;
+use std::collections::BTreeSet;
+
+use flooddrop_core::{Match, MonotonicTime};
 use flooddrop_detect::{Decision, Summary};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,6 +14,15 @@ use crate::{MAX_LOCAL_RULES, Output, SiteTotals};
 /// An elected publisher that has lost the WAN without noticing is replaced after this many rounds.
 const PUBLISHER_TERM_ROUNDS: u64 = 8;
 const AUTHOR_ROLE_KEY: u64 = u64::from_be_bytes(*b"authored");
+
+fn iter_new_matches(decision: &Decision) -> impl Iterator<Item = &Match> {
+    let imports = decision.fleet.imports.iter().map(|(rule, _)| rule);
+    decision
+        .new_rules
+        .iter()
+        .chain(imports)
+        .map(|rule| &rule.matcher)
+}
 
 impl Node {
     fn build_control_summary(&self, round: u64) -> ControlSummary {
@@ -101,11 +112,18 @@ impl Node {
     }
 
     pub(super) fn apply_decision(&mut self, mut decision: Decision) {
+        let decided: BTreeSet<_> = iter_new_matches(&decision).cloned().collect();
         self.enforcement.split_decided_rules(&mut decision);
         self.fleet
             .send_findings(self.clock.now, &decision.fleet.findings);
         let (enforcement, mut context, site_view) = self.split_enforcement();
         let mut ids = enforcement.apply_decision(&mut context, site_view, &decision);
+        // A part of a split rule may have no traffic, so only its own renewal publishes it.
+        for part in iter_new_matches(&decision).filter(|matcher| !decided.contains(matcher)) {
+            enforcement
+                .local_rules
+                .defer_proposal(part, &decision.renewals);
+        }
         ids.extend(enforcement.local_rules.iter().map(|entry| entry.rule.id));
         self.publish_rules(ids);
         for mut event in decision.attack_events {

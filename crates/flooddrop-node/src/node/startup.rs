@@ -4,9 +4,8 @@ use flooddrop_log::Cursor;
 use flooddrop_site::DatagramSize;
 
 use super::Node;
-use crate::format::encode_value;
 use crate::message::Message;
-use crate::startup::SiteSize;
+use crate::startup::{Mark, SiteSize};
 use crate::{EnforcementLevel, StorageCommand};
 
 impl Node {
@@ -45,6 +44,9 @@ impl Node {
             if std::mem::take(&mut self.startup.is_unconfirmed_copy) {
                 let command = self.record_file.resume_writes(self.log.state());
                 self.queue_write(command);
+                if self.enforcement.modes.overrides.confirm_registers() {
+                    self.store_overrides();
+                }
             }
             // An earlier process may have been killed between a write and its sync.
             self.queue_write(StorageCommand::SyncRecords);
@@ -53,11 +55,14 @@ impl Node {
         }
     }
 
-    /// A mark validates the disk at the next start, so only a fully enforcing server writes one.
     pub(super) fn write_mark(&mut self, cursor: Cursor) {
-        if self.is_ready() {
-            self.startup.mark = Some(cursor);
-            self.queue_write(StorageCommand::WriteMark(encode_value(&cursor).into()));
+        if self.enforcement.is_active() {
+            let mark = Mark {
+                cursor,
+                is_confirmed: self.is_ready(),
+            };
+            self.startup.mark = Some(mark);
+            self.queue_write(StorageCommand::WriteMark(mark.encode().into()));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Tests that need a node's private parts. Those of whole fleets are in `flooddrop-simulator`.
 
+mod state_changes;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,14 +35,14 @@ fn create_node(server: u32) -> Node {
     restore_node(SiteId(0), server, None)
 }
 
-fn restore_node(site: SiteId, server: u32, overrides: Option<Bytes>) -> Node {
+fn create_machine(log_id: u64) -> StateMachine {
     let policy = Policy {
         protected_prefixes: vec!["2001:db8::/32".parse().unwrap()],
         ..Policy::default()
     };
     let mut machine = StateMachine::default();
     let genesis = Some(Genesis {
-        log_id: 1,
+        log_id,
         policy: Arc::new(policy),
         rules: Vec::new(),
     });
@@ -49,22 +51,35 @@ fn restore_node(site: SiteId, server: u32, overrides: Option<Bytes>) -> Node {
         ..Command::default()
     });
     let proposal = Operation::Propose(Proposal::new(build_match(9999, 128)));
+    submit_operation(&mut machine, &proposal);
+    machine
+}
+
+fn submit_operation(machine: &mut StateMachine, operation: &Operation) {
     let submissions = vec![Submission::new(
-        1,
+        machine.state().revision().0 + 1,
         Author::default(),
         machine.state(),
-        &proposal,
+        operation,
     )];
     machine.apply(&Command {
         submissions,
         ..Command::default()
     });
+}
+
+fn restore_node(site: SiteId, server: u32, overrides: Option<Bytes>) -> Node {
+    let machine = create_machine(1);
     let stored = StoredState {
         records: vec![machine.state().encode_snapshot()],
         mark: Some(encode_value(&machine.state().cursor()).into()),
         overrides,
         ..StoredState::default()
     };
+    start_node(site, server, stored)
+}
+
+fn start_node(site: SiteId, server: u32, stored: StoredState) -> Node {
     let identity = PeerIdentity {
         role: Role::Agent,
         site,
@@ -183,9 +198,11 @@ fn random_decisions_converge_and_no_ended_id_returns() {
                 node.begin_input(now);
                 match rng.random_range(0..20) {
                     0 => {
-                        node.enforcement
-                            .local_rules
-                            .withdraw_overlapping_rules(&matcher, &Author::default());
+                        node.enforcement.local_rules.withdraw_overlapping_rules(
+                            &matcher,
+                            &Author::default(),
+                            crate::summary::Position::default(),
+                        );
                     }
                     1..10 => decide_rules(node, round, [matcher.clone()]),
                     _ => {}

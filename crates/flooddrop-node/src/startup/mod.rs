@@ -15,7 +15,7 @@ use flooddrop_core::{Endpoint, MonotonicTime, ServerId};
 use flooddrop_log::Cursor;
 
 pub use self::rule::EnforcementLevel;
-pub(crate) use self::rule::{SiteSize, StateReport};
+pub(crate) use self::rule::{Mark, SiteSize, StateReport};
 use self::rule::{build_report, decide_level};
 
 /// A quorum decides only after this wait for the other peers, one of which may have a newer state.
@@ -36,8 +36,7 @@ struct Peer {
 
 #[derive(Debug, Default)]
 pub(crate) struct Startup {
-    /// The furthest position that a process has fully enforced since the host booted.
-    pub(crate) mark: Option<Cursor>,
+    pub(crate) mark: Option<Mark>,
     /// Whether the disk was empty, and nothing has confirmed the state that was fetched since. Such a
     /// copy is neither stored nor reported, or one stale disk could count as a quorum.
     pub(crate) is_unconfirmed_copy: bool,
@@ -49,7 +48,7 @@ pub(crate) struct Startup {
 }
 
 impl Startup {
-    pub(crate) fn new(now: MonotonicTime, stored: Cursor, mark: Option<Cursor>) -> Self {
+    pub(crate) fn new(now: MonotonicTime, stored: Cursor, mark: Option<Mark>) -> Self {
         Self {
             mark,
             is_unconfirmed_copy: stored.is_empty(),

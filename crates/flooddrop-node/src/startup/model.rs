@@ -9,7 +9,7 @@ use flooddrop_core::Revision;
 use flooddrop_log::Cursor;
 
 use super::EnforcementLevel as Level;
-use super::rule::{SiteSize, StateReport, build_report, decide_level};
+use super::rule::{Mark, SiteSize, StateReport, build_report, decide_level};
 
 const MAX_SERVERS: usize = 5;
 const WITHDRAWAL: u8 = 2;
@@ -53,7 +53,8 @@ struct Server {
     /// The revision in memory and in the page cache. 0 is the empty state.
     revision: u8,
     synced_revision: u8,
-    mark: Option<u8>,
+    /// The revision of the mark, and whether it is confirmed.
+    mark: Option<(u8, bool)>,
     level: Level,
     /// The revision at which a requested read barrier is reached.
     barrier: Option<u8>,
@@ -103,12 +104,13 @@ impl Model {
     fn report_state(self, server: &Server) -> Option<StateReport> {
         let cursor = build_cursor(server.revision);
         let skips_check = self.has_bug(PlantedBug::SkipsMarkCheck);
-        let mark = server.mark.map(|mark| {
-            if skips_check {
+        let mark = server.mark.map(|(revision, is_confirmed)| Mark {
+            cursor: if skips_check {
                 cursor
             } else {
-                build_cursor(mark)
-            }
+                build_cursor(revision)
+            },
+            is_confirmed,
         });
         build_report(cursor, mark)
     }
@@ -145,10 +147,10 @@ impl Model {
             server.synced_revision = server.revision;
         }
         if server.level == Level::Full {
-            (server.mark, server.barrier, server.reports) =
-                (Some(server.revision), None, Default::default());
+            (server.barrier, server.reports) = Default::default();
         }
         if server.level > Level::None {
+            server.mark = Some((server.revision, server.level == Level::Full));
             server.enforced_revision = server.enforced_revision.max(server.revision);
         }
     }
@@ -265,7 +267,7 @@ impl Model {
             server.revision = newest_revision;
             self.finish_input(server);
         }
-        let has_state = |server: &Server| newest_revision >= server.mark.unwrap_or(1);
+        let has_state = |server: &Server| newest_revision >= server.mark.map_or(1, |mark| mark.0);
         indexes.clone().any(|index| {
             let (mut server, mut peer_count, mut marked_count) = (state.servers[index], 0, 0);
             for peer_index in indexes.clone().filter(|other| *other != index) {
@@ -338,7 +340,7 @@ impl Model {
         let server = Server {
             revision: 1,
             synced_revision: 1,
-            mark: Some(1),
+            mark: Some((1, true)),
             level: Level::Full,
             barrier: None,
             reports: Default::default(),

@@ -3,6 +3,8 @@
 use flooddrop_log::Cursor;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{decode_value, encode_value};
+
 /// What a server enforces. It only advances during the life of a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -12,7 +14,7 @@ pub enum EnforcementLevel {
     /// The state is as new as that of a quorum of peers, which may have rebooted too. Local rules
     /// apply under its allowlist and policy, and global drop rules do not.
     Local,
-    /// Every rule applies, and the server has a high-water mark.
+    /// Every rule applies, and the server's high-water mark is confirmed.
     Full,
 }
 
@@ -26,6 +28,37 @@ pub(crate) enum SiteSize {
     Estimated(usize),
 }
 
+/// The furthest position that a process has enforced since the host booted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Mark {
+    pub(crate) cursor: Cursor,
+    /// Whether the process was at [`EnforcementLevel::Full`]. Otherwise the mark is only a lower
+    /// bound, and validates no disk.
+    pub(crate) is_confirmed: bool,
+}
+
+impl Mark {
+    /// The format version of an unconfirmed mark. The first release, which would trust it, ignores it.
+    const UNCONFIRMED_PREFIX: &[u8] = &[2];
+
+    pub(crate) fn encode(self) -> Vec<u8> {
+        let prefix = if self.is_confirmed {
+            &[]
+        } else {
+            Self::UNCONFIRMED_PREFIX
+        };
+        [prefix, &encode_value(&self.cursor)].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let unconfirmed = bytes.strip_prefix(Self::UNCONFIRMED_PREFIX);
+        Some(Self {
+            cursor: decode_value(unconfirmed.unwrap_or(bytes))?,
+            is_confirmed: unconfirmed.is_none(),
+        })
+    }
+}
+
 /// A server's answer to a peer that has restarted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateReport {
@@ -34,9 +67,9 @@ pub(crate) struct StateReport {
 }
 
 /// Returns the report of the state at `cursor`, unless that is empty or behind `mark`.
-pub(crate) fn build_report(cursor: Cursor, mark: Option<Cursor>) -> Option<StateReport> {
-    let has_mark = mark.is_some();
-    (!cursor.is_empty() && mark.is_none_or(|mark| cursor.has_reached(&mark)))
+pub(crate) fn build_report(cursor: Cursor, mark: Option<Mark>) -> Option<StateReport> {
+    let has_mark = mark.is_some_and(|mark| mark.is_confirmed);
+    (!cursor.is_empty() && mark.is_none_or(|mark| cursor.has_reached(&mark.cursor)))
         .then_some(StateReport { cursor, has_mark })
 }
 

@@ -33,11 +33,10 @@ pub(crate) fn load_stored_state(data_directory: &Path, runtime_directory: &Path)
     }
 }
 
-/// Returns the overrides from their file or else its copy, or empty bytes if both are corrupt.
+/// Returns the overrides from their file or else its copy, or empty bytes if one exists and neither is readable.
 fn read_overrides(data_directory: &Path) -> Option<Bytes> {
     let read_record = |name| read_valid_records(&data_directory.join(name)).pop();
-    data_directory.join(OVERRIDES_FILE).is_file().then(|| {
-        let record = read_record(OVERRIDES_FILE).or_else(|| read_record(OVERRIDES_COPY_FILE));
-        record.unwrap_or_default()
-    })
+    let names = [OVERRIDES_FILE, OVERRIDES_COPY_FILE];
+    let has_file = names.iter().any(|name| data_directory.join(name).is_file());
+    has_file.then(|| names.into_iter().find_map(read_record).unwrap_or_default())
 }

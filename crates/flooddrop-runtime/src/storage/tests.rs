@@ -82,3 +82,12 @@ fn data_of_the_first_release_is_enforced_without_the_log() {
 fn overrides_of_the_first_release_do_not_move_to_another_site() {
     assert_eq!(open_fixture(SiteId(1)).iter_overrides().count(), 0);
 }
+
+#[test]
+fn overrides_are_read_from_their_copy_if_their_file_is_missing() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(super::read_overrides(directory.path()), None);
+    let path = directory.path().join(super::OVERRIDES_COPY_FILE);
+    record_file::replace_file(&path, b"override".as_slice(), |_| Ok(())).unwrap();
+    assert_eq!(super::read_overrides(directory.path()).unwrap(), "override");
+}

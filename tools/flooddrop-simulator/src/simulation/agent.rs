@@ -227,6 +227,7 @@ impl Simulation {
 
     fn write_storage(&mut self, host: HostIndex, command: StorageCommand) {
         let now = self.get_host(host).read_monotonic_clock(self.now());
+        let is_ready = self.find_node(host).is_some_and(Node::is_ready);
         let revision = self.find_node(host).map(|node| node.log_state().revision());
         let skips_sync = self.config.planted_bug == Some(PlantedBug::SkippedAgentSync);
         let state = self.get_host_mut(host);
@@ -235,6 +236,7 @@ impl Simulation {
         match command {
             StorageCommand::WriteMark(mark) => {
                 (disk.mark, state.mark_revision) = (Some(mark), revision.unwrap_or_default());
+                state.is_mark_confirmed = is_ready;
             }
             StorageCommand::AppendRecord(_) | StorageCommand::ReplaceRecords(_)
                 if state.is_disk_full =>

@@ -161,7 +161,11 @@ impl Simulation {
         self.stop_process(host, is_power_loss);
         let state = self.get_host_mut(host);
         state.reboot_count += 1;
-        (state.agent_disk.mark, state.mark_revision) = Default::default();
+        (
+            state.agent_disk.mark,
+            state.mark_revision,
+            state.is_mark_confirmed,
+        ) = Default::default();
         if is_power_loss {
             state.replica_disk.discard_unsynced_entries();
             let synced_count = state.synced_record_count;

@@ -72,6 +72,8 @@ struct Host {
     agent_backup: StoredState,
     /// The revision in the high-water mark.
     mark_revision: Revision,
+    /// Whether a fully enforcing process wrote the mark.
+    is_mark_confirmed: bool,
     is_disk_full: bool,
     /// The writes after which the agent is killed.
     remaining_write_count: Option<u8>,

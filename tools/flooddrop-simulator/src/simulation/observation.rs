@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Action, Match, Mode, PacketHeader, Revision, RuleId};
+use flooddrop_core::{Action, Match, Mode, PacketHeader, RuleId};
 use flooddrop_node::{EnforcementLevel, NodeStatus};
 use rand::RngExt;
 
@@ -295,15 +295,15 @@ impl Simulation {
             .sum()
     }
 
-    /// Returns whether `peers` let `host` enforce without the log: one has reached its mark, or it
-    /// has no mark and they are a quorum.
+    /// Returns whether `peers` let `host` enforce without the log: one has reached its mark, and
+    /// they are a quorum unless that mark is confirmed.
     fn can_confirm_state(&self, host: HostIndex, peers: impl Iterator<Item = HostIndex>) -> bool {
         // The newest state may be one that cannot be fetched.
         let mut site = self.config.get_site_agents(self.config.get_site(host));
         if site.any(|peer| peer != host && self.network.blocked_ports.contains(&peer)) {
             return false;
         }
-        let mut revisions = peers.filter(|peer| *peer != host).filter_map(|peer| {
+        let revisions = peers.filter(|peer| *peer != host).filter_map(|peer| {
             let state = self.get_host(peer);
             Some(state.agent_revision).filter(|revision| {
                 !state.agent_disk.records.is_empty()
@@ -311,10 +311,11 @@ impl Simulation {
                     && *revision >= state.mark_revision
             })
         });
-        match self.get_host(host).mark_revision {
-            Revision(0) => revisions.count() >= self.config.count_quorum(),
-            mark_revision => revisions.any(|revision| revision >= mark_revision),
-        }
+        let (revisions, state) = (revisions.collect::<Vec<_>>(), self.get_host(host));
+        revisions
+            .iter()
+            .any(|revision| *revision >= state.mark_revision)
+            && (state.is_mark_confirmed || revisions.len() >= self.config.count_quorum())
     }
 
     /// Returns whether a suppression, an override, observe mode or the allowlist applies to the

@@ -14,7 +14,8 @@ const NO_REPORT: Revision = Revision(u64::MAX);
 pub(super) struct RecoveryFacts {
     /// The highest revision that the host has enforced and must not lose.
     enforced_revision: Revision,
-    has_started_without_mark: bool,
+    /// The revision of the mark at the last start, or 0 without one. `None` with a confirmed mark.
+    unconfirmed_revision: Option<Revision>,
     /// The newest revision of a peer that must have answered since the last start. Any fault clears it.
     reachable_revision: Revision,
     /// The lowest revision that each server of the site has had since this host's last start, and
@@ -27,7 +28,7 @@ impl Simulation {
     fn get_report(&self, host: HostIndex) -> [Revision; 2] {
         let state = self.get_host(host);
         let has_state = state.is_started() && state.agent_revision.0 > 0;
-        [has_state, has_state && state.mark_revision.0 > 0].map(|is_valid| {
+        [has_state, has_state && state.is_mark_confirmed].map(|is_valid| {
             if is_valid {
                 state.agent_revision
             } else {
@@ -87,7 +88,8 @@ impl Simulation {
         let state = self.get_host_mut(host);
         state.recovery.reachable_revision = reachable_revision;
         (state.agent_revision, state.recovery.lowest_reports) = (revision, reports);
-        state.recovery.has_started_without_mark = state.agent_disk.mark.is_none();
+        state.recovery.unconfirmed_revision =
+            (!state.is_mark_confirmed).then_some(state.mark_revision);
         self.publish_report(host);
     }
 
@@ -105,7 +107,9 @@ impl Simulation {
         let reports = facts.lowest_reports.iter();
         let is_unrecoverable = revision < facts.enforced_revision
             && revision >= facts.reachable_revision
-            && facts.has_started_without_mark
+            && facts
+                .unconfirmed_revision
+                .is_some_and(|lowest| revision >= lowest)
             && state.disk_fault_count > 0
             && reports
                 .filter(|lowest| lowest[usize::from(is_full)] <= revision)

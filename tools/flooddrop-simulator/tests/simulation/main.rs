@@ -1,11 +1,13 @@
 //! Scripted and seeded simulations of a fleet.
 
+mod catch_up;
 mod fixture;
 mod fleet_exchange;
 mod leader_failures;
 mod local_rules;
 mod operator;
 mod operator_reports;
+mod overrides;
 mod partial_faults;
 mod publishing;
 mod rule_scope;

@@ -172,6 +172,35 @@ fn wiped_server_does_not_adopt_one_stale_peers_allowlist() {
     fleet.assert_promises();
 }
 
+/// Only server 0 has an allowlist entry when its cut-off site reboots. It enforces that under an
+/// unconfirmed quorum, and then restarts with an old disk.
+#[test]
+fn restart_with_an_old_disk_loses_nothing_that_was_enforced_under_a_rebooted_quorum() {
+    let mut fleet = start_fleet();
+    fleet.inject_fault(Fault::BackUpDisk(0));
+    (1..6).for_each(|host| fleet.inject_fault(Fault::Reboot(host)));
+    let allow_id = fleet.save_rule(Action::Allow, build_trusted_source(2));
+    fleet.run_for(2 * SECOND);
+    let cut = fleet.cut_off_site();
+    reboot_hosts(&mut fleet, 0..6);
+    // The peers cannot fetch the newer state.
+    fleet.inject_fault(Fault::SetPortBlocked(0, true));
+    fleet
+        .run_until(3 * SECOND, |fleet| fleet.enforces_rule(0, allow_id))
+        .unwrap();
+    fleet.inject_fault(Fault::DamageDisk(0, DiskFault::RestoreBackup));
+    fleet.inject_fault(Fault::Restart(0));
+    let delay = fleet.run_until(3 * SECOND, |fleet| {
+        fleet.get_status(0).enforcement > EnforcementLevel::None
+    });
+    assert_eq!(delay, None);
+    fleet.inject_fault(Fault::Heal(cut));
+    fleet
+        .run_until(5 * SECOND, |fleet| fleet.enforces_rule(0, allow_id))
+        .unwrap();
+    fleet.assert_promises();
+}
+
 #[test]
 fn wiped_servers_that_copy_one_stale_disk_are_no_quorum() {
     let mut fleet = start_fleet();

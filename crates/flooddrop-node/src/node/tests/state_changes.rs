@@ -1,0 +1,180 @@
+//! Snapshots that replace a node's state, and the overrides that earlier releases stored.
+
+use flooddrop_log::ClientEvent;
+
+use super::*;
+use crate::Override;
+use crate::overrides::OverrideRegister;
+
+fn apply_snapshot(node: &mut Node, state: &LogState) {
+    let previous = node.log_state().clone();
+    let config = ClientConfig {
+        identity: node.identity,
+        replicas: Vec::new(),
+        verifier: Arc::new(SimulatedStreamKey::default()),
+        seed: 0,
+        history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
+    };
+    node.log = LogClient::new(config, state.clone(), node.clock.now);
+    node.handle_log_event(ClientEvent::Snapshot {
+        record: state.encode_snapshot(),
+        cursor: state.cursor(),
+        previous: previous.into(),
+    });
+}
+
+#[test]
+fn snapshot_ends_the_local_copy_of_a_rule_whose_suppression_has_ended() {
+    for (log_time_s, idle_s, expected_count) in [(0, 0, 0), (0, 10, 0), (3600, 10, 0), (3600, 0, 1)]
+    {
+        let mut node = create_node(0);
+        decide_rules(&mut node, 1, [build_match(9999, 128), build_match(1, 128)]);
+        let mut machine = create_machine(1);
+        submit_operation(&mut machine, &Operation::Withdraw(RuleId::Global(1)));
+        submit_operation(&mut machine, &Operation::ClearSuppression(None));
+        machine.apply(&Command {
+            time_ms: log_time_s * 1000,
+            ..Command::default()
+        });
+        node.begin_input(MonotonicTime::from_millis(idle_s * 1000));
+        apply_snapshot(&mut node, machine.state());
+        let rules = &node.enforcement.local_rules;
+        assert_eq!(rules.len(), 1 + expected_count, "{log_time_s} {idle_s}");
+        assert!(rules.find_equal(&build_match(1, 128)).is_some());
+    }
+}
+
+#[test]
+fn new_log_keeps_the_overrides_of_a_rebooted_server() {
+    let stored = StoredState {
+        records: vec![create_machine(1).state().encode_snapshot()],
+        overrides: Some(encode_released_override(true, 7)),
+        ..StoredState::default()
+    };
+    let mut node = start_node(SiteId(0), 0, stored);
+    apply_snapshot(&mut node, create_machine(2).state());
+    assert_eq!(node.iter_overrides().count(), 1);
+}
+
+#[test]
+fn server_without_state_keeps_no_override_of_another_fleet() {
+    let foreign = restore_node(SiteId(0), 1, Some(encode_released_override(true, 7)));
+    let mut nodes = [start_node(SiteId(0), 0, StoredState::default()), foreign];
+    apply_snapshot(&mut nodes[0], create_machine(1).state());
+    repair_node(&mut nodes, 0, 1, || true);
+    assert_eq!(nodes[0].iter_overrides().count(), 1);
+    assert_eq!(restart_node(&nodes[0]).iter_overrides().count(), 0);
+    apply_snapshot(&mut nodes[0], create_machine(2).state());
+    assert_eq!(nodes[0].iter_overrides().count(), 0);
+}
+
+#[test]
+fn overrides_of_earlier_releases_keep_their_order_and_can_be_cleared() {
+    let mut nodes = [(true, 7), (false, 9), (true, 11)].map(|(is_set, round)| {
+        restore_node(
+            SiteId(0),
+            round,
+            Some(encode_released_override(is_set, round.into())),
+        )
+    });
+    for (peer_index, expected_count) in [(0, 1), (1, 0), (2, 1), (1, 1)] {
+        repair_node(&mut nodes, 0, peer_index, || true);
+        assert_eq!(nodes[0].iter_overrides().count(), expected_count);
+    }
+    let (scope, target) = (OverrideScope::Site, OverrideTarget::DisableAll);
+    nodes[0]
+        .clear_override(MonotonicTime::ZERO, scope, target)
+        .unwrap();
+    nodes[0] = restart_node(&nodes[0]);
+    repair_node(&mut nodes, 2, 0, || true);
+    assert_eq!(nodes[2].iter_overrides().count(), 0);
+}
+
+fn restart_node(node: &Node) -> Node {
+    let bytes = node.enforcement.modes.overrides.encode_registers(SiteId(0));
+    restore_node(SiteId(0), 100, Some(bytes.into()))
+}
+
+/// Returns the site override `all` as 0.2.0 stored it.
+fn encode_released_override(is_set: bool, round: u64) -> Bytes {
+    let value = Override {
+        scope: OverrideScope::Site,
+        target: OverrideTarget::DisableAll,
+        matcher: None,
+        author: Author::default(),
+        created_at_unix_ms: 0,
+    };
+    let register = OverrideRegister {
+        value,
+        is_set,
+        stamp: (round, ServerId(0)),
+    };
+    encode_value(&(vec![register], SiteId(0))).into()
+}
+
+#[test]
+fn decided_rule_is_split_around_a_suppression_and_not_yet_proposed() {
+    let (mut nodes, mut machine) = ([0, 1].map(create_node), create_machine(1));
+    submit_operation(
+        &mut machine,
+        &Operation::Suppress(RuleId::Local(1), build_match(5, 128)),
+    );
+    apply_snapshot(&mut nodes[0], machine.state());
+    decide_rules(&mut nodes[0], 1, [build_match(0, 120)]);
+    repair_node(&mut nodes, 1, 0, || true);
+    for node in &nodes {
+        let rules = node.enforcement.local_rules.iter();
+        assert_eq!(
+            rules.map(|entry| entry.is_proposed).collect::<Vec<_>>(),
+            [false; 2]
+        );
+    }
+}
+
+fn create_operator_rule(spec: flooddrop_log::RuleSpec) -> LogState {
+    let mut machine = create_machine(1);
+    submit_operation(&mut machine, &Operation::Create(spec));
+    assert!(machine.state().rules().get(RuleId::Global(2)).is_some());
+    machine.state().clone()
+}
+
+#[test]
+fn operators_rate_limit_hides_no_sample_from_the_detector() {
+    let id = RuleId::Global(2);
+    for (action, expected_rule) in [
+        (Action::RateLimit { pps: 1000 }, None),
+        (Action::Drop, Some(id)),
+    ] {
+        let state = create_operator_rule(flooddrop_log::RuleSpec::new(action, build_match(1, 128)));
+        for verdict in [Verdict::Pass, Verdict::Drop] {
+            let sample = Sample {
+                header: PacketHeader::default(),
+                weight: 1,
+                rule: Some(id),
+                verdict,
+            };
+            assert_eq!(
+                create_node(0)
+                    .enforcement
+                    .remove_staged_rule(&state, sample)
+                    .rule,
+                expected_rule
+            );
+        }
+    }
+}
+
+#[test]
+fn stored_rule_can_be_disabled_before_it_is_enforced() {
+    let stored = StoredState {
+        records: vec![create_machine(1).state().encode_snapshot()],
+        ..StoredState::default()
+    };
+    let mut node = start_node(SiteId(0), 0, stored);
+    let (now, id) = (MonotonicTime::ZERO, RuleId::Global(1));
+    for target in [OverrideTarget::DisableRule(id), OverrideTarget::TrustDisk] {
+        node.set_override(now, OverrideScope::Server, target, Author::default())
+            .unwrap();
+    }
+    assert!(node.get_rule(now, id).unwrap().is_observed);
+}
