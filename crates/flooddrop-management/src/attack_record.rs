@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use flooddrop_core::{Evidence, Match, Prefix, SiteId};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 use flooddrop_node::AttackReport;
-use flooddrop_runtime::{AlertCode, SiteFlags};
+use flooddrop_runtime::SiteFlags;
 use serde::{Deserialize, Serialize};
 
 /// Files and queries carry these fields in this order. New ones belong in a variant of [`AttackProgress`].
@@ -85,11 +85,15 @@ impl From<AttackProgress> for VersionedProgress {
 impl AttackRecord {
     /// Creates the record of an ongoing attack. The node cannot tell whether its rules reach a data
     /// plane, so `site_flags` corrects its status.
-    pub(crate) fn from_report(report: AttackReport, site_flags: SiteFlags) -> Self {
+    pub(crate) fn from_report(
+        report: AttackReport,
+        site_flags: SiteFlags,
+        is_victim_observed: bool,
+    ) -> Self {
         let attack = report.attack;
         let is_drop_intended = match attack.status {
             AttackStatus::Mitigated | AttackStatus::RateLimited => true,
-            AttackStatus::Observed => !site_flags.has_alert(AlertCode::ObserveMode),
+            AttackStatus::Observed => !is_victim_observed,
             _ => false,
         };
         let lacks_data_plane = is_drop_intended && !site_flags.has_data_plane();
@@ -160,12 +164,16 @@ impl AttackRecord {
 
     /// Says what the status means for the attack's packets.
     pub(crate) fn describe_status(&self) -> &'static str {
+        let traffic = self.progress.outcome.traffic.unwrap_or_default();
         match self.status {
             _ if self.progress.outcome.lacks_data_plane => {
                 "rules match it, but the site has no data plane to drop packets"
             }
             AttackStatus::Mitigated => "rules drop it",
-            AttackStatus::Unmitigated if self.matches.is_empty() => "it has no rule, so it passes",
+            AttackStatus::Unmitigated if self.matches.is_empty() => match traffic.dropped_pps {
+                0 => "it has no rule, so it passes",
+                _ => "it has no automatic rule, and the victim's other rules do not drop all of it",
+            },
             AttackStatus::Unmitigated => "its rules do not match all of it",
             AttackStatus::RateLimited => "a rate limit or a challenge drops a part of it",
             AttackStatus::RuleHeld => {
@@ -277,6 +285,40 @@ mod tests {
     }
 
     #[test]
+    fn attack_that_an_operator_rule_drops_in_part_is_not_said_to_have_no_rule() {
+        let mut record = build_attack_record("192.0.2.1");
+        record.status = AttackStatus::Unmitigated;
+        for (dropped_pps, expected) in [(0, "no rule"), (400_000, "do not drop all of it")] {
+            let traffic = record.progress.outcome.traffic.get_or_insert_default();
+            traffic.dropped_pps = dropped_pps;
+            assert!(record.describe_status().contains(expected));
+        }
+    }
+
+    #[test]
+    fn status_without_a_data_plane_follows_the_mode_of_the_victim() {
+        for (is_observed, expected) in [
+            (true, AttackStatus::Observed),
+            (false, AttackStatus::Unmitigated),
+        ] {
+            let attack = flooddrop_detect::Attack::new(
+                1,
+                "192.0.2.1".parse().unwrap(),
+                AttackStatus::Observed,
+            );
+            let report = AttackReport {
+                site: SiteId(0),
+                started_at_unix_ms: 0,
+                attack,
+            };
+            assert_eq!(
+                AttackRecord::from_report(report, SiteFlags::default(), is_observed).status,
+                expected
+            );
+        }
+    }
+
+    #[test]
     fn suppressed_excess_counts_as_passed() {
         let mut attack = flooddrop_detect::Attack::new(
             1,
@@ -289,7 +331,7 @@ mod tests {
             started_at_unix_ms: 0,
             attack,
         };
-        let record = AttackRecord::from_report(report, SiteFlags::default());
+        let record = AttackRecord::from_report(report, SiteFlags::default(), false);
         assert_eq!(record.progress.outcome.traffic.unwrap().passed_pps, 600_000);
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use flooddrop_core::number::format_count;
-use flooddrop_core::{Mode, MonotonicTime, Revision};
-use flooddrop_node::{EnforcementLevel, Node, NodeWarning};
+use flooddrop_core::{Mode, MonotonicTime, Revision, SiteId};
+use flooddrop_node::{EnforcementLevel, Node, NodeStatus, NodeWarning};
 
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
@@ -85,12 +85,7 @@ pub fn list_alerts(
         );
     }
     let suppressed_pps = status.site.totals.rates.suppressed_pps;
-    let policy = node
-        .log_state()
-        .policy()
-        .resolve_site(context.config.node.identity.site);
-    // An attack lasts while its excess is above half of the threshold.
-    if suppressed_pps > policy.threshold_pps / 2 {
+    if is_suppressed_flood(node, &status, context.config.node.identity.site) {
         add_alert(
             AlertCode::SuppressedFlood,
             &format!(
@@ -112,4 +107,34 @@ pub fn list_alerts(
         );
     }
     alerts
+}
+
+fn is_suppressed_flood(node: &Node, status: &NodeStatus, site: SiteId) -> bool {
+    let suppressed_pps = status.site.totals.rates.suppressed_pps;
+    // The site does not count suppressed bytes, so this is their upper bound.
+    let max_bps = status
+        .site
+        .totals
+        .rates
+        .passed_bps
+        .min(suppressed_pps.saturating_mul(8 * 1500));
+    let policy = node.log_state().policy();
+    // An attack lasts while its excess is above half of the threshold.
+    let is_flood = |pps: Option<u64>, bps: Option<u64>| {
+        pps.is_some_and(|pps| suppressed_pps > pps / 2) || bps.is_some_and(|bps| max_bps > bps / 2)
+    };
+    let is_suppressed = |prefix| {
+        let mut suppressions = node.log_state().suppressions().values();
+        suppressions.any(|entry| {
+            entry
+                .matcher
+                .dst_addr
+                .is_none_or(|destination| destination.overlaps(prefix))
+        })
+    };
+    let site_policy = policy.resolve_site(site);
+    is_flood(Some(site_policy.threshold_pps), site_policy.threshold_bps)
+        || policy.prefix_overrides.iter().any(|entry| {
+            is_flood(entry.threshold_pps, entry.threshold_bps) && is_suppressed(&entry.prefix)
+        })
 }

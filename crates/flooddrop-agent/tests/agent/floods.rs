@@ -278,6 +278,10 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
     std::fs::remove_dir_all(&fleet.configs[1].node.data_directory).unwrap();
     fleet.restart_agent(1);
     assert_eq!(wait_for_entry(&restarted, None, "mitigated"), id);
+    // The history entry may be a copy of the peer's, but an ongoing attack is this server's own.
+    wait_until("the restarted agent has detected the attack", || {
+        restarted.get_json("/v1/attacks?active=true")["attacks"][0]["id"] == id
+    });
     assert_eq!(restarted.read_metric("flooddrop_attack_starts_total"), 0);
 
     let mut policy = peer.get_json("/v1/policy");

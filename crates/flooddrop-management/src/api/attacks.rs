@@ -80,6 +80,10 @@ impl AttackCollector {
 
     fn truncate_records(&mut self) {
         sort_attacks(&mut self.records);
+        // A server that has moved keeps the ended attacks of its former site.
+        let mut ids = std::collections::HashSet::new();
+        self.records
+            .retain(|record| ids.insert((record.site, record.id)));
         self.records.truncate(self.search.limit);
     }
 

@@ -19,11 +19,12 @@ impl AttackTracker {
     pub(crate) async fn run_tasks(&self, notifications: mpsc::Receiver<Box<AttackNotification>>) {
         self.load_table().await;
         tokio::select! {
-            () = self.receive_notifications(notifications) => {}
-            _stopped = recorder::AttackRecorder::record_attacks(self) => {}
-            _stopped = sync::SyncClient::new(self).run_loop() => {}
-            () = self.deliver_notifications() => {}
-            _never = async { tokio::join!(self.copy_peer_records(), self.save_table_on_request()) } => {}
-        }
+                    () = self.receive_notifications(notifications) => {}
+                    _stopped = recorder::AttackRecorder::record_attacks(self) => {}
+                    _stopped = sync::SyncClient::new(self).run_loop() => {}
+                    () = self.deliver_notifications() => {}
+                    _never = async { tokio::join!(self.copy_peer_records(),
+        self.copy_records_after_splits(), self.save_table_on_request()) } => {}
+                }
     }
 }

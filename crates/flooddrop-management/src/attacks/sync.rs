@@ -57,6 +57,7 @@ impl<'a> SyncClient<'a> {
         loop {
             let is_requested = timeout(interval, tracker.sync_requested.notified()).await;
             let (members, rank) = self.rank_members().await?;
+            tracker.table.lock().set_member_count(members.len());
             if is_requested.is_ok() && !tracker.holds_lease() {
                 sleep(LEASE_SYNC_INTERVAL.min(DELAY_PER_RANK.mul_f64(rank as f64))).await;
             }

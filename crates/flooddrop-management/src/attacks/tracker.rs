@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use flooddrop_core::{Mode, Prefix};
 use flooddrop_detect::AttackEventKind;
 use flooddrop_net::host::read_system_unix_ms;
-use flooddrop_node::{AttackNotification, AttackReport};
+use flooddrop_node::{AttackNotification, AttackReport, Node};
 use flooddrop_runtime::{AgentContext, ControlStopped, read_valid_records, record_file};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -25,6 +26,16 @@ const TABLE_FILE: &str = "attacks";
 /// At start-up, a stalled disk delays the report of an attack for at most this long.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
+fn is_observed(node: &Node, victim: Prefix) -> bool {
+    let modes = node.destination_modes();
+    let covering = modes
+        .prefixes
+        .iter()
+        .filter(|(prefix, _)| prefix.covers(&victim));
+    let longest = covering.max_by_key(|(prefix, _)| prefix.length());
+    longest.map_or(modes.default, |(_, mode)| *mode) == Mode::Observe
+}
 
 /// The table, and the signals between the tasks that feed, sync, store and announce it.
 pub(crate) struct AttackTracker {
@@ -71,6 +82,15 @@ impl AttackTracker {
         &self,
         search: AttackSearch,
     ) -> Result<AttackAnswer, ControlStopped> {
+        let mut records = self.list_attacks().await?;
+        records.extend(self.table.lock().iter_undetected_records());
+        // A withdrawal by the attack's ID must work with a stalled disk.
+        if let Some(record) = records.iter().find(|record| Some(record.id) == search.id) {
+            return Ok(AttackAnswer {
+                records: vec![record.clone()],
+                complete_since_unix_ms: record.started_at_unix_ms,
+            });
+        }
         let entries = self.history.search_entries(HistorySearch {
             category: Some(Category::Attack),
             attack_id: search.id,
@@ -85,13 +105,14 @@ impl AttackTracker {
             Some(oldest) => oldest.time_unix_ms,
             None => self.history.read_complete_since_unix_ms().await,
         };
-        let (mut records, mut ids) = (self.list_attacks().await?, HashSet::new());
-        records.extend(self.table.lock().iter_undetected_records());
+        let (site, mut ids) = (self.context.config.node.identity.site, HashSet::new());
         let stored = entries
             .iter()
             .filter_map(|entry| entry.subject.get_attack());
         records.extend(stored.map(|record| record.clone().with_activity(false)));
-        records.retain(|record| ids.insert(record.id) && search.matches_record(record));
+        records.retain(|record| {
+            record.site == site && ids.insert(record.id) && search.matches_record(record)
+        });
         sort_attacks(&mut records);
         records.truncate(search.limit);
         Ok(AttackAnswer {
@@ -121,8 +142,19 @@ impl AttackTracker {
     ) {
         while let Some(notification) = notifications.recv().await {
             let AttackNotification { kind, report, .. } = *notification;
-            let record = self.build_record(report);
-            self.update_table(|table| table.handle_report(Instant::now(), Some(kind), record));
+            let (now, victim) = (Instant::now(), report.attack.victim);
+            let read = self
+                .context
+                .control
+                .read_node(move |node, _| (is_observed(node, victim), node.members().len()));
+            let Ok((is_observed, member_count)) = read.await else {
+                return;
+            };
+            let record = self.build_record(report, is_observed);
+            self.update_table(|table| {
+                table.handle_report(now, Some(kind), record);
+                table.set_member_count(member_count);
+            });
             if kind != AttackEventKind::Updated {
                 self.sync_requested.notify_one();
             }
@@ -131,12 +163,18 @@ impl AttackTracker {
 
     pub(super) async fn refresh_measurements(&self) -> Result<(), ControlStopped> {
         let (control, read_time) = (&self.context.control, Instant::now());
-        let reports = control.read_node(|node, _| node.list_attacks()).await?;
-        let ids = reports.iter().map(|report| report.attack.id).collect();
+        let read = control.read_node(|node, _| {
+            let reports = node.list_attacks().into_iter();
+            reports
+                .map(|report| (is_observed(node, report.attack.victim), report))
+                .collect::<Vec<_>>()
+        });
+        let reports = read.await?;
+        let ids = reports.iter().map(|(_, report)| report.attack.id).collect();
         self.update_table(|table| {
             table.retain_detections(read_time, &ids);
-            for report in reports {
-                table.handle_report(read_time, None, self.build_record(report));
+            for (is_observed, report) in reports {
+                table.handle_report(read_time, None, self.build_record(report, is_observed));
             }
         });
         if self.needs_lease() {
@@ -145,8 +183,8 @@ impl AttackTracker {
         Ok(())
     }
 
-    fn build_record(&self, report: AttackReport) -> AttackRecord {
-        AttackRecord::from_report(report, self.context.get_site_flags())
+    fn build_record(&self, report: AttackReport, is_observed: bool) -> AttackRecord {
+        AttackRecord::from_report(report, self.context.get_site_flags(), is_observed)
     }
 
     fn get_table_path(&self) -> PathBuf {
@@ -164,7 +202,10 @@ impl AttackTracker {
         match stored {
             Ok(stored) => {
                 let (now, unix_ms) = (Instant::now(), read_system_unix_ms());
-                self.update_table(|table| table.import_entries(now, unix_ms, stored));
+                self.update_table(|table| {
+                    table.import_entries(now, unix_ms, stored);
+                    table.retain_site(self.context.config.node.identity.site);
+                });
                 self.sync_requested.notify_one();
             }
             Err(error) => tracing::warn!(file = TABLE_FILE, error, "ignoring an unreadable file"),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use flooddrop_core::convert_to_millis;
+use flooddrop_core::{Match, convert_to_millis};
 use flooddrop_detect::AttackEventKind;
 
 use crate::attack_record::AttackRecord;
@@ -12,6 +12,11 @@ use crate::query::{Announcement, AttackKey, AttackState, Delivery};
 pub(super) const PEER_STATE_TIMEOUT: Duration = Duration::from_secs(7);
 /// Between attacks whose ages differ by less, the lower ID wins.
 const AGE_TOLERANCE: Duration = Duration::from_millis(20);
+
+/// A detector that starts this much later than an attack may know only a part of it.
+const LATE_DETECTION_AGE: Duration = Duration::from_secs(2);
+/// The detector's limit on the matches of an attack.
+const MAX_MATCHES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct PeerState {
@@ -46,8 +51,8 @@ pub(crate) struct AttackStep {
 pub(super) struct AttackDetection {
     pub(super) id: u64,
     pub(super) start_time: Instant,
-    /// The detector's latest total.
-    pub(super) dropped_packets: u64,
+    /// The dropped packets that the detector's total omits, because they preceded it.
+    pub(super) missed_packets: u64,
 }
 
 #[derive(Clone)]
@@ -55,6 +60,12 @@ pub(super) struct TrackedAttack {
     pub(super) record: AttackRecord,
     /// `None` once the attack has ended, and for a stored one that has not been detected again.
     pub(super) detection: Option<AttackDetection>,
+    /// The latest report of `detection`.
+    pub(super) measurement: Option<AttackRecord>,
+    /// A late detector may see the attack as several. One of these replaces `detection` when that ends.
+    pub(super) other_detections: Vec<AttackDetection>,
+    /// The most members that the site had while this process detected the attack.
+    pub(super) member_count: usize,
     pub(super) start_time: Instant,
     /// Until a sync confirms its ID, an attack gets no history entry and no notification.
     pub(super) unconfirmed_since: Option<Instant>,
@@ -73,6 +84,9 @@ impl TrackedAttack {
         Self {
             record,
             detection: None,
+            measurement: None,
+            other_detections: Vec::new(),
+            member_count: 0,
             start_time,
             unconfirmed_since: None,
             is_recorded: true,
@@ -85,6 +99,33 @@ impl TrackedAttack {
 
     pub(super) const fn awaits_resumption(&self) -> bool {
         self.record.is_active() && self.detection.is_none()
+    }
+
+    /// Returns whether the record covers more destinations than this process's detector knows of.
+    pub(super) fn is_wider_than_detection(&self) -> bool {
+        self.detection.is_some()
+            && self
+                .measurement
+                .as_ref()
+                .is_some_and(|measured| !measured.victim.covers(&self.record.victim))
+    }
+
+    /// Returns whether this server only need not announce the attack, which its peers still may.
+    pub(super) fn is_exempt_from_delivery(&self) -> bool {
+        self.delivery == Delivery::End && self.announcement.is_none()
+    }
+
+    pub(super) fn get_shared_delivery(&self) -> Delivery {
+        if self.is_exempt_from_delivery() {
+            Delivery::None
+        } else {
+            self.delivery
+        }
+    }
+
+    fn is_detected_late(&self) -> bool {
+        self.detection
+            .is_some_and(|detection| detection.start_time - self.start_time > LATE_DETECTION_AGE)
     }
 
     pub(super) fn needs_sync(&self, has_webhook: bool) -> bool {
@@ -106,12 +147,18 @@ impl TrackedAttack {
             peak_pps: attack.peak_pps,
             peak_bps: attack.peak_bps,
             dropped_packets: attack.get_dropped_packets(),
-            delivery: self.delivery,
+            delivery: self.get_shared_delivery(),
             announcement: self.announcement,
         }
     }
 
     pub(super) fn merge_state(&mut self, state: &AttackState) {
+        if self.is_detected_late()
+            && state.key.has_matches
+            && state.key.victim.covers(&self.record.victim)
+        {
+            self.record.victim = state.key.victim;
+        }
         let attack = &mut self.record;
         attack.duration_ms = attack.duration_ms.max(state.duration_ms);
         attack.peak_pps = attack.peak_pps.max(state.peak_pps);
@@ -120,8 +167,10 @@ impl TrackedAttack {
             let traffic = attack.progress.outcome.traffic.get_or_insert_default();
             traffic.dropped_packets = state.dropped_packets;
         }
-        self.delivery = self.delivery.max(state.delivery);
-        self.merge_announcement(state.announcement);
+        if !self.is_exempt_from_delivery() || state.delivery == Delivery::End {
+            self.delivery = self.delivery.max(state.delivery);
+            self.merge_announcement(state.announcement);
+        }
     }
 
     pub(super) fn merge_announcement(&mut self, announcement: Option<Announcement>) {
@@ -130,23 +179,35 @@ impl TrackedAttack {
         }
     }
 
-    /// Takes the detector's figures, which omit whatever preceded `detection`.
-    pub(super) fn merge_measurement(
-        &mut self,
-        now: Instant,
-        detection: AttackDetection,
-        mut measured: AttackRecord,
-    ) {
-        let dropped_packets = measured
-            .get_dropped_packets()
-            .max(detection.dropped_packets);
-        let mut known = self.build_state(now);
-        known.dropped_packets =
-            (dropped_packets - detection.dropped_packets).saturating_add(known.dropped_packets);
-        self.detection = Some(AttackDetection {
-            dropped_packets,
-            ..detection
-        });
+    /// Adds `measurement` to the record. Its figures omit whatever preceded `detection`.
+    pub(super) fn merge_measurement(&mut self, now: Instant) {
+        let Some((detection, mut measured)) = self.detection.zip(self.measurement.clone()) else {
+            return;
+        };
+        let known = self.build_state(now);
+        if let Some(traffic) = &mut measured.progress.outcome.traffic {
+            traffic.dropped_packets = traffic
+                .dropped_packets
+                .saturating_add(detection.missed_packets);
+        }
+        if self.is_detected_late() && !measured.matches.is_empty() {
+            let is_missed = |matcher: &&Match| {
+                matcher
+                    .dst_addr
+                    .is_some_and(|destination| !measured.victim.covers(&destination))
+            };
+            let missed = self
+                .record
+                .matches
+                .iter()
+                .filter(is_missed)
+                .filter(|matcher| !measured.matches.contains(matcher));
+            let missed: Vec<_> = missed
+                .take(MAX_MATCHES.saturating_sub(measured.matches.len()))
+                .cloned()
+                .collect();
+            measured.matches.splice(..0, missed);
+        }
         let missed_ms = convert_to_millis(detection.start_time - self.start_time);
         measured.duration_ms = measured.duration_ms.saturating_add(missed_ms);
         (measured.id, measured.started_at_unix_ms) = (known.id, known.started_at_unix_ms);
@@ -170,6 +231,45 @@ impl TrackedAttack {
         }
     }
 
+    pub(super) fn end_detection(&mut self, steps: &mut Vec<AttackStep>) {
+        let missed_packets = self.record.get_dropped_packets();
+        match self.other_detections.pop() {
+            Some(next) => {
+                (self.detection, self.measurement) = (
+                    Some(AttackDetection {
+                        missed_packets,
+                        ..next
+                    }),
+                    None,
+                );
+            }
+            None => self.end_attack(steps),
+        }
+    }
+
+    /// Moves the detection to a new entry, which has only the detector's own ID and figures.
+    pub(super) fn split_off_detection(&mut self) -> Self {
+        let record = self
+            .measurement
+            .take()
+            .unwrap_or_else(|| self.record.clone());
+        let start_time = self
+            .detection
+            .map_or(self.start_time, |detection| detection.start_time);
+        Self {
+            detection: self.detection.take().map(|detection| AttackDetection {
+                missed_packets: 0,
+                ..detection
+            }),
+            measurement: Some(record.clone()),
+            other_detections: std::mem::take(&mut self.other_detections),
+            member_count: self.member_count,
+            unconfirmed_since: self.unconfirmed_since,
+            is_recorded: false,
+            ..Self::new(record, start_time, Delivery::None)
+        }
+    }
+
     pub(super) fn end_attack(&mut self, steps: &mut Vec<AttackStep>) {
         (self.record.progress.is_active, self.detection) = (false, None);
         self.has_unsent_change = true;
@@ -178,6 +278,15 @@ impl TrackedAttack {
 
     pub(super) fn is_newer_than(&self, peer: &PeerState) -> bool {
         let peer_start_time = peer.get_start_time();
+        let age_difference =
+            (self.start_time - peer_start_time).max(peer_start_time - self.start_time);
+        let is_peer_announced = peer.state.delivery > Delivery::None;
+        // An announced ID stays, so that the webhook's receiver gets no second start.
+        if age_difference < LATE_DETECTION_AGE
+            && is_peer_announced != (self.delivery > Delivery::None)
+        {
+            return is_peer_announced;
+        }
         self.start_time - peer_start_time > AGE_TOLERANCE
             || peer_start_time - self.start_time <= AGE_TOLERANCE && peer.state.id < self.record.id
     }

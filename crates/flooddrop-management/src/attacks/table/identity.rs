@@ -32,6 +32,8 @@ pub(crate) struct AttackRecordTable {
     pub(super) steps: Vec<AttackStep>,
     pub(super) process_start_time: Instant,
     pub(super) has_webhook: bool,
+    /// The site's members at the latest sync.
+    pub(super) member_count: usize,
 }
 
 impl AttackRecordTable {
@@ -41,7 +43,19 @@ impl AttackRecordTable {
             peer_states: HashMap::new(),
             steps: Vec::new(),
             process_start_time: now,
+            member_count: 0,
             has_webhook,
+        }
+    }
+
+    pub(crate) fn set_member_count(&mut self, member_count: usize) {
+        self.member_count = member_count;
+        for entry in self
+            .entries
+            .iter_mut()
+            .filter(|entry| entry.detection.is_some())
+        {
+            entry.member_count = entry.member_count.max(member_count);
         }
     }
 
@@ -70,8 +84,11 @@ impl AttackRecordTable {
             detection.start_time < read_time && !ids.contains(&detection.id)
         };
         for entry in &mut self.entries {
+            entry
+                .other_detections
+                .retain(|detection| !has_ended(*detection));
             if entry.detection.is_some_and(has_ended) {
-                entry.end_attack(&mut self.steps);
+                entry.end_detection(&mut self.steps);
             }
         }
     }
@@ -92,36 +109,55 @@ impl AttackRecordTable {
         if kind == Some(AttackEventKind::Started) {
             self.start_attack(now, &report);
         }
-        let Some((detection, entry)) = self.entries.iter_mut().rev().find_map(|entry| {
-            let detection = entry.detection?;
-            (detection.id == report.id).then_some((detection, entry))
+        let is_ended = kind == Some(AttackEventKind::Ended);
+        for entry in self.entries.iter_mut().filter(|_| is_ended) {
+            entry
+                .other_detections
+                .retain(|detection| detection.id != report.id);
+        }
+        let Some(entry) = self.entries.iter_mut().rfind(|entry| {
+            entry
+                .detection
+                .is_some_and(|detection| detection.id == report.id)
         }) else {
             return;
         };
         let has_new_status = entry.record.status != report.status;
-        entry.merge_measurement(now, detection, report);
-        if kind == Some(AttackEventKind::Ended) {
-            entry.end_attack(&mut self.steps);
+        entry.measurement = Some(report);
+        // Until a sync confirms that this is the stored attack, it may be the next one.
+        if is_ended || !entry.is_recorded || entry.unconfirmed_since.is_none() {
+            entry.merge_measurement(now);
+        }
+        if is_ended {
+            entry.end_detection(&mut self.steps);
         } else if kind.is_some() || has_new_status {
             entry.emit_step(AttackEventKind::Updated, &mut self.steps);
         }
     }
 
     fn start_attack(&mut self, now: Instant, report: &AttackRecord) {
-        let detection = Some(AttackDetection {
+        let mut detection = AttackDetection {
             id: report.id,
             start_time: now,
-            dropped_packets: 0,
-        });
+            missed_packets: 0,
+        };
         let key = AttackKey::new(report);
         let is_resumed =
             |entry: &TrackedAttack| entry.awaits_resumption() && key.matches_attack(&entry.record);
         if let Some(entry) = self.entries.iter_mut().find(|entry| is_resumed(entry)) {
-            (entry.detection, entry.unconfirmed_since) = (detection, Some(now));
+            detection.missed_packets = entry.record.get_dropped_packets();
+            (entry.detection, entry.unconfirmed_since) = (Some(detection), Some(now));
+            return;
+        }
+        let is_part = |entry: &&mut TrackedAttack| {
+            entry.is_wider_than_detection() && key.matches_attack(&entry.record)
+        };
+        if let Some(entry) = self.entries.iter_mut().find(is_part) {
+            entry.other_detections.push(detection);
             return;
         }
         self.entries.push(TrackedAttack {
-            detection,
+            detection: Some(detection),
             unconfirmed_since: Some(now),
             is_recorded: false,
             ..TrackedAttack::new(report.clone(), now, Delivery::None)
@@ -160,6 +196,12 @@ impl AttackRecordTable {
             .filter(|entry| ids.remove(&entry.record.id) || entry.detection.is_some())
             .map(|entry| entry.build_state(now))
             .collect();
+        for state in &mut reply {
+            if let Some(peer) = self.peer_states.get(&state.id) {
+                state.delivery = state.delivery.max(peer.state.delivery);
+                state.announcement = state.announcement.max(peer.state.announcement);
+            }
+        }
         reply.extend(
             ids.iter()
                 .filter_map(|id| Some(self.peer_states.get(id)?.state)),
@@ -208,7 +250,7 @@ impl AttackRecordTable {
         for peer in &candidates {
             let is_superseded = |entry| self.is_superseded(now, entry, peer);
             if let Some(index) = self.entries.iter().position(is_superseded) {
-                self.adopt_identity(index, peer);
+                self.adopt_identity(now, index, peer);
             }
         }
         for entry in &mut self.entries {
@@ -228,16 +270,21 @@ impl AttackRecordTable {
         if let Some(ended) = entries.find(|other| other.record.id == peer.state.id) {
             // A paused server ends the attack and detects it again. Only a current report tells
             // that from the next pulse.
-            return is_unconfirmed && peer.receive_time == now && ended.delivery < Delivery::End;
+            let has_overlapped =
+                now - entry.start_time > PEER_STATE_TIMEOUT && entry.is_newer_than(peer);
+            return (is_unconfirmed || has_overlapped)
+                && peer.receive_time == now
+                && ended.get_shared_delivery() < Delivery::End;
         }
         let own_id_state = self.peer_states.get(&entry.record.id);
         entry.is_newer_than(peer)
             || is_unconfirmed && own_id_state.is_some_and(|other| !other.state.is_active)
     }
 
-    fn adopt_identity(&mut self, index: usize, peer: &PeerState) {
-        let mut entry = self.entries[index].clone();
-        if entry.is_recorded {
+    fn adopt_identity(&mut self, now: Instant, index: usize, peer: &PeerState) {
+        let mut entry = self.entries[index].split_off_detection();
+        let own_packets = entry.record.get_dropped_packets();
+        if self.entries[index].is_recorded {
             // The history and the webhook's receiver need an end for the ID that they have seen.
             self.entries[index].end_attack(&mut self.steps);
         } else {
@@ -245,14 +292,19 @@ impl AttackRecordTable {
         }
         let has_same_id = |other: &mut TrackedAttack| other.record.id == peer.state.id;
         let ended = self.entries.extract_if(.., has_same_id).next();
-        (entry.is_recorded, entry.delivery) = ended.map_or((false, Delivery::None), |ended| {
-            (ended.is_recorded, ended.delivery)
-        });
+
         entry.start_time = peer.get_start_time();
         entry.record.id = peer.state.id;
         entry.record.started_at_unix_ms = peer.state.started_at_unix_ms;
         entry.record.duration_ms = 0;
+        if let Some(ended) = ended {
+            entry.is_recorded = ended.is_recorded;
+            entry.merge_state(&ended.build_state(now));
+        }
         entry.merge_state(&peer.state);
+        if let Some(detection) = &mut entry.detection {
+            detection.missed_packets = entry.record.get_dropped_packets() - own_packets;
+        }
         entry.emit_step(AttackEventKind::Updated, &mut self.steps);
         self.entries.push(entry);
     }
@@ -264,9 +316,25 @@ impl AttackRecordTable {
             return;
         }
         self.reconcile_entries(now);
+        // The site has announced the end of a stored attack, so its detection is the next attack.
+        for index in 0..self.entries.len() {
+            let entry = &mut self.entries[index];
+            let peer = self.peer_states.get(&entry.record.id);
+            if entry.detection.and(entry.unconfirmed_since).is_some()
+                && entry.start_time < self.process_start_time
+                && peer.is_some_and(|peer| {
+                    !peer.state.is_active && peer.state.delivery == Delivery::End
+                })
+            {
+                let next = entry.split_off_detection();
+                entry.end_attack(&mut self.steps);
+                self.entries.push(next);
+            }
+        }
         for entry in &mut self.entries {
             let is_due = |time: &mut Instant| *time <= start_time;
             if entry.unconfirmed_since.take_if(is_due).is_some() {
+                entry.merge_measurement(now);
                 let is_new = !entry.is_recorded && entry.start_time >= self.process_start_time;
                 if is_new {
                     entry.emit_step(AttackEventKind::Started, &mut self.steps);
@@ -300,7 +368,7 @@ impl AttackRecordTable {
                 entry_count -= 1;
                 // A peer may still ask whether the attack was announced.
                 if let Some(peer) = self.peer_states.get_mut(&entry.record.id) {
-                    peer.state.delivery = entry.delivery;
+                    peer.state.delivery = peer.state.delivery.max(entry.get_shared_delivery());
                 }
             }
             !is_evicted

@@ -8,6 +8,10 @@ use super::identity::{AttackRecordTable, START_UP_PERIOD};
 use crate::attack_record::AttackRecord;
 use crate::query::{Announcement, Delivery};
 
+/// A minority of a site sees only its share of a flood, so it delays the notification of an end for
+/// up to this long.
+const MINORITY_END_DELAY: Duration = Duration::from_mins(5);
+
 pub(crate) struct PendingNotification {
     pub(crate) kind: AttackEventKind,
     pub(crate) record: AttackRecord,
@@ -50,7 +54,12 @@ impl AttackRecordTable {
                 )),
                 Delivery::Start => {
                     let age = age.saturating_sub(Duration::from_millis(record.duration_ms));
-                    Some((age, AttackEventKind::Ended, entry))
+                    let is_minority = 2 * self.member_count < entry.member_count;
+                    (!is_minority || age >= MINORITY_END_DELAY).then_some((
+                        age,
+                        AttackEventKind::Ended,
+                        entry,
+                    ))
                 }
                 Delivery::End => None,
             }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use flooddrop_core::convert_to_millis;
+use flooddrop_core::{SiteId, convert_to_millis};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{TrackedAttack, subtract_millis};
@@ -31,34 +31,46 @@ pub(crate) struct StoredTable {
 impl AttackRecordTable {
     pub(crate) fn export_entries(&self, now: Instant, time_unix_ms: u64) -> StoredTable {
         let recorded = self.entries.iter().filter(|entry| entry.is_recorded);
+        let is_exempt = |entry: &TrackedAttack| !self.has_webhook && !entry.record.is_active();
         let entries = recorded.clone().map(|entry| StoredEntry {
             record: entry.record.clone(),
             age_ms: convert_to_millis(now - entry.start_time),
             // A webhook that is configured later does not announce past attacks.
-            delivery: if self.has_webhook || entry.record.is_active() {
-                entry.delivery
-            } else {
+            delivery: if is_exempt(entry) {
                 Delivery::End
+            } else {
+                entry.delivery
             },
         });
         StoredTable {
             time_unix_ms,
             entries: entries.collect(),
-            announcements: recorded.map(|entry| entry.announcement).collect(),
+            announcements: recorded
+                .map(|entry| entry.announcement.filter(|_| !is_exempt(entry)))
+                .collect(),
         }
+    }
+
+    pub(crate) fn contains_attack(&self, id: u64) -> bool {
+        self.entries.iter().any(|entry| entry.record.id == id)
     }
 
     /// Adds ended attacks from a peer's history, oldest first, so that they are listed as recent.
     pub(crate) fn import_ended_records(&mut self, records: Vec<AttackRecord>) {
         let start_time = subtract_millis(self.process_start_time, 1);
-        let is_known = |id| self.entries.iter().any(|entry| entry.record.id == id);
         let entries: Vec<_> = records
             .into_iter()
-            .filter(|record| !is_known(record.id))
+            .filter(|record| !self.contains_attack(record.id))
             .map(|record| TrackedAttack::new(record, start_time, Delivery::End))
             .collect();
         self.entries.extend(entries);
         self.evict_entries();
+    }
+
+    /// Discards the ongoing attacks of another site, which a moved server has stored.
+    pub(crate) fn retain_site(&mut self, site: SiteId) {
+        self.entries
+            .retain(|entry| entry.record.site == site || !entry.record.is_active());
     }
 
     /// Call it before the first report of the detector.

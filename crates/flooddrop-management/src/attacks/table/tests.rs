@@ -1,12 +1,13 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
+use flooddrop_core::Match;
 use flooddrop_detect::AttackEventKind::{self, Ended, Started, Updated};
 use flooddrop_detect::AttackStatus;
 
 use super::entry::AttackStep;
 use super::identity::{AttackRecordTable, MAX_ENDED_ATTACKS, RESUMPTION_TIMEOUT, START_UP_PERIOD};
-use crate::attack_record::VictimTraffic;
+use crate::attack_record::{AttackRecord, VictimTraffic};
 use crate::fixtures::build_attack_record;
 
 /// Tables on one virtual clock.
@@ -247,4 +248,142 @@ fn dropped_total_continues_after_a_restart() {
         site.tables[0].list_records(site.now)[0].get_dropped_packets(),
         720
     );
+}
+
+fn build_measurement(id: u64, victim: &str, peak_pps: u64, dropped_packets: u64) -> AttackRecord {
+    let mut record = build_attack_record(victim);
+    (record.id, record.peak_pps, record.duration_ms) = (id, peak_pps, 0);
+    record.matches = vec![Match::from_destination(record.victim)];
+    record
+        .progress
+        .outcome
+        .traffic
+        .get_or_insert_default()
+        .dropped_packets = dropped_packets;
+    record
+}
+
+impl Site {
+    fn report_measurement(
+        &mut self,
+        servers: &[usize],
+        kind: AttackEventKind,
+        record: &AttackRecord,
+    ) {
+        for &server in servers {
+            self.tables[server].handle_report(self.now, Some(kind), record.clone());
+        }
+    }
+
+    fn list_figures<T>(&self, server: usize, get_figure: fn(&AttackRecord) -> T) -> Vec<T> {
+        self.tables[server]
+            .list_records(self.now)
+            .iter()
+            .map(get_figure)
+            .collect()
+    }
+}
+
+#[test]
+fn copied_attack_cancels_no_notification_of_a_peer() {
+    let mut site = Site::new(2);
+    site.report_attack(&[0], Started, 5);
+    site.report_attack(&[0], Ended, 5);
+    let records = site.tables[0].list_records(site.now);
+    site.tables[1].import_ended_records(records);
+    site.sync_tables(0, 1);
+    site.restart_server(1);
+    site.sync_tables(0, 1);
+    assert_eq!(site.deliver_notifications(0), [(Started, 5), (Ended, 5)]);
+}
+
+#[test]
+fn minority_of_a_site_announces_no_end() {
+    let mut site = build_attacked_site();
+    site.tables[0].set_member_count(3);
+    site.tables[0].set_member_count(1);
+    site.report_attack(&[0], Ended, 5);
+    site.now += Duration::from_secs(30);
+    assert_eq!(site.deliver_notifications(0), []);
+    site.tables[0].set_member_count(3);
+    assert_eq!(site.deliver_notifications(0), [(Ended, 5)]);
+}
+
+#[test]
+fn restart_between_two_attacks_keeps_their_figures_apart() {
+    let mut site = Site::new(2);
+    let first = build_measurement(5, "192.0.2.1", 800, 0);
+    site.report_measurement(&[0, 1], Started, &first);
+    site.sync_tables(1, 0);
+    site.report_measurement(&[0], Ended, &first);
+    site.restart_server(1);
+    site.report_measurement(&[0, 1], Started, &build_measurement(6, "192.0.2.1", 100, 0));
+    site.sync_alone(0);
+    for _ in 0..2 {
+        site.sync_tables(1, 0);
+    }
+    for server in 0..2 {
+        let figures = site.list_figures(server, |record| {
+            (record.id, record.peak_pps, record.duration_ms)
+        });
+        assert_eq!(figures, [(5, 800, 0), (6, 100, 0)]);
+    }
+}
+
+#[test]
+fn dropped_total_of_a_peer_is_not_counted_twice() {
+    let mut site = Site::new(2);
+    site.report_measurement(&[0, 1], Started, &build_measurement(5, "192.0.2.1", 1, 0));
+    for server in 0..2 {
+        site.report_measurement(
+            &[server],
+            Updated,
+            &build_measurement(5, "192.0.2.1", 1, 100),
+        );
+        site.sync_tables(1, 0);
+    }
+    assert_eq!(
+        site.list_figures(1, AttackRecord::get_dropped_packets),
+        [100]
+    );
+}
+
+#[test]
+fn announced_id_wins_against_a_lower_one_of_the_same_age() {
+    let mut site = Site::new(2);
+    for (server, id) in [(0, 9), (1, 1)] {
+        site.report_measurement(
+            &[server],
+            Started,
+            &build_measurement(id, "192.0.2.1", 1, 0),
+        );
+    }
+    site.sync_alone(0);
+    assert_eq!(site.deliver_notifications(0), [(Started, 9)]);
+    site.sync_tables(1, 0);
+    for server in 0..2 {
+        assert_eq!(site.deliver_notifications(server), []);
+    }
+}
+
+#[test]
+fn restart_neither_narrows_nor_splits_an_attack_that_moves_in_its_prefix() {
+    let mut site = Site::new(1);
+    site.report_measurement(&[0], Started, &build_measurement(5, "192.0.2.0/24", 1, 0));
+    site.sync_alone(0);
+    site.restart_server(0);
+    for (kind, id, victim) in [
+        (Started, 6, "192.0.2.1"),
+        (Started, 7, "192.0.2.2"),
+        (Ended, 6, "192.0.2.1"),
+        (Updated, 7, "192.0.2.2"),
+    ] {
+        site.report_measurement(&[0], kind, &build_measurement(id, victim, 1, 0));
+        site.sync_alone(0);
+        let figures = site.list_figures(0, |record| {
+            (record.id, record.victim.length(), record.is_active())
+        });
+        assert_eq!(figures, [(5, 24, true)]);
+    }
+    assert_eq!(site.list_figures(0, |record| record.matches.len()), [3]);
 }
