@@ -39,7 +39,9 @@ function formatDroppedPackets({ dropped_packets: count }) {
 
 /** @param {{active?: boolean, status: string}} attack */
 function createStatusBadge({ active = true, status }) {
-  if (!active && status !== "suppressed") return createBadge("neutral", `ended, ${status}`);
+  if (!active && status === "suppressed")
+    return createBadge("neutral", "suppressed, no longer measured");
+  if (!active) return createBadge("neutral", `ended, ${status}`);
   if (status === "mitigated") return createBadge("good", status);
   return createBadge(status === "unmitigated" ? "critical" : "warning", status);
 }
@@ -54,7 +56,7 @@ function createVictimBadge({ status, sites, status_sites: statusSites }) {
 
 /** @param {Attack} attack */
 function createSignature({ matches }) {
-  if (matches.length === 0) return createElement("span", "muted", "no rule");
+  if (matches.length === 0) return createElement("span", "muted", "no automatic rule");
   const omittedCount = matches.length - MAX_LISTED_MATCHES;
   return createElement(
     "div",
@@ -142,14 +144,15 @@ async function downloadEvidence(id) {
  * @param {string} title
  * @param {number} matchedCount
  * @param {number} sampleCount
+ * @param {string} population The traffic that was sampled.
  */
-function createShareTile(title, matchedCount, sampleCount) {
+function createShareTile(title, matchedCount, sampleCount, population) {
   const share =
     sampleCount > 0 ? `${Number(((100 * matchedCount) / sampleCount).toPrecision(3))}%` : "unknown";
   return createTile(
     title,
     share,
-    `${formatInteger(matchedCount)} of ${formatInteger(sampleCount)} samples`,
+    `${formatInteger(matchedCount)} of ${formatInteger(sampleCount)} samples of ${population}`,
   );
 }
 
@@ -186,14 +189,16 @@ function createAttackTiles(attack) {
   if (attack.matches.length > 0)
     tiles.push(
       createShareTile(
-        "Matched during the attack",
+        "Matched at detection",
         evidence.matched_sample_count,
         evidence.sample_count,
+        "the attacked service",
       ),
       createShareTile(
         "Matched before the attack",
         evidence.matched_baseline_sample_count,
         evidence.baseline_sample_count,
+        "the site",
       ),
     );
   return createElement("dl", "tiles", ...tiles);

@@ -16,12 +16,14 @@ const MAX_PREVIEWED_ATTACKS = 10;
 function getConditions() {
   const [since, until] = [getParameter("since"), getParameter("until")];
   if (since && until && since > until) throw new ApiError(400, "From is later than To.");
-  const convertToUnixMs = (/** @type {string} */ text) =>
-    text && String(Math.max(0, Date.parse(`${text}Z`)));
+  const convertToUnixMs = (/** @type {string} */ text, offsetMs = 0) =>
+    text && String(Math.max(0, Date.parse(`${text}Z`) + offsetMs));
+  // The interval includes the whole of its last minute, or second.
+  const resolutionMs = until.split(":").length > 2 ? 1000 : 60_000;
   return {
     address: getParameter("address").trim(),
     since_unix_ms: convertToUnixMs(since),
-    until_unix_ms: convertToUnixMs(until),
+    until_unix_ms: convertToUnixMs(until, resolutionMs - 1),
   };
 }
 

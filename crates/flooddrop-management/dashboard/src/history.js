@@ -16,13 +16,18 @@ const TONES = {
 };
 
 /** @param {HistoryEntry} entry */
-function describeSubject({ rule, attack, message }) {
+function describeSubject({ type, rule, attack, message, policy = {} }) {
   if (attack)
     return createLink(
       buildLink({ attack: attack.id }),
       `${attack.victim}: ${attack.status.replace("_", " ")}, peak ${formatQuantity(attack.peak_pps, "pps")}`,
     );
-  if (!rule) return message ?? "the policy was replaced";
+  if (!rule) {
+    const settings = Object.entries(policy)
+      .filter(([, value]) => value !== null && String(value) !== "")
+      .map(([key, value]) => `${key}=${JSON.stringify(value).replaceAll('"', "")}`);
+    return [settings.join(" "), message].filter(Boolean).join("; ") || type;
+  }
   const subject = createMatch(rule.match);
   subject.prepend(createElement("code", "", rule.id), createActionBadge(rule));
   return subject;

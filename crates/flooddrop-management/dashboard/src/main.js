@@ -8,7 +8,7 @@ import { getElement, getTypedElement, updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { searchAttacks, searchHistory } from "./history-view.js";
 import { refreshOverview } from "./overview.js";
-import { runPanel, sleep } from "./panel.js";
+import { MAX_DATA_AGE_MS, runPanel, sleep } from "./panel.js";
 import { searchRemoteRules, searchRules } from "./rules.js";
 import { bindForm, buildLink, fillForm, getRoute } from "./route.js";
 import { loadServers } from "./sites.js";
@@ -20,7 +20,6 @@ const DETAILS_INTERVAL_MS = 2500;
 /** A search of the fleet costs up to three connections to each site. */
 const FLEET_SEARCH_INTERVAL_MS = 10_000;
 const INPUT_DELAY_MS = 200;
-const MAX_DATA_AGE_MS = 2500;
 const AGE_CHECK_INTERVAL_MS = 250;
 
 /** @type {Record<string, Panel[]>} */
@@ -48,9 +47,10 @@ const searchForms = ["rule-search", "history-search"].map((id) =>
   getTypedElement(id, HTMLFormElement),
 );
 let routeController = new AbortController();
-/** When the agent last answered, and when the overview was last drawn or opened. */
+/** When the agent last answered, and when the overview was last drawn. */
 const refreshTimes = { status: performance.now(), overview: performance.now() };
 let lastFailure = "";
+let routeTime = performance.now();
 
 function getViewName() {
   const { view } = getRoute();
@@ -60,7 +60,9 @@ function getViewName() {
 function showDataAge() {
   const ageMs =
     performance.now() - refreshTimes[getViewName() === "overview" ? "overview" : "status"];
-  const isStale = getToken() !== "" && ageMs > MAX_DATA_AGE_MS;
+  const isLoading =
+    !lastFailure && performance.now() - Math.min(routeTime, refreshTimes.status) <= MAX_DATA_AGE_MS;
+  const isStale = getToken() !== "" && ageMs > MAX_DATA_AGE_MS && !isLoading;
   const cause = lastFailure || "the agent has not answered yet";
   for (const banner of document.querySelectorAll(".data-age")) {
     banner.toggleAttribute("hidden", !isStale);
@@ -80,8 +82,11 @@ async function pollStatus(signal) {
       const status = await fetchJson("v1/status");
       refreshTimes.status = performance.now();
       updateChildren(getElement("server-name"), `${status.name} · ${status.version}`);
-      if (getViewName() === "overview") await refreshOverview(status);
-      [refreshTimes.overview, lastFailure] = [performance.now(), ""];
+      if (getViewName() === "overview") {
+        await refreshOverview(status);
+        refreshTimes.overview = performance.now();
+      }
+      lastFailure = "";
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof ApiError && error.status === 401)
@@ -114,6 +119,7 @@ async function showRoute() {
     setToken(linkedToken);
     history.replaceState(null, "", "#overview");
   }
+  routeTime = performance.now();
   routeController.abort();
   abortReads();
   routeController = new AbortController();

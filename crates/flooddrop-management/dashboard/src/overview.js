@@ -18,7 +18,7 @@ import { TrafficPlot } from "./plot.js";
 import { createSiteOverview } from "./sites.js";
 
 const MAX_LISTED_ATTACKS = 12;
-const PASSING_STATUSES = ["unmitigated", "observed", "suppressed"];
+const PASSING_STATUSES = ["unmitigated", "observed", "suppressed", "rule_held"];
 
 const plot = new TrafficPlot(getElement("traffic-plot"), getElement("traffic-legend"));
 const siteSearch = getTypedElement("site-search", HTMLInputElement);
@@ -31,9 +31,13 @@ function describeAttacks(fleet, victims) {
   const siteCount = fleet.sites.filter((site) => site.reachable && site.attack_count > 0).length;
   const names = formatNames(victims.map((victim) => victim.victim));
   const passingCount = victims.filter(({ status }) => PASSING_STATUSES.includes(status)).length;
+  const limitedCount = victims.filter(({ status }) => status === "rate_limited").length;
   return [
     `${formatCount(fleet.attack_count, "attack")}${names && ` on ${names}`} at ${formatCount(siteCount, "site")}.`,
     passingCount > 0 ? `Not stopped for ${formatCount(passingCount, "victim")}.` : "",
+    limitedCount > 0
+      ? `Not stopped, only limited, for ${formatCount(limitedCount, "victim")}.`
+      : "",
     `Dropping ${formatQuantity(fleet.traffic.dropped_pps, "pps")}.`,
   ];
 }
@@ -114,9 +118,9 @@ function createTotals(fleet, status) {
       "at the slowest server",
     ),
     createTile(
-      "Rules",
-      formatInteger(status.rule_count),
-      `${formatInteger(status.local_rule_count)} local to this site`,
+      "Global rules",
+      formatInteger(status.rule_count - status.local_rule_count),
+      `${formatCount(status.local_rule_count, "local rule")} at ${status.site_name}`,
     ),
   ];
 }
@@ -143,6 +147,18 @@ function renderSites(sites) {
     ...createSiteOverview(sites.filter((site) => site.name.toLowerCase().includes(name))),
   );
   siteSearch.oninput = () => renderSites(sites);
+}
+
+/**
+ * @param {Traffic} traffic
+ * @param {Site[]} sites
+ */
+function renderTraffic(traffic, sites) {
+  plot.drawTraffic(traffic);
+  const names = sites.filter((site) => !site.reachable).map((site) => site.name);
+  const note = getElement("traffic-note");
+  note.hidden = names.length === 0;
+  updateChildren(note, `The whole plot omits the unreachable sites: ${formatNames(names)}.`);
 }
 
 /** @param {Status} status */
@@ -179,6 +195,6 @@ export async function refreshOverview(status) {
   );
   updateChildren(getElement("attacks"), createAttackTable(attackList.attacks));
   renderSites(fleet.sites);
-  plot.drawTraffic(traffic);
+  renderTraffic(traffic, fleet.sites);
   getElement("overview-view").ariaBusy = null;
 }

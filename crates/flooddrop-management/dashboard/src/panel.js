@@ -3,12 +3,14 @@
 /** @import { Content } from "./dom.js" */
 import { describeError } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatDuration } from "./format.js";
 
 /** @typedef {{id: string, loadContent: () => Promise<Content[]>, intervalMs: number}} Panel */
 
 /** A search that is left open uses at most this share of one of the agent's cores. */
 const MAX_BUSY_SHARE = 0.05;
 const MAX_INTERVAL_MS = 30_000;
+export const MAX_DATA_AGE_MS = 2500;
 
 /** @param {number} durationMs */
 export function sleep(durationMs) {
@@ -22,15 +24,38 @@ export function sleep(durationMs) {
  */
 export async function runPanel({ id, loadContent, intervalMs }, signal) {
   const container = getElement(id);
+  let previousDurationMs = 0;
   while (!signal.aborted) {
     const startTime = performance.now();
+    const warning = createElement(
+      "p",
+      "error",
+      "This is out of date: the agent has not answered yet.",
+    );
+    const warningTimer = setTimeout(() => container.before(warning), MAX_DATA_AGE_MS);
     const content = await loadContent().catch((error) => [
       createElement("p", "error", `Cannot show this: ${describeError(error)}`),
     ]);
+    clearTimeout(warningTimer);
+    warning.remove();
     if (signal.aborted) return;
     updateChildren(container, ...content);
     container.ariaBusy = null;
-    const backoffMs = Math.min((performance.now() - startTime) / MAX_BUSY_SHARE, MAX_INTERVAL_MS);
+    // One slow reply may be a pause of the agent, and not the cost of the search.
+    const durationMs = performance.now() - startTime;
+    const backoffMs = Math.min(
+      Math.min(durationMs, previousDurationMs) / MAX_BUSY_SHARE,
+      MAX_INTERVAL_MS,
+    );
+    previousDurationMs = durationMs;
+    if (backoffMs > intervalMs + MAX_DATA_AGE_MS)
+      container.append(
+        createElement(
+          "p",
+          "note",
+          `This is slow, so it refreshes only every ${formatDuration(backoffMs)}.`,
+        ),
+      );
     do await sleep(Math.max(intervalMs, backoffMs));
     while (document.hidden);
   }

@@ -35,7 +35,8 @@ export function describeCause({ origin, evidence, author }) {
 }
 
 /** @param {Rule} rule */
-export function createActionBadge({ action, mode, pps = 0 }) {
+export function createActionBadge({ action, mode, rule_mode: ruleMode, pps = 0 }) {
+  if (ruleMode === "observe") return createBadge("neutral", `${action}, only counting`);
   if (mode === "observe") return createBadge("neutral", `${action}, observed here`);
   if (mode === "mixed") return createBadge("warning", `${action}, partly observed here`);
   if (action === "rate_limit") return createBadge("warning", `limit ${formatQuantity(pps, "pps")}`);
@@ -53,7 +54,7 @@ function describeScope({ scope, copy_id: copyId, sites, feed }) {
 /** @param {Rule} rule */
 function describeWithdrawal(rule) {
   if (rule.origin === "automatic")
-    return "Matching packets will pass, and detection will ignore them until the suppression ends.";
+    return "Every automatic rule that overlaps this match ends too. Matching packets will pass unless an operator's rule drops them, and detection will ignore them until the suppression ends.";
   return rule.action === "allow"
     ? "Other rules will be able to drop matching packets."
     : "Matching packets will pass, unless another rule drops them.";

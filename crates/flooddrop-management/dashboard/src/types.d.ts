@@ -45,6 +45,7 @@ export interface Rule {
   pps?: number;
   match: Match;
   mode: string;
+  rule_mode?: string;
   copy_id?: string;
   sites?: number[];
   feed?: string | null;
@@ -108,6 +109,7 @@ export interface HistoryPage {
 }
 
 export interface HistoryEntry {
+  policy?: Record<string, unknown>;
   time_unix_ms: number;
   type: string;
   rule?: Rule;

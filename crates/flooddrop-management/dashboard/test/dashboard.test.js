@@ -67,11 +67,11 @@ test("sign-in refuses a wrong token and accepts the read-only one", async (conte
 });
 
 /** @param {string} source */
-async function createRule(source) {
+async function createRule(source, mode = "enforce") {
   const response = await fetch(`${fleet.apiUrl}/v1/rules`, {
     method: "POST",
     headers: { Authorization: `Bearer ${fleet.token}` },
-    body: JSON.stringify({ action: "drop", match: { src_addr: source } }),
+    body: JSON.stringify({ action: "drop", match: { src_addr: source }, mode }),
   });
   assert.equal(response.status, 201);
   return response.headers.get("location") ?? "";
@@ -103,6 +103,7 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
   const details = page.getByRole("dialog", { name: /Attack \d-[\da-f]{16}/ });
   await details.getByText("attack started").waitFor();
   await details.getByText("the site has no data plane").waitFor();
+  await details.getByText("samples of the attacked service").waitFor();
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     details.getByText("Download pcap").click(),
@@ -119,6 +120,7 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
   await page
     .locator("#headline.critical", { hasText: "passes, because its rule was withdrawn" })
     .waitFor();
+  await page.locator("#attacks").getByText("suppressed, no longer measured").first().waitFor();
   flood.abort();
 
   await page.getByRole("link", { name: "Suppressions" }).click();
@@ -181,6 +183,13 @@ test("a slow withdrawal affects neither the next dialog nor the focused row", as
   assert(await locateWithdrawButton(page, third).evaluate((button) => button.matches(":focus")));
 });
 
+test("a rule in observe mode is shown as only counting", async (context) => {
+  await createRule("100.67.0.1", "observe");
+  const page = await openPage(context);
+  await page.getByRole("link", { name: "Rules" }).click();
+  await page.getByRole("row", { name: /drop, only counting .*100.67.0.1/ }).waitFor();
+});
+
 test("a full rule table is paginated and searched by the agent", async (context) => {
   await importRules(fleet, 100_000);
   const page = await openPage(context);
@@ -215,6 +224,7 @@ test("among 300 sites the unreachable one comes first, and a refresh keeps the f
   const tiles = page.locator("#sites button");
   await tiles.nth(299).focus();
   assert.match(await tiles.first().innerText(), /site217\s+unreachable/);
+  await page.getByText("plot omits the unreachable sites: site217.").waitFor();
   for (let count = 0; count < 2; count++) await page.waitForResponse(/v1\/fleet\?/);
   assert.match(await page.locator(":focus").innerText(), /site299/);
 });
