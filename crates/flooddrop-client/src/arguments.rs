@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, fmt};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flooddrop_core::{AddressRange, Match, Prefix};
 
 use crate::query::QueryParameters;
@@ -54,6 +54,10 @@ impl WriteOptions {
         }
     }
 
+    pub(crate) const fn has_idempotency_key(&self) -> bool {
+        self.idempotency_key.is_some()
+    }
+
     pub(crate) fn get_idempotency_key(&self) -> &str {
         static RANDOM_KEY: LazyLock<String> =
             LazyLock::new(|| format!("{:032x}", rand::random::<u128>()));
@@ -99,6 +103,13 @@ impl IntervalOptions {
 
 /// Parses `FIELD=VALUE` terms. A bare address, prefix or range is the source.
 pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
+    // An unset shell variable must not remove a condition.
+    if terms.iter().any(|term| {
+        term.trim_matches(|character: char| character.is_whitespace() || character == ',')
+            .is_empty()
+    }) {
+        bail!(UsageError("a FIELD=VALUE argument is empty".to_owned()));
+    }
     let name_field = |term: &String| {
         if term.parse::<AddressRange>().is_ok() {
             format!("src_addr={term}")

@@ -11,6 +11,7 @@ use ureq::http::{Response, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body, RequestBuilder};
 
+use crate::agent_clock::record_date_header;
 use crate::arguments::WriteOptions;
 use crate::format::format_text;
 use crate::query::QueryParameters;
@@ -170,6 +171,9 @@ impl Client {
         let (head, body) = result
             .and_then(|response| {
                 let (head, body) = response.into_parts();
+                if let Some(date) = head.headers.get("date") {
+                    record_date_header(date.to_str().unwrap_or_default());
+                }
                 Ok((
                     head,
                     body.into_with_config()

@@ -9,6 +9,10 @@ pub(crate) fn get_items(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
+pub(crate) fn get_count(value: &Value) -> u64 {
+    value.as_u64().unwrap_or(0)
+}
+
 pub(crate) fn join_items(
     value: &Value,
     separator: &str,
@@ -65,7 +69,7 @@ pub(crate) fn format_user(author: &Value) -> String {
     }
 }
 
-fn convert_unix_ms(unix_ms: &Value) -> Option<SystemTime> {
+pub(crate) fn convert_unix_ms(unix_ms: &Value) -> Option<SystemTime> {
     /// RFC 3339 ends with the year 9999.
     const MAX_UNIX_MS: u64 = 253_402_300_799_000;
     Some(UNIX_EPOCH + Duration::from_millis(unix_ms.as_u64()?.min(MAX_UNIX_MS)))
@@ -96,11 +100,15 @@ pub(crate) fn format_duration(duration: Duration) -> String {
     .collect()
 }
 
+pub(crate) fn format_millis(duration_ms: &Value) -> String {
+    format_duration(Duration::from_millis(get_count(duration_ms)))
+}
+
 /// Returns the time until `expires_at_unix_ms`, unless that is null.
 pub(crate) fn get_remaining_time(expires_at_unix_ms: &Value) -> Option<Duration> {
     Some(
         convert_unix_ms(expires_at_unix_ms)?
-            .duration_since(SystemTime::now())
+            .duration_since(crate::agent_clock::read_agent_time())
             .unwrap_or_default(),
     )
 }
@@ -112,7 +120,11 @@ pub(crate) fn format_expiry(expires_at_unix_ms: &Value) -> String {
 }
 
 pub(crate) fn format_author(author: &Value) -> String {
-    let parts = [format_user(author), format_text(&author["reason"])];
+    let mut parts = [format_user(author), format_text(&author["reason"])];
+    // Otherwise the reason `alice: ticket` would read as a change with alice's token.
+    if parts[0].is_empty() && !parts[1].is_empty() {
+        "no user".clone_into(&mut parts[0]);
+    }
     parts
         .into_iter()
         .filter(|part| !part.is_empty())
@@ -167,7 +179,7 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         (
             "Traffic",
             format!(
-                "{} pps, {} bit/s to {}",
+                "{} pps, {} bit/s to {} at detection",
                 get_quantity("rate_pps"),
                 get_quantity("rate_bps"),
                 format_text(&evidence["victim"])
@@ -184,7 +196,7 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         (
             "Samples",
             format!(
-                "{} of {} match; before the flood, {} of {}",
+                "{} of the attacked service's {} match; before the flood, {} of the site's {}",
                 evidence["matched_sample_count"],
                 evidence["sample_count"],
                 evidence["matched_baseline_sample_count"],

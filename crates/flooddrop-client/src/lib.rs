@@ -1,6 +1,7 @@
 //! The operator's commands. Each is a client of one agent's HTTP API.
 
 mod address_list;
+mod agent_clock;
 mod arguments;
 mod client;
 mod commands;

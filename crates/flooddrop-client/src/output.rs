@@ -24,19 +24,10 @@ impl Output {
         value: &T,
         format: impl FnOnce(&T) -> String,
     ) -> Result<()> {
-        self.try_print_result(value, |value| Ok(format(value)))
-    }
-
-    /// [`Self::print_result`] for a `format` that can fail.
-    pub(crate) fn try_print_result<T: Serialize>(
-        self,
-        value: &T,
-        format: impl FnOnce(&T) -> Result<String>,
-    ) -> Result<()> {
         if self.json {
             print_json(value)
         } else {
-            print_text(&format(value)?)
+            print_text(&format(value))
         }
     }
 }

@@ -4,8 +4,9 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_core::number::deserialize_optional_count;
-use flooddrop_core::{Match, Mode, RuleId, Scalar};
+use flooddrop_core::number::{check_count_literals, deserialize_optional_count};
+use flooddrop_core::{Match, Mode, RuleId};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 use serde_json::value::RawValue;
@@ -16,6 +17,36 @@ const FORMAT_VERSION: u32 = 1;
 /// The inventory manages this feed, so files leave it out.
 const CONTROL_FEED: &str = "control";
 
+/// A site's name may consist of digits, so only the JSON type tells it from a number.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected the name or the number of a site")]
+pub(crate) enum SiteReference {
+    Number(u16),
+    Name(String),
+}
+
+impl std::fmt::Display for SiteReference {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Number(number) => number.fmt(formatter),
+            Self::Name(name) => name.fmt(formatter),
+        }
+    }
+}
+
+/// An empty list would be sent as an omitted one, which means every site.
+fn deserialize_sites<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<SiteReference>, D::Error> {
+    let sites = Vec::deserialize(deserializer)?;
+    if sites.is_empty() {
+        return Err(serde::de::Error::custom(
+            "sites is empty; omit it for a rule at every site",
+        ));
+    }
+    Ok(sites)
+}
+
 /// The keys of the API's `RULE` that create it again.
 #[derive(Deserialize)]
 pub(crate) struct ListedRule {
@@ -25,9 +56,12 @@ pub(crate) struct ListedRule {
     pub(crate) matcher: Match,
     pub(crate) pps: Option<u64>,
     pub(crate) expires_at_unix_ms: Option<u64>,
+    pub(crate) version: Option<u32>,
+    ttl_s: Option<IgnoredAny>,
+    mode: Option<IgnoredAny>,
     rule_mode: Option<Mode>,
     #[serde(default)]
-    sites: Vec<Scalar>,
+    sites: Vec<SiteReference>,
     feed: Option<String>,
 }
 
@@ -56,8 +90,12 @@ pub(crate) struct RuleSpecification {
     pub(crate) confirm_broad: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) mode: Option<Mode>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) sites: Vec<Scalar>,
+    #[serde(
+        default,
+        deserialize_with = "deserialize_sites",
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub(crate) sites: Vec<SiteReference>,
     /// Only in files.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) feed: Option<String>,
@@ -96,7 +134,7 @@ impl RuleSpecification {
             .ttl_s
             .as_ref()
             .and_then(|seconds| Duration::try_from_secs_f64(seconds.as_f64()?).ok());
-        let sites: Vec<_> = self.sites.iter().map(|site| site.0.as_str()).collect();
+        let sites: Vec<_> = self.sites.iter().map(ToString::to_string).collect();
         let parts = [
             Some(format!(
                 "{} {}",
@@ -116,7 +154,9 @@ impl RuleSpecification {
 
 /// Formats one rule per line, so that exports diff well.
 pub(crate) fn format_rule_file(rules: Vec<ListedRule>) -> Result<Vec<u8>> {
-    let mut file = format!("{{\"format_version\": {FORMAT_VERSION}, \"rules\": [").into_bytes();
+    let mut file =
+        format!("{{\"format_version\": {FORMAT_VERSION}, \"confirm_broad\": true, \"rules\": [")
+            .into_bytes();
     for (index, rule) in rules.into_iter().enumerate() {
         file.extend(if index == 0 { "\n" } else { ",\n" }.bytes());
         serde_json::to_writer(&mut file, &RuleSpecification::from(rule))?;
@@ -136,14 +176,18 @@ pub(crate) fn is_rule_file(text: &str) -> bool {
 #[derive(Deserialize)]
 struct RuleFile<'a> {
     format_version: Option<u32>,
+    /// An export sets this, since the breadth of its rules was accepted when they were saved.
+    #[serde(default)]
+    confirm_broad: bool,
     #[serde(borrow)]
     rules: Vec<&'a RawValue>,
 }
 
 /// Returns the requests in an export, in the output of `rule list --json`, or in a bare array.
 pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
-    let entries = if text.trim_start().starts_with('[') {
-        serde_json::from_str(text)?
+    check_count_literals(text)?;
+    let (entries, confirm_broad) = if text.trim_start().starts_with('[') {
+        (serde_json::from_str(text)?, false)
     } else {
         let file: RuleFile = serde_json::from_str(text)?;
         let version = file.format_version.unwrap_or(FORMAT_VERSION);
@@ -151,7 +195,7 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
             version == FORMAT_VERSION,
             "format_version is {version}, but this release reads {FORMAT_VERSION}"
         );
-        file.rules
+        (file.rules, file.confirm_broad)
     };
     let (mut specifications, mut listed_matches) =
         (Vec::with_capacity(entries.len()), HashSet::new());
@@ -160,16 +204,25 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
         ensure!(entry.starts_with('{'), "rules[{index}] is not an object");
         let specification = serde_json::from_str(entry);
         if specification.is_ok() || !entry.contains("\"id\"") {
-            specifications.push(specification.with_context(locate_entry)?);
+            let mut specification: RuleSpecification = specification.with_context(locate_entry)?;
+            specification.confirm_broad |= confirm_broad;
+            specifications.push(specification);
             continue;
         }
         let rule: ListedRule = serde_json::from_str(entry).with_context(locate_entry)?;
+        ensure!(
+            rule.ttl_s.is_none() && (rule.version.is_some() || rule.mode.is_none()),
+            "rules[{index}] has an id, so its ttl_s or mode would be ignored; remove the id"
+        );
         // A listing has its global rules first. A local rule with the same match is the same rule.
         let is_local_copy = !listed_matches.insert(rule.matcher.clone()) && rule.id.is_local();
         let has_expired =
             get_remaining_time(&rule.expires_at_unix_ms.into()) == Some(Duration::ZERO);
         if !is_local_copy && !has_expired && !rule.is_from_inventory() {
-            specifications.push(rule.into());
+            let was_saved = rule.version.is_some();
+            let mut specification = RuleSpecification::from(rule);
+            specification.confirm_broad |= was_saved;
+            specifications.push(specification);
         }
     }
     Ok(specifications)

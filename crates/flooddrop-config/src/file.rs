@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use flooddrop_core::number::check_count_literals;
 use serde::de::DeserializeOwned;
 
 use crate::ConfigError;
@@ -61,6 +62,10 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Con
         ConfigError::new(path, format!("line {line}{key}: {}", error.message()))
     };
     let deserializer = toml::Deserializer::parse(text).map_err(|error| build_error(".", &error))?;
+    for (number, line) in (1..).zip(text.lines()) {
+        check_count_literals(line.split('#').next().unwrap_or_default())
+            .map_err(|error| ConfigError::new(path, format!("line {number}: {error}")))?;
+    }
     serde_path_to_error::deserialize(deserializer)
         .map_err(|error| build_error(&error.path().to_string(), error.inner()))
 }
@@ -72,7 +77,9 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError
 
 /// Reads and parses a JSON file.
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    serde_json::from_str(&read_text_file(path)?).map_err(|error| ConfigError::new(path, error))
+    let text = read_text_file(path)?;
+    check_count_literals(&text).map_err(|error| ConfigError::new(path, error))?;
+    serde_json::from_str(&text).map_err(|error| ConfigError::new(path, error))
 }
 
 pub(crate) fn check_format_version(path: &Path, version: u32) -> Result<(), ConfigError> {

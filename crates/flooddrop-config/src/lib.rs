@@ -6,6 +6,7 @@ mod credentials;
 mod directory;
 mod error;
 mod file;
+mod list_digest;
 mod node;
 mod provision;
 mod replica;
@@ -22,6 +23,7 @@ pub use file::{
     parse_toml, read_json_file, read_text, read_text_file, read_toml_file, write_file_atomically,
     write_file_durably,
 };
+pub use list_digest::compute_list_digest;
 pub use node::{Emulation, NodeConfig, derive_host_token};
 pub use provision::{
     FIRST_START_FILE, FleetPlan, HostPlan, InitOptions, ProvisionedFleet, ProvisionedHost,

@@ -24,6 +24,12 @@ const SPARE_OPENING_TAG: u8 = 65;
 const ADDRESS_WORD_TAG: u8 = 128;
 
 impl Match {
+    /// Returns every name that [`Self::parse_field`] accepts.
+    pub fn iter_field_names() -> impl Iterator<Item = &'static str> {
+        let names = ["dst_addr", "src_addr", "tcp_flags", "connection", "spare"];
+        names.into_iter().chain(Field::ALL.map(Field::name))
+    }
+
     /// Adds the condition on the field called `name` from its text, such as `1024-65535`.
     pub fn parse_field(&mut self, name: &str, text: &str) -> Result<(), ValueError> {
         let is_duplicate = match name {

@@ -22,6 +22,11 @@ pub fn parse_number(text: &str) -> Result<f64, ValueError> {
 /// Parses a number as [`parse_number`] does, and rounds it to an integer. `20.000` is an error,
 /// because many locales write twenty thousand that way.
 pub fn parse_count(text: &str) -> Result<u64, ValueError> {
+    refuse_thousands_separator(text)?;
+    parse_number(text).map(round_to_u64)
+}
+
+fn refuse_thousands_separator(text: &str) -> Result<(), ValueError> {
     if let Some((whole, fraction)) = text.trim().split_once('.')
         && (whole.len() <= 3 && fraction.len() == 3)
         && fraction.bytes().all(|byte| byte.is_ascii_digit())
@@ -30,7 +35,27 @@ pub fn parse_count(text: &str) -> Result<u64, ValueError> {
             "{text:?} is ambiguous: write {whole} or {whole}{fraction}"
         )));
     }
-    parse_number(text).map(round_to_u64)
+    Ok(())
+}
+
+/// Refuses JSON or TOML with an unquoted count such as `pps = 20.000`. A deserializer sees only the
+/// float, which it cannot tell from `20.0`.
+pub fn check_count_literals(document: &str) -> Result<(), ValueError> {
+    for key in ["pps", "bps", "rule_limit"] {
+        for rest in document.split(key).skip(1) {
+            if let Some(value) = rest
+                .trim_start_matches(['"', '\''])
+                .trim_start()
+                .strip_prefix([':', '='])
+            {
+                let is_end = |character: char| character != '.' && !character.is_alphanumeric();
+                refuse_thousands_separator(
+                    value.trim_start().split(is_end).next().unwrap_or_default(),
+                )?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn parse_scaled(digits: &str, scale: f64) -> Option<f64> {

@@ -1,6 +1,7 @@
 //! Finds rules among those that this server enforces.
 
 use std::fmt::Write;
+use std::net::SocketAddr;
 
 use flooddrop_core::{Match, Origin, Prefix, Revision, Rule, RuleId, ValueError};
 use flooddrop_log::EncodedRule;
@@ -23,6 +24,10 @@ pub(crate) fn names_address(matcher: &Match, address: &Prefix) -> bool {
         .flatten()
         .peekable();
     ranges.peek().is_none() || ranges.any(|range| range.overlaps((*address).into()))
+}
+
+fn is_field_name(name: &str) -> bool {
+    Match::iter_field_names().any(|field| field == name)
 }
 
 /// One word of a search.
@@ -49,16 +54,27 @@ pub(crate) enum Term {
 impl Term {
     pub(crate) fn parse_word(word: &str) -> Result<Self, ValueError> {
         Ok(
-            if let Some((name, text)) = word.split_once('=').filter(|(_, value)| !value.is_empty())
-            {
-                let (name, mut value) = (name.to_lowercase(), Box::<Match>::default());
+            if let Some((name, text)) = word.split_once('=').filter(|(name, value)| {
+                !value.is_empty() && is_field_name(&name.to_lowercase().replace('-', "_"))
+            }) {
+                let (name, mut value) = (
+                    name.to_lowercase().replace('-', "_"),
+                    Box::<Match>::default(),
+                );
                 value.parse_field(&name, text)?;
                 Self::Field {
                     label: format!(" {name}="),
                     value,
                 }
-            } else if let Ok(id) = word.parse() {
+            } else if let Ok(id) = word.parse::<RuleId>()
+                && id.to_string().eq_ignore_ascii_case(word)
+            {
                 Self::Id(id)
+            } else if let Ok(endpoint) = word.parse::<SocketAddr>() {
+                let (address, port) = (endpoint.ip(), endpoint.port());
+                return Err(ValueError::new(format!(
+                    "write {word} as two words, such as {address} dst_port={port}"
+                )));
             } else {
                 word.parse()
                     .map_or_else(|_| Self::Text(word.to_lowercase()), Self::Address)
@@ -171,6 +187,18 @@ mod tests {
                 "{word}"
             );
         }
-        assert!(Term::parse_word("dst_port=http80").is_err());
+        for word in ["dst_port=http80", "198.18.0.1:443"] {
+            assert!(Term::parse_word(word).is_err(), "{word}");
+        }
+    }
+
+    #[test]
+    fn a_word_that_resembles_an_id_or_a_field_is_text() {
+        for word in ["L7", "lab", "ticket=42"] {
+            assert!(
+                matches!(Term::parse_word(word), Ok(Term::Text(_))),
+                "{word}"
+            );
+        }
     }
 }

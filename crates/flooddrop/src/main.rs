@@ -66,6 +66,12 @@ fn start_logging(default_level: Level) -> anyhow::Result<WorkerGuard> {
     };
     tracing_subscriber::registry()
         .with(targets)
+        // At the trace level, the HTTP client logs the webhook's URL, which is a secret.
+        .with(
+            Targets::new()
+                .with_default(Level::TRACE)
+                .with_target("ureq", Level::DEBUG),
+        )
         .with(layer)
         .init();
     Ok(flush_guard)

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use serde_json::json;
 
-use crate::client::build_drop_rule;
+use crate::client::{build_drop_rule, wait_until};
 use crate::fleet::TestFleet;
 
 fn start_request(fleet: &TestFleet, path: &str) -> TcpStream {
@@ -77,4 +77,45 @@ fn unread_listings_are_bounded_and_give_way_to_a_client_that_reads() {
     assert!(statuses.iter().any(|status| status == "429"));
     let page = client.get_json("/v1/rules?limit=10000");
     assert_eq!(page["rules"].as_array().unwrap().len(), 10_000);
+}
+
+/// Starts a request whose body never arrives.
+fn start_stalled_upload(fleet: &TestFleet, length: usize) -> TcpStream {
+    let mut stream = TcpStream::connect(fleet.configs[0].node.api_address).unwrap();
+    let token = &fleet.provisioned.read_token;
+    let headers = format!("Content-Length: {length}\r\nAuthorization: Bearer {token}");
+    write!(stream, "POST /v1/classify HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    stream
+}
+
+#[test]
+fn stalled_uploads_block_neither_the_policy_nor_another_upload() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let _uploads: Vec<_> = (0..4)
+        .map(|_| start_stalled_upload(&fleet, 200_000))
+        .collect();
+    for (method, path, body) in [
+        ("PUT", "/v1/policy", client.get_json("/v1/policy")),
+        ("POST", "/v1/classify", json!({"packets": []})),
+    ] {
+        let body = format!("{body}{}", " ".repeat(200_000));
+        client.send_request(method, path, &body).expect_status(200);
+    }
+}
+
+#[test]
+fn slow_requests_take_only_a_part_of_the_reserved_connections() {
+    raise_descriptor_limit();
+    let fleet = TestFleet::start_sites(&[1]);
+    let uploads: Vec<_> = (0..600)
+        .map(|_| start_stalled_upload(&fleet, 100))
+        .collect();
+    wait_until("an upload is refused", || {
+        uploads.iter().any(|upload| {
+            upload.set_nonblocking(true).unwrap();
+            upload.peek(&mut [0; 12]).is_ok_and(|length| length == 12)
+                && read_status(upload) == "429"
+        })
+    });
 }

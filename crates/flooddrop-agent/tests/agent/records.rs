@@ -7,7 +7,7 @@ use std::time::Duration;
 use flooddrop_net::host::read_system_unix_ms;
 use serde_json::{Value, json};
 
-use crate::client::{build_drop_rule, collect_values, wait_until};
+use crate::client::{Client, build_drop_rule, collect_values, wait_until};
 use crate::fleet::TestFleet;
 use crate::floods::start_flood;
 
@@ -152,4 +152,63 @@ fn every_server_records_the_verified_author_of_a_change_without_a_rule() {
     let entries = list_entries();
     assert_eq!(entries[0]["author"]["token"], "on-call");
     assert_eq!(entries[1]["author"]["user"], "admin");
+}
+
+#[test]
+fn server_that_is_reimaged_as_a_flood_stops_records_the_end_of_the_attack() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    let (flood_guard, peer) = (start_flood(&fleet), fleet.create_client(0));
+    let list_types = |client: &Client| {
+        collect_values(
+            &client.get_json("/v1/history?category=attack")["entries"],
+            "type",
+        )
+    };
+    wait_until("the attack is recorded", || !list_types(&peer).is_empty());
+    fleet.stop_agent(1);
+    drop(flood_guard);
+    reimage_agent(&mut fleet, 1);
+    let client = fleet.create_client(1);
+    wait_until("the attack has ended", || {
+        list_types(&client).contains(&"attack_ended".into())
+    });
+    let [expected, actual] = [peer, client]
+        .map(|client| collect_values(&client.get_json("/v1/attacks")["attacks"], "id"));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn history_of_an_interval_has_the_version_that_a_rule_had_then() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let path = client.create_rule(&build_drop_rule("198.18.0.1"));
+    let wait_for_entries = |count| {
+        wait_until("the history has the change", || {
+            collect_values(
+                &client.get_json("/v1/history?category=operator")["entries"],
+                "type",
+            )
+            .len()
+                == count
+        });
+    };
+    wait_for_entries(1);
+    let unix_ms = read_system_unix_ms() + 2000;
+    wait_until("the interval has passed", || {
+        read_system_unix_ms() > unix_ms
+    });
+    client
+        .send_request("PUT", &path, &build_drop_rule("198.18.0.2"))
+        .expect_status(200);
+    wait_for_entries(2);
+    for (address, expected) in [("198.18.0.1", &[1][..]), ("198.18.0.2", &[])] {
+        let query = format!("address={address}&since_unix_ms={unix_ms}&until_unix_ms={unix_ms}");
+        assert_eq!(
+            collect_values(
+                &client.get_json(&format!("/v1/history?{query}"))["live_rules"],
+                "version"
+            ),
+            expected
+        );
+    }
 }

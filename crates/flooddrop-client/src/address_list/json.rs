@@ -6,20 +6,51 @@ use std::fmt;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::record::{ListRecord, ListTable};
+use super::record::{
+    ListRecord, ListTable, is_address, is_match_field, names_condition, normalize_name,
+};
 
 /// A list whose keys are its addresses would otherwise take quadratic memory.
 const MAX_KEY_COUNT: usize = 128;
+/// The keys by which an object with one address is taken for an error reply.
+const ERROR_KEYS: [&str; 8] = [
+    "error", "message", "msg", "detail", "title", "status", "code", "success",
+];
+/// The cell of a match field whose value is an array or an object. No field accepts it.
+const NESTED_VALUE: &str = "[...]";
 
 pub(super) fn read_records(text: &str) -> serde_json::Result<ListTable<'_>> {
     // The first column is that of bare strings.
     let mut table = ListTable {
         names: vec![String::new()],
-        records: Vec::new(),
+        ..ListTable::default()
     };
+    let (mut root_count, mut has_error) = (0, false);
+    let has_address = |record: &ListRecord| record.cells.iter().any(|cell| is_address(cell));
     for document in serde_json::Deserializer::from_str(text).into_iter::<&RawValue>() {
-        ValueReader(&mut table).deserialize(document?)?;
+        let document = document?;
+        let mut root_indexes = Vec::new();
+        ValueReader {
+            table: &mut table,
+            root_indexes: Some(&mut root_indexes),
+            is_element: false,
+        }
+        .deserialize(document)?;
+        for record in root_indexes.into_iter().map(|index| &table.records[index]) {
+            root_count += usize::from(has_address(record));
+            let mut cells = table.names.iter().zip(&record.cells);
+            has_error |=
+                cells.any(|(name, cell)| ERROR_KEYS.contains(&name.as_str()) && !cell.is_empty());
+        }
     }
+    table.may_be_message = root_count == 1
+        && (has_error
+            || table
+                .records
+                .iter()
+                .filter(|record| has_address(record))
+                .count()
+                > 1);
     Ok(table)
 }
 
@@ -32,8 +63,14 @@ impl<'a> ListTable<'a> {
     }
 }
 
-/// Returns the text of a scalar. Each object, and each scalar in an array, becomes a record.
-struct ValueReader<'table, 'a>(&'table mut ListTable<'a>);
+/// Returns the text of a scalar, or [`NESTED_VALUE`]. Each object, and each scalar in an array,
+/// becomes a record.
+struct ValueReader<'table, 'a> {
+    table: &'table mut ListTable<'a>,
+    /// The records of the objects that are in no array. `None` inside an array.
+    root_indexes: Option<&'table mut Vec<usize>>,
+    is_element: bool,
+}
 
 impl<'a> DeserializeSeed<'a> for ValueReader<'_, 'a> {
     type Value = Option<Cow<'a, str>>;
@@ -62,16 +99,16 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
         Ok(Some(number.to_string().into()))
     }
 
-    fn visit_i64<E: Error>(self, _: i64) -> Result<Self::Value, E> {
-        Ok(None)
+    fn visit_i64<E: Error>(self, number: i64) -> Result<Self::Value, E> {
+        Ok(Some(number.to_string().into()))
     }
 
-    fn visit_f64<E: Error>(self, _: f64) -> Result<Self::Value, E> {
-        Ok(None)
+    fn visit_f64<E: Error>(self, number: f64) -> Result<Self::Value, E> {
+        Ok(Some(number.to_string().into()))
     }
 
-    fn visit_bool<E: Error>(self, _: bool) -> Result<Self::Value, E> {
-        Ok(None)
+    fn visit_bool<E: Error>(self, value: bool) -> Result<Self::Value, E> {
+        Ok(Some(value.to_string().into()))
     }
 
     fn visit_unit<E: Error>(self) -> Result<Self::Value, E> {
@@ -79,26 +116,45 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
     }
 
     fn visit_seq<A: SeqAccess<'a>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
-        while let Some(element) = elements.next_element_seed(ValueReader(self.0))? {
-            if let Some(text) = element {
-                self.0.add_record(vec![text]);
+        let mut address_count = 0;
+        while let Some(element) = elements.next_element_seed(ValueReader {
+            table: self.table,
+            root_indexes: None,
+            is_element: true,
+        })? {
+            if let Some(text) = element.filter(|text| text != NESTED_VALUE) {
+                address_count += usize::from(self.is_element && is_address(&text));
+                self.table.add_record(vec![text]);
             }
         }
-        Ok(None)
+        if address_count == 2 {
+            return Err(Error::custom(
+                "a pair of addresses may be a range; write it as \"FIRST-LAST\", or as two entries",
+            ));
+        }
+        Ok(Some(NESTED_VALUE.into()))
     }
 
-    fn visit_map<A: MapAccess<'a>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+    fn visit_map<A: MapAccess<'a>>(mut self, mut entries: A) -> Result<Self::Value, A::Error> {
         let mut cells: Vec<Cow<str>> = Vec::new();
         while let Some(key) = entries.next_key::<String>()? {
-            let Some(text) = entries.next_value_seed(ValueReader(self.0))? else {
+            let key = normalize_name(&key);
+            let value = entries.next_value_seed(ValueReader {
+                table: self.table,
+                root_indexes: self.root_indexes.as_deref_mut(),
+                is_element: false,
+            })?;
+            let Some(text) = value.filter(|text| {
+                text != NESTED_VALUE || is_match_field(&key) || names_condition(&key)
+            }) else {
                 continue;
             };
-            let names = &mut self.0.names;
+            let names = &mut self.table.names;
             let column = names
                 .iter()
-                .position(|name| name.eq_ignore_ascii_case(&key))
+                .position(|name| *name == key)
                 .unwrap_or_else(|| {
-                    names.push(key.to_ascii_lowercase());
+                    names.push(key.clone());
                     names.len() - 1
                 });
             if column > MAX_KEY_COUNT {
@@ -111,7 +167,10 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
                 return Err(Error::custom(format!("duplicate key `{key:.64}`")));
             }
         }
-        self.0.add_record(cells);
-        Ok(None)
+        if let Some(indexes) = self.root_indexes {
+            indexes.push(self.table.records.len());
+        }
+        self.table.add_record(cells);
+        Ok(Some(NESTED_VALUE.into()))
     }
 }

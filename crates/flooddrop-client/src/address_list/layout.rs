@@ -1,9 +1,12 @@
 //! Decides which columns of a list count. Where that is ambiguous, the list is refused.
 
 use anyhow::{Context, Result, bail, ensure};
-use flooddrop_core::{AddressRange, Field, Match};
+use flooddrop_core::{AddressRange, Match};
 
-use super::record::{ListRecord, ListTable, is_address, parse_addresses};
+use super::record::{
+    ListRecord, ListTable, is_address, is_address_field, is_match_field, names_condition,
+    normalize_name, parse_addresses,
+};
 
 /// The field that a list's bare addresses match.
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
@@ -29,9 +32,9 @@ impl AddressField {
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub(crate) struct ListOptions {
-    /// The field that the list's addresses match
-    #[arg(long, value_enum, default_value_t)]
-    pub(super) field: AddressField,
+    /// The field that the list's addresses match [default: `src_addr`, or the name of the --column]
+    #[arg(long, value_enum)]
+    pub(super) field: Option<AddressField>,
     /// The column or JSON key with the addresses, by name or number. A second one gives the end of
     /// the range, or the prefix length [default: the only one that has addresses]
     #[arg(long = "column", value_name = "NAME[,NAME]", value_delimiter = ',')]
@@ -42,10 +45,10 @@ const RANGE_END_WORDS: [&str; 3] = ["end", "last", "to"];
 const PREFIX_LENGTH_WORDS: [&str; 7] = [
     "prefix",
     "prefixlen",
-    "length",
     "cidr",
     "mask",
     "netmask",
+    "length",
     "bits",
 ];
 
@@ -65,16 +68,14 @@ pub(super) enum Layout {
 impl Layout {
     pub(super) fn choose(table: &ListTable, options: &ListOptions) -> Result<Self> {
         let (column, extent_column) = match &options.columns[..] {
-            [] if table
-                .names
-                .iter()
-                .any(|name| ["src_addr", "dst_addr"].contains(&name.as_str())) =>
-            {
-                let is_field = |(_, name): &(usize, String)| {
-                    Field::from_name(name).is_some()
-                        || ["src_addr", "dst_addr", "tcp_flags", "connection", "spare"]
-                            .contains(&name.as_str())
-                };
+            [] if table.names.iter().any(|name| is_address_field(name)) => {
+                let is_field = |(_, name): &(usize, String)| is_match_field(name);
+                for name in &table.names {
+                    ensure!(
+                        is_match_field(name) || !names_condition(name),
+                        "the column {name:?} is no match field, so its condition would be left out; rename or remove it"
+                    );
+                }
                 ensure!(
                     !table.names.iter().any(|name| name == "action"),
                     "the list has an `action` column; import one action at a time, with --action"
@@ -89,7 +90,18 @@ impl Layout {
                         .collect(),
                 ));
             }
-            [] => infer_columns(table)?,
+            [] => {
+                let columns = infer_columns(table)?;
+                if let Some(record) = table.records.iter().rfind(|record| {
+                    table.may_be_message && !list_address_columns(record).is_empty()
+                }) {
+                    bail!(
+                        "{:.200?} may be an error message or metadata; if it is an entry, select its address with --column",
+                        record.cells.join(" ").trim()
+                    );
+                }
+                columns
+            }
             [name] => (table.find_column(name)?, None),
             [name, extent_name] => (
                 table.find_column(name)?,
@@ -97,8 +109,15 @@ impl Layout {
             ),
             _ => bail!("--column takes one or two columns"),
         };
+        let is_destination = table
+            .names
+            .get(column)
+            .is_some_and(|name| name == "dst_addr");
         Ok(Self::Addresses {
-            field: options.field,
+            field: options
+                .field
+                .or(is_destination.then_some(AddressField::DstAddr))
+                .unwrap_or_default(),
             column,
             extent_column,
             is_explicit: !options.columns.is_empty(),
@@ -107,9 +126,12 @@ impl Layout {
 
     pub(super) fn lacks_address(&self, record: &ListRecord) -> bool {
         match *self {
-            Self::Fields(ref columns) => columns
-                .iter()
-                .all(|(column, _)| record.get_cell(*column).is_empty()),
+            Self::Fields(ref columns) => {
+                columns
+                    .iter()
+                    .all(|(column, _)| record.get_cell(*column).is_empty())
+                    && list_address_columns(record).is_empty()
+            }
             Self::Addresses {
                 column,
                 is_explicit,
@@ -174,7 +196,7 @@ impl ListTable<'_> {
         (self
             .names
             .iter()
-            .position(|other| other.eq_ignore_ascii_case(name)))
+            .position(|other| *other == normalize_name(name)))
         .or_else(|| name.parse::<usize>().ok()?.checked_sub(1))
         .with_context(|| {
             format!(
@@ -271,6 +293,16 @@ fn find_length_column(table: &ListTable, column: usize) -> Result<Option<usize>>
         .all(|record| !record.get_cell(column).contains(['/', '-']));
     if has_bare_addresses && table.has_word_in_name(column + 1, &PREFIX_LENGTH_WORDS) {
         return Ok(Some(column + 1));
+    }
+    // Further from the address, `length` and `bits` may describe packets.
+    let is_length_column = |other: &usize| {
+        *other != column && (table.has_word_in_name(*other, &PREFIX_LENGTH_WORDS[..5]))
+    };
+    if let Some(other) = (0..table.names.len())
+        .find(is_length_column)
+        .filter(|_| has_bare_addresses)
+    {
+        return Ok(Some(other));
     }
     if let Some(record) = networks
         .first()

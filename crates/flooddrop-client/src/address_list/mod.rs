@@ -2,6 +2,7 @@
 //!
 //! Each format is read into [`record::ListRecord`]s, and one [`Layout`] says which of their cells count.
 
+mod cells;
 mod json;
 mod layout;
 mod record;

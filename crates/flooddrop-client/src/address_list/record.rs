@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use flooddrop_core::AddressRange;
+use flooddrop_core::{AddressRange, Match};
 
 /// The cells of one line or JSON value.
 pub(super) struct ListRecord<'a> {
@@ -25,9 +25,56 @@ impl ListRecord<'_> {
 
 #[derive(Default)]
 pub(super) struct ListTable<'a> {
-    /// The lower-case names of the columns. Empty if the list has no header.
+    /// The normalized names of the columns. Empty if the list has no header.
     pub(super) names: Vec<String>,
     pub(super) records: Vec<ListRecord<'a>>,
+    /// Whether an address stands among other text as in an error message, or in a list's metadata.
+    pub(super) may_be_message: bool,
+}
+
+pub(super) fn is_match_field(name: &str) -> bool {
+    Match::iter_field_names().any(|field| field == name)
+}
+
+/// Returns whether a column with this `name` restricts a rule, and so is not a note.
+pub(super) fn names_condition(name: &str) -> bool {
+    const CONDITION_WORDS: [&str; 16] = [
+        "port",
+        "ports",
+        "sport",
+        "dport",
+        "proto",
+        "protocol",
+        "protocols",
+        "flags",
+        "src",
+        "dst",
+        "addr",
+        "ip",
+        "icmp",
+        "pps",
+        "mode",
+        "sites",
+    ];
+    name.split(|character: char| !character.is_alphanumeric())
+        .any(|word| CONDITION_WORDS.contains(&word))
+}
+
+pub(super) fn is_address_field(name: &str) -> bool {
+    ["src_addr", "dst_addr"].contains(&name)
+}
+
+/// Returns the match field that `name` spells, as `Src Port` does, or else `name` in lower case.
+pub(super) fn normalize_name(name: &str) -> String {
+    let name = name.to_lowercase();
+    let letters = name.chars().filter(|character| character.is_alphanumeric());
+    let field = Match::iter_field_names().find(|field| {
+        field
+            .chars()
+            .filter(|character| *character != '_')
+            .eq(letters.clone())
+    });
+    field.map_or(name, str::to_owned)
 }
 
 /// Parses an address, prefix or range. An IPv4 address may be padded, as in `192.000.002.001`.

@@ -126,3 +126,224 @@ fn the_column_option_resolves_an_ambiguous_list() {
         "198.51.100.0/24"
     );
 }
+
+const NTP_RULE: &str = "dst_addr=203.0.113.7 protocol=udp src_port=123";
+
+#[test]
+fn no_row_or_condition_is_left_out() {
+    for (text, expected) in [
+        (
+            "customer;ip\nAcme;192.0.2.1\n;192.0.2.2\n; a comment\n;Old;192.0.2.9\nGlobex;192.0.2.4",
+            "192.0.2.1, 192.0.2.2, 192.0.2.4",
+        ),
+        (
+            "customer;ip\n;192.0.2.1\nAcme;192.0.2.2",
+            "192.0.2.1, 192.0.2.2",
+        ),
+        ("Acme;192.0.2.1\n;192.0.2.2", "192.0.2.1, 192.0.2.2"),
+        (
+            "192.0.2.1 ; SBL1\n;192.0.2.2 ; SBL2\n#192.0.2.3",
+            "192.0.2.1",
+        ),
+        ("ticket #42,192.0.2.1\nx,192.0.2.2", "192.0.2.1, 192.0.2.2"),
+        (
+            "ip,note\n192.0.2.1,\"a \"\"scan\"\" of\n198.18.0.1\"\n#192.0.2.9,x\n192.0.2.2,",
+            "192.0.2.1, 192.0.2.2",
+        ),
+        ("sep=;\nip;note\n192.0.2.1;a", "192.0.2.1"),
+        (
+            "network,owner,prefix\nSection,,\n192.0.2.0,a,24",
+            "192.0.2.0/24",
+        ),
+        (
+            "dst_addr,comment,protocol,src_port\n203.0.113.7,ticket #42,udp,123 # NTP",
+            NTP_RULE,
+        ),
+        (
+            "dst_addr\tcomment\towner\tprotocol\tsrc_port\n203.0.113.7\tNTP, see; a|b\t\tudp\t123",
+            NTP_RULE,
+        ),
+        (
+            "#,Dst Addr,protocol,src-port\n1,203.0.113.7,udp,123",
+            NTP_RULE,
+        ),
+        (
+            "Ticket #,dst_addr,protocol,srcPort\n1,203.0.113.7,udp,123",
+            NTP_RULE,
+        ),
+        (
+            "# dst_addr,protocol,src_port\n203.0.113.7,udp,123",
+            NTP_RULE,
+        ),
+        (
+            "# dst_addr protocol src_port\n203.0.113.7 udp 123",
+            NTP_RULE,
+        ),
+        (
+            "src_addr;dst_addr;protocol;src_port\n;203.0.113.7;udp;123",
+            NTP_RULE,
+        ),
+        (
+            "dst_addr     protocol  src_port  note\n203.0.113.7  udp       123       see the ticket",
+            NTP_RULE,
+        ),
+        (
+            r#"[{"dst_addr":"203.0.113.7","protocol":"udp","src_port":123.0,"tags":["a"]}]"#,
+            NTP_RULE,
+        ),
+        (r#"[{"ip":"192.0.2.0","prefix":24.0}]"#, "192.0.2.0/24"),
+    ] {
+        for ending in ["\n", "\r\n", "\r"] {
+            let entries = parse_entries(&text.replace('\n', ending), &[]);
+            assert_eq!(entries.expect(text), expected, "{text}");
+        }
+    }
+    let entries = parse_entries("src_addr,dst_addr\n192.0.2.1,192.0.2.2", &["dst_addr"]);
+    assert_eq!(entries.unwrap(), "dst_addr=192.0.2.2");
+}
+
+#[test]
+fn an_unreadable_row_or_condition_is_refused() {
+    for (text, expected) in [
+        (
+            "customer;ip\nAcme;192.0.2.1\n#42;192.0.2.2",
+            "line 3 may be a comment",
+        ),
+        ("v4;v6\n192.0.2.1;\n;2001:db8::1", "line 3 may be a comment"),
+        ("customer;ip\nAcme;192.0.2.1\n;192.0.2.300", "line 3"),
+        (
+            "dst_addr,protocol,src_port\nNTP reflection,,\n203.0.113.7,udp,123",
+            "line 2",
+        ),
+        (
+            "dst_addr,protocol,src_port\n203.0.113.7,udp",
+            "it has 2 cells",
+        ),
+        (
+            "dst_addr,protocol,src_port\n203.0.113.7;udp;123",
+            "it has 1 cells",
+        ),
+        (
+            "dst_addr,src_port,note\n203.0.113.7,123,1900,NTP",
+            "it has 4 cells",
+        ),
+        (
+            "dst_addr     src_port  dst_port  note\n203.0.113.7            53        2 tickets",
+            "no value under src_port",
+        ),
+        ("dst_addr,proto\n203.0.113.7,udp", "no match field"),
+        ("192.0.2.1,\"a\n192.0.2.2,\"b", "quote is not closed"),
+        ("192.0.2.1, \"a\n192.0.2.2\n\"", "quote is not closed"),
+        ("192.0.2.1,\"a\r\nb\"\r\n192.0.2.256,c", "line 3"),
+        (
+            r#"[{"dst_addr":"203.0.113.8","src_addr":["192.0.2.1"]}]"#,
+            "entry",
+        ),
+        (
+            r#"[{"dst_addr":"203.0.113.8","src_port":[123,1900]}]"#,
+            "src_port",
+        ),
+        (
+            r#"[{"dst_addr":"203.0.113.8","ports":[123]}]"#,
+            "no match field",
+        ),
+        (r#"[{"dst_addr":"203.0.113.8","src_port":-1}]"#, "src_port"),
+        (r#"[["192.0.2.5","192.0.2.9"]]"#, "may be a range"),
+        ("Rate limit exceeded for 198.51.100.9", "error message"),
+        (
+            "Too Many Requests\n198.51.100.9 is over its limit",
+            "error message",
+        ),
+        (
+            r#"{"error":"rate limit","client_ip":"198.51.100.9"}"#,
+            "error message",
+        ),
+        (
+            r#"{"meta":{"client":"198.51.100.9"},"list":["192.0.2.1"]}"#,
+            "metadata",
+        ),
+    ] {
+        let error = format!("{:#}", parse_entries(text, &[]).expect_err(text));
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}
+
+#[test]
+fn random_rules_read_back_from_each_format() {
+    use rand::seq::{IndexedRandom, SliceRandom};
+    use rand::{RngExt, SeedableRng};
+
+    const NOTE_PARTS: [&str; 12] = [
+        "a",
+        " #42",
+        ",",
+        ";",
+        "\t",
+        "|",
+        "\"",
+        "\n192.0.2.9\n",
+        " // b",
+        " ",
+        "é",
+        "7",
+    ];
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    for _ in 0..1000 {
+        let mut names = [
+            "dst_addr", "src_addr", "protocol", "src_port", "note", "owner",
+        ];
+        names.shuffle(&mut random);
+        let (mut rows, mut expected) = (Vec::new(), Vec::new());
+        for host in 0..random.random_range(1..4) {
+            let row = names.map(|name| match name {
+                "dst_addr" => format!("203.0.113.{host}"),
+                _ if random.random_bool(0.3) => String::new(),
+                "src_addr" => format!("198.51.{}.0/24", random.random::<u8>()),
+                "protocol" => "udp".to_owned(),
+                "src_port" => random.random::<u16>().to_string(),
+                _ => (0..3).fold("n".to_owned(), |note, _| {
+                    note + NOTE_PARTS.choose(&mut random).unwrap()
+                }),
+            });
+            let mut matcher = Match::default();
+            for (name, cell) in names.iter().zip(&row) {
+                if !cell.is_empty() && !["note", "owner"].contains(name) {
+                    matcher.parse_field(name, cell).unwrap();
+                }
+            }
+            expected.push(matcher);
+            rows.push(row);
+        }
+        let format_table = |delimiter: &str| {
+            let quote_cell = |cell: &String| {
+                if cell.contains(['"', '\n']) || cell.contains(delimiter) {
+                    format!("\"{}\"", cell.replace('"', "\"\""))
+                } else {
+                    cell.clone()
+                }
+            };
+            let lines = rows
+                .iter()
+                .map(|row| row.each_ref().map(quote_cell).join(delimiter));
+            lines.fold(names.join(delimiter), |text, line| text + "\r\n" + &line)
+        };
+        let objects = rows.iter().map(|row| {
+            names
+                .into_iter()
+                .zip(row.clone())
+                .collect::<serde_json::Value>()
+        });
+        let mut texts = Vec::from([",", ";", "\t", "|"].map(format_table));
+        texts.push(objects.collect::<serde_json::Value>().to_string());
+        texts.push(
+            expected
+                .iter()
+                .map(|matcher| format_list_entry(matcher) + "\n")
+                .collect(),
+        );
+        for text in texts {
+            let matches = parse_address_list(&text, &ListOptions::default());
+            assert_eq!(matches.expect(&text), expected, "{text}");
+        }
+    }
+}

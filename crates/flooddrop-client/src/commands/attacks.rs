@@ -1,7 +1,6 @@
 //! `attacks`: ongoing and recent attacks, and their evidence.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use flooddrop_core::Prefix;
@@ -10,7 +9,7 @@ use serde_json::Value;
 use super::Session;
 use crate::arguments::{IntervalOptions, parse_path_segment};
 use crate::format::{
-    format_duration, format_fields, format_quantity, format_text, format_time, get_items,
+    format_fields, format_millis, format_quantity, format_text, format_time, get_count, get_items,
     join_items, list_evidence_properties,
 };
 use crate::output::{format_properties, format_table};
@@ -83,7 +82,7 @@ pub(super) fn format_attack_list(reply: &Value) -> String {
         .iter()
         .filter(|attack| attack["active"] == true)
         .count();
-    let active_count = reply["active_count"].as_u64().unwrap_or_default();
+    let active_count = get_count(&reply["active_count"]);
     if let omitted_count @ 1.. = active_count.saturating_sub(listed_count as u64) {
         lines.push(format!(
             "{omitted_count} more ongoing: flooddrop attacks --limit COUNT, or --site SITE."
@@ -144,12 +143,6 @@ pub(super) fn format_victim_table(victims: &[Value]) -> String {
     )
 }
 
-fn format_attack_duration(attack: &Value) -> String {
-    format_duration(Duration::from_millis(
-        attack["duration_ms"].as_u64().unwrap_or_default(),
-    ))
-}
-
 fn format_attack_state(attack: &Value) -> String {
     format!(
         "{}, {}",
@@ -175,7 +168,7 @@ fn format_attack_table(attacks: &[Value]) -> String {
             format_quantity(&attack["peak_pps"]),
             format_quantity(&attack["dropped_packets"]),
             format_time(&attack["started_at_unix_ms"]),
-            format_attack_duration(attack),
+            format_millis(&attack["duration_ms"]),
             format_attack_state(attack),
         ]
     });
@@ -195,11 +188,11 @@ fn format_attack_details(attack: &Value) -> String {
         ("State", format_attack_state(attack)),
         ("Reason", format_text(&attack["status_reason"])),
         ("Started", format_time(&attack["started_at_unix_ms"])),
-        ("Duration", format_attack_duration(attack)),
+        ("Duration", format_millis(&attack["duration_ms"])),
         (
             "Peak",
             format!(
-                "{} pps, {} bit/s",
+                "{} pps, {} bit/s above the baseline",
                 format_quantity(&attack["peak_pps"]),
                 format_quantity(&attack["peak_bps"])
             ),
@@ -259,6 +252,22 @@ mod tests {
             "No attack is on record.\n\
              This answer is incomplete: the records of site ams start at 1970-01-01T00:00:01Z."
         );
+    }
+
+    #[test]
+    fn figures_of_an_attack_name_what_they_count() {
+        let text = format_attack_details(&json!({
+            "matches": [{"dst_addr": "192.0.2.1"}],
+            "evidence": {"sample_count": 39, "baseline_sample_count": 3723},
+        }));
+        for expected in [
+            "above the baseline",
+            "at detection",
+            "service's 39",
+            "site's 3723",
+        ] {
+            assert!(text.contains(expected), "{text}");
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! `explain`: why a packet passes or is dropped.
 
 use anyhow::Result;
-use flooddrop_core::Match;
+use flooddrop_core::{Match, Prefix};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -12,6 +12,8 @@ use crate::format::{format_fields, format_suppression, format_text, get_items};
 use crate::query::QueryParameters;
 
 const MAX_CANDIDATE_RULES: usize = 10;
+/// In ascending order of precedence.
+const ACTIONS: [&str; 4] = ["rate_limit", "challenge", "drop", "allow"];
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ExplainCommand {
@@ -85,7 +87,14 @@ fn depends_on_omitted_field(matcher: &Match, packet: &Match) -> bool {
         .as_object()
         .into_iter()
         .flatten()
-        .map(|(name, _)| name.as_str());
+        .map(|(name, _)| name.as_str())
+        // Only some protocols have ports, flags and so on.
+        .chain(
+            matcher
+                .iter_protocols()
+                .all(|number| number != 0)
+                .then_some("protocol"),
+        );
     // An allowlist entry covers a later fragment whatever its transport conditions.
     !matcher
         .get_later_fragment_match()
@@ -109,33 +118,53 @@ fn find_candidate_rules(
     deciding_rule: &Value,
 ) -> Result<Vec<Value>> {
     let get_precedence = |rule: &Value| {
-        let index = ["rate_limit", "challenge", "drop", "allow"]
-            .iter()
-            .position(|action| rule["action"] == *action);
+        let index = ACTIONS.iter().position(|action| rule["action"] == *action);
         index.filter(|_| rule["mode"] != "observe")
     };
     let mut candidates: Vec<Value> = Vec::new();
-    let addresses = match [packet.dst_addr, packet.src_addr] {
-        both @ [Some(_), Some(_)] => both.into(),
-        [destination, source] => vec![destination.or(source)],
+    let query = QueryParameters::default().with("group", true);
+    let select_address = |address| query.clone().with("address", address);
+    // A rule may have a condition on only the address that is omitted.
+    let select_field = |name: &str, given: Prefix| {
+        query
+            .clone()
+            .with("search", format!("{name}={}", given.truncate(0)))
     };
-    for address in addresses {
-        let page = session.client.query_json(
-            "/v1/rules",
-            &QueryParameters::default()
-                .with("group", true)
-                .with_optional("address", address),
-        )?;
-        for rule in get_items(&page["rules"]) {
-            if candidates.len() < MAX_CANDIDATE_RULES
-                && get_precedence(rule) > get_precedence(deciding_rule)
-                && (rule["action"] != "allow" || get_precedence(deciding_rule).is_some())
-                && candidates.iter().all(|listed| listed["id"] != rule["id"])
-                && parse_match(rule).is_some_and(|matcher| {
-                    matcher.overlaps(packet) && depends_on_omitted_field(&matcher, packet)
-                })
-            {
-                candidates.push(rule.clone());
+    let queries = match [packet.dst_addr, packet.src_addr] {
+        [Some(destination), Some(source)] => {
+            vec![select_address(destination), select_address(source)]
+        }
+        [Some(given), None] => vec![select_address(given), select_field("src_addr", given)],
+        [None, Some(given)] => vec![select_address(given), select_field("dst_addr", given)],
+        [None, None] => vec![query.clone()],
+    };
+    let is_candidate = |rule: &&Value| {
+        get_precedence(rule).is_some()
+            && parse_match(rule).is_some_and(|matcher| {
+                matcher.overlaps(packet) && depends_on_omitted_field(&matcher, packet)
+            })
+    };
+    // An allowlist entry changes nothing for a packet that passes anyway.
+    let actions =
+        get_precedence(deciding_rule).map_or(&ACTIONS[..3], |index| &ACTIONS[index + 1..]);
+    for (query, action) in queries
+        .iter()
+        .flat_map(|query| std::iter::repeat(query).zip(actions.iter().rev()))
+    {
+        let mut cursor = Some(String::new());
+        while cursor.is_some() && candidates.len() < MAX_CANDIDATE_RULES {
+            let query = query
+                .clone()
+                .with("action", action)
+                .with_optional("cursor", cursor);
+            let page = session.client.query_json("/v1/rules", &query)?;
+            cursor = page["next_cursor"].as_str().map(str::to_owned);
+            for rule in get_items(&page["rules"]).iter().filter(is_candidate) {
+                if candidates.len() < MAX_CANDIDATE_RULES
+                    && candidates.iter().all(|listed| listed["id"] != rule["id"])
+                {
+                    candidates.push(rule.clone());
+                }
             }
         }
     }

@@ -8,13 +8,15 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::Session;
+use super::policy_changes::remove_nulls;
+use super::site_names::SiteNames;
 use crate::arguments::IntervalOptions;
 use crate::format::{
     format_author, format_fields, format_quantity, format_rule_line, format_text, format_time,
-    get_items,
+    get_items, join_items,
 };
 use crate::listing::{ListRequest, Listing};
-use crate::output::{format_table, run_with_spinner};
+use crate::output::{format_table, print_json, print_text, run_with_spinner};
 
 const OTHER_SITES_HINT: &str =
     "\nFor attacks at other sites: flooddrop attacks --since TIME, or --address ADDRESS.";
@@ -67,20 +69,26 @@ impl HistoryCommand {
         };
         let listing = run_with_spinner("Searching", || request.fetch_items(&session.client))?;
         let footer = if omits_attacks { OTHER_SITES_HINT } else { "" };
-        session.output.try_print_result(&listing, |listing| {
-            Ok(format_entries(listing)? + &format_live_rules(&json!(listing.other_keys)) + footer)
-        })
+        if session.output.json {
+            return print_json(&listing);
+        }
+        let live_rules = format_live_rules(&json!(listing.other_keys));
+        print_text(&(format_entries(session, &listing)? + &live_rules + footer))
     }
 }
 
-fn format_entries(listing: &Listing<Box<RawValue>>) -> Result<String> {
+fn format_entries(session: &Session, listing: &Listing<Box<RawValue>>) -> Result<String> {
     if listing.items.is_empty() {
         return Ok("No entries.".to_owned());
     }
     let mut formatter = EntryFormatter::default();
+    let mut site_names = SiteNames::new(session);
     let oldest_first = listing.items.iter().rev();
     let rows: Vec<_> = oldest_first
-        .map(|entry| Ok(formatter.build_row(serde_json::from_str(entry.get())?)))
+        .map(|entry| {
+            Ok(formatter
+                .build_row(site_names.name_overridden_sites(serde_json::from_str(entry.get())?)))
+        })
         .collect::<Result<_>>()?;
     let table = format_table(["TIME", "TYPE", "DETAILS"], rows.into_iter().rev());
     Ok(table
@@ -136,6 +144,20 @@ impl EntryFormatter {
     }
 }
 
+/// Formats a policy on one line, with each override in parentheses.
+fn format_policy(policy: &Value) -> String {
+    let format_item = |item: &Value| match item {
+        Value::Object(_) => format!("({})", format_fields(&remove_nulls(item))),
+        _ => format_text(item),
+    };
+    let settings = policy.as_object().into_iter().flatten();
+    let flattened = settings.map(|(key, value)| match value {
+        Value::Array(_) => (key, join_items(value, ",", format_item).into()),
+        _ => (key, value.clone()),
+    });
+    format_fields(&flattened.collect())
+}
+
 fn build_entry_row(entry: &Value) -> [String; 3] {
     let describe_key = |key: &str, format: fn(&Value) -> String| {
         entry.get(key).filter(|value| !value.is_null()).map(format)
@@ -154,7 +176,7 @@ fn build_entry_row(entry: &Value) -> [String; 3] {
                 format_quantity(&attack["peak_pps"])
             )
         }),
-        describe_key("policy", format_fields),
+        describe_key("policy", format_policy),
         describe_key("message", format_text),
         (!author.is_empty()).then(|| format!("({author})")),
     ];
@@ -175,6 +197,16 @@ mod tests {
         formatter.build_row(json!({"policy": {"rule_limit": 5, "tunnel_sources": ["192.0.2.1"]}}));
         let row = formatter.build_row(json!({"policy": {"rule_limit": 6}, "message": message}));
         assert_eq!(row[2], format!("rule_limit=6 {message}"));
+    }
+
+    #[test]
+    fn lists_and_overrides_are_not_shown_as_json() {
+        let policy = json!({
+            "tunnel_sources": ["192.0.2.1", "192.0.2.2"],
+            "site_overrides": [{"site": "ams", "mode": "observe", "threshold_pps": null}],
+        });
+        let expected = "tunnel_sources=192.0.2.1,192.0.2.2 site_overrides=(site=ams mode=observe)";
+        assert_eq!(format_policy(&policy), expected);
     }
 
     #[test]

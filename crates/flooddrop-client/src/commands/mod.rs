@@ -2,6 +2,7 @@
 
 mod allow;
 mod attacks;
+mod existing_rules;
 mod explain;
 mod feed;
 mod history;

@@ -84,9 +84,12 @@ impl PolicyCommand {
             Some(path) => json!(read_policy_file(path)?),
             None => command.edit_policy(session, current.clone())?,
         };
-        let changes = list_changes(&current, &policy)?;
-        if command.file.is_some() && !command.force {
-            refuse_reversal(session, &current, &policy, &changes)?;
+        let changes = list_changes(&current, &policy).map_err(|error| match &command.file {
+            Some(path) => error.context(path.display().to_string()),
+            None => error.context(UsageError("invalid KEY=VALUE arguments".to_owned())),
+        })?;
+        if let Some(path) = command.file.as_ref().filter(|_| !command.force) {
+            refuse_reversal(session, path, &current, &policy, &changes)?;
         }
         if command.dry_run {
             return session
@@ -155,14 +158,12 @@ impl SetCommand {
         let entries = policy[format!("{key}_overrides")]
             .as_array_mut()
             .context("the policy has no overrides")?;
-        let mut entry = entries
-            .extract_if(.., |entry| entry[key] == value)
-            .next()
-            .unwrap_or_else(|| json!({key: value}));
+        let index = entries.iter().position(|entry| entry[key] == value);
+        let mut entry = index.map_or_else(|| json!({key: value}), |index| entries.remove(index));
         self.apply_settings(&mut entry)?;
         let entry = remove_nulls(&entry);
         if entry != json!({key: value}) {
-            entries.push(entry);
+            entries.insert(index.unwrap_or(entries.len()), entry);
         }
         Ok(policy)
     }

@@ -1,22 +1,26 @@
 //! The difference between two policies, and whether it undoes a later change.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use flooddrop_config::compute_list_digest;
 use flooddrop_core::{Mode, Policy, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::Session;
 use super::site_names::SiteNames;
+use crate::agent_clock::read_agent_time;
 use crate::format::{
-    format_author, format_fields, format_text, format_time, get_items, join_items,
+    convert_unix_ms, format_author, format_fields, format_text, format_time, get_items, join_items,
 };
+use crate::listing::ListRequest;
 use crate::output::format_table;
 use crate::query::QueryParameters;
 
-/// The most history entries that are searched for a change that a file would undo.
-const HISTORY_LENGTH: usize = 200;
+/// The most sites whose history is searched if that of the asked server has a gap.
+const MAX_SEARCHED_SITES: usize = 3;
 
 #[derive(Serialize)]
 pub(super) struct SettingChange {
@@ -62,6 +66,7 @@ pub(super) fn apply_changes(mut policy: Value, changes: &[SettingChange]) -> Val
 /// has since replaced. Automation applies such files without looking.
 pub(super) fn refuse_reversal(
     session: &Session,
+    path: &Path,
     current: &Value,
     requested: &Value,
     changes: &[SettingChange],
@@ -73,34 +78,82 @@ pub(super) fn refuse_reversal(
     ) {
         bail!("the file would change mode from observe to enforce for {scope}; {REMEDY}");
     }
-    let query = QueryParameters::default()
-        .with("category", "policy")
-        .with("limit", HISTORY_LENGTH);
-    let history = session.client.query_json("/v1/history", &query)?;
-    let versions: Vec<_> = get_items(&history["entries"])
+    if changes.is_empty() {
+        return Ok(());
+    }
+    let check_history = |entries: &[Value]| match find_undone_change(entries, changes) {
+        Some(change) => bail!("the file would undo the change of {change}; {REMEDY}"),
+        None => Ok(()),
+    };
+    let entries = fetch_policy_history(session, None)?;
+    check_history(&entries)?;
+    let is_gap = |entry: &Value| entry["type"] == "gap";
+    let Some(gap) = entries.into_iter().find(is_gap) else {
+        return Ok(());
+    };
+    let directory = session.client.get_json("/v1/directory")?;
+    for site in get_items(&directory["sites"])
+        .iter()
+        .take(MAX_SEARCHED_SITES)
+    {
+        if let Ok(entries) = fetch_policy_history(session, site["name"].as_str()) {
+            check_history(&entries)?;
+            if !entries.is_empty() && !entries.iter().any(is_gap) {
+                return Ok(());
+            }
+        }
+    }
+    let file_age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
+    ensure!(
+        read_agent_time().checked_sub(file_age) > convert_unix_ms(&gap["time_unix_ms"]),
+        "the file is older than a gap in the history, which ends at {}, so it may undo a change of {}; {REMEDY}",
+        format_time(&gap["time_unix_ms"]),
+        changes[0].key
+    );
+    Ok(())
+}
+
+fn fetch_policy_history(session: &Session, site: Option<&str>) -> Result<Vec<Value>> {
+    let request = ListRequest {
+        path: "/v1/history",
+        query: QueryParameters::default()
+            .with("category", "policy")
+            .with_optional("site", site),
+        items_key: "entries",
+        limit: usize::MAX,
+    };
+    Ok(request.fetch_items(&session.client)?.items)
+}
+
+/// Describes a change in the history `entries`, which are newest first, that one of `changes` undoes.
+fn find_undone_change(entries: &[Value], changes: &[SettingChange]) -> Option<String> {
+    let versions: Vec<_> = entries
         .iter()
         .filter(|entry| entry["policy"].is_object())
         .collect();
-    for SettingChange { key, to, .. } in changes {
-        // A key that a version omits is at its default, and `to` is null for such a key.
-        if let Some(index) = versions
+    changes.iter().find_map(|SettingChange { key, to, .. }| {
+        let digest = compute_list_digest(to);
+        let index = versions
             .iter()
-            .position(|version| version["policy"][key] == *to)
-        {
-            let replacement = index.checked_sub(1).map(|index| {
+            .position(|version| match version["list_digests"].get(key) {
+                Some(stored_digest) => *stored_digest == digest,
+                // A key that a version omits is at its default, and `to` is null for such a key.
+                None => version["policy"][key] == *to,
+            })?;
+        let replacement = versions[..index]
+            .last()
+            .filter(|version| version["type"] == "policy");
+        Some(replacement.map_or_else(
+            || key.clone(),
+            |version| {
                 format!(
-                    " at {} ({})",
-                    format_time(&versions[index]["time_unix_ms"]),
-                    format_author(&versions[index]["author"])
+                    "{key} at {} ({})",
+                    format_time(&version["time_unix_ms"]),
+                    format_author(&version["author"])
                 )
-            });
-            bail!(
-                "the file would undo the change of {key}{}; {REMEDY}",
-                replacement.unwrap_or_default()
-            );
-        }
-    }
-    Ok(())
+            },
+        ))
+    })
 }
 
 /// Names a scope that `current` observes and `requested` enforces.
@@ -118,12 +171,25 @@ fn find_ended_observation(current: &Policy, requested: &Policy) -> Option<String
     {
         return Some(format!("site {}", entry.site));
     }
+    // A prefix inherits from its site, so one site stands for all that have the same two modes.
+    let get_modes = |site| policies.map(|policy| policy.resolve_site(site).mode);
+    let mut distinct_sites = vec![OTHER_SITES];
+    for entry in policies.iter().flat_map(|policy| &policy.site_overrides) {
+        if distinct_sites
+            .iter()
+            .all(|site| get_modes(*site) != get_modes(entry.site))
+        {
+            distinct_sites.push(entry.site);
+        }
+    }
     let mut prefixes = policies.iter().flat_map(|policy| &policy.prefix_overrides);
     let entry = prefixes.find(|entry| {
         entry.mode.is_some()
-            && is_ended(
-                policies.map(|policy| policy.resolve_destination(OTHER_SITES, &entry.prefix).mode),
-            )
+            && distinct_sites.iter().any(|site| {
+                is_ended(
+                    policies.map(|policy| policy.resolve_destination(*site, &entry.prefix).mode),
+                )
+            })
     })?;
     Some(entry.prefix.to_string())
 }

@@ -1,8 +1,8 @@
 //! `rule`: adds, updates and withdraws rules.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use flooddrop_core::RuleId;
 use serde_json::{Value, json};
 
@@ -18,7 +18,10 @@ use crate::client::WriteMethod;
 use crate::format::{format_duration, format_fields, format_quantity, join_items};
 use crate::output::{format_properties, print_text};
 use crate::query::QueryParameters;
-use crate::rule_file::{ListedRule, RuleSpecification};
+use crate::rule_file::{ListedRule, RuleSpecification, SiteReference};
+
+/// How long `rule update` retries while others change the rule.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 
 const ADD_HELP: &str = "Fields:
   dst_addr, src_addr    an address, prefix or range; a bare one is src_addr
@@ -155,12 +158,31 @@ pub(super) struct UpdateCommand {
 }
 
 impl UpdateCommand {
+    /// Reads the rule again if it changes before the update is saved.
     fn execute(self, session: &Session) -> Result<()> {
+        let deadline = Instant::now() + CONFLICT_TIMEOUT;
+        let mut attempt = 0;
+        loop {
+            match self.try_update(session, &self.write.for_part(attempt)) {
+                Err(error)
+                    if error.to_string().ends_with("(precondition_failed)")
+                        && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(Duration::from_millis(rand::random_range(10..200)));
+                    attempt += 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn try_update(&self, session: &Session, write: &WriteOptions) -> Result<()> {
         let path = build_rule_path(self.id);
         let mut rule: ListedRule = serde_json::from_value(session.client.get_json(&path)?)?;
         if self.no_expiry {
             rule.expires_at_unix_ms = None;
         }
+        let tag = format!("\"{}\"", rule.version.context("the rule has no version")?);
         let mut specification = RuleSpecification::from(rule);
         if let Some(feed) = specification.feed {
             bail!(
@@ -181,15 +203,16 @@ impl UpdateCommand {
             specification.sites.clear();
         }
         self.options.apply_options(self.action, &mut specification);
+        let body = json!(specification);
         session.save_change(
             &path,
-            WriteMethod::Put(&json!(specification)),
-            &self.write,
+            WriteMethod::PutIfMatch(&body, &tag),
+            write,
             "Updated",
         )?;
         let mut site_names = SiteNames::new(session);
         for site in &mut specification.sites {
-            site.0 = site_names.get_name(&site.0);
+            *site = SiteReference::Name(site_names.resolve_name(site));
         }
         print_saved_rule(session, &specification)
     }
@@ -205,7 +228,7 @@ pub(super) enum RuleCommand {
         #[command(flatten)]
         command: AddCommand,
     },
-    /// List the rules that the server enforces, with what they matched there
+    /// List the rules that the server enforces, with what they matched there. A search also finds other sites' local rules
     #[command(
         after_help = "Examples:\n  flooddrop rule list --address 198.18.0.1\n  flooddrop rule list --search 'src_port=123' --json"
     )]

@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::io::{self, Write as _};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_config::write_file_atomically;
+use flooddrop_config::write_file_durably;
 
 use super::Session;
 use super::rule_list::RuleFilter;
@@ -53,14 +52,12 @@ impl ExportCommand {
 fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
     match fs::metadata(path) {
         Ok(metadata) if metadata.is_file() => {
-            write_file_atomically(
-                &path.canonicalize()?,
-                content,
-                metadata.permissions().mode() & 0o777,
-            )?;
+            write_file_durably(&path.canonicalize()?, content, 0o600)?;
+            // The umask would reduce a mode that is given at creation.
+            fs::set_permissions(path, metadata.permissions())?;
         }
         Ok(_) => fs::write(path, content).with_context(|| path.display().to_string())?,
-        Err(_) => write_file_atomically(path, content, 0o644)?,
+        Err(_) => write_file_durably(path, content, 0o644)?,
     }
     Ok(())
 }

@@ -1,6 +1,5 @@
 //! `rule import` and `allow import`.
 
-use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -9,12 +8,13 @@ use flooddrop_config::{read_text, read_text_file};
 use serde_json::{Value, json};
 
 use super::Session;
-use super::rule_list::RuleFilter;
+use super::existing_rules::{ExistingRules, RulesByFeed, add_current_feed_rules};
 use super::rule_options::{ActionOptions, RuleOptions};
 use crate::address_list::{ListOptions, parse_address_list};
 use crate::arguments::{WriteOptions, parse_path_segment};
 use crate::client::WriteMethod;
-use crate::rule_file::{ListedRule, RuleSpecification, is_rule_file, parse_rule_file};
+use crate::format::get_count;
+use crate::rule_file::{RuleSpecification, is_rule_file, parse_rule_file};
 
 const IMPORT_PATH: &str = "/v1/rules/import";
 /// Just below the API's limit on a request body.
@@ -55,30 +55,131 @@ impl ImportCommand {
     fn import_text(&self, session: &Session, text: &str, action: ActionOptions) -> Result<()> {
         let mut rules = self.parse_specifications(text, action)?;
         // The rules of an export return to their feeds, so that the next refresh finds them.
-        let mut feeds: BTreeMap<String, Vec<RuleSpecification>> = BTreeMap::new();
+        let mut feeds = RulesByFeed::new();
         for mut rule in rules.extract_if(.., |rule| rule.feed.is_some()) {
-            feeds
-                .entry(rule.feed.take().unwrap_or_default())
-                .or_default()
-                .push(rule);
+            let name = parse_path_segment(&rule.feed.take().unwrap_or_default()).context("feed")?;
+            feeds.entry(name).or_default().push(rule);
         }
         if let Some(name) = &self.feed {
             rules.extend(feeds.into_values().flatten());
-            return self.replace_feed(session, name, &rules);
-        }
-        for (name, rules) in &feeds {
-            self.replace_feed(session, name, rules)?;
+            feeds = [(name.clone(), std::mem::take(&mut rules))].into();
+        } else {
+            feeds = add_current_feed_rules(session, feeds)?;
         }
         if self.skip_existing {
-            remove_existing_rules(session, &mut rules)?;
+            let mut existing =
+                ExistingRules::fetch(session, |rule| rule.expires_at_unix_ms.is_none())?;
+            rules.retain(|rule| !existing.contains_rule(rule));
         }
-        match (rules.is_empty(), feeds.is_empty()) {
-            (false, _) => self.add_rules(session, &rules),
-            (true, false) => Ok(()),
-            (true, true) => session.output.print_result(&json!({"rule_count": 0}), |_| {
-                "No entries to import.".to_owned()
-            }),
+        let parts = encode_parts(&rules)?;
+        match parts.len() + feeds.len() {
+            0 => {
+                let message = |_: &_| "No entries to import.".to_owned();
+                return session
+                    .output
+                    .print_result(&json!({"rule_count": 0}), message);
+            }
+            1 if !self.dry_run => {}
+            _ => self.check_requests(session, &feeds, &parts)?,
         }
+        // Nothing is printed between the writes, since a closed standard output ends the command.
+        let mut summaries = Vec::new();
+        let result = self.save_lists(session, &feeds, &parts, &mut summaries);
+        let saved_count: usize = summaries.iter().map(|summary| summary.rule_count).sum();
+        if saved_count > 0 && !self.dry_run {
+            result.with_context(|| {
+                format!(
+                    "only {saved_count} entries were saved; {}",
+                    self.format_resumption_hint()
+                )
+            })?;
+        } else {
+            result?;
+        }
+        summaries
+            .iter()
+            .try_for_each(|summary| self.print_summary(session, summary))
+    }
+
+    fn format_resumption_hint(&self) -> String {
+        format!(
+            "to resume, repeat the command with --idempotency-key {}",
+            self.write.get_idempotency_key()
+        )
+    }
+
+    /// Sends each request as a dry run. Only one request is atomic, so several are checked first.
+    fn check_requests(
+        &self,
+        session: &Session,
+        feeds: &RulesByFeed,
+        parts: &[ImportPart],
+    ) -> Result<()> {
+        // A repeat with the same key does not save again the parts that the first attempt saved.
+        let mut existing = (self.write.has_idempotency_key() && parts.len() + feeds.len() > 1)
+            .then(|| ExistingRules::fetch(session, |_| true))
+            .transpose()?;
+        let mut limited_count = 0;
+        for (name, rules) in feeds {
+            let changes = &self.send_feed(session, name, rules, true)?["changes"];
+            let [added, removed] = ["added", "removed"].map(|key| get_count(&changes[key]));
+            ensure!(
+                removed == 0 || self.feed.is_some(),
+                "feed {name} has just changed; repeat the command"
+            );
+            limited_count += added
+                .min(count_limited_rules(rules))
+                .saturating_sub(removed);
+        }
+        for (index, part) in parts.iter().enumerate() {
+            let is_saved = |existing: &mut ExistingRules| {
+                part.rules.iter().all(|rule| existing.contains_rule(rule))
+            };
+            if !existing.as_mut().is_some_and(is_saved) {
+                limited_count += count_limited_rules(part.rules);
+                self.send_part(session, index, &part.elements, true)?;
+            }
+        }
+        let free_count = get_count(&self.send_part(session, 0, "", true)?["free_rule_count"]);
+        ensure!(
+            limited_count <= free_count,
+            "the list has {limited_count} rules, but the policy's rule_limit leaves room for {free_count}"
+        );
+        Ok(())
+    }
+
+    fn send_feed(
+        &self,
+        session: &Session,
+        name: &str,
+        rules: &[RuleSpecification],
+        dry_run: bool,
+    ) -> Result<Value> {
+        let parts: Vec<_> = encode_parts(rules)?
+            .into_iter()
+            .map(|part| part.elements)
+            .collect();
+        let mut body = format_body(&parts.join(","), dry_run);
+        // An export confirms every rule. The largest feeds fit a request only as they were saved.
+        if parts.len() > 1 {
+            body = body.replace(",\"confirm_broad\":true", "");
+        }
+        let (path, options) = (
+            format!("/v1/feeds/{name}"),
+            self.write.for_part(format_args!("feeds/{name}")),
+        );
+        session.send_write(&path, WriteMethod::Put(&body), &options)
+    }
+
+    fn send_part(
+        &self,
+        session: &Session,
+        index: usize,
+        elements: &str,
+        dry_run: bool,
+    ) -> Result<Value> {
+        let (body, options) = (format_body(elements, dry_run), self.write.for_part(index));
+        session.send_write(IMPORT_PATH, WriteMethod::Post(&body), &options)
     }
 
     fn parse_specifications(
@@ -107,109 +208,113 @@ impl ImportCommand {
         Ok(specifications)
     }
 
-    fn replace_feed(
+    /// Adds to `summaries` what each request has saved.
+    fn save_lists(
         &self,
         session: &Session,
-        name: &str,
-        rules: &[RuleSpecification],
+        feeds: &RulesByFeed,
+        parts: &[ImportPart],
+        summaries: &mut Vec<ImportSummary>,
     ) -> Result<()> {
-        let body = format_body(&encode_parts(rules)?.join(","), self.dry_run);
-        let reply = session.send_write(
-            &format!("/v1/feeds/{name}"),
-            WriteMethod::Put(&body),
-            &self.write.for_part(name),
-        )?;
-        let [added, updated, removed] =
-            ["added", "updated", "removed"].map(|key| &reply["changes"][key]);
-        self.print_summary(
-            session,
-            &reply,
-            rules,
-            &format!(" as feed {name}: {added} added, {updated} updated, {removed} removed"),
-        )
+        if parts.len() > 1 && !self.dry_run {
+            eprintln!(
+                "Saving {} parts. If this is interrupted, {}",
+                parts.len(),
+                self.format_resumption_hint()
+            );
+        }
+        for (name, rules) in feeds {
+            let reply = self.send_feed(session, name, rules, self.dry_run)?;
+            let [added, updated, removed] =
+                ["added", "updated", "removed"].map(|key| &reply["changes"][key]);
+            let details =
+                format!(" as feed {name}: {added} added, {updated} updated, {removed} removed");
+            summaries.push(ImportSummary::new(reply, rules, details));
+        }
+        for (index, part) in parts.iter().enumerate() {
+            let mut reply = json!({"rule_count": part.rules.len()});
+            if !self.dry_run {
+                reply = self.send_part(session, index, &part.elements, false)?;
+            }
+            let Some(summary) = summaries.last_mut().filter(|_| index > 0) else {
+                summaries.push(ImportSummary::new(reply, part.rules, String::new()));
+                continue;
+            };
+            summary.rule_count += part.rules.len();
+            summary.reply["rule_count"] = summary.rule_count.into();
+            summary.reply["revision"] = reply["revision"].take();
+        }
+        Ok(())
     }
 
-    fn add_rules(&self, session: &Session, rules: &[RuleSpecification]) -> Result<()> {
-        let parts = encode_parts(rules)?;
-        let send_part = |index: usize, dry_run| {
-            let body = format_body(&parts[index], dry_run);
-            session.send_write(
-                IMPORT_PATH,
-                WriteMethod::Post(&body),
-                &self.write.for_part(index),
-            )
-        };
-        // Each part is saved atomically. A list of several is checked as a whole first.
-        if self.dry_run || parts.len() > 1 {
-            let limited_count = rules
-                .iter()
-                .filter(|rule| rule.action.as_deref() != Some("allow"))
-                .count();
-            for index in 0..parts.len() {
-                let free_count = send_part(index, true)?["free_rule_count"]
-                    .as_u64()
-                    .unwrap_or(0);
-                ensure!(
-                    limited_count as u64 <= free_count,
-                    "the list has {limited_count} rules, but the policy's rule_limit leaves room for {free_count}"
-                );
-            }
-        }
-        let (mut reply, mut saved_count) = (json!({"rule_count": rules.len()}), 0);
-        for index in (0..parts.len()).filter(|_| !self.dry_run) {
-            let mut part_reply = send_part(index, false).map_err(|error| match saved_count {
-                0 => error,
-                _ => error.context(format!("only the first {saved_count} entries were saved")),
-            })?;
-            saved_count += part_reply["rule_count"].as_u64().unwrap_or(0);
-            reply["revision"] = part_reply["revision"].take();
-            if index == 0 {
-                reply["first_id"] = part_reply["first_id"].take();
-            }
-        }
-        self.print_summary(session, &reply, rules, "")
-    }
-
-    fn print_summary(
-        &self,
-        session: &Session,
-        reply: &Value,
-        rules: &[RuleSpecification],
-        details: &str,
-    ) -> Result<()> {
+    fn print_summary(&self, session: &Session, summary: &ImportSummary) -> Result<()> {
+        let ImportSummary {
+            reply,
+            rule_count,
+            details,
+            example,
+        } = summary;
         session.output.print_result(reply, |reply| {
-            let noun = if rules.len() == 1 { "entry" } else { "entries" };
+            let noun = if *rule_count == 1 { "entry" } else { "entries" };
             let outcome = if self.dry_run {
-                format!(
-                    "Nothing was saved. Would import {} {noun}{details}",
-                    rules.len()
-                )
+                format!("Nothing was saved. Would import {rule_count} {noun}{details}")
             } else {
                 format!(
-                    "Imported {} {noun}{details} (revision {})",
-                    rules.len(),
+                    "Imported {rule_count} {noun}{details} (revision {})",
                     reply["revision"]
                 )
             };
-            let example = rules
-                .first()
-                .map(RuleSpecification::format_summary)
-                .unwrap_or_default();
             format!("{outcome}.\nFirst: {example}")
         })
     }
 }
 
-/// Encodes `rules` as the elements of JSON arrays that each fit a request.
-fn encode_parts(rules: &[RuleSpecification]) -> Result<Vec<String>> {
-    let mut parts: Vec<String> = Vec::new();
-    for rule in rules {
-        let element = serde_json::to_string(rule)?;
+/// The result of one feed, or of all the other rules.
+struct ImportSummary {
+    reply: Value,
+    rule_count: usize,
+    details: String,
+    example: String,
+}
+
+impl ImportSummary {
+    fn new(reply: Value, rules: &[RuleSpecification], details: String) -> Self {
+        let example = rules.first().map(RuleSpecification::format_summary);
+        Self {
+            reply,
+            rule_count: rules.len(),
+            details,
+            example: example.unwrap_or_default(),
+        }
+    }
+}
+
+/// Rules that fit one request.
+struct ImportPart<'a> {
+    rules: &'a [RuleSpecification],
+    /// The content of their JSON array.
+    elements: String,
+}
+
+/// Returns how many of `rules` count toward the policy's `rule_limit`.
+fn count_limited_rules(rules: &[RuleSpecification]) -> u64 {
+    let actions = rules.iter().map(|rule| rule.action.as_deref());
+    actions.filter(|action| *action != Some("allow")).count() as u64
+}
+
+fn encode_parts(rules: &[RuleSpecification]) -> Result<Vec<ImportPart<'_>>> {
+    let mut parts: Vec<ImportPart> = Vec::new();
+    for (index, rule) in rules.iter().enumerate() {
+        let elements = serde_json::to_string(rule)?;
         match parts.last_mut() {
-            Some(part) if part.len() + element.len() < MAX_PART_BYTES => {
-                part.extend([",", &element]);
+            Some(part) if part.elements.len() + elements.len() < MAX_PART_BYTES => {
+                part.elements.extend([",", &elements]);
+                part.rules = &rules[index - part.rules.len()..=index];
             }
-            _ => parts.push(element),
+            _ => parts.push(ImportPart {
+                rules: &rules[index..=index],
+                elements,
+            }),
         }
     }
     Ok(parts)
@@ -218,22 +323,4 @@ fn encode_parts(rules: &[RuleSpecification]) -> Result<Vec<String>> {
 fn format_body(elements: &str, dry_run: bool) -> String {
     let option = if dry_run { ",\"dry_run\":true" } else { "" };
     format!("{{\"rules\":[{elements}]{option}}}")
-}
-
-fn remove_existing_rules(session: &Session, rules: &mut Vec<RuleSpecification>) -> Result<()> {
-    let get_effect = |rule: RuleSpecification| RuleSpecification {
-        ttl_s: None,
-        confirm_broad: false,
-        feed: None,
-        ..rule
-    };
-    let listed = RuleFilter::default()
-        .fetch_log_rules::<ListedRule>(session)?
-        .into_iter();
-    let existing: HashSet<_> = listed
-        .filter(|rule| rule.expires_at_unix_ms.is_none())
-        .map(|rule| get_effect(rule.into()))
-        .collect();
-    rules.retain(|rule| !existing.contains(&get_effect(rule.clone())));
-    Ok(())
 }

@@ -12,15 +12,15 @@ use serde_json::{Value, json};
 use super::Session;
 use super::rule_options::ActionName;
 use crate::format::{
-    format_action, format_expiry, format_fields, format_quantity, format_site_scope, format_text,
-    format_time, format_user, get_items, join_items, list_evidence_properties,
+    format_action, format_expiry, format_fields, format_millis, format_quantity, format_site_scope,
+    format_text, format_time, format_user, get_items, join_items, list_evidence_properties,
 };
 use crate::listing::{ListRequest, Listing};
 use crate::output::{format_properties, format_table, print_json, print_text, run_with_spinner};
 use crate::query::QueryParameters;
 
 const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS HERE", "EXPIRES", "MATCH"];
-const HELD_BACK_MESSAGE: &str = "this server has not caught up with the log since it started, so it does not list the log's drop rules; ask another server";
+const HELD_BACK_MESSAGE: &str = "this server has not caught up with the log since it started, so it may not list the log's current rules; ask another server";
 
 /// The criteria that rules and allowlist entries share.
 #[derive(Debug, Default, clap::Args)]
@@ -59,24 +59,33 @@ pub(super) struct RuleFilter {
 }
 
 impl RuleFilter {
-    pub(super) fn fetch_rules<T: DeserializeOwned + Send>(
-        &self,
-        session: &Session,
-    ) -> Result<Listing<T>> {
-        let query = QueryParameters::default()
-            .with_optional(
-                "action",
-                self.action.map(|action| format_text(&json!(action))),
-            )
+    fn build_query(&self) -> QueryParameters {
+        QueryParameters::default()
+            .with_optional("action", self.action.map(ActionName::as_str))
             .with_optional("origin", self.origin.as_ref())
             .with_optional("scope", self.scope.as_ref())
             .with_optional("address", self.search.address)
             .with_optional("feed", self.search.feed.as_ref())
             .with_optional("group", self.search.is_grouped.then_some(true))
-            .with_optional("search", self.search.search.as_ref());
+            .with_optional("search", self.search.search.as_ref())
+    }
+
+    /// Returns whether this is a search that another site's local rule could match.
+    fn includes_other_sites(&self) -> bool {
+        (self.search.address.is_some() || self.search.search.is_some())
+            && self.scope.is_none()
+            && self.search.feed.is_none()
+            && self.origin.as_deref() != Some("operator")
+            && self.action.map(ActionName::as_str) != Some("allow")
+    }
+
+    pub(super) fn fetch_rules<T: DeserializeOwned + Send>(
+        &self,
+        session: &Session,
+    ) -> Result<Listing<T>> {
         let request = ListRequest {
             path: "/v1/rules",
-            query,
+            query: self.build_query(),
             items_key: "rules",
             limit: self.search.limit.map_or(usize::MAX, NonZeroUsize::get),
         };
@@ -88,6 +97,14 @@ impl RuleFilter {
         &self,
         session: &Session,
     ) -> Result<Vec<T>> {
+        let status = session.client.get_json("/v1/status")?;
+        ensure!(!status["log_age_ms"].is_null(), HELD_BACK_MESSAGE);
+        if status["log_connected"] != true {
+            eprintln!(
+                "warning: this server lacks the changes of the last {}",
+                format_millis(&status["log_age_ms"])
+            );
+        }
         let listing = self.fetch_rules(session)?;
         ensure!(!is_held_back(&listing), HELD_BACK_MESSAGE);
         Ok(listing.items)
@@ -107,27 +124,82 @@ pub(super) fn list_rules(session: &Session, mut filter: RuleFilter) -> Result<()
     if is_held_back(&listing) {
         eprintln!("warning: {HELD_BACK_MESSAGE}");
     }
-    if listing.items.is_empty() {
-        return print_text("No rules.");
-    }
     let footer = listing
         .get_next_cursor()
         .map_or("", |_| "\nMore rules follow: raise --limit.");
-    print_text(&(format_table(RULE_COLUMNS, listing.items.into_iter().map(|row| row.0)) + footer))
+    print_text(
+        &match (listing.items.is_empty(), filter.includes_other_sites()) {
+            (true, true) => "No rules on this server.".to_owned(),
+            (true, false) => "No rules.".to_owned(),
+            _ => format_table(RULE_COLUMNS, listing.items.into_iter().map(|row| row.0)) + footer,
+        },
+    )?;
+    if filter.includes_other_sites() {
+        print_remote_rules(session, &filter)?;
+    }
+    Ok(())
 }
 
-/// Prints a live rule. For an ended rule, the error holds its last version, with its evidence.
+fn fetch_fleet_rules(session: &Session, query: &QueryParameters) -> Result<Value> {
+    run_with_spinner("Asking the other sites", || {
+        session.client.query_json("/v1/fleet/rules", query)
+    })
+}
+
+/// Prints the local rules of other sites that match `filter`.
+fn print_remote_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
+    let query = filter
+        .build_query()
+        .with_optional("limit", filter.search.limit);
+    // An agent of the first release lacks this endpoint.
+    let reply = fetch_fleet_rules(session, &query)
+        .inspect_err(|error| eprintln!("warning: cannot search the other sites: {error}"))
+        .unwrap_or_default();
+    let unreachable_sites = join_items(&reply["unreachable_sites"], ", ", format_text);
+    if !unreachable_sites.is_empty() {
+        eprintln!("warning: these sites did not answer: {unreachable_sites}");
+    }
+    let status = session.client.get_json("/v1/status")?;
+    let rows: Vec<_> = get_items(&reply["rules"])
+        .iter()
+        .filter(|rule| rule["site_name"] != status["site_name"])
+        .filter_map(|rule| {
+            let [id, _, action, _, expiry, matcher] = RuleRow::deserialize(rule).ok()?.0;
+            Some([format_text(&rule["site_name"]), id, action, expiry, matcher])
+        })
+        .collect();
+    if !rows.is_empty() {
+        let table = format_table(["SITE", "ID", "ACTION", "EXPIRES", "MATCH"], rows);
+        print_text(&format!("\nLocal rules of other sites:\n{table}"))?;
+    }
+    if reply["is_truncated"] == true {
+        print_text("Other sites may have more: narrow the search.")?;
+    }
+    Ok(())
+}
+
+fn find_remote_rule(session: &Session, id: RuleId) -> Option<Value> {
+    let query = id
+        .is_local()
+        .then(|| QueryParameters::default().with("search", id))?;
+    fetch_fleet_rules(session, &query).ok()?["rules"]
+        .get(0)
+        .cloned()
+}
+
+/// Prints a live rule of any site. For an ended rule, the error holds its last version, with its evidence.
 pub(super) fn show_rule(session: &Session, id: RuleId) -> Result<()> {
     let rule = session
         .client
         .get_json(&build_rule_path(id))
-        .map_err(|error| {
-            if error.to_string().ends_with("(not_found)")
-                && let Some(details) = describe_ended_rule(session, id)
-            {
-                return anyhow::anyhow!("{error}\n\n{details}");
+        .or_else(|error| {
+            if !error.to_string().ends_with("(not_found)") {
+                return Err(error);
             }
-            error
+            find_remote_rule(session, id).ok_or_else(|| match describe_ended_rule(session, id) {
+                Some(details) => anyhow::anyhow!("{error}\n\n{details}"),
+                None => error,
+            })
         })?;
     session
         .output
@@ -165,6 +237,7 @@ struct RuleRowFields {
     action: Value,
     pps: Value,
     mode: Value,
+    rule_mode: Value,
     counters: Value,
     expires_at_unix_ms: Value,
     #[serde(rename = "match")]
@@ -177,11 +250,12 @@ struct RuleRow([String; 6]);
 
 impl From<RuleRowFields> for RuleRow {
     fn from(rule: RuleRowFields) -> Self {
+        let action = rule.format_action_with_mode();
         Self([
             format_text(&rule.id) + &rule.copy_id.map(|id| format!(", {id}")).unwrap_or_default(),
             rule.feed
                 .map_or_else(|| format_text(&rule.origin), |name| format!("feed {name}")),
-            format_action_with_mode(&rule.action, &rule.pps, &rule.mode, &rule.sites),
+            action,
             format_quantity(&rule.counters["packets"]),
             format_expiry(&rule.expires_at_unix_ms),
             format_fields(&rule.matcher),
@@ -189,19 +263,26 @@ impl From<RuleRowFields> for RuleRow {
     }
 }
 
-fn format_action_with_mode(action: &Value, pps: &Value, mode: &Value, sites: &Value) -> String {
-    format_action(action, pps)
-        + &format_site_scope(sites)
-        + match mode.as_str() {
-            Some("observe") => " (observed here)",
-            Some("mixed") => " (partly observed here)",
-            _ => "",
-        }
+impl RuleRowFields {
+    fn format_action_with_mode(&self) -> String {
+        format_action(&self.action, &self.pps)
+            + &format_site_scope(&self.sites)
+            + match self.mode.as_str() {
+                _ if self.rule_mode == "observe" => " (only counting)",
+                Some("observe") => " (observed here)",
+                Some("mixed") => " (partly observed here)",
+                _ => "",
+            }
+    }
 }
 
 pub(super) fn format_rule_details(session: &Session, rule: &Value) -> String {
     let [packets, bytes] = ["packets", "bytes"].map(|key| format_quantity(&rule["counters"][key]));
-    let matched = format!("{packets} packets, {bytes} bytes on this server");
+    let server = match &rule["site_name"] {
+        Value::Null => "this server".to_owned(),
+        site_name => format!("one server of {}", format_text(site_name)),
+    };
+    let matched = format!("{packets} packets, {bytes} bytes on {server}");
     format_rule_properties(
         session,
         rule,
@@ -233,7 +314,9 @@ fn format_rule_properties(
         ),
         (
             "Action",
-            format_action_with_mode(&rule["action"], &rule["pps"], &rule["mode"], &rule["sites"]),
+            RuleRowFields::deserialize(rule)
+                .unwrap_or_default()
+                .format_action_with_mode(),
         ),
         ("Sites", join_items(&rule["sites"], ", ", name_site)),
         ("Feed", format_text(&rule["feed"])),

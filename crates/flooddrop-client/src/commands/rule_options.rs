@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
+use flooddrop_core::Mode;
 use flooddrop_core::number::parse_count;
-use flooddrop_core::{Mode, Scalar};
-use serde::Serialize;
 
 use crate::arguments::parse_duration;
-use crate::rule_file::RuleSpecification;
+use crate::rule_file::{RuleSpecification, SiteReference};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
 pub(super) enum ActionName {
     Drop,
@@ -18,6 +16,17 @@ pub(super) enum ActionName {
     Challenge,
     #[value(alias = "rate-limit")]
     RateLimit,
+}
+
+impl ActionName {
+    pub(super) const fn as_str(self) -> &'static str {
+        match self {
+            Self::Drop => "drop",
+            Self::Allow => "allow",
+            Self::Challenge => "challenge",
+            Self::RateLimit => "rate_limit",
+        }
+    }
 }
 
 /// The action of a rule.
@@ -36,7 +45,7 @@ impl ActionOptions {
     /// Returns the API's name of the action that the options ask for.
     pub(super) fn get_name(self) -> Option<&'static str> {
         let action = self.action.or(self.pps.map(|_| ActionName::RateLimit))?;
-        Some(["drop", "allow", "challenge", "rate_limit"][action as usize])
+        Some(action.as_str())
     }
 }
 
@@ -52,7 +61,7 @@ enum ModeName {
 pub(super) struct RuleOptions {
     /// Expire after this long, such as 90s, 10m or 7d [default for a new rule: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    ttl: Option<Duration>,
+    pub(super) ttl: Option<Duration>,
     /// Apply only at these sites [default for a new rule: all]
     #[arg(long = "site", value_name = "SITE", value_delimiter = ',')]
     pub(super) sites: Vec<String>,
@@ -85,7 +94,12 @@ impl RuleOptions {
             specification.ttl_s = serde_json::Number::from_f64(ttl.as_secs_f64());
         }
         if !self.sites.is_empty() {
-            specification.sites = self.sites.iter().cloned().map(Scalar).collect();
+            specification.sites = self
+                .sites
+                .iter()
+                .cloned()
+                .map(SiteReference::Name)
+                .collect();
         }
         if let Some(mode) = self.mode {
             specification.mode = matches!(mode, ModeName::Observe).then_some(Mode::Observe);

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flooddrop_core::{Match, RuleId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -17,6 +17,8 @@ use crate::output::print_text;
 use crate::query::QueryParameters;
 use crate::rule_file::ListedRule;
 
+/// An attack lists at most this many of its matches.
+const MAX_LISTED_MATCHES: usize = 16;
 const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at the site of the agent that you ask. Send it to each affected site with --api-url.";
 
 /// Replaces each attack's ID with the IDs of its rules.
@@ -38,19 +40,37 @@ fn find_attack_rules(session: &Session, id: &str) -> Result<Vec<RuleId>> {
         format!("{id} is not a rule's ID, such as g42, and cannot be read as an attack's")
     })?;
     let matches = Vec::<Match>::deserialize(&attack["matches"])?;
+    let query = QueryParameters::default()
+        .with("origin", "automatic")
+        .with("address", format_text(&attack["victim"]));
     let request = ListRequest {
         path: "/v1/rules",
-        query: QueryParameters::default()
-            .with("origin", "automatic")
-            .with("address", format_text(&attack["victim"])),
+        query,
         items_key: "rules",
         limit: usize::MAX,
     };
     let mut rules: Vec<ListedRule> = request.fetch_items(&session.client)?.items;
+    // A rule that the log has refused, or not yet received, exists only at its own site.
+    let is_listed = |matcher: &Match| rules.iter().any(|rule| rule.matcher.overlaps(matcher));
+    let is_truncated = matches.len() >= MAX_LISTED_MATCHES;
+    if is_truncated || !matches.iter().all(is_listed) {
+        let reply = session
+            .client
+            .query_json("/v1/fleet/rules", &request.query)?;
+        ensure!(
+            reply["is_truncated"] != true
+                && !get_items(&reply["unreachable_sites"]).contains(&attack["site_name"]),
+            "cannot list all local rules of attack {id}, so nothing was withdrawn; ask a server of {}",
+            format_text(&attack["site_name"])
+        );
+        rules.extend(Vec::<ListedRule>::deserialize(&reply["rules"])?);
+    }
+    let victim = Match::from_destination(Deserialize::deserialize(&attack["victim"])?);
     rules.retain(|rule| {
-        matches
-            .iter()
-            .any(|matcher| matcher.overlaps(&rule.matcher))
+        (is_truncated && victim.covers(&rule.matcher))
+            || matches
+                .iter()
+                .any(|matcher| matcher.overlaps(&rule.matcher))
     });
     let mut selected: Vec<ListedRule> = Vec::new();
     for rule in rules {
@@ -71,23 +91,25 @@ pub(super) fn withdraw_rules(
     write: &WriteOptions,
 ) -> Result<()> {
     let (mut withdrawn_ids, mut errors) = (HashSet::new(), Vec::new());
+    // A closed standard output must not hide a failed withdrawal.
+    let mut print_result = Ok(());
     for (id, result) in ids.iter().zip(send_withdrawals(session, ids, write)?) {
         match result {
             Ok(reply) => {
-                session.print_confirmation(&reply, "Withdrew")?;
+                print_result = print_result.and(session.print_confirmation(&reply, "Withdrew"));
                 withdrawn_ids.insert(json!(id));
             }
             Err(error) => errors.push(format!("cannot withdraw {id}: {error}")),
         }
     }
     if !session.output.json && !withdrawn_ids.is_empty() {
-        print_suppressions(session, &withdrawn_ids)?;
+        print_result = print_result.and(print_suppressions(session, &withdrawn_ids));
     }
     if errors.iter().any(|error| error.contains("(unavailable)")) {
         errors.push(OVERRIDE_HINT.to_owned());
     }
     ensure!(errors.is_empty(), errors.join("\n"));
-    Ok(())
+    print_result
 }
 
 /// Prints the suppressions that the withdrawals started. A failed read does not fail the command.
@@ -103,7 +125,7 @@ fn print_suppressions(session: &Session, withdrawn_ids: &HashSet<Value>) -> Resu
 }
 
 /// Returns the result for each of `ids`. An overloaded agent refuses a batch, but keeps connections
-/// for single withdrawals.
+/// for single withdrawals. Only a single withdrawal searches the other sites for a local rule.
 fn send_withdrawals(
     session: &Session,
     ids: &[RuleId],
@@ -113,24 +135,25 @@ fn send_withdrawals(
         .iter()
         .map(|id| json!({"operation": "withdraw", "id": id}));
     let body = json!({"operations": operations.collect::<Value>()});
-    let convert_result = |result: &Value| {
-        let [message, code] = ["message", "error"].map(|key| format_text(&result[key]));
-        ensure!(code.is_empty(), "{message} ({code})");
-        Ok(result.clone())
-    };
-    let send_single = |&id| {
+    let send_single = |&id: &RuleId| {
         session.send_write(
             &build_rule_path(id),
             WriteMethod::Delete,
             &write.for_part(id),
         )
     };
+    let convert_result = |(id, result): (&RuleId, &Value)| match result["error"].as_str() {
+        None => Ok(result.clone()),
+        Some("not_found") if id.is_local() => send_single(id),
+        Some(code) => bail!("{} ({code})", format_text(&result["message"])),
+    };
     match session.send_write("/v1/rules/batch", WriteMethod::Post(&body), write) {
         Err(error) if error.to_string().ends_with("(overloaded)") => {
             Ok(ids.iter().map(send_single).collect())
         }
-        reply => Ok(get_items(&reply?["results"])
+        reply => Ok(ids
             .iter()
+            .zip(get_items(&reply?["results"]))
             .map(convert_result)
             .collect()),
     }

@@ -1,34 +1,57 @@
 //! Site names for output. The API identifies a site by its number.
 
+use std::collections::HashMap;
+
 use serde_json::Value;
 
 use super::Session;
 use crate::format::{format_text, get_items};
+use crate::rule_file::SiteReference;
 
 /// The agent's directory, which is fetched on first use.
 pub(super) struct SiteNames<'a> {
     session: &'a Session,
-    directory: Option<Value>,
+    names_by_number: Option<HashMap<String, String>>,
 }
 
 impl<'a> SiteNames<'a> {
     pub(super) const fn new(session: &'a Session) -> Self {
         Self {
             session,
-            directory: None,
+            names_by_number: None,
         }
     }
 
     /// Returns the name of the site with this `number`, or `number` if the agent knows none.
     pub(super) fn get_name(&mut self, number: &str) -> String {
-        let client = &self.session.client;
-        let directory = self
-            .directory
-            .get_or_insert_with(|| client.get_json("/v1/directory").unwrap_or_default());
-        get_items(&directory["sites"])
-            .iter()
-            .find(|site| format_text(&site["id"]) == number)
-            .map_or_else(|| number.to_owned(), |site| format_text(&site["name"]))
+        let names = self.names_by_number.get_or_insert_with(|| {
+            let directory = self.session.client.get_json("/v1/directory");
+            let build_entry = |site: &Value| (format_text(&site["id"]), format_text(&site["name"]));
+            get_items(&directory.unwrap_or_default()["sites"])
+                .iter()
+                .map(build_entry)
+                .collect()
+        });
+        names.get(number).map_or(number, String::as_str).to_owned()
+    }
+
+    /// Returns the directory's name of `site`. Text is a name before it is a number, as in the API.
+    pub(super) fn resolve_name(&mut self, site: &SiteReference) -> String {
+        let by_number = self.get_name(&site.to_string());
+        let mut names = self.names_by_number.iter().flat_map(HashMap::values);
+        let by_name = match site {
+            SiteReference::Name(text) => names.find(|name| name.eq_ignore_ascii_case(text)),
+            SiteReference::Number(_) => None,
+        };
+        by_name.cloned().unwrap_or(by_number)
+    }
+
+    /// Returns a history entry or an event with site names in the overrides of its policy.
+    pub(super) fn name_overridden_sites(&mut self, mut entry: Value) -> Value {
+        if let Some(overrides) = entry.pointer_mut("/policy/site_overrides") {
+            self.insert_names(overrides);
+        }
+        entry
     }
 
     /// Replaces the number in the key `site` of each element of `entries` with its name.

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::Session;
 use super::history::EntryFormatter;
+use super::site_names::SiteNames;
 use crate::format::get_items;
 use crate::query::QueryParameters;
 
@@ -14,6 +15,7 @@ pub(super) fn watch_events(session: &Session) -> Result<()> {
     let mut sequence = session.client.get_json("/v1/status")?["last_event_sequence"].take();
     let mut start_time = None;
     let mut formatter = EntryFormatter::default();
+    let mut site_names = SiteNames::new(session);
     if !session.output.json {
         eprintln!("Waiting for changes. Press Ctrl-C to stop.");
     }
@@ -32,7 +34,8 @@ pub(super) fn watch_events(session: &Session) -> Result<()> {
         for event in get_items(&page["events"]) {
             sequence = event["sequence"].clone();
             session.output.print_result(event, |event| {
-                let [time, kind, details] = formatter.build_row(event.clone());
+                let [time, kind, details] =
+                    formatter.build_row(site_names.name_overridden_sites(event.clone()));
                 format!("{time}  {kind:<8}  {details}")
             })?;
         }

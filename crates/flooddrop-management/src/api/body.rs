@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -29,6 +29,12 @@ const LARGE_BODY_BYTES: usize = 128 << 10;
 pub(super) const MAX_LARGE_BODIES: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_mins(1);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// While no permit is free, a large body that sends nothing for this long is refused.
+const CONTENDED_READ_TIMEOUT: Duration = Duration::from_secs(3);
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The policy has its own permits, so that no upload delays a change to observe mode.
+static POLICY_PERMITS: LazyLock<Arc<Semaphore>> = LazyLock::new(|| Arc::new(Semaphore::new(2)));
 
 /// A JSON object, whatever the `Content-Type`.
 pub(super) struct JsonBody<T>(pub(super) T);
@@ -39,10 +45,14 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Api>> for JsonBody<T>
     async fn from_request(request: Request, api: &Arc<Api>) -> ApiResult<Self> {
         let declared_length =
             usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
+        let permits = match request.uri().path() {
+            "/v1/policy" => &*POLICY_PERMITS,
+            _ => &api.large_body_permits,
+        };
         let mut chunks = request.into_body().into_data_stream();
         let result = timeout(
             READ_TIMEOUT,
-            read_body(&mut chunks, declared_length, &api.large_body_permits),
+            read_body(&mut chunks, declared_length, permits),
         )
         .await;
         let result = result.map_err(|_| {
@@ -72,10 +82,25 @@ async fn read_body(
             )));
         }
         if length > LARGE_BODY_BYTES && permit.is_none() {
-            permit = Arc::clone(permits).acquire_owned().await.ok();
+            let acquisition = timeout(PERMIT_TIMEOUT, Arc::clone(permits).acquire_owned()).await;
+            permit = acquisition
+                .map_err(|_| {
+                    ErrorCode::Overloaded.with_message(
+                        "this agent is busy with other large request bodies; nothing was saved",
+                    )
+                })?
+                .ok();
         }
         data.reserve(length - data.len());
-        match chunks.next().await {
+        let Ok(chunk) = timeout(CONTENDED_READ_TIMEOUT, chunks.next()).await else {
+            if permit.is_some() && permits.available_permits() == 0 {
+                return Err(ErrorCode::Overloaded.with_message(format!(
+                    "the request body stalled for {CONTENDED_READ_TIMEOUT:?}; nothing was saved"
+                )));
+            }
+            continue;
+        };
+        match chunk {
             Some(Ok(chunk)) => data.extend_from_slice(&chunk),
             Some(Err(error)) => {
                 return Err(ErrorCode::InvalidRequest
@@ -131,6 +156,7 @@ impl Drop for DrainOnDrop {
 
 fn parse_json<T: DeserializeOwned>(data: &[u8]) -> ApiResult<T> {
     let data = data.strip_prefix("\u{feff}".as_bytes()).unwrap_or(data);
+    flooddrop_core::number::check_count_literals(str::from_utf8(data).unwrap_or_default())?;
     let error = match serde_json::from_slice(data) {
         Ok(Object(value)) => return Ok(value),
         Err(error) => error,

@@ -1,6 +1,8 @@
 //! Judges by their effect whether an operator's rules need `confirm_broad`. The log checks only
 //! the lengths of their prefixes, since its replicas know neither the hosts nor the traffic.
 
+use std::sync::LazyLock;
+
 use flooddrop_config::FleetDirectory;
 use flooddrop_core::{
     AddressRange, Family, Field, Fragment, Match, PacketHeader, Prefix, Role, ValueRange, protocol,
@@ -9,6 +11,25 @@ use flooddrop_core::{
 /// A smaller baseline says too little about shares.
 const MIN_BASELINE_COUNT: usize = 100;
 const CLIENT_PORTS: ValueRange = ValueRange::new(1024, 65_535);
+
+/// The left-aligned source and the other fields of packets that differ in every field.
+static ORDINARY_PACKETS: LazyLock<[(u128, Match); 5]> = LazyLock::new(|| {
+    [
+        (23, "tcp tcp_flags=S", 50_123, 443, 64, 52),
+        (81, "tcp tcp_flags=A", 33_456, 80, 1500, 117),
+        (151, "tcp tcp_flags=PA", 2345, 41_234, 310, 44),
+        (177, "udp", 61_234, 53, 90, 60),
+        (213, "udp", 12_345, 27_123, 1280, 108),
+    ]
+    .map(|(first_byte, protocol, src_port, dst_port, length, ttl)| {
+        let ports = format!("src_port={src_port} dst_port={dst_port}");
+        let terms = format!("protocol={protocol} {ports} length={length} ttl={ttl} fragment=none");
+        (
+            first_byte << 120,
+            terms.parse().expect("the terms are valid"),
+        )
+    })
+});
 
 /// An address in a form that sorts as ranges do.
 type Address = (Family, u128);
@@ -39,10 +60,41 @@ pub(super) fn check_protected_prefixes(
     matches: &[&Match],
     protected_prefixes: &[Prefix],
 ) -> Option<String> {
-    let destinations = matches
+    let matches = matches
         .iter()
-        .filter(|matcher| matcher.dst_addr.is_some() && is_unconditional(matcher));
-    let bounds = destinations.filter_map(|matcher| matcher.get_address_ranges()[0].map(get_bounds));
+        .copied()
+        .filter(|matcher| matcher.dst_addr.is_some());
+    matches.clone().next()?;
+    let mut covered = protected_prefixes.to_vec();
+    retain_covered_prefixes(
+        &mut covered,
+        matches.clone().filter(|matcher| is_unconditional(matcher)),
+    );
+    if covered.is_empty() {
+        // The conditions of several rules may complement each other.
+        covered = protected_prefixes.to_vec();
+        for (src_bits, packet) in &*ORDINARY_PACKETS {
+            let matching = matches.clone().filter(|matcher| {
+                let sources = matcher.get_address_ranges()[1].map(|range| range.bounds());
+                sources.is_none_or(|[first, last]| (first..=last).contains(src_bits))
+                    && matcher.overlaps(packet)
+            });
+            retain_covered_prefixes(&mut covered, matching);
+            covered.first()?;
+        }
+    }
+    Some(format!(
+        "this matches all traffic to the protected prefix {}",
+        covered.first()?
+    ))
+}
+
+/// Keeps the `prefixes` that the destinations of `matches` together cover.
+fn retain_covered_prefixes<'a>(
+    prefixes: &mut Vec<Prefix>,
+    matches: impl Iterator<Item = &'a Match>,
+) {
+    let bounds = matches.filter_map(|matcher| matcher.get_address_ranges()[0].map(get_bounds));
     let mut ranges = sort_by_address(bounds.map(|[first, last]| (first, last)));
     ranges.dedup_by(|(first, last), (_, previous_last)| {
         let (family, bits) = *previous_last;
@@ -53,16 +105,12 @@ pub(super) fn check_protected_prefixes(
         }
         is_contiguous
     });
-    ranges.first()?;
-    let covered = protected_prefixes.iter().find(|&&prefix| {
+    prefixes.retain(|&prefix| {
         let [first, last] = get_bounds(prefix.into());
         ranges[..ranges.partition_point(|(start, _)| *start <= first)]
             .last()
             .is_some_and(|(_, end)| last <= *end)
-    })?;
-    Some(format!(
-        "this matches all traffic to the protected prefix {covered}"
-    ))
+    });
 }
 
 /// Returns whether the conditions besides the destination exclude no ordinary TCP or UDP packet.
@@ -195,6 +243,28 @@ mod tests {
                 "{text}"
             );
         }
+    }
+
+    #[test]
+    fn complementary_conditions_cover_a_prefix() {
+        let cases = [
+            (
+                "dst_addr=10.0.0.0/24 length=0-600;dst_addr=10.0.0.0/24 length=500-9000",
+                true,
+            ),
+            (
+                "dst_addr=10.0.0.0/24 protocol=tcp;dst_addr=10.0.0.0/24 protocol=udp",
+                true,
+            ),
+            (
+                "dst_addr=10.0.0.0/24 protocol=tcp;dst_addr=10.0.0.0/25 protocol=udp",
+                false,
+            ),
+        ];
+        let prefixes = ["10.0.0.0/24".parse().unwrap()];
+        assert_breadth(&cases, |matches| {
+            check_protected_prefixes(matches, &prefixes)
+        });
     }
 
     #[test]

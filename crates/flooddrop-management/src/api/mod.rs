@@ -138,7 +138,7 @@ fn build_router(api: Arc<Api>) -> Router {
             Arc::clone(&api),
             auth::require_token,
         ))
-        .layer(middleware::map_request(admission::refuse_routine_request))
+        .layer(middleware::from_fn(admission::refuse_routine_request))
         .layer(middleware::map_request(body::drain_unread_body))
         .with_state(api)
 }

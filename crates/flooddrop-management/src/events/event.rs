@@ -26,6 +26,10 @@ impl Event {
                     1 + policy.protected_prefixes.len()
                         + policy.site_overrides.len()
                         + policy.prefix_overrides.len()
+                        + policy.tunnel_sources.len()
+                }
+                flooddrop_node::PolicyChange::Modes(modes) => {
+                    1 + modes.prefixes.len() + modes.tunnel_sources.len()
                 }
                 _ => 1,
             },

@@ -15,6 +15,8 @@ pub use self::event::Event;
 
 /// The retained weight: 40 s of 3,000 changes a second, or a whole import of 100,000 rules.
 const MAX_RETAINED_WEIGHT: usize = 120_000;
+/// The further weight that waits for the history: the replacement of the largest feed.
+const MAX_EVICTED_WEIGHT: usize = 2_000_000;
 /// The newest events are compressed together once they have this weight.
 const BLOCK_WEIGHT: usize = 256;
 /// The history ends a block early from this weight. Smaller blocks would waste memory.
@@ -37,6 +39,9 @@ pub struct EventsLost {
 struct Ring {
     blocks: VecDeque<Arc<EventBlock>>,
     block_weight: usize,
+    /// The blocks that readers no longer get, but that the history has not yet taken.
+    evicted_blocks: VecDeque<Arc<EventBlock>>,
+    evicted_weight: usize,
     /// The events after the last block.
     tail: Vec<Event>,
     tail_weight: usize,
@@ -61,6 +66,22 @@ impl Ring {
         }
     }
 
+    fn evict_oldest_block(&mut self) {
+        let Some(block) = self.blocks.pop_front() else {
+            return;
+        };
+        self.block_weight -= block.weight;
+        if block.last_sequence > self.taken_sequence {
+            self.evicted_weight += block.weight;
+            self.evicted_blocks.push_back(block);
+        }
+        while self.evicted_weight > MAX_EVICTED_WEIGHT
+            && let Some(lost) = self.evicted_blocks.pop_front()
+        {
+            self.evicted_weight -= lost.weight;
+        }
+    }
+
     fn compress_tail(&mut self) {
         self.block_weight += std::mem::take(&mut self.tail_weight);
         let block = EventBlock::compress_events(std::mem::take(&mut self.tail));
@@ -82,8 +103,7 @@ impl EventBuffer {
         while let Some(weight) = ring.blocks.front().map(|oldest| oldest.weight)
             && ring.block_weight - weight + events.len() >= MAX_RETAINED_WEIGHT
         {
-            ring.blocks.pop_front();
-            ring.block_weight -= weight;
+            ring.evict_oldest_block();
         }
         for event in events {
             ring.append_event(time_unix_ms, event);
@@ -148,7 +168,9 @@ impl EventBuffer {
             ring.compress_tail();
         }
         let start = ring.blocks.partition_point(|block| !is_new(block));
-        let mut blocks: Vec<_> = ring.blocks.range(start..).cloned().collect();
+        let mut blocks = Vec::from(std::mem::take(&mut ring.evicted_blocks));
+        ring.evicted_weight = 0;
+        blocks.extend(ring.blocks.range(start..).cloned());
         let tail = ring.tail.clone();
         drop(ring);
         let compress_new_events = |mut events: Vec<Event>| {
@@ -269,7 +291,8 @@ mod tests {
         };
         assert_eq!(read_sequences(&buffer, 255), Err(build_error(255)));
         assert_eq!(read_sequences(&buffer, 256), Ok(vec![257, 258, 259]));
-        assert_eq!(buffer.take_new_blocks().1, 256);
+        let (blocks, lost_count) = buffer.take_new_blocks();
+        assert_eq!((blocks[0].first_sequence, lost_count), (1, 0));
 
         let mut subscription = EventSubscription::new(buffer);
         assert_eq!(subscription.receive(Duration::ZERO), Err(build_error(0)));
@@ -277,6 +300,23 @@ mod tests {
             subscription.receive(Duration::ZERO).unwrap()[0].sequence,
             257
         );
+    }
+
+    #[test]
+    fn large_policies_that_the_history_does_not_take_are_bounded_and_counted() {
+        let modes = flooddrop_node::DestinationModes {
+            tunnel_sources: vec!["192.0.2.1".parse().unwrap(); 9999],
+            ..Default::default()
+        };
+        let event = flooddrop_node::Event {
+            revision: None,
+            kind: EventKind::Policy(Box::new(PolicyChange::Modes(modes))),
+        };
+        let buffer = EventBuffer::default();
+        for _ in 0..(MAX_RETAINED_WEIGHT + MAX_EVICTED_WEIGHT) / 5000 + 4 {
+            buffer.append_events(0, vec![event.clone()]);
+        }
+        assert_eq!(buffer.take_new_blocks().1, 3);
     }
 
     #[test]

@@ -190,6 +190,7 @@ impl Responder {
                 limit: limit - rules.len(),
                 ..HistorySearch::default()
             };
+            let terms = terms.clone();
             let is_included = move |entry: &StoredEntry| {
                 let rule = entry.subject.get_ended_rule();
                 rule.is_some_and(|rule| terms.iter().all(|term| term.matches_rule(rule)))
@@ -204,6 +205,11 @@ impl Responder {
                     .filter_map(|entry| entry.subject.get_ended_rule().cloned()),
             );
         }
+        let mut rules = self
+            .history
+            .restore_rule_versions(rules, terms, unix_ms)
+            .await;
+        rules.truncate(limit);
         Ok(rules)
     }
 

@@ -153,6 +153,19 @@ impl StoredEntry {
 /// The JSON form of a [`StoredEntry`].
 pub(crate) struct EntryView(pub(crate) StoredEntry);
 
+impl EntryView {
+    /// Writes `type` and `author`. A policy without a revision came with a snapshot, and is no change.
+    fn serialize_policy_origin<M: SerializeMap>(
+        &self,
+        map: &mut M,
+        author: &Author,
+    ) -> Result<(), M::Error> {
+        let author = self.0.revision.and(Some(author));
+        map.serialize_entry("type", author.map_or("policy_loaded", |_| "policy"))?;
+        map.serialize_entry("author", &author)
+    }
+}
+
 impl Serialize for EntryView {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut map = serializer.serialize_map(None)?;
@@ -166,15 +179,15 @@ impl Serialize for EntryView {
                 map.serialize_entry("attack", &AttackView::from(&**record))?;
             }
             Subject::Policy(policy, author) => {
-                map.serialize_entry("type", "policy")?;
+                self.serialize_policy_origin(&mut map, author)?;
                 map.serialize_entry("policy", policy)?;
-                map.serialize_entry("author", author)?;
             }
             Subject::PolicySummary(summary, author) => {
-                map.serialize_entry("type", "policy")?;
-                map.serialize_entry("policy", &summary.get_settings())?;
+                self.serialize_policy_origin(&mut map, author)?;
+                let (settings, list_digests) = summary.decode_settings();
+                map.serialize_entry("policy", &settings)?;
                 map.serialize_entry("message", &summary.list_changes)?;
-                map.serialize_entry("author", author)?;
+                map.serialize_entry("list_digests", &list_digests)?;
             }
             Subject::RuleBlock(_) | Subject::CompletenessMarker => {}
             Subject::Note(note) => {

@@ -3,14 +3,17 @@
 mod entry;
 mod note;
 mod policy_summary;
+mod rule_versions;
 mod search;
 mod segments;
 mod store;
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use flooddrop_core::Revision;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_runtime::AgentContext;
 use parking_lot::{Mutex, MutexGuard};
@@ -29,12 +32,16 @@ const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A search can occupy a core for a second, which the server needs for its packets.
 const MAX_CONCURRENT_SEARCHES: usize = 4;
 
-/// It follows the event buffer from behind, so its disk writes delay neither filter nor detection.
+/// Copies events from the event buffer to disk. Neither the filter nor detection waits for it.
 pub(crate) struct HistoryService {
     context: Arc<AgentContext>,
     events: Arc<EventBuffer>,
     store: OnceLock<Mutex<HistoryStore>>,
     search_permits: Arc<Semaphore>,
+    /// Held during an append, so that a stalled disk does not occupy the whole blocking pool.
+    append_lock: tokio::sync::Mutex<()>,
+    /// The lost entries that no gap entry mentions yet.
+    unmarked_loss_count: AtomicU64,
 }
 
 impl HistoryService {
@@ -43,6 +50,8 @@ impl HistoryService {
             context,
             events,
             store: OnceLock::new(),
+            append_lock: tokio::sync::Mutex::default(),
+            unmarked_loss_count: AtomicU64::new(0),
             search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SEARCHES)),
         })
     }
@@ -52,7 +61,9 @@ impl HistoryService {
         let (mut last_sequence, mut interval) = (0, MIN_WRITE_INTERVAL);
         loop {
             let idle_since = Instant::now();
-            self.events.wait_for_event(last_sequence).await;
+            if self.unmarked_loss_count.load(Ordering::Relaxed) == 0 {
+                self.events.wait_for_event(last_sequence).await;
+            }
             interval = if idle_since.elapsed() > MAX_WRITE_INTERVAL / 4 {
                 MIN_WRITE_INTERVAL
             } else {
@@ -60,9 +71,32 @@ impl HistoryService {
             };
             let history = Arc::clone(self);
             last_sequence = self.events.get_last_sequence();
-            run_blocking(move || history.write_new_events()).await;
+            if run_blocking(move || history.lock_current_store().lacks_current_policy()).await {
+                self.record_loaded_policy().await;
+            }
             tokio::time::sleep(interval).await;
         }
+    }
+
+    /// Writes the policy of a snapshot, whose event omits it. `policy set --file` needs that entry to
+    /// recognize a file that undoes the first change after the snapshot.
+    async fn record_loaded_policy(self: &Arc<Self>) {
+        let read = self.context.control.read_node(|node, _| {
+            let state = node.log_state();
+            (Arc::clone(state.policy()), state.policy_revision())
+        });
+        let Ok((policy, revision @ Revision(1..))) = read.await else {
+            return;
+        };
+        let history = Arc::clone(self);
+        let write = move || {
+            let mut store = history.lock_current_store();
+            if store.lacks_current_policy() {
+                let result = store.append_loaded_policy(read_system_unix_ms(), policy, revision);
+                history.count_failure(1, result.and_then(|()| store.flush_files()));
+            }
+        };
+        run_blocking(write).await;
     }
 
     /// Blocks until every event so far is written.
@@ -78,15 +112,16 @@ impl HistoryService {
 
     /// Writes each subject with its time.
     pub(crate) async fn append_subjects(self: &Arc<Self>, subjects: Vec<(u64, Subject)>) {
+        let _guard = self.append_lock.lock().await;
         let history = Arc::clone(self);
-        run_blocking(move || {
-            let (mut store, count) = (history.lock_current_store(), subjects.len());
-            let mut subjects = subjects.into_iter();
-            let result =
-                subjects.try_for_each(|(time, subject)| store.append_subject(time, subject));
-            history.count_failure(count as u64, result.and_then(|()| store.flush_files()));
-        })
-        .await;
+        run_blocking(move || history.write_subjects(&mut history.lock_current_store(), subjects))
+            .await;
+    }
+
+    fn write_subjects(&self, store: &mut HistoryStore, subjects: Vec<(u64, Subject)>) {
+        let (count, mut subjects) = (subjects.len(), subjects.into_iter());
+        let result = subjects.try_for_each(|(time, subject)| store.append_subject(time, subject));
+        self.count_failure(count as u64, result.and_then(|()| store.flush_files()));
     }
 
     /// Returns the matching entries, newest first. They include every change applied so far.
@@ -118,7 +153,11 @@ impl HistoryService {
     /// Returns the time since which the history has every attack of the site.
     pub(crate) async fn read_complete_since_unix_ms(self: &Arc<Self>) -> u64 {
         let history = Arc::clone(self);
-        let read = move || history.lock_current_store().read_complete_since_unix_ms();
+        let permit = Arc::clone(&self.search_permits).acquire_owned().await;
+        let read = move || {
+            let _permit = permit;
+            history.lock_current_store().read_complete_since_unix_ms()
+        };
         run_blocking(read).await.unwrap_or_else(read_system_unix_ms)
     }
 
@@ -132,6 +171,7 @@ impl HistoryService {
             let error = io::Error::other("the disk is slower than the changes");
             self.count_failure(lost_count, Err(error));
         }
+        self.mark_lost_entries(&mut store);
         if let Some((first, last)) = blocks.first().zip(blocks.last()) {
             let result = blocks
                 .iter()
@@ -142,21 +182,36 @@ impl HistoryService {
         store
     }
 
+    fn mark_lost_entries(&self, store: &mut HistoryStore) {
+        if let count @ 1.. = self.unmarked_loss_count.load(Ordering::Relaxed) {
+            let note = Note::new(
+                "snapshot",
+                format!("up to {count} entries could not be written, and are lost"),
+            );
+            let result = store.append_subject(read_system_unix_ms(), Subject::Note(Box::new(note)));
+            if result.and_then(|()| store.flush_files()).is_ok() {
+                self.unmarked_loss_count.fetch_sub(count, Ordering::Relaxed);
+                store.forget_policy();
+            }
+        }
+    }
+
     fn open_store(&self) -> HistoryStore {
         let config = &self.context.config;
         let limit_bytes = u64::from(config.agent.history_limit_mb.get()) * 1_000_000;
         let directory = config.node.data_directory.join("history");
         let mut store = HistoryStore::open_directory(&directory, limit_bytes);
         if store.read_complete_since_unix_ms().is_none() {
-            let result =
-                store.append_subject(self.context.started_at_unix_ms, Subject::CompletenessMarker);
-            self.count_failure(1, result.and_then(|()| store.flush_files()));
+            let marker = (self.context.started_at_unix_ms, Subject::CompletenessMarker);
+            self.write_subjects(&mut store, vec![marker]);
         }
         store
     }
 
     fn count_failure(&self, entry_count: u64, result: io::Result<()>) {
         let Err(error) = result else { return };
+        self.unmarked_loss_count
+            .fetch_add(entry_count, Ordering::Relaxed);
         let counter = &self.context.counters.history_lost_entries;
         if counter.get_count() == 0 {
             tracing::error!(%error, "cannot write the history; later failures are only counted");

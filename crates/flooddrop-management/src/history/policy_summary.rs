@@ -3,16 +3,18 @@
 
 use std::collections::BTreeSet;
 
+use flooddrop_config::compute_list_digest;
 use flooddrop_core::Policy;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 /// A longer list is described by its changes, and at most this many of those are named.
 const MAX_LIST_LENGTH: usize = 16;
+const DIGESTS_KEY: &str = "list_digests";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PolicySummary {
-    /// The policy without its long lists, in JSON.
+    /// The policy in JSON. Its long lists are replaced by their hashes, under [`DIGESTS_KEY`].
     settings: String,
     /// The length and the changes of each long list.
     pub(super) list_changes: String,
@@ -22,20 +24,31 @@ impl PolicySummary {
     /// Returns `None` if `policy` has no long list.
     pub(super) fn new(policy: &Policy, previous: Option<&Policy>) -> Option<Self> {
         let (mut settings, previous) = (json!(policy), json!(previous));
-        let mut descriptions = Vec::new();
+        let (mut descriptions, mut digests) = (Vec::new(), json!({}));
         settings.as_object_mut()?.retain(|key, value| {
             let list = value.as_array().filter(|list| list.len() > MAX_LIST_LENGTH);
-            descriptions.extend(list.map(|list| describe_list(key, list, &previous[key])));
+            if let Some(list) = list {
+                descriptions.push(describe_list(key, list, &previous[key]));
+                digests[key] = compute_list_digest(value).into();
+            }
             list.is_none()
         });
+        settings[DIGESTS_KEY] = digests;
         (!descriptions.is_empty()).then(|| Self {
             settings: settings.to_string(),
             list_changes: descriptions.join("; "),
         })
     }
 
-    pub(super) fn get_settings(&self) -> Value {
-        self.settings.parse().unwrap_or_default()
+    /// Returns the policy without its long lists, and the hash of each of those by its key.
+    pub(super) fn decode_settings(&self) -> (Value, Value) {
+        let mut settings: Map<_, _> = self.settings.parse().unwrap_or_default();
+        let digests = settings.shift_remove(DIGESTS_KEY);
+        (settings.into(), digests.unwrap_or_else(|| json!({})))
+    }
+
+    pub(super) fn describes_policy(&self, policy: &Policy) -> bool {
+        Self::new(policy, None).is_some_and(|other| other.settings == self.settings)
     }
 }
 

@@ -1,24 +1,28 @@
 //! Numbers entries, files them by category and searches them. Every method blocks on the disk.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use flooddrop_core::Policy;
+use flooddrop_core::{Author, Match, Policy, Revision, RuleId};
 use flooddrop_node::EventKind;
 
 use super::entry::{Category, StoredEntry, Subject};
+use super::note::Note;
 use super::policy_summary::PolicySummary;
 use super::search::HistorySearch;
 use super::segments::{Segment, SegmentLog};
-use crate::events::{Event, EventBlock};
+use crate::events::EventBlock;
 
 pub(super) struct HistoryStore {
     logs: [SegmentLog; Category::ALL.len()],
     last_id: u64,
     /// `None` if this server may have missed a change of the policy.
     previous_policy: Option<Arc<Policy>>,
+    /// The event of a suppression's end lacks its match, which a search by address needs.
+    suppressed_matches: HashMap<RuleId, Match>,
 }
 
 impl HistoryStore {
@@ -33,6 +37,7 @@ impl HistoryStore {
             last_id: logs.iter().map(SegmentLog::read_last_id).max().unwrap_or(0),
             logs,
             previous_policy: None,
+            suppressed_matches: HashMap::new(),
         }
     }
 
@@ -55,7 +60,19 @@ impl HistoryStore {
         self.last_id = convert_to_id(block.last_sequence);
         for event in &block.other_events {
             if let Some(mut entry) = StoredEntry::from_event(convert_to_id(event.sequence), event) {
-                self.summarize_policy(event, &mut entry.subject);
+                if matches!(event.kind, EventKind::Snapshot { .. }) {
+                    self.previous_policy = None;
+                    self.suppressed_matches.clear();
+                }
+                if let Subject::Note(note) = &mut entry.subject
+                    && let Some(id) = note.rule_id.filter(|_| note.entry_type == "suppression")
+                {
+                    match &note.matcher {
+                        Some(matcher) => drop(self.suppressed_matches.insert(id, matcher.clone())),
+                        None => note.matcher = self.suppressed_matches.remove(&id),
+                    }
+                }
+                self.summarize_policy(&mut entry.subject);
                 self.write_entry(Category::Policy, &entry)?;
             }
         }
@@ -76,10 +93,47 @@ impl HistoryStore {
         Ok(())
     }
 
-    fn summarize_policy(&mut self, event: &Event, subject: &mut Subject) {
-        if matches!(event.kind, EventKind::Snapshot { .. }) {
-            self.previous_policy = None;
-        } else if let Subject::Policy(policy, author) = subject {
+    /// Returns whether the latest policy in the history may not be the one in force.
+    pub(super) const fn lacks_current_policy(&self) -> bool {
+        self.previous_policy.is_none()
+    }
+
+    pub(super) fn forget_policy(&mut self) {
+        self.previous_policy = None;
+    }
+
+    /// Buffers the policy of a snapshot, which `revision` wrote, unless it is the latest one here.
+    pub(super) fn append_loaded_policy(
+        &mut self,
+        time_unix_ms: u64,
+        policy: Arc<Policy>,
+        revision: Revision,
+    ) -> io::Result<()> {
+        let segments = self.logs[Category::Policy as usize].list_segments();
+        let mut entries = segments.iter().flat_map(Segment::read_entries);
+        let is_recorded = entries.find_map(|entry| match entry.subject {
+            Subject::Policy(latest, _) => Some(latest == policy),
+            Subject::PolicySummary(latest, _) => Some(latest.describes_policy(&policy)),
+            _ => None,
+        });
+        if is_recorded == Some(true) {
+            self.previous_policy = Some(policy);
+            return Ok(());
+        }
+        if revision > Revision(1) {
+            let note = Note::new(
+                "gap",
+                "earlier changes of the policy may be missing here".to_owned(),
+            );
+            self.append_subject(time_unix_ms, Subject::Note(Box::new(note)))?;
+        }
+        let mut subject = Subject::Policy(policy, Author::default());
+        self.summarize_policy(&mut subject);
+        self.append_subject(time_unix_ms, subject)
+    }
+
+    fn summarize_policy(&mut self, subject: &mut Subject) {
+        if let Subject::Policy(policy, author) = subject {
             let previous = self.previous_policy.replace(Arc::clone(policy));
             if let Some(summary) = PolicySummary::new(policy, previous.as_deref()) {
                 *subject = Subject::PolicySummary(Box::new(summary), author.clone());
@@ -163,6 +217,7 @@ mod tests {
     use flooddrop_node::{DestinationModes, PolicyChange};
 
     use super::*;
+    use crate::events::Event;
     use crate::fixtures::{build_attack_record, build_rule};
 
     const LIMIT_BYTES: u64 = 400_000;
@@ -317,7 +372,7 @@ mod tests {
         let Subject::PolicySummary(summary, _) = &entries[0].subject else {
             panic!("the entry is {:?}", entries[0]);
         };
-        assert_eq!(summary.get_settings()["mode"], "enforce");
+        assert_eq!(summary.decode_settings().0["mode"], "enforce");
         assert_eq!(
             summary.list_changes,
             r#"protected_prefixes has 2000 entries, 1 added ("0.0.8.1"), 1 removed ("0.0.0.49")"#

@@ -1,6 +1,8 @@
 //! The operator's commands against a running local fleet, and `analyze`.
 
 mod exporters;
+mod files;
+mod imports;
 mod mistakes;
 mod overload;
 mod teamwork;
@@ -11,10 +13,15 @@ use std::process::{Command, Output, Stdio};
 
 use flooddrop_testbed::LocalFleet;
 use serde_json::{Value, json};
-use tempfile::TempDir;
+
+/// `FLOODDROP_TEST_BINARY` selects an older build, to see that a regression test fails with it.
+fn get_binary() -> String {
+    std::env::var("FLOODDROP_TEST_BINARY")
+        .unwrap_or_else(|_| env!("CARGO_BIN_EXE_flooddrop").into())
+}
 
 fn build_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_flooddrop"));
+    let mut command = Command::new(get_binary());
     command.current_dir(directory).args(arguments.split(' '));
     command
 }
@@ -39,7 +46,7 @@ struct Fleet(LocalFleet);
 impl Fleet {
     fn start() -> Self {
         let options = "--sites 2 --servers-per-site 1 --log-replicas 1";
-        Self(LocalFleet::start(env!("CARGO_BIN_EXE_flooddrop"), options).unwrap())
+        Self(LocalFleet::start(get_binary(), options).unwrap())
     }
 
     fn run_command(&self, arguments: &str) -> Output {
@@ -60,6 +67,12 @@ impl Fleet {
     }
 
     #[track_caller]
+    fn assert_output(&self, arguments: &str, expected: &str) {
+        let text = self.get_text(arguments);
+        assert!(text.contains(expected), "{arguments}: {text}");
+    }
+
+    #[track_caller]
     fn assert_error(&self, arguments: &str, expected: &str) {
         let output = self.run_command(arguments);
         let message = String::from_utf8_lossy(&output.stderr);
@@ -75,6 +88,10 @@ impl Fleet {
         socket.send_to(datagram, address).unwrap();
     }
 
+    fn read_manifest(&self) -> Value {
+        flooddrop_config::read_json_file(&self.0.directory.path().join("fleet.json")).unwrap()
+    }
+
     fn write_file(&self, name: &str, content: &str) {
         fs::write(self.0.directory.path().join(name), content).unwrap();
     }
@@ -85,7 +102,7 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
     let fleet = Fleet::start();
     let get_reason =
         || fleet.get_json("explain 192.0.2.7 dst_addr=198.18.0.1 protocol=udp")["reason"].take();
-    let add = "rule add dst_addr=198.18.0.1 protocol=UDP --ttl 10m --reason ticket --idempotency-key once";
+    let add = "rule add dst_addr=198.18.0.1 protocol=UDP --ttl 10m --reason incident --idempotency-key once";
     let saved = fleet.get_json(add);
     assert_eq!(fleet.get_json(add), saved);
     let id = saved["id"].as_str().unwrap();
@@ -99,7 +116,7 @@ fn a_rule_is_explained_overridden_allowlisted_and_withdrawn() {
     );
     let details = fleet.get_text(&format!("rule show {id}"));
     assert!(
-        details.contains("ticket") && details.contains("-server0 at site"),
+        details.contains("incident") && details.contains("-server0 at site"),
         "{details}"
     );
 
@@ -217,8 +234,7 @@ fn an_export_fails_on_a_server_that_holds_back_the_rules() {
     fleet.get_text("rule add 192.0.2.1");
     fleet.0.launcher.0.kill().unwrap();
     fleet.0.launcher.0.wait().unwrap();
-    let manifest = fs::read(fleet.0.directory.path().join("fleet.json")).unwrap();
-    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let manifest = fleet.read_manifest();
     let mut nodes = manifest["nodes"].as_array().unwrap().iter();
     let node = nodes.find(|node| node["name"] == "site1-server0").unwrap();
     let has_agent = |fleet: &Fleet| fleet.run_command("override list").status.success();
@@ -252,48 +268,6 @@ fn a_listing_spans_pages() {
     let page = fleet.get_json("rule list --limit 10001");
     assert_eq!(page["rules"].as_array().unwrap().len(), 10_001);
     assert!(page["revision"].is_u64() && !page["next_cursor"].is_null());
-}
-
-#[test]
-fn analyze_reports_the_packets_before_a_truncated_record() {
-    let file_header = [0xa1b2_c3d4_u32, 0x0004_0002, 0, 0, 65_535, 101]
-        .map(u32::to_le_bytes)
-        .concat();
-    let mut record = [0_u32, 0, 28, 468].map(u32::to_le_bytes).concat();
-    // The IPv4 and UDP headers of a 468-byte NTP reply.
-    record.extend(
-        [
-            0x4500_01d4_u32,
-            0,
-            0x4011_0000,
-            0xc000_0201,
-            0xc612_0001,
-            0x007b_8000,
-            0x01c0_0000,
-        ]
-        .map(u32::to_be_bytes)
-        .concat(),
-    );
-    let directory = TempDir::new().unwrap();
-    let content = [&file_header, &record.repeat(200), &record[..20]].concat();
-    fs::write(directory.path().join("truncated.pcap"), content).unwrap();
-    fs::write(directory.path().join("empty.pcap"), file_header).unwrap();
-    let run_analyze = |arguments, expected_error| {
-        let output = build_command(directory.path(), arguments).output().unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(
-            output.status.code() == Some(2) && message.contains(expected_error),
-            "{message}"
-        );
-        output.stdout
-    };
-    let report = run_analyze("analyze --json truncated.pcap", "offset 8824");
-    let report: Value = serde_json::from_slice(&report).unwrap();
-    assert_eq!(report["packet_count"], 200);
-    run_analyze(
-        "analyze truncated.pcap --baseline empty.pcap",
-        "no IP packet",
-    );
 }
 
 #[test]

@@ -117,6 +117,8 @@ fn output_has_site_names_defaults_and_scopes() {
             "rule add 192.0.2.1 --site site1 --mode observe --ttl 90d",
             "for 90d\n",
         ),
+        ("rule list", "drop at 1 site (only counting)"),
+        ("rule show g1", "drop at 1 site (only counting)"),
         (
             "rule update g1 --mode enforce --ttl 90m",
             "only at site1, for 1h30m",
@@ -132,8 +134,7 @@ fn output_has_site_names_defaults_and_scopes() {
             "`server` covers only site0-server0",
         ),
     ] {
-        let text = fleet.get_text(arguments);
-        assert!(text.contains(expected), "{arguments}: {text}");
+        fleet.assert_output(arguments, expected);
     }
     wait_until("the history has the staged rule", || {
         fleet

@@ -1,0 +1,124 @@
+//! Commands that must keep the changes of others, and say what is true.
+
+use std::process::Stdio;
+
+use crate::{Fleet, build_command};
+
+fn count_rules(fleet: &Fleet) -> usize {
+    fleet.get_json("rule list")["rules"]
+        .as_array()
+        .unwrap()
+        .len()
+}
+
+#[test]
+fn the_import_of_an_export_withdraws_no_rule_of_its_feeds() {
+    let fleet = Fleet::start();
+    fleet.write_file("list", "192.0.2.1\n192.0.2.2");
+    fleet.get_text("allow import list --feed partners");
+    fleet.get_text("rule export part.json --address 192.0.2.1");
+    fleet.get_text("rule import part.json");
+    assert_eq!(count_rules(&fleet), 2);
+    fleet.write_file("list", "192.0.2.2\n192.0.2.3");
+    fleet.get_text("allow import list --feed partners");
+    fleet.get_text("rule import part.json");
+    assert_eq!(fleet.get_json("feed list")["feeds"][0]["rule_count"], 3);
+}
+
+#[test]
+fn an_export_of_a_broad_rule_reads_back() {
+    let fleet = Fleet::start();
+    fleet.get_text("rule add dst_addr=198.18.0.0/15 --pps 1M --confirm-broad");
+    fleet.get_text("rule export rules.json");
+    assert_eq!(fleet.get_json("rule import rules.json")["rule_count"], 1);
+}
+
+#[test]
+fn a_closed_standard_output_neither_stops_an_import_nor_hides_a_failure() {
+    let fleet = Fleet::start();
+    let rules = r#"[{"match": {"src_addr": "192.0.2.1"}, "feed": "a"}, {"match": {"src_addr": "192.0.2.2"}}]"#;
+    fleet.write_file("rules.json", rules);
+    let is_successful = |arguments| {
+        let writer = std::io::pipe().unwrap().1;
+        let mut command = build_command(fleet.0.directory.path(), arguments);
+        command
+            .stdout(writer)
+            .stderr(Stdio::null())
+            .status()
+            .unwrap()
+            .success()
+    };
+    assert!(is_successful("rule import rules.json --fleet ."));
+    assert_eq!(count_rules(&fleet), 2);
+    assert!(!is_successful("rule withdraw g1 g999 --fleet ."));
+}
+
+#[test]
+fn a_policy_file_does_not_end_the_observe_mode_of_a_site_for_a_prefix() {
+    let fleet = Fleet::start();
+    fleet.get_text("policy set mode=observe --site site0");
+    let mut policy = fleet.get_json("policy show");
+    policy["prefix_overrides"] =
+        serde_json::json!([{"prefix": "198.18.0.0/24", "mode": "enforce"}]);
+    fleet.write_file("policy.json", &policy.to_string());
+    fleet.assert_error("policy set --file policy.json", "from observe to enforce");
+}
+
+#[test]
+fn an_unquoted_count_with_a_thousands_separator_is_refused() {
+    let fleet = Fleet::start();
+    fleet.write_file(
+        "policy.toml",
+        "protected_prefixes = [\"198.18.0.0/15\"]\noverload_pps = 500.000",
+    );
+    fleet.assert_error("policy set --file policy.toml", "ambiguous");
+    let rule = r#"{"action": "rate_limit", "match": {"src_addr": "192.0.2.1"}, "pps": 20.000}"#;
+    fleet.write_file("rules.json", &format!("[{rule}]"));
+    fleet.assert_error("rule import rules.json", "ambiguous");
+    fleet.0.send_request(0, "POST /v1/rules", rule).unwrap_err();
+    fleet
+        .0
+        .send_request(0, "POST /v1/rules", &rule.replace("20.000", "20.0"))
+        .unwrap();
+}
+
+#[test]
+fn an_empty_term_or_an_invalid_setting_is_a_usage_error() {
+    let fleet = Fleet::start();
+    for arguments in [
+        "rule add dst_addr=198.18.0.1 ",
+        "policy set bogus=1",
+        "policy set mode=obsrve",
+    ] {
+        assert_eq!(
+            fleet.run_command(arguments).status.code(),
+            Some(2),
+            "{arguments}"
+        );
+    }
+}
+
+#[test]
+fn explain_is_undecided_without_the_protocol_or_the_other_address() {
+    let fleet = Fleet::start();
+    for (rule, packet) in [
+        (
+            "dst_addr=198.18.0.1 dst_port=443",
+            "dst_addr=198.18.0.1 dst_port=443",
+        ),
+        ("192.0.2.0/24", "dst_addr=198.18.0.2 protocol=tcp"),
+    ] {
+        fleet.get_text(&format!("rule add {rule}"));
+        fleet.assert_output(&format!("explain {packet}"), "undecided");
+    }
+}
+
+#[test]
+fn a_reason_does_not_read_as_a_verified_author() {
+    let fleet = Fleet::start();
+    fleet.get_text("rule add 192.0.2.1 --user= --reason alice");
+    crate::wait_until("the history has the rule", || {
+        fleet.get_text("history").contains("alice")
+    });
+    fleet.assert_output("history", "(no user: alice)");
+}
