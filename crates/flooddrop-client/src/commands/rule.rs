@@ -203,7 +203,13 @@ impl UpdateCommand {
             specification.sites.clear();
         }
         self.options.apply_options(self.action, &mut specification);
-        let body = json!(specification);
+        let mut body = json!(specification);
+        if self.options.ttl.is_none()
+            && let Some(fields) = body.as_object_mut()
+            && fields.shift_remove("ttl_s").is_some()
+        {
+            body["keep_expiry"] = true.into();
+        }
         session.save_change(
             &path,
             WriteMethod::PutIfMatch(&body, &tag),

@@ -114,6 +114,25 @@ fn explain_is_undecided_without_the_protocol_or_the_other_address() {
 }
 
 #[test]
+fn simultaneous_updates_keep_each_other_and_the_expiry() {
+    let fleet = Fleet::start();
+    for _ in 0..5 {
+        let saved = fleet.get_json("rule add 192.0.2.1 --ttl 1h");
+        let id = saved["id"].as_str().unwrap();
+        let expiry = fleet.get_json(&format!("rule show {id}"))["expires_at_unix_ms"].take();
+        std::thread::scope(|scope| {
+            for options in ["--mode observe", "--pps 5"] {
+                let fleet = &fleet;
+                scope.spawn(move || fleet.get_text(&format!("rule update {id} {options}")));
+            }
+        });
+        let rule = fleet.get_json(&format!("rule show {id}"));
+        assert!(rule["rule_mode"] == "observe" && rule["pps"] == 5, "{rule}");
+        assert_eq!(rule["expires_at_unix_ms"], expiry);
+    }
+}
+
+#[test]
 fn a_reason_does_not_read_as_a_verified_author() {
     let fleet = Fleet::start();
     fleet.get_text("rule add 192.0.2.1 --user= --reason alice");
