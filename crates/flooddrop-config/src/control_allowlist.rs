@@ -34,6 +34,7 @@ pub fn build_link_local_allowlist() -> Vec<Match> {
 /// connections from any node to a replica or an aggregator candidate.
 pub struct ControlAllowlist {
     /// The matches. Each one for the fleet's traffic fixes both addresses, the protocol and a port.
+    /// Between hosts of different address families, it fixes only the listener's address.
     pub entries: Vec<Match>,
     /// How many consecutive foreign addresses a range may include between two hosts of one site.
     /// It is 0 unless exact ranges would need over 50,000 entries.
@@ -100,7 +101,11 @@ fn iter_entries(
     listeners: &[Listeners],
     includes_udp: bool,
 ) -> impl Iterator<Item = Match> {
-    let entries = listeners.iter().flat_map(move |&(servers, port)| {
+    listeners.iter().flat_map(move |&(servers, port)| {
+        // A client reaches the other family from an address that the directory does not have.
+        let family = servers.to_covering_prefix().family();
+        let clients = (clients.to_covering_prefix().family() == family).then_some(clients);
+        let servers = Some(servers);
         let request = build_entry([servers, clients], protocol::TCP, Field::DstPort, port);
         let mut reply = build_entry([clients, servers], protocol::TCP, Field::SrcPort, port);
         let client_ports = ValueRange::new(MIN_CLIENT_PORT, u16::MAX.into());
@@ -108,19 +113,17 @@ fn iter_entries(
         let datagram = includes_udp
             .then(|| build_entry([servers, clients], protocol::UDP, Field::DstPort, port));
         [request, reply].into_iter().chain(datagram)
-    });
-    // An entry is invalid if its hosts are of different address families.
-    entries.filter(|entry| entry.validate().is_ok())
+    })
 }
 
 fn build_entry(
-    destination_and_source: [AddressRange; 2],
+    destination_and_source: [Option<AddressRange>; 2],
     protocol: u8,
     port_field: Field,
     port: u16,
 ) -> Match {
     let mut entry = Match::default();
-    entry.set_address_ranges(destination_and_source.map(Some));
+    entry.set_address_ranges(destination_and_source);
     entry.set_range(Field::Protocol, Some(ValueRange::exact(protocol.into())));
     entry.set_range(port_field, Some(ValueRange::exact(port.into())));
     entry

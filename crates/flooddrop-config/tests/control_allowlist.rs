@@ -164,3 +164,21 @@ fn the_allowlist_of_18_000_hosts_fits_in_the_log() {
         }
     }
 }
+
+#[test]
+fn host_of_another_family_reaches_the_replica() {
+    let directory = build_directory(2, 2, |site, index| match site {
+        0 => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, index + 1).into(),
+        _ => build_ipv4(site, index),
+    });
+    let allowlist = ControlAllowlist::new(&directory);
+    for (replica, client) in directory
+        .iter_endpoints(Role::Replica)
+        .zip(["2001:db8:1::9", "192.0.2.9"])
+    {
+        assert_eq!(
+            check_paths(&allowlist, client.parse().unwrap(), replica),
+            [true, true, false]
+        );
+    }
+}

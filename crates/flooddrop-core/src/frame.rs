@@ -33,3 +33,5 @@ const IPV6_MORE_FRAGMENTS: u16 = 0x0001;
 /// The IPv6 extension headers that the parser skips. If one follows the fragment header, it is the
 /// protocol of the later fragments.
 pub const EXTENSION_HEADERS: [u8; 8] = [0, 43, 44, 51, 60, 135, 139, 140];
+/// After MPLS labels, a longer IPv6 payload fits no jumbo frame, so the bytes are not IPv6.
+pub const MAX_MPLS_PAYLOAD_BYTES: u16 = 10_240;

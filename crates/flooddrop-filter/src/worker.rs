@@ -9,6 +9,7 @@ use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
 use crate::sampler::Sampler;
 use crate::simd::{Kernel, KernelTask};
+use crate::tunnel_fragments::TunnelFragments;
 use crate::verdict_writer::VerdictWriter;
 use crate::{Filter, InstructionSet, RuleMatch};
 
@@ -45,6 +46,7 @@ pub struct Worker {
     parsed_headers: Vec<PacketHeader>,
     /// The indices of the frames that pass uncounted, in the same call.
     skipped_indices: Vec<usize>,
+    tunnel_fragments: TunnelFragments,
 }
 
 impl Worker {
@@ -60,6 +62,7 @@ impl Worker {
             sampler: Sampler::new(f64::from(packet_weight) / f64::from(sample_rate.max(1))),
             parsed_headers: Vec::new(),
             skipped_indices: Vec::new(),
+            tunnel_fragments: TunnelFragments::default(),
             filter,
         }
     }
@@ -96,8 +99,8 @@ impl Worker {
 
     /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
     /// after 4 bytes of payload. For a tunnel from one of the tunnel sources, the inner header counts.
-    /// One that holds no IP packet, such as ARP, passes and is not counted. So does a later
-    /// fragment of such a tunnel.
+    /// One that holds no IP packet, such as ARP, passes and is not counted. Nor is a later
+    /// fragment of such a tunnel, which passes unless this worker has just dropped its first fragment.
     ///
     /// # Panics
     ///
@@ -137,6 +140,7 @@ impl Worker {
                 Some(packet)
                     if tunnel_sources.contains(packet.header.family(), packet.header.src_addr) =>
                 {
+                    self.tunnel_fragments.add_packet(index, &packet);
                     if packet.header.is_later_tunnel_fragment() {
                         self.skipped_indices.push(index);
                     } else {
@@ -157,6 +161,7 @@ impl Worker {
             verdicts[index] = Verdict::Pass;
             end = index;
         }
+        self.tunnel_fragments.propagate_drops(verdicts);
     }
 }
 

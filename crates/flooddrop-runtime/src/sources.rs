@@ -54,7 +54,10 @@ struct Exporter {
 /// The attached data planes and sFlow exporters.
 #[derive(Default)]
 pub struct SourceRegistry {
-    interfaces: Vec<Attachment>,
+    /// The interfaces that are attached now.
+    interfaces: Mutex<Vec<Attachment>>,
+    /// Those that were attached at the start.
+    interface_names: Vec<String>,
     /// The samples of all `interfaces` together.
     pub(crate) interface_sample_count: AtomicCounter,
     workers: Mutex<Vec<Weak<WorkerSource>>>,
@@ -64,9 +67,23 @@ pub struct SourceRegistry {
 impl SourceRegistry {
     pub(crate) fn new(interfaces: Vec<Attachment>) -> Self {
         Self {
-            interfaces,
+            interface_names: interfaces
+                .iter()
+                .map(|entry| entry.interface.clone())
+                .collect(),
+            interfaces: Mutex::new(interfaces),
             ..Self::default()
         }
+    }
+
+    pub(crate) fn set_interfaces(&self, interfaces: Vec<Attachment>) {
+        *self.interfaces.lock() = interfaces;
+    }
+
+    pub(crate) fn find_detached_interface(&self) -> Option<&String> {
+        let interfaces = self.interfaces.lock();
+        let mut names = self.interface_names.iter();
+        names.find(|name| interfaces.iter().all(|entry| entry.interface != **name))
     }
 
     pub(crate) fn attach_worker(&self, name: &str) -> Arc<WorkerSource> {
@@ -83,7 +100,7 @@ impl SourceRegistry {
     /// Returns whether anything drops packets by this server's rules.
     pub fn has_data_plane(&self) -> bool {
         let workers = self.workers.lock();
-        !self.interfaces.is_empty() || workers.iter().any(|entry| entry.strong_count() > 0)
+        !self.interfaces.lock().is_empty() || workers.iter().any(|entry| entry.strong_count() > 0)
     }
 
     pub(crate) fn record_exporter(&self, now: Instant, address: IpAddr, sample_count: usize) {
@@ -107,7 +124,8 @@ impl SourceRegistry {
     /// Returns the data planes, then the exporters.
     pub fn list_sources(&self) -> Vec<SourceStatus> {
         let (workers, exporters) = (self.workers.lock(), self.exporters.lock());
-        let interfaces = self.interfaces.iter().map(|attachment| SourceStatus {
+        let interfaces = self.interfaces.lock();
+        let interfaces = interfaces.iter().map(|attachment| SourceStatus {
             kind: SourceKind::DataPlane,
             name: format!("{} {}", attachment.interface, attachment.mode),
             fallback_reason: attachment.fallback_reason.clone(),

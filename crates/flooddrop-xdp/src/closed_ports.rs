@@ -81,6 +81,10 @@ struct Interval {
     next_reading_ns: u64,
     /// A rule is dropping `closed` packets until then. They would pass without the confirmation.
     dropping_until_ns: u64,
+    /// When the confirmation was last given, renewed or ended.
+    drop_count_start_ns: u64,
+    /// The dropped samples of `closed` packets since then.
+    dropped_sample_count: usize,
 }
 
 enum Conclusion {
@@ -91,6 +95,18 @@ enum Conclusion {
 }
 
 impl Interval {
+    fn restart_drop_count(&mut self, now_ns: u64) {
+        (self.drop_count_start_ns, self.dropped_sample_count) = (now_ns, 0);
+    }
+
+    /// Returns whether the traffic to closed ports has fallen below half of the rate that confirms
+    /// them. It must then pass again, because a dropped packet cannot show that its port is served.
+    fn is_confirmation_expired(&self, sample_rate: u32, now_ns: u64) -> bool {
+        let packet_count = 2 * MIN_SAMPLE_COUNT as u64 * u64::from(sample_rate);
+        now_ns - self.drop_count_start_ns
+            > (packet_count * MAX_REJECTION_INTERVAL_NS).max(5 * READING_INTERVAL_NS)
+    }
+
     /// Takes the kernel's `total_count` of rejections, and ends the interval unless it needs more samples.
     fn record_reading(
         &mut self,
@@ -120,11 +136,13 @@ const fn locate_confirmation(index: usize) -> usize {
     offset_of!(ConnectionMap, header.is_closed_confirmed) + index * size_of::<u64>()
 }
 
-/// Returns the offset of `served_until` for `port` of the protocol at `index`.
+/// Returns the offset of the record for `port` of the protocol at `index`.
+pub(crate) const fn locate_port_record(index: usize, port: u16) -> usize {
+    offset_of!(ConnectionMap, ports) + (index << 16 | port as usize) * size_of::<PortRecord>()
+}
+
 const fn locate_served_time(index: usize, port: u16) -> usize {
-    offset_of!(ConnectionMap, ports)
-        + (index << 16 | port as usize) * size_of::<PortRecord>()
-        + offset_of!(PortRecord, served_until)
+    locate_port_record(index, port) + offset_of!(PortRecord, served_until)
 }
 
 pub(crate) struct ClosedPortMonitor {
@@ -165,7 +183,14 @@ impl ClosedPortMonitor {
                     interval.sampled_ports.push(record.header.dst_port);
                 } else if record.header.connection() == Connection::Closed {
                     interval.dropping_until_ns = now_ns + READING_INTERVAL_NS;
+                    interval.dropped_sample_count += 1;
                 }
+            }
+            if interval.dropped_sample_count >= MIN_SAMPLE_COUNT {
+                interval.restart_drop_count(now_ns);
+            } else if interval.is_confirmation_expired(self.sample_rate, now_ns) {
+                interval.restart_drop_count(now_ns);
+                connections.write_values(locate_confirmation(index), &[0_u64]);
             }
             if interval.sampled_ports.len() < MIN_SAMPLE_COUNT && now_ns < interval.next_reading_ns
             {
@@ -179,7 +204,10 @@ impl ClosedPortMonitor {
                 .and_then(|count| interval.record_reading(count, self.sample_rate, now_ns))
             {
                 None => continue,
-                Some(Conclusion::Closed) => Connection::Closed,
+                Some(Conclusion::Closed) => {
+                    interval.restart_drop_count(now_ns);
+                    Connection::Closed
+                }
                 Some(Conclusion::Served(ports)) => {
                     let end =
                         u32::try_from((now_ns >> TICK_SHIFT) + SERVED_TICKS).unwrap_or(u32::MAX);

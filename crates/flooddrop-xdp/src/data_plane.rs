@@ -9,6 +9,7 @@ use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
 use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
+use crate::bound_sockets::BoundSockets;
 use crate::clock::KernelClock;
 use crate::closed_ports::ClosedPortMonitor;
 use crate::layout::{Budget, ConnectionMap, FILTER_PROGRAM, SampleRecord};
@@ -27,6 +28,8 @@ pub struct XdpDataPlane {
     filter: Filter,
     config: XdpConfig,
     clock: KernelClock,
+    /// Absent if the kernel has no `sock_diag`.
+    bound_sockets: Option<Mutex<BoundSockets>>,
     pub(crate) objects: KernelObjects,
     /// Absent before the first synchronization, and after a failed one. It is locked before `view`.
     loaded: Mutex<Option<LoadedFilter>>,
@@ -69,6 +72,7 @@ impl XdpDataPlane {
             filter,
             config,
             clock,
+            bound_sockets: BoundSockets::open().ok().map(Mutex::new),
             objects,
         })
     }
@@ -192,6 +196,13 @@ impl DataPlane for XdpDataPlane {
         if let Some(loaded) = &*self.loaded.lock() {
             let min_balance = self.config.get_frames_per_sample().into();
             refill_budget(loaded.get_long_lived_budget(), min_balance);
+        }
+        if let Some(sockets) = &self.bound_sockets {
+            drop(
+                sockets
+                    .lock()
+                    .mark_ports(&self.objects.connections, self.clock.read_time_ns()),
+            );
         }
         self.objects.reattach_interfaces(&self.config);
         // Synchronizing extends the lease. It also retries after a failure, and adopts an index that

@@ -27,6 +27,8 @@ pub(crate) struct AttachedInterface {
     /// The name of each link's pin, and the link.
     links: Vec<(String, OwnedFd)>,
     owns_egress_filter: bool,
+    /// The last result of `count_veth_transmissions`, while the hook may still become generic.
+    transmission_counts: Option<[u64; 2]>,
 }
 
 impl AttachedInterface {
@@ -45,6 +47,7 @@ impl AttachedInterface {
             device: netlink::Interface::find(name)?,
             links: Vec::new(),
             owns_egress_filter: false,
+            transmission_counts: None,
         };
         interface.attach_entry(&objects.entry, pins, config).map_err(|error| match error.raw_os_error() {
             Some(libc::EBUSY | libc::EEXIST) => io::Error::new(
@@ -99,7 +102,59 @@ impl AttachedInterface {
             result => result?,
         }
         self.attachment.mode = kind.0;
+        if config.mode == AttachMode::Auto && kind == NATIVE_LINK {
+            self.transmission_counts = self.device.count_veth_transmissions();
+        }
         Ok(())
+    }
+
+    /// Returns whether the interface with the configured name still runs `entry`. A new interface
+    /// can have the index of a deleted one, whose link then refuses every update.
+    pub(crate) fn is_attached(&self, entry: &OwnedFd) -> bool {
+        let mut xdp_links = self
+            .links
+            .iter()
+            .filter(|(name, _)| !name.starts_with(EGRESS_LINK.0));
+        !self.device.is_deleted()
+            && !self.device.has_lost_name(&self.attachment.interface)
+            && xdp_links.all(|(_, link)| sys::update_link(link, entry).is_ok())
+    }
+
+    /// Replaces this with `new`, whose egress filter may have replaced this one's.
+    pub(crate) fn replace_with(&mut self, new: Self) {
+        self.owns_egress_filter &= self.device.index != new.device.index;
+        *self = new;
+    }
+
+    /// Moves to generic XDP if a veth has discarded every challenge since the previous call, as it
+    /// does unless its peer has GRO or an XDP program. The peer is usually in another namespace.
+    pub(crate) fn check_transmissions(
+        &mut self,
+        entry: &OwnedFd,
+        pins: &mut Pins,
+        hook: Hook,
+    ) -> io::Result<()> {
+        let Some([delivered_count, discarded_count]) = self.transmission_counts else {
+            return Ok(());
+        };
+        let Some(counts) = self.device.count_veth_transmissions() else {
+            return Ok(());
+        };
+        self.transmission_counts = Some(counts);
+        if counts[0] != delivered_count || counts[1] <= discarded_count {
+            return Ok(());
+        }
+        self.transmission_counts = None;
+        // After a failure the detached link remains, so `is_attached` is false.
+        sys::detach_link(&self.links[0].1)?;
+        pins.remove_object(&self.links[0].0)?;
+        self.attach_link(GENERIC_LINK, entry, hook, pins)?;
+        self.links.swap_remove(0);
+        self.attachment.mode = GENERIC_LINK.0;
+        self.attachment.fallback_reason = Some(
+            "the veth's peer has no GRO, so it discards the challenges of native XDP".to_owned(),
+        );
+        self.pin_links(pins)
     }
 
     fn get_pin_name(&self, (name, _): LinkKind) -> String {

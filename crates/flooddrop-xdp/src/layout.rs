@@ -41,6 +41,7 @@ pub(crate) const NEXT_PROGRAM: u32 = 1;
 
 /// A program masks each offset to the arena's size, and then reads up to this many bytes further.
 pub(crate) const ARENA_PADDING_BYTES: usize = 4096;
+pub(crate) const DROPPED_DATAGRAM_COUNT: usize = 256;
 pub(crate) const MAX_TABLE_COUNT: usize = 1024;
 pub(crate) const MAX_SEGMENT_LENGTH: usize = 1 << 24;
 
@@ -151,6 +152,8 @@ define_records! {
         /// The current tick, and the UDP packets that have passed in it.
         tick: u64,
         udp_packet_count: u64,
+        /// For each tunnel datagram whose first fragment was dropped, its hash plus that tick.
+        dropped_datagrams: [u64; DROPPED_DATAGRAM_COUNT],
         /// Keeps processors from sharing a cache line.
         padding: u64,
     }

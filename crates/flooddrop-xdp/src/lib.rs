@@ -16,6 +16,7 @@
 
 mod arena;
 mod assembler;
+mod bound_sockets;
 mod clock;
 mod closed_ports;
 mod config;

@@ -19,7 +19,7 @@ const MIN_SLOT_CAPACITY: Slot = 1 << 14;
 /// Enough for a row and for its entries in two indexes, as while a rebuilt one takes over.
 const ARENA_BYTES_PER_SLOT: usize = 256;
 /// The verifier refuses an offset that can reach 2^29, and a scan reads past its masked offset.
-const MAX_ARENA_BYTES: usize = 1 << 28;
+pub(crate) const MAX_ARENA_BYTES: usize = 1 << 28;
 
 pub(crate) struct LoadedFilter {
     pub(crate) index: IndexCopy,

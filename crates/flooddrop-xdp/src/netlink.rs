@@ -74,6 +74,30 @@ impl Interface {
         Ok([first, second])
     }
 
+    /// Returns the family and type, and the index, of the interface called `name`.
+    fn query_name(&self, name: &str) -> io::Result<[u32; 2]> {
+        let attribute = encode_attribute(libc::IFLA_ALT_IFNAME, format!("{name}\0").as_bytes());
+        self.send_request(libc::RTM_GETLINK, 0, &[0; 4], &[attribute])
+    }
+
+    /// Returns whether another interface is now called `name`.
+    pub(crate) fn has_lost_name(&self, name: &str) -> bool {
+        self.query_name(name)
+            .is_ok_and(|[_, index]| index != self.index)
+    }
+
+    /// Returns how many frames from native XDP a veth has delivered and discarded. `None` for other drivers.
+    pub(crate) fn count_veth_transmissions(&self) -> Option<[u64; 2]> {
+        let name = rustix::net::netdevice::index_to_name(&self.socket, self.index).ok()?;
+        let statistics = crate::sys::read_veth_statistics(&self.socket, &name).ok()?;
+        (!statistics.is_empty()).then(|| {
+            ["_xdp_tx", "_xdp_tx_errors"].map(|suffix| {
+                let queues = statistics.iter().filter(|(name, _)| name.ends_with(suffix));
+                queues.map(|(_, value)| value).sum()
+            })
+        })
+    }
+
     /// Finds the interface called `name`, which must carry Ethernet frames, in this thread's namespace.
     pub(crate) fn find(name: &str) -> io::Result<Self> {
         let socket = rustix::net::socket_with(
@@ -84,9 +108,8 @@ impl Interface {
         )
         .add_context("cannot open an AF_NETLINK socket")?;
         let interface = Self { socket, index: 0 };
-        let attribute = encode_attribute(libc::IFLA_ALT_IFNAME, format!("{name}\0").as_bytes());
         let [family_and_type, index] = interface
-            .send_request(libc::RTM_GETLINK, 0, &[0; 4], &[attribute])
+            .query_name(name)
             .add_context(format_args!("cannot find the network interface {name:?}"))?;
         if ![libc::ARPHRD_ETHER, libc::ARPHRD_LOOPBACK].contains(&((family_and_type >> 16) as u16))
         {

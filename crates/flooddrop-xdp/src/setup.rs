@@ -86,13 +86,20 @@ impl KernelObjects {
     /// Attaches to each interface that has been deleted and created again, as a bond is when the
     /// network configuration is reloaded. [`Self::get_attachments`] omits it until that succeeds.
     pub(crate) fn reattach_interfaces(&self, config: &XdpConfig) {
+        if identify_namespace() != self.namespace {
+            return;
+        }
         for interface in self.interfaces.lock().iter_mut() {
-            if interface.device.is_deleted()
-                && identify_namespace() == self.namespace
+            drop(interface.check_transmissions(
+                &self.entry,
+                &mut self.pins.lock(),
+                config.get_hook(),
+            ));
+            if !interface.is_attached(&self.entry)
                 && let Ok(mut new) = self.attach_interface(&interface.attachment.interface, config)
                 && new.pin_links(&mut self.pins.lock()).is_ok()
             {
-                *interface = new;
+                interface.replace_with(new);
             }
         }
     }
@@ -101,7 +108,7 @@ impl KernelObjects {
         let interfaces = self.interfaces.lock();
         let existing = interfaces
             .iter()
-            .filter(|interface| !interface.device.is_deleted());
+            .filter(|interface| interface.is_attached(&self.entry));
         existing
             .map(|interface| interface.attachment.clone())
             .collect()

@@ -356,3 +356,60 @@ pub(crate) fn bind_packet_socket(socket: &OwnedFd, interface_index: u32) -> io::
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// The commands of `linux/ethtool.h`.
+#[derive(Clone, Copy)]
+enum EthtoolCommand {
+    DriverInfo = 0x03,
+    Strings = 0x1b,
+    Statistics = 0x1d,
+}
+
+/// Returns the name and the value of each statistic of `interface`, or none if it is not a veth.
+pub(crate) fn read_veth_statistics(
+    socket: &OwnedFd,
+    interface: &str,
+) -> io::Result<Vec<(String, u64)>> {
+    const NAME_BYTES: usize = 32;
+    /// A veth has at most 4,096 queues, with about ten statistics each.
+    const MAX_STATISTIC_COUNT: usize = 1 << 17;
+    const STATISTICS_SET: u8 = 1;
+    let run_command = |command: EthtoolCommand, argument: u8| {
+        let mut buffer = vec![0_u8; MAX_STATISTIC_COUNT * NAME_BYTES];
+        (buffer[0], buffer[4]) = (command as u8, argument);
+        // SAFETY: all zeros are a valid `ifreq`.
+        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+        for (target, byte) in request.ifr_name.iter_mut().zip(interface.bytes()) {
+            *target = libc::c_char::from_ne_bytes([byte]);
+        }
+        request.ifr_ifru.ifru_data = buffer.as_mut_ptr().cast();
+        // SAFETY: the buffer is longer than any reply to these commands.
+        match unsafe {
+            libc::syscall(
+                libc::SYS_ioctl,
+                socket.as_raw_fd(),
+                libc::SIOCETHTOOL,
+                &raw mut request,
+            )
+        } {
+            0 => Ok(buffer),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    if !run_command(EthtoolCommand::DriverInfo, 0)?[4..].starts_with(b"veth\0") {
+        return Ok(Vec::new());
+    }
+    let names = run_command(EthtoolCommand::Strings, STATISTICS_SET)?;
+    let values = run_command(EthtoolCommand::Statistics, 0)?;
+    let names = names[12..]
+        .chunks(NAME_BYTES)
+        .take_while(|name| name[0] != 0);
+    Ok(names
+        .map(|name| {
+            String::from_utf8_lossy(name)
+                .trim_end_matches('\0')
+                .to_owned()
+        })
+        .zip(values[8..].chunks(8).map(bytemuck::pod_read_unaligned))
+        .collect())
+}

@@ -15,9 +15,13 @@ use rustix::net::{
     AddressFamily, MMsgHdr, SendAncillaryBuffer, SendFlags, SocketFlags, SocketType,
 };
 
+use crate::arena::Arena;
 use crate::error::Context;
-use crate::program::{XDP_PASS, XDP_TX, build_drop_program};
-use crate::{XdpDataPlane, netlink, sys};
+use crate::layout::RuleCounter;
+use crate::loaded_filter::MAX_ARENA_BYTES;
+use crate::program::{XDP_PASS, XDP_TX, build_drop_program, build_filter_program};
+use crate::shared_memory::PerCpuArray;
+use crate::{XdpConfig, XdpDataPlane, netlink, sys};
 
 fn run_on_thread<T: Send>(task: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| scope.spawn(task).join())
@@ -231,4 +235,14 @@ pub fn process_frame(data_plane: &XdpDataPlane, frame: &[u8]) -> io::Result<XdpA
         (XDP_TX, reply) => XdpAction::Transmit(reply),
         _ => XdpAction::Drop,
     })
+}
+
+/// Passes the filter program for the largest arena to the verifier, without any rules.
+pub fn load_largest_filter(data_plane: &XdpDataPlane) -> io::Result<()> {
+    let (arena, config) = (Arena::create(MAX_ARENA_BYTES)?, XdpConfig::default());
+    let counters = PerCpuArray::<RuleCounter>::create("flooddrop_count", 1)?;
+    let own_maps = [counters.memory.map.as_fd(), arena.memory.map.as_fd()];
+    let maps = [&data_plane.objects.get_maps()[..], &own_maps].concat();
+    let program = build_filter_program(MAX_ARENA_BYTES, 1, &config);
+    sys::load_program(&program, config.get_hook(), &maps).map(drop)
 }

@@ -67,7 +67,13 @@ enum Command {
     Init(InitCommand),
     /// Run the agent of one edge server
     #[command(after_help = "Example:\n  flooddrop agent --config /etc/flooddrop/agent/agent.toml")]
-    Agent(NodeOptions),
+    Agent {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// Only remove the kernel filter that a stopped agent has left, for `install --remove`
+        #[arg(long, hide = true, conflicts_with = "check")]
+        detach: bool,
+    },
     /// Run one replica of the rule log
     #[command(
         after_help = "Example:\n  flooddrop replica --config /etc/flooddrop/replica/replica.toml"
@@ -135,10 +141,12 @@ impl CommandLine {
             Command::Client(command) => command.execute(&self.connection, self.output)?,
             Command::Analyze(command) => command.execute(self.output)?,
             Command::Init(command) => command.execute(self.output)?,
-            Command::Agent(options) => {
+            Command::Agent { options, detach } => {
                 let config = AgentConfig::load(&options.config)?;
                 if options.check {
                     config.node.load_credentials()?;
+                } else if detach {
+                    flooddrop_agent::detach_data_plane(&config)?;
                 } else {
                     flooddrop_agent::run_agent(config)?;
                 }

@@ -1,10 +1,11 @@
 //! Extracts a [`PacketHeader`] from a frame.
 
+use etherparse::checksum::Sum16BitWords;
 use etherparse::{EtherType, IpNumber, Ipv6Header, Ipv6HeaderSlice};
 
 use super::{
     ETHERNET_HEADER_BYTES, IPV4_HEADER_BYTES, IPV4_MORE_FRAGMENTS, IPV6_HEADER_BYTES,
-    IPV6_MORE_FRAGMENTS, TCP_HEADER_BYTES, UDP_HEADER_BYTES,
+    IPV6_MORE_FRAGMENTS, MAX_MPLS_PAYLOAD_BYTES, TCP_HEADER_BYTES, UDP_HEADER_BYTES,
 };
 use crate::{Fragment, PacketHeader, protocol};
 
@@ -36,6 +37,8 @@ pub struct ParsedPacket<'a> {
     pub(super) transport: &'a [u8],
     /// The offset of `payload` in the IP packet, or of `transport` if that could not be parsed.
     pub(super) payload_offset: usize,
+    /// In a fragment, the identification that the fragments of its datagram share.
+    pub fragment_id: u32,
 }
 
 impl ParsedPacket<'_> {
@@ -125,7 +128,23 @@ fn skip_encapsulation(mut ether_type: u16, mut payload: &[u8]) -> Option<&[u8]> 
 
 fn skip_mpls_labels(bytes: &[u8]) -> Option<&[u8]> {
     let bottom_index = bytes.chunks_exact(4).position(|label| label[2] & 1 == 1)?;
-    bytes.get(4 * (bottom_index + 1)..)
+    bytes
+        .get(4 * (bottom_index + 1)..)
+        .filter(|payload| is_ip_packet(payload))
+}
+
+/// MPLS does not name its payload, and the MAC address that starts a pseudowire's frame can look like
+/// an IP version (RFC 4928). The frame's length is no evidence, because a sampler may have cut it.
+fn is_ip_packet(payload: &[u8]) -> bool {
+    match payload.first() {
+        Some(first @ 0x45..=0x4f) => payload
+            .get(..usize::from(first & 0x0f) * 4)
+            .is_some_and(|header| Sum16BitWords::new().add_slice(header).ones_complement() == 0),
+        Some(0x60..=0x6f) => {
+            read_u16(payload, 4).is_some_and(|length| length <= MAX_MPLS_PAYLOAD_BYTES)
+        }
+        _ => false,
+    }
 }
 
 /// Reads by offset, because `Ipv4HeaderSlice` refuses a header whose options are truncated.
@@ -156,6 +175,7 @@ fn parse_ipv4(packet: &[u8]) -> Option<ParsedPacket<'_>> {
         header,
         transport.unwrap_or_default(),
         transport_offset,
+        read_u16(fixed, 4)?.into(),
     ))
 }
 
@@ -165,13 +185,14 @@ fn parse_ipv6(packet: &[u8]) -> Option<ParsedPacket<'_>> {
     let mut rest = remove_padding(&packet[IPV6_HEADER_BYTES..], fixed.payload_length());
     let captured_bytes = IPV6_HEADER_BYTES + rest.len();
     let (mut next_header, mut fragment) = (fixed.next_header(), Fragment::None);
-    let mut attributes = PacketHeader::IPV6;
+    let (mut attributes, mut fragment_id) = (PacketHeader::IPV6, 0);
     while fragment != Fragment::Later && Ipv6Header::is_skippable_header_extension(next_header) {
         let Ok(following) = Ipv6Header::skip_header_extension_in_slice(rest, next_header) else {
             attributes |= PacketHeader::NO_TRANSPORT;
             break;
         };
         if next_header == IpNumber::IPV6_FRAGMENTATION_HEADER {
+            fragment_id = u32::from_be_bytes(*rest.get(4..)?.first_chunk()?);
             let fragment_word = read_u16(rest, 2)?;
             fragment = fragment.max(get_fragment(
                 fragment_word >> 3,
@@ -190,12 +211,22 @@ fn parse_ipv6(packet: &[u8]) -> Option<ParsedPacket<'_>> {
         attributes: attributes | fragment as u8,
         ..PacketHeader::default()
     };
-    Some(parse_transport(header, rest, captured_bytes - rest.len()))
+    Some(parse_transport(
+        header,
+        rest,
+        captured_bytes - rest.len(),
+        fragment_id,
+    ))
 }
 
 /// Completes `header` from `bytes`, which follow `offset` bytes of IP headers.
 #[inline]
-fn parse_transport(mut header: PacketHeader, bytes: &[u8], offset: usize) -> ParsedPacket<'_> {
+fn parse_transport(
+    mut header: PacketHeader,
+    bytes: &[u8],
+    offset: usize,
+    fragment_id: u32,
+) -> ParsedPacket<'_> {
     let payload_offset = header
         .has_transport()
         .then(|| read_transport_fields(&mut header, bytes))
@@ -207,6 +238,7 @@ fn parse_transport(mut header: PacketHeader, bytes: &[u8], offset: usize) -> Par
             payload: &[],
             transport: bytes,
             payload_offset: offset,
+            fragment_id,
         };
     };
     let payload = bytes.get(payload_offset..).unwrap_or_default();
@@ -219,6 +251,7 @@ fn parse_transport(mut header: PacketHeader, bytes: &[u8], offset: usize) -> Par
         payload,
         transport: bytes,
         payload_offset: offset + payload_offset,
+        fragment_id,
     }
 }
 

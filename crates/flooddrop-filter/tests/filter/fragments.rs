@@ -64,7 +64,10 @@ fn fragmented_tunnel_packet_is_judged_by_its_inner_header() {
         ("10.0.0.1", "first", "192.0.2.7"),
         ("10.0.0.1", "later", "192.0.2.8"),
         ("10.0.0.1", "first", "192.0.2.8"),
+        ("10.0.0.1", "later", "192.0.2.7"),
         ("10.0.0.2", "later", "192.0.2.7"),
+        ("10.0.0.1", "first", "192.0.2.7"),
+        ("10.0.0.1", "later", "192.0.2.8"),
     ]
     .map(|(outer_source, fragment, inner_source)| {
         let [outer, inner] = [
@@ -82,11 +85,19 @@ fn fragmented_tunnel_packet_is_judged_by_its_inner_header() {
         sample_rate: 1,
         packet_weight: 1,
     });
-    let (mut verdicts, mut samples) = ([Verdict::Drop; 4], Vec::new());
+    let (mut verdicts, mut samples) = ([Verdict::Drop; 7], Vec::new());
     worker.classify_frames(LinkType::RawIp, &frames, &mut verdicts, &mut samples);
     assert_eq!(
         verdicts,
-        [Verdict::Pass, Verdict::Pass, Verdict::Drop, Verdict::Drop]
+        [
+            Verdict::Pass,
+            Verdict::Pass,
+            Verdict::Drop,
+            Verdict::Drop,
+            Verdict::Drop,
+            Verdict::Pass,
+            Verdict::Pass
+        ]
     );
     assert_eq!(samples.len(), 2);
 }

@@ -20,6 +20,8 @@ enum State {
 #[derive(Default)]
 pub(super) struct Synchronizer {
     state: Mutex<State>,
+    /// Why the last synchronization left rules unenforced.
+    failure: Mutex<Option<String>>,
     /// The data plane's total at the last renewal.
     lost_sample_count: AtomicU64,
 }
@@ -48,6 +50,15 @@ impl Synchronizer {
             ),
         };
         *self.state.lock() = state;
+        *self.failure.lock() = message;
+        self.update_alert(context);
+    }
+
+    fn update_alert(&self, context: &AgentContext) {
+        let message = self.failure.lock().clone().or_else(|| {
+            let name = context.sources.find_detached_interface()?;
+            Some(format!("the interface {name:?} is missing or cannot be attached, so no rule is enforced on it"))
+        });
         context
             .alerts
             .set_alert(AlertCode::RulesNotEnforced, message);
@@ -61,7 +72,15 @@ impl Synchronizer {
             State::Synchronized => context.data_plane.renew_lease(),
             State::Failed => self.synchronize_rules(context),
         }
-        let total = context.data_plane.get_status().lost_sample_count;
+        let status = context.data_plane.get_status();
+        // A renewal can fail to load an index that the filter has rebuilt.
+        let has_failure = self.failure.lock().is_some();
+        if state == State::Synchronized && has_failure != (status.unenforced_rule_count > 0) {
+            self.synchronize_rules(context);
+        }
+        context.sources.set_interfaces(status.attachments);
+        self.update_alert(context);
+        let total = status.lost_sample_count;
         let lost_count =
             total.saturating_sub(self.lost_sample_count.swap(total, Ordering::Relaxed));
         context

@@ -9,7 +9,7 @@ use flooddrop_filter::export::ACK_PASS_INTERVAL;
 
 use super::flow_table::{FingerprintBucket, hash_endpoints, mix_words};
 use super::ingress::locate_header;
-use super::parse::TCP_HEADER_BYTES;
+use super::parse::{TCP_HEADER_BYTES, fold_checksum};
 use super::vlan::restore_vlan_tag;
 use super::wire::{
     ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, EthernetHeader, Ipv4Header, Ipv6Header, TcpHeader,
@@ -113,7 +113,13 @@ fn hash_challenge(
 /// Hashes the flow, and returns `register` with the cookie in its low bits. The hash omits the source
 /// port: the reset ends a NAT's mapping, so the repeated SYN can have another port.
 fn compute_cookie(code: &mut Code, packet: Memory<Packet>, register: Register) -> Register {
-    hash_endpoints(code, packet, at!(packet.header.dst_port), register);
+    hash_endpoints(
+        code,
+        packet,
+        protocol::TCP,
+        at!(packet.header.dst_port),
+        register,
+    );
     code.set(register, at!(packet.flow_hash));
     mix_words(code, register, [COOKIE_SALT]);
     register
@@ -312,8 +318,6 @@ fn write_checksum<T: Zeroable + Copy>(
     for index in first_index..size_of::<T>() / 4 {
         code.add(sum, data.cast_at::<u32>(4 * index));
     }
-    for _ in 0..3 {
-        code.set(sum, (sum & 0xffff) + (sum >> 16));
-    }
+    fold_checksum(code, sum);
     code.set(field, sum ^ 0xffff);
 }

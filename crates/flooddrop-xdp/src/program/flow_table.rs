@@ -44,17 +44,24 @@ pub(super) fn mix_words(
 
 /// Hashes the packet's addresses, ports and protocol. Every other function here needs that first.
 pub(super) fn hash_flow(code: &mut Code, packet: Memory<Packet>, hash: Register) {
-    hash_endpoints(code, packet, get_port_word(packet), hash);
+    hash_endpoints(
+        code,
+        packet,
+        at!(packet.header.protocol),
+        get_port_word(packet),
+        hash,
+    );
 }
 
-/// Like [`hash_flow`], with `ports` instead of both ports.
+/// Like [`hash_flow`], with `protocol` and `ports` instead of the packet's.
 pub(super) fn hash_endpoints(
     code: &mut Code,
     packet: Memory<Packet>,
+    protocol: impl Operand,
     ports: impl Operand,
     hash: Register,
 ) {
-    code.set(hash, at!(packet.header.protocol));
+    code.set(hash, protocol);
     let address_halves = packet.get_addresses().into_iter().flat_map(split_address);
     mix_words(
         code,

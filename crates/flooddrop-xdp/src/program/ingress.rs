@@ -11,6 +11,7 @@ use super::challenge::{accrue_budget, challenge_syn, filter_connectionless_ack, 
 use super::connection::{UdpFlowState, resolve_states};
 use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
 use super::search::{run_if_member, search_index};
+use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, read_time_ns};
 use crate::assembler::{
     Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
@@ -59,6 +60,9 @@ pub(super) fn flooddrop_rules(code: &mut Code, context: Context) -> Expression {
             },
         );
         handle_packet(code, context, packet, [version, scratch]);
+        code.run_if(!at!(packet.datagram_hash).is_zero(), |code| {
+            code.call(record_first_fragment, arguments![packet]);
+        });
         code.return_if(!at!(packet.action).equals(XDP_PASS), at!(packet.action));
     });
     try_tail_call(code, context, NEXT_PROGRAM);
@@ -70,8 +74,8 @@ pub(super) fn locate_header(code: &mut Code, register: Register) -> Memory<Arena
     register.dereference()
 }
 
-/// Replaces a packet from a tunnel source with its inner packet, or jumps to `is_passed` for a later
-/// fragment of a tunnel.
+/// Replaces a packet from a tunnel source with its inner packet. For a later fragment of a tunnel,
+/// it ends the program with a drop, or jumps to `is_passed`.
 fn open_tunnel(code: &mut Code, context: Context, packet: Memory<Packet>, is_passed: Label) {
     run_if_member(
         code,
@@ -80,7 +84,11 @@ fn open_tunnel(code: &mut Code, context: Context, packet: Memory<Packet>, is_pas
         |root| &root.tunnel_sources,
         |code| {
             let is_later_fragment = code.call(decapsulate_packet, arguments![context, packet]);
-            code.jump_if(!is_later_fragment.is_zero(), is_passed);
+            code.run_if(!is_later_fragment.is_zero(), |code| {
+                let is_dropped = code.call(is_datagram_dropped, arguments![packet]);
+                code.return_if(!is_dropped.is_zero(), XDP_DROP);
+                code.jump(is_passed);
+            });
         },
     );
 }

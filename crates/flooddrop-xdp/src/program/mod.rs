@@ -12,6 +12,7 @@ mod flow_table;
 mod ingress;
 mod parse;
 mod search;
+mod tunnel_fragments;
 mod vlan;
 mod wire;
 
@@ -117,6 +118,10 @@ define_records! {
         search: Search,
         /// The keyed hash of the flow, once `hash_flow` has set it.
         flow_hash: u64,
+        /// The identification of a fragment's datagram.
+        fragment_id: u64,
+        /// The hash of the outer datagram of a fragment from a tunnel source, and otherwise zero.
+        datagram_hash: u64,
         /// The `UdpFlowState`, once `states` is set.
         udp_flow_state: u32,
         /// Whether the flow would escape the packet's rule by becoming long-lived, and must not.

@@ -1,8 +1,9 @@
 //! Builds a `PacketHeader` from a frame, with the results of `flooddrop_core::frame`.
 
-use flooddrop_core::frame::EXTENSION_HEADERS;
+use flooddrop_core::frame::{EXTENSION_HEADERS, MAX_MPLS_PAYLOAD_BYTES};
 use flooddrop_core::{Fragment, PacketHeader, protocol};
 
+use super::tunnel_fragments::hash_datagram;
 use super::wire::{
     ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, EthernetHeader, ExtensionHeader, Ipv4Header, Ipv6Header,
     MAX_FRAME_OFFSET, Ports, TcpHeader,
@@ -78,13 +79,54 @@ fn skip_encapsulation(code: &mut Code, context: Context, packet: Memory<Packet>)
             );
         });
         code.jump_if(!ether_type.equals(ETHER_TYPE_MPLS), not_ip);
-        code.repeat(counter, MAX_TAG_COUNT, |code, _| {
-            let label = context.locate_in_frame::<[u8; 4]>(code, offset, not_ip);
-            code.add(offset, 4);
-            code.return_if(at!(label[2]).has_any_bit(1), 1);
+        code.run_block(|code, is_bottom| {
+            code.repeat(counter, MAX_TAG_COUNT, |code, _| {
+                let label = context.locate_in_frame::<[u8; 4]>(code, offset, not_ip);
+                code.add(offset, 4);
+                code.jump_if(at!(label[2]).has_any_bit(1), is_bottom);
+            });
+            code.jump(not_ip);
         });
+        check_mpls_payload(code, context, offset, [ether_type, counter], not_ip);
     });
     0.into()
+}
+
+/// Ends the function with 1 if an IP packet is at `offset`, by the test of `flooddrop_core::frame`.
+fn check_mpls_payload(
+    code: &mut Code,
+    context: Context,
+    offset: Memory<u32>,
+    [first_byte, sum]: [Register; 2],
+    not_ip: Label,
+) {
+    let start = context.locate_in_frame::<[u16; 3]>(code, offset, not_ip);
+    code.set(first_byte, start.cast::<u8>());
+    let is_too_long = at!(start[2])
+        .load_big_endian()
+        .is_above(MAX_MPLS_PAYLOAD_BYTES);
+    code.return_if((first_byte >> 4).equals(6).and(!is_too_long), 1);
+    code.jump_if(
+        first_byte.is_below(0x45).or(first_byte.is_above(0x4f)),
+        not_ip,
+    );
+    code.set(sum, 0);
+    code.run_block(|code, is_summed| {
+        for index in 0..15_u32 {
+            code.jump_if(first_byte.equals(0x40 + index), is_summed);
+            let word = context.locate_in_frame::<u32>(code, offset + 4 * index, not_ip);
+            code.add(sum, word);
+        }
+    });
+    fold_checksum(code, sum);
+    code.return_if(sum.equals(0xffff), 1);
+}
+
+/// Reduces `sum` to 16 bits in one's complement arithmetic.
+pub(super) fn fold_checksum(code: &mut Code, sum: Register) {
+    for _ in 0..3 {
+        code.set(sum, (sum & 0xffff) + (sum >> 16));
+    }
 }
 
 /// Parses the packet between `offsets.ip` and `offsets.end`, or jumps to `not_ip`.
@@ -166,6 +208,7 @@ fn parse_ipv4(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv4Header>, v
     code.set(at!(header.ttl), at!(ip.ttl));
     code.set(at!(header.protocol), at!(ip.protocol));
     code.set(at!(header.attributes), 0);
+    code.set(at!(packet.fragment_id), at!(ip.identification));
     code.set(value, at!(ip.fragment).load_big_endian());
     mark_fragment(code, packet, value & 0x1fff, value & 0x2000);
     code.set(value, at!(ip.length).load_big_endian());
@@ -250,6 +293,7 @@ fn skip_extension_header(code: &mut Code, context: Context, packet: Memory<Packe
         code.set(offset, end);
         code.set(at!(packet.header.protocol), at!(extension.next_header));
         code.run_if(kind.equals(FRAGMENT_HEADER), |code| {
+            code.set(at!(packet.fragment_id), at!(extension.identification));
             let word = at!(extension.fragment).load_big_endian();
             mark_fragment(code, packet, word.clone() >> 3, word & 1);
         });
@@ -380,6 +424,12 @@ pub(super) fn decapsulate_packet(
     packet: Memory<Packet>,
 ) -> Expression {
     let (header, inner) = (at!(packet.header), code.declare_local::<Packet>());
+    code.run_if(
+        at!(header.attributes).has_any_bit(PacketHeader::FRAGMENT_MASK),
+        |code| {
+            code.call(hash_datagram, arguments![packet]);
+        },
+    );
     let number = at!(header.protocol);
     let may_be_tunnel = number
         .is_any_of(IP_IN_IP_PROTOCOLS)

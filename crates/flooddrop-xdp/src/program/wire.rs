@@ -46,6 +46,7 @@ define_records! {
         length: u8,
         /// Only in a fragment header.
         fragment: u16,
+        identification: u32,
     }
 
     struct Ports {

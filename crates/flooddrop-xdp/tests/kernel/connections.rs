@@ -350,3 +350,128 @@ fn icmp_error_follows_the_flow_that_it_quotes() {
         assert_eq!(error.unwrap().header.connection(), Established);
     }
 }
+
+#[test]
+#[ignore = "needs root"]
+fn one_way_flow_is_recorded_under_every_rule_that_passes_it() {
+    let _network = Network::create();
+    let ports = [511, 512, 513, 514];
+    let _servers = ports.map(|port| bind_udp(SERVER_ADDRESSES[0], port));
+    let data_plane = start_data_plane([
+        crate::model::build_upsert(1, "dst_port=511".parse().unwrap(), Action::Drop, true),
+        parse_upsert(2, "dst_port=512", Action::RateLimit { pps: 1000 }),
+        parse_upsert(3, "dst_port=513 connection=closed", Action::Drop),
+        parse_upsert(4, "dst_port=514", Action::Allow),
+    ]);
+    let list_drops = || ports.map(|port| is_dropped(&data_plane, &build_header(port)));
+    assert_eq!(list_drops(), [false; 4]);
+    thread::sleep(Duration::from_millis(3400));
+    assert_eq!(list_drops(), [false; 4]);
+    let rule = parse_upsert(5, "protocol=udp connection=new", Action::Drop);
+    apply_changes(&data_plane, [FilterChange::Clear, rule]);
+    assert_eq!(list_drops(), [false; 4]);
+    assert!(is_dropped(&data_plane, &build_header(1)));
+}
+
+/// Sends a SYN from `src_port`, and the reset with which a client answers its challenge.
+fn answer_challenge(data_plane: &XdpDataPlane, src_port: u16) {
+    let syn = build_frame(&build_segment(src_port, tcp_flags::SYN));
+    let XdpAction::Transmit(challenge) = process_frame(data_plane, &syn).unwrap() else {
+        panic!("the SYN was not challenged")
+    };
+    let mut reset = build_frame(&build_segment(src_port, tcp_flags::RST));
+    reset[38..42].copy_from_slice(&challenge[42..46]);
+    process_frame(data_plane, &reset).unwrap();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn repeated_syn_passes_with_another_source_port() {
+    let _network = Network::create();
+    let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "tcp_flags=S")]);
+    answer_challenge(&data_plane, 1000);
+    let syn = build_frame(&build_segment(2000, tcp_flags::SYN));
+    assert_eq!(process_frame(&data_plane, &syn).unwrap(), XdpAction::Pass);
+    assert_ne!(process_frame(&data_plane, &syn).unwrap(), XdpAction::Pass);
+}
+
+/// A router that hashes the IPv6 flow label sends each repeated SYN to another server.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "another server challenged the repeated SYN")]
+fn known_bug_repeated_syn_passes_at_another_server_of_the_site() {
+    crate::isolate_thread();
+    let servers = [(); 2].map(|()| create_data_plane(&crate::build_config()));
+    for server in &servers {
+        set_automatic_rule(server, Action::Challenge, "tcp_flags=S");
+    }
+    answer_challenge(&servers[0], 1000);
+    let action = process_frame(
+        &servers[1],
+        &build_frame(&build_segment(1000, tcp_flags::SYN)),
+    );
+    assert_eq!(
+        action.unwrap(),
+        XdpAction::Pass,
+        "another server challenged the repeated SYN"
+    );
+}
+
+#[test]
+#[ignore = "needs root"]
+fn veth_that_discards_challenges_gets_the_generic_hook() {
+    let network = Network::create();
+    network
+        .client
+        .run_command("ethtool --features eth0 gro off")
+        .unwrap();
+    let listener = TcpListener::bind("192.0.2.1:80").unwrap();
+    let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "dst_port=80")]);
+    let address = listener.local_addr().unwrap();
+    let connect = || TcpStream::connect_timeout(&address, Duration::from_millis(100));
+    assert!(network.client.run_inside(connect).is_err());
+    wait_until(|| {
+        data_plane.renew_lease();
+        data_plane.get_status().attachments[0].mode == "xdp-generic"
+    });
+    // This exceeds the budget for SYNs whose challenge is not answered.
+    for _ in 0..60 {
+        connect_tcp(&network, &listener);
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn port_of_a_socket_on_another_device_is_new() {
+    let network = Network::create();
+    let commands = "ip link add upper0 index 77 up type veth peer name upper1
+                    ip address add fe80::1/64 dev upper0 nodad";
+    network.server.run_commands(commands).unwrap();
+    // A link-local address binds the socket to its device.
+    let _socket = UdpSocket::bind("[fe80::1%77]:514").unwrap();
+    let data_plane = start_data_plane([parse_upsert(1, "connection=unknown+closed", Action::Drop)]);
+    data_plane.renew_lease();
+    assert_eq!(
+        [514, 515].map(|port| is_dropped(&data_plane, &build_header(port))),
+        [false, true]
+    );
+}
+
+#[test]
+#[ignore = "needs root"]
+fn port_without_a_socket_is_not_closed_after_the_flood() {
+    let network = Network::create();
+    let data_plane = start_dropping("protocol=udp connection=closed");
+    let flood = network.connect_udp("192.0.2.1:515".parse().unwrap());
+    let is_closed = || {
+        take_samples(&data_plane);
+        is_dropped(&data_plane, &build_header(514))
+    };
+    take_samples(&data_plane);
+    wait_until(|| {
+        (0..200).for_each(|_| drop(flood.send(b"flood")));
+        is_closed()
+    });
+    thread::sleep(Duration::from_millis(5100));
+    assert!(!is_closed());
+}

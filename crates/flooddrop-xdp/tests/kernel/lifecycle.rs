@@ -203,3 +203,30 @@ fn missing_interface_is_named() {
         get_attach_error(&config).starts_with("cannot find the network interface \"no-such-link\"")
     );
 }
+
+#[test]
+#[ignore = "needs root"]
+fn interface_that_takes_the_index_or_the_name_is_attached() {
+    let network = Network::create();
+    let run_command = |command: &str| network.server.run_command(command).unwrap();
+    let data_plane = create_data_plane(&build_server_config());
+    let description = run_command("ip link show eth0");
+    let own_index = description.split(':').next().unwrap();
+    for (removal, index) in [("delete eth0", own_index), ("set eth0 name old0", "900")] {
+        run_command(&format!("ip link {removal}"));
+        run_command(&format!(
+            "ip link add eth0 index {index} type veth peer name peer{index} index 1{index}"
+        ));
+        assert_eq!(data_plane.get_status().attachments, []);
+        data_plane.renew_lease();
+        assert!(network.has_program());
+        assert_eq!(data_plane.get_status().attachments.len(), 1);
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn verifier_accepts_the_largest_arena() {
+    let data_plane = create_data_plane(&crate::build_config());
+    flooddrop_xdp::testing::load_largest_filter(&data_plane).unwrap();
+}

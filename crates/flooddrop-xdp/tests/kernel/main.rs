@@ -2,6 +2,7 @@
 
 mod connections;
 mod counting;
+mod encapsulation;
 mod lifecycle;
 #[path = "../../../flooddrop-filter/tests/model/mod.rs"]
 mod model;

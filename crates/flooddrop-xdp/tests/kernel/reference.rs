@@ -115,14 +115,17 @@ fn check_frame(
         take_samples(data_plane).pop(),
     );
     let context = || format!("seed {seed}: {sample:?} for {frame:02x?}");
-    let packet = parse_frame(LinkType::Ethernet, frame).filter(|packet| {
-        !(packet.header.is_later_tunnel_fragment()
-            && packet.header.is_from_any(&reference.tunnel_sources))
-    });
-    let Some(packet) = packet else {
+    let Some(packet) = parse_frame(LinkType::Ethernet, frame) else {
         assert_eq!((action, sample), (XdpAction::Pass, None), "{}", context());
         return false;
     };
+    if packet.header.is_later_tunnel_fragment()
+        && packet.header.is_from_any(&reference.tunnel_sources)
+    {
+        // Its action depends on earlier frames. The module `encapsulation` tests that.
+        assert_eq!(sample, None, "{}", context());
+        return false;
+    }
     let header = packet.decapsulate(&reference.tunnel_sources).header;
     let rules = reference.find_deciding_rules(&header);
     let is_syn =

@@ -1,14 +1,16 @@
 //! `protect`: an agent and a one-replica log in one process, for this host's own addresses.
 
 mod directory;
+mod output;
 mod policy;
 mod reporter;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use flooddrop_agent::{Agent, AgentError, detach_data_plane};
+use flooddrop_agent::{Agent, AgentError, Filter, detach_data_plane};
 use flooddrop_client::PROTECT_DIRECTORY;
 use flooddrop_config::{AgentSettings, XdpMode};
 use flooddrop_core::number::parse_count;
@@ -59,6 +61,12 @@ enum StopSignal {
 
 impl ProtectCommand {
     pub(crate) fn execute(self) -> Result<()> {
+        let result = self.protect_host();
+        output::flush_lines();
+        result
+    }
+
+    fn protect_host(&self) -> Result<()> {
         if self.detach {
             let directory = StateDirectory::lock(&self.directory)?;
             return Ok(detach_data_plane(&directory.load_agent_config()?)?);
@@ -68,23 +76,26 @@ impl ProtectCommand {
         let directory = StateDirectory::lock(&self.directory)?;
         let fleet = directory.provision_fleet(settings.build_policy(), agent_settings)?;
         let (config, lease_s) = (fleet.agent.clone(), fleet.agent.agent.xdp.lease_s);
-        match self.run_fleet(&directory, fleet)? {
+        match self.run_fleet(&directory, &fleet)? {
             StopSignal::Interrupt => {
                 detach_data_plane(&config)?;
-                reporter::print_line(
+                output::print_line(
                     "\nStopped. The filter is removed, and the rules are kept for the next start.",
                 );
             }
-            StopSignal::Terminate => reporter::print_line(&format!(
+            StopSignal::Terminate => output::print_line(&format!(
                 "Stopped. The rules stay in force for {lease_s} s, to cover a restart. `flooddrop protect --detach` removes the filter."
             )),
         }
         Ok(())
     }
 
+    fn parse_mode(&self) -> Result<Mode> {
+        Ok(serde_json::from_value(self.mode.clone().into())?)
+    }
+
     fn read_host_settings(&self) -> Result<HostSettings> {
-        let mode: Mode = serde_json::from_value(self.mode.clone().into())?;
-        HostSettings::read(self.threshold_pps, mode, &self.prefixes)
+        HostSettings::read(self.threshold_pps, self.parse_mode()?, &self.prefixes)
     }
 
     fn build_agent_settings(&self) -> Result<AgentSettings> {
@@ -100,7 +111,7 @@ impl ProtectCommand {
         Ok(settings)
     }
 
-    fn run_fleet(&self, directory: &StateDirectory, fleet: HostFleet) -> Result<StopSignal> {
+    fn run_fleet(&self, directory: &StateDirectory, fleet: &HostFleet) -> Result<StopSignal> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
@@ -112,10 +123,16 @@ impl ProtectCommand {
                 signal(SignalKind::terminate())?,
             )
         };
-        let mut updater = PolicyUpdater::new(&fleet, directory.get_settings_file())?;
-        let mut reporter = Reporter::new(&fleet, &self.directory);
-        let agent = Agent::start(fleet.agent)?;
-        let mut replica = runtime.block_on(Replica::start(fleet.replica))?;
+        let mut updater = PolicyUpdater::new(fleet, directory.get_settings_file())?;
+        let mut reporter = Reporter::new(fleet, &self.directory);
+        // The stored policy would drop packets, so the filter is attached once it has the new mode.
+        let mut is_attached = !updater.ends_enforcement(self.parse_mode()?);
+        let mut agent = if is_attached {
+            Agent::start(fleet.agent.clone())?
+        } else {
+            Agent::start_with_data_plane(fleet.agent.clone(), |_| Ok(Arc::new(Filter::new())))?
+        };
+        let mut replica = runtime.block_on(Replica::start(fleet.replica.clone()))?;
         let mut events = agent.subscribe_events();
         loop {
             let stop_signal = runtime.block_on(async {
@@ -138,6 +155,13 @@ impl ProtectCommand {
                     .read_host_settings()
                     .and_then(|settings| updater.apply_settings(settings))
                 {
+                    Ok(Some(_)) if !is_attached => {
+                        agent.shutdown();
+                        agent = Agent::start(fleet.agent.clone())?;
+                        events = agent.subscribe_events();
+                        updater = PolicyUpdater::new(fleet, directory.get_settings_file())?;
+                        is_attached = true;
+                    }
                     Ok(Some(policy)) => reporter.report_policy(&status, &policy),
                     Ok(None) => {}
                     Err(error) => tracing::warn!("cannot update the policy: {error:#}"),

@@ -14,12 +14,15 @@ use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use serde::{Deserialize, Serialize};
 
 use super::directory::HostFleet;
+use super::output::print_line;
 
 /// What a flood at a fleet's default threshold gives a site at the default sample rate.
 const SAMPLES_PER_SECOND_AT_THRESHOLD: u64 = 1000;
 const MAX_SAMPLE_RATE: u64 = 1000;
 const MIN_THRESHOLD_PPS: u64 = 100;
 const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Leaves room in the policy for the prefixes of `policy set`.
+const MAX_PREFIX_COUNT: usize = Policy::MAX_LIST_LENGTH - 500;
 
 pub(super) fn choose_sample_rate(threshold_pps: u64) -> Result<NonZeroU32> {
     ensure!(
@@ -57,10 +60,7 @@ impl HostSettings {
         Ok(Self {
             threshold_pps,
             mode,
-            prefixes: addresses
-                .map(Prefix::from)
-                .chain(prefixes.iter().copied())
-                .collect(),
+            prefixes: cover_addresses(addresses, prefixes),
         })
     }
 
@@ -78,12 +78,55 @@ impl HostSettings {
         }
         if self.mode != previous.mode {
             policy.mode = self.mode;
+            if self.mode == Mode::Observe {
+                remove_enforce_overrides(policy);
+            }
         }
         let prefixes = &mut policy.protected_prefixes;
         prefixes
             .retain(|prefix| self.prefixes.contains(prefix) == previous.prefixes.contains(prefix));
         prefixes.extend(self.prefixes.difference(&previous.prefixes));
     }
+}
+
+/// Returns `prefixes` and a prefix for each of `addresses`. If those are too many for a policy, it
+/// omits the addresses in `prefixes`, and then shortens the prefixes of the others until they fit.
+fn cover_addresses(
+    addresses: impl Iterator<Item = IpAddr>,
+    prefixes: &[Prefix],
+) -> BTreeSet<Prefix> {
+    let mut cover: BTreeSet<_> = addresses.map(Prefix::from).collect();
+    for host_bit_count in 0..=128 {
+        if cover.len() + prefixes.len() <= MAX_PREFIX_COUNT {
+            break;
+        }
+        cover.retain(|address| !prefixes.iter().any(|prefix| prefix.covers(address)));
+        cover = cover
+            .iter()
+            .map(|prefix| {
+                prefix.truncate(prefix.family().bit_count().saturating_sub(host_bit_count))
+            })
+            .collect();
+    }
+    cover.extend(prefixes);
+    cover
+}
+
+/// Makes `--mode observe` apply to every destination, as `policy set mode=observe` does.
+fn remove_enforce_overrides(policy: &mut Policy) {
+    let remove_mode =
+        |mode: &mut Option<Mode>| mode.take_if(|mode| *mode == Mode::Enforce).is_some();
+    policy.site_overrides.retain_mut(|entry| {
+        !remove_mode(&mut entry.mode)
+            || entry
+                .threshold_pps
+                .or(entry.threshold_bps)
+                .or(entry.overload_pps)
+                .is_some()
+    });
+    policy.prefix_overrides.retain_mut(|entry| {
+        !remove_mode(&mut entry.mode) || entry.threshold_pps.or(entry.threshold_bps).is_some()
+    });
 }
 
 fn get_routable_address(entry: &InterfaceAddress) -> Option<IpAddr> {
@@ -116,6 +159,13 @@ impl PolicyUpdater {
         })
     }
 
+    /// Returns whether `mode` is `observe`, and an earlier run had the option `enforce`.
+    pub(super) fn ends_enforcement(&self, mode: Mode) -> bool {
+        mode == Mode::Observe
+            && read_json_file(&self.settings_file)
+                .is_ok_and(|previous: HostSettings| previous.mode == Mode::Enforce)
+    }
+
     pub(super) fn is_due(&self) -> bool {
         self.next_poll_time <= Instant::now()
     }
@@ -134,8 +184,8 @@ impl PolicyUpdater {
         })?;
         write_file_atomically(&self.settings_file, &serde_json::to_vec(&settings)?, 0o644)?;
         if (policy.mode, policy.threshold_pps) != (settings.mode, settings.threshold_pps) {
-            eprintln!(
-                "note: the mode and threshold of the last `flooddrop policy set` stay, because the options are unchanged"
+            print_line(
+                "note: the mode and threshold of the last `flooddrop policy set` stay, because the options are unchanged",
             );
         }
         self.applied = Some(settings);
@@ -172,6 +222,22 @@ mod tests {
         assert_eq!((policy.mode, policy.threshold_pps), (Mode::Observe, 7000));
         let expected: Vec<_> = parse_prefixes("192.0.2.2 198.18.0.0/24 192.0.2.4");
         assert_eq!(policy.protected_prefixes, expected);
+    }
+
+    #[test]
+    fn policy_covers_more_addresses_than_it_can_list() {
+        let addresses =
+            (0..10_050_u32).map(|index| IpAddr::from((0x0a00_0000 + 3 * index).to_be_bytes()));
+        for option in ["10.0.0.0/8", "192.0.2.0/24"] {
+            let cover = cover_addresses(addresses.clone(), &parse_prefixes::<Vec<_>>(option));
+            assert!(cover.len() <= Policy::MAX_LIST_LENGTH);
+            assert!(
+                addresses
+                    .clone()
+                    .map(Prefix::from)
+                    .all(|address| cover.iter().any(|prefix| prefix.covers(&address)))
+            );
+        }
     }
 
     #[test]

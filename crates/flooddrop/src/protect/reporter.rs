@@ -1,6 +1,6 @@
 //! What `protect` prints: a summary at the start, then a line for each rule and alert.
 
-use std::io::{IsTerminal, Write, stdout};
+use std::io::{IsTerminal, stdout};
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -10,16 +10,14 @@ use flooddrop_core::number::format_count;
 use flooddrop_core::{Mode, Origin, Policy};
 
 use super::directory::HostFleet;
+use super::output::print_line;
 
 const RATE_INTERVAL: Duration = Duration::from_secs(5);
 /// Alerts are normal until the log has started, which takes well under this.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_LISTED_PREFIXES: usize = 8;
-
-/// A closed standard output must not end the protection.
-pub(super) fn print_line(line: &str) {
-    drop(writeln!(stdout(), "{line}"));
-}
+/// The further changes of an import are only counted.
+const MAX_LISTED_CHANGES: usize = 100;
 
 fn print_event(description: &str) {
     let time = humantime::format_rfc3339_seconds(SystemTime::now());
@@ -69,7 +67,13 @@ impl Reporter {
         let Some(instructions) = self.instructions.take() else {
             return print_event(&format!("The protected addresses are now {addresses}"));
         };
+        let site_modes = policy.site_overrides.iter().map(|entry| entry.mode);
+        let mut modes = site_modes.chain(policy.prefix_overrides.iter().map(|entry| entry.mode));
+        let has_enforce_override = modes.any(|mode| mode == Some(Mode::Enforce));
         print_line(match policy.mode {
+            Mode::Observe if has_enforce_override => {
+                "This host is observed, except where the policy sets mode=enforce."
+            }
             Mode::Enforce => "This host is protected.",
             Mode::Observe => "This host is observed: floods are reported, and nothing is dropped.",
         });
@@ -90,8 +94,12 @@ impl Reporter {
         if self.instructions.is_some() && self.started_at.elapsed() < STARTUP_TIMEOUT {
             return;
         }
-        for description in events.iter().filter_map(describe_event) {
+        let mut descriptions = events.iter().filter_map(describe_event);
+        for description in descriptions.by_ref().take(MAX_LISTED_CHANGES) {
             print_event(&description);
+        }
+        if let count @ 1.. = descriptions.count() {
+            print_event(&format!("Further changes of rules: {count}"));
         }
         for alert in &status.alerts {
             if !self.alert_codes.contains(&alert.code) {

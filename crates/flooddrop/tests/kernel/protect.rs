@@ -1,6 +1,7 @@
 //! `flooddrop protect`, as an operator uses it.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -80,12 +81,19 @@ impl Host {
         });
     }
 
-    fn start_protect(&self, command_line: &str) -> KillOnDrop {
-        fs::write(self.get_output_file(), "").unwrap();
+    fn spawn_command(&self, command_line: &str) -> KillOnDrop {
         let command_line = self.format_command(command_line);
         let command: Vec<_> = command_line.split_whitespace().collect();
-        let process =
-            spawn_process(&self.network.servers[0], &command, &self.get_output_file()).unwrap();
+        spawn_process(&self.network.servers[0], &command, &self.get_output_file()).unwrap()
+    }
+
+    fn spawn_protect(&self, command_line: &str) -> KillOnDrop {
+        fs::write(self.get_output_file(), "").unwrap();
+        self.spawn_command(command_line)
+    }
+
+    fn start_protect(&self, command_line: &str) -> KillOnDrop {
+        let process = self.spawn_protect(command_line);
         self.wait_for_output("Ctrl-C");
         process
     }
@@ -126,9 +134,11 @@ fn protect_drops_a_flood_and_follows_the_hosts_addresses() {
         status.contains("eth0 xdp-native") && status.contains(" mitigated"),
         "{status}"
     );
-    host.run_command("ip address add 2001:db8::7 dev eth0")
-        .unwrap();
-    host.wait_for_output("2001:db8::7");
+    for address in ["2001:db8::7", "2001:db8::8"] {
+        host.run_command(&format!("ip address add {address} dev eth0"))
+            .unwrap();
+        host.wait_for_output(address);
+    }
     host.expect_error("flooddrop protect eth0", "another `flooddrop protect`");
     stop_process(process, Signal::INT);
     assert!(!host.has_filter());
@@ -211,4 +221,85 @@ fn the_units_capabilities_suffice_and_errors_name_what_is_missing() {
         drop(process);
         assert!(host.is_dropping());
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn restart_in_observe_mode_drops_nothing() {
+    let host = Host::create();
+    let process = host.start_protect("flooddrop protect eth0");
+    host.run_command(ADD_RULE).unwrap();
+    host.run_command("flooddrop policy set mode=enforce --prefix 198.18.0.1")
+        .unwrap();
+    stop_process(process, Signal::INT);
+    let _process = host.spawn_protect("flooddrop protect eth0 --mode observe --xdp-mode generic");
+    let prober = Prober::open(&host.network);
+    wait_until("protect has started", || {
+        let output = fs::read_to_string(host.get_output_file()).unwrap();
+        assert_eq!(prober.list_passing(&[0]), [0]);
+        output.contains("nothing is dropped")
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn rules_drop_in_a_time_namespace() {
+    let host = Host::create();
+    let _process =
+        host.start_protect("unshare --time --monotonic=-40 --kill-child flooddrop protect eth0");
+    host.run_command(ADD_RULE).unwrap();
+    assert!(host.is_dropping());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn deleted_interface_is_reported() {
+    let host = Host::create();
+    let _process = host.start_protect("flooddrop protect eth0");
+    host.run_command("ip link delete eth0").unwrap();
+    host.wait_for_output("\"eth0\" is missing");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn protect_stops_although_nothing_reads_its_output() {
+    let host = Host::create();
+    let path = host.get_output_file();
+    host.run_command(&format!("mkfifo {}", path.display()))
+        .unwrap();
+    let mut pipe = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(&path)
+        .unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(&[0; 4096]).is_ok() {}
+    let mut process = host.spawn_command("flooddrop protect eth0");
+    wait_until("the rule is saved", || host.run_command(ADD_RULE).is_ok());
+    // The summary is printed within one poll interval.
+    std::thread::sleep(Duration::from_secs(1));
+    kill_process(Pid::from_child(&process.0), Signal::INT).unwrap();
+    wait_until("protect has stopped", || {
+        process.0.try_wait().unwrap().is_some()
+    });
+    assert!(!host.has_filter());
+}
+
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the rule drops")]
+fn known_bug_protect_restarts_on_a_full_disk() {
+    let host = Host::create();
+    host.run_command("mount -o remount,size=64m /var/lib")
+        .unwrap();
+    let process = host.start_protect("flooddrop protect eth0 --xdp-mode generic");
+    host.run_command(ADD_RULE).unwrap();
+    stop_process(process, Signal::INT);
+    host.expect_error(
+        "dd if=/dev/zero of=/var/lib/filler bs=4k count=20000",
+        "No space",
+    );
+    let _process = host.spawn_protect("flooddrop protect eth0 --xdp-mode generic");
+    let prober = Prober::open(&host.network);
+    wait_until("the rule drops", || prober.list_passing(&[0]).is_empty());
 }

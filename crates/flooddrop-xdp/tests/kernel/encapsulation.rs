@@ -1,0 +1,77 @@
+//! Fragmented tunnels, and pseudowires.
+
+use flooddrop_core::frame::{build_ip, parse_ethernet};
+use flooddrop_core::{Action, FilterChange, Match, PacketHeader};
+use flooddrop_xdp::testing::{XdpAction, process_frame};
+
+use crate::model::{build_upsert, parse_upsert};
+use crate::{apply_changes, build_config, build_frame, create_data_plane, isolate_thread};
+
+fn parse_header(text: &str) -> PacketHeader {
+    PacketHeader::try_from(&text.parse::<Match>().unwrap()).unwrap()
+}
+
+#[test]
+#[ignore = "needs root"]
+fn fragments_of_a_tunnel_packet_share_the_verdict_of_its_inner_header() {
+    isolate_thread();
+    let data_plane = create_data_plane(&build_config());
+    for (source, id_offset, payload_offset) in [("10.0.0.1", 19, 34), ("2001:db8::9", 61, 62)] {
+        apply_changes(
+            &data_plane,
+            [
+                parse_upsert(1, "src_addr=192.0.2.7", Action::Allow),
+                build_upsert(2, Match::default(), Action::Drop, false),
+                FilterChange::SetTunnelSources(vec![source.parse().unwrap()]),
+            ],
+        );
+        let frames = [
+            ("first", 1, 8),
+            ("later", 1, 7),
+            ("later", 2, 8),
+            ("first", 1, 7),
+            ("later", 1, 8),
+        ]
+        .map(|(fragment, id, host)| {
+            let mut frame = build_frame(&parse_header(&format!(
+                "src_addr={source} protocol=4 length=1500 fragment={fragment}"
+            )));
+            frame[id_offset] = id;
+            let mut inner = Vec::new();
+            build_ip(
+                &parse_header(&format!("src_addr=192.0.2.{host} protocol=udp length=1500")),
+                &mut inner,
+            );
+            [&frame[..payload_offset], &inner].concat()
+        });
+        // The second frame passes if this thread pauses for longer than the verdict is retained.
+        crate::network::wait_until(|| {
+            let [first, later, others @ ..] = frames
+                .each_ref()
+                .map(|frame| process_frame(&data_plane, frame).unwrap() == XdpAction::Pass);
+            assert_eq!((first, others), (false, [true; 3]));
+            !later
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn pseudowire_is_not_read_as_ip() {
+    isolate_thread();
+    let data_plane = create_data_plane(&build_config());
+    apply_changes(
+        &data_plane,
+        [build_upsert(1, Match::default(), Action::Drop, false)],
+    );
+    for first_byte in [0x40, 0x48, 0x60] {
+        let frame = [
+            &[2; 12][..],
+            &[0x88, 0x47, 0, 2, 1, 64, first_byte],
+            &[0x44; 59],
+        ]
+        .concat();
+        assert_eq!(process_frame(&data_plane, &frame).unwrap(), XdpAction::Pass);
+        assert_eq!(parse_ethernet(&frame), None);
+    }
+}
