@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
 use crate::parameters::PARAMETERS;
-use crate::site_rate::SiteRate;
+use crate::site_rate::{SiteRate, StoredSiteRate};
 use crate::volume::Volume;
 
 const CAPACITY: usize = 36_864;
@@ -336,7 +336,7 @@ impl History {
                 header: entry.header,
             })
             .collect();
-        let mut bytes = vec![FORMAT_VERSION];
+        let (mut bytes, site_rate) = (vec![FORMAT_VERSION], site_rate.to_stored());
         postcard::to_extend(&StoredBaseline { site_rate, samples }, &mut bytes)
             .expect("every sequence has a known length");
         bytes
@@ -374,13 +374,13 @@ impl History {
             .map(|entry| entry.time_ms);
         self.entries.sort_by_key(HistoryEntry::get_key);
         (self.ages_ms, self.normal_total) = Default::default();
-        Ok(stored.site_rate)
+        Ok(SiteRate::from_stored(stored.site_rate))
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct StoredBaseline {
-    site_rate: SiteRate,
+    site_rate: StoredSiteRate,
     samples: Vec<StoredSample>,
 }
 

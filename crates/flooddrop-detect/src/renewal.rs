@@ -1,22 +1,44 @@
 //! Measures what each automatic rule matches, and renews the rules whose flood continues.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use flooddrop_core::{Match, MonotonicTime, Origin, Prefix, Rule, RuleId};
+use flooddrop_core::{Match, MonotonicTime, Origin, PacketHeader, Prefix, Rule, RuleId};
 
 use crate::decision::RuleView;
 use crate::overload::is_overload_limit;
 use crate::parameters::PARAMETERS;
 use crate::query::MAX_REPORTED_RULE_COUNT;
+use crate::score::Score;
 use crate::thresholds::Thresholds;
-
+use crate::vectors::{Baseline, find_vectors};
 use crate::volume::{PPM, Volume, scale_count};
 
 /// Traffic chooses which rules are counted, so their number needs a bound.
 const MAX_COUNTED_RULE_COUNT: usize = 16_384;
 /// No renewal rests on fewer samples of the attack.
 const MIN_SAMPLE_COUNT: u64 = 4;
+/// The number of a rule's headers that are scored together.
+pub(crate) const SCORED_HEADER_COUNT: usize = 400;
+/// The most rules whose headers are collected at once.
+const MAX_SCORED_RULE_COUNT: usize = 16;
+/// A server scores at most one rule in this interval.
+const SCORING_INTERVAL: Duration = Duration::from_secs(1);
+/// The headers of a rule that has matched no sample for this long are discarded.
+const HEADER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns whether most of `headers` are in vectors with under a third of a flood's points, and none is
+/// in any other vector. The margin keeps a flood near the limit from losing its rule by chance.
+pub(crate) fn is_legitimate(headers: &[&PacketHeader], baseline: &Baseline) -> bool {
+    let vectors = find_vectors(headers, baseline);
+    let scored_count: usize = vectors.iter().map(|vector| vector.headers.len()).sum();
+    !baseline.is_starting_up
+        && scored_count * 4 >= headers.len() * 3
+        && vectors.iter().all(|vector| {
+            Score::measure_vector(vector, headers, baseline).sum_centipoints()
+                < 100 * PARAMETERS.flood_points / 3
+        })
+}
 
 /// One server's samples per automatic rule, since the rule was last reported.
 #[derive(Debug, Default)]
@@ -24,16 +46,72 @@ pub(crate) struct RuleCounters {
     /// Each rule's samples, and the start of the interval that they cover.
     volumes: BTreeMap<RuleId, (Volume, MonotonicTime)>,
     last_status_time: MonotonicTime,
+    /// The latest headers of some drop rules, and the time of the newest.
+    headers: BTreeMap<RuleId, (VecDeque<PacketHeader>, MonotonicTime)>,
+    last_scored_rule: Option<RuleId>,
+    next_scoring_time: MonotonicTime,
+    /// The drop rules whose latest headers scored as legitimate. Their rates are not reported.
+    legitimate_rules: BTreeSet<RuleId>,
 }
 
 impl RuleCounters {
     #[inline]
     pub(crate) fn add_sample(&mut self, rule: RuleId, volume: Volume) {
+        if self.legitimate_rules.contains(&rule) {
+            return;
+        }
         if let Some((total, _)) = self.volumes.get_mut(&rule) {
             *total += volume;
         } else if self.volumes.len() < MAX_COUNTED_RULE_COUNT {
             self.volumes.insert(rule, (volume, self.last_status_time));
         }
+    }
+
+    /// Keeps a `header` that the drop rule `rule` matched, for scoring.
+    pub(crate) fn add_header(&mut self, now: MonotonicTime, rule: RuleId, header: &PacketHeader) {
+        if self.headers.len() < MAX_SCORED_RULE_COUNT || self.headers.contains_key(&rule) {
+            let (headers, newest_time) = self.headers.entry(rule).or_default();
+            if headers.len() == SCORED_HEADER_COUNT {
+                headers.pop_front();
+            }
+            headers.push_back(*header);
+            *newest_time = now;
+        } else {
+            // A flood that returned would not be noticed.
+            self.legitimate_rules.remove(&rule);
+        }
+    }
+
+    /// Returns the next rule to score, and its headers, oldest first. The rules take turns.
+    pub(crate) fn take_due_headers(
+        &mut self,
+        now: MonotonicTime,
+    ) -> Option<(RuleId, VecDeque<PacketHeader>)> {
+        if now < self.next_scoring_time {
+            return None;
+        }
+        self.headers
+            .retain(|_, (_, newest_time)| now - *newest_time < HEADER_IDLE_TIMEOUT);
+        let full =
+            (self.headers.iter()).filter(|(_, (headers, _))| headers.len() == SCORED_HEADER_COUNT);
+        let id = (full.map(|(id, _)| *id)).min_by_key(|id| Some(*id) <= self.last_scored_rule)?;
+        (self.last_scored_rule, self.next_scoring_time) = (Some(id), now + SCORING_INTERVAL);
+        Some((id, std::mem::take(&mut self.headers.get_mut(&id)?.0)))
+    }
+
+    /// Records how the headers of `rule` scored. A flood's rule frees its buffer for another rule.
+    pub(crate) fn set_legitimate(&mut self, rule: RuleId, is_legitimate: bool) {
+        if is_legitimate {
+            self.legitimate_rules.insert(rule);
+        } else {
+            self.remove_rule(rule);
+        }
+    }
+
+    /// Discards the headers of `rule`, and their score.
+    pub(crate) fn remove_rule(&mut self, rule: RuleId) {
+        self.headers.remove(&rule);
+        self.legitimate_rules.remove(&rule);
     }
 
     /// Returns the rates of the rules from `first_rule` on, sorted by ID, and resets them.

@@ -17,11 +17,44 @@ use crate::volume::scale_count;
 pub(crate) struct SiteRate {
     observed_ms: u64,
     millipackets_per_second: u64,
+    /// The most servers that have had traffic at once, or 0 if that is unknown.
+    server_count: u32,
 }
+
+/// The `observed_ms` and `millipackets_per_second` of a [`SiteRate`] in a stored baseline.
+pub(crate) type StoredSiteRate = (u64, u64);
 
 impl SiteRate {
     pub(crate) const fn get_pps(self) -> u64 {
         self.millipackets_per_second / 1000
+    }
+
+    pub(crate) const fn to_stored(self) -> StoredSiteRate {
+        (self.observed_ms, self.millipackets_per_second)
+    }
+
+    pub(crate) const fn from_stored(
+        (observed_ms, millipackets_per_second): StoredSiteRate,
+    ) -> Self {
+        Self {
+            observed_ms,
+            millipackets_per_second,
+            server_count: 0,
+        }
+    }
+
+    /// Raises a new site's rate in proportion when more of its servers get traffic, up to `passed_pps`.
+    pub(crate) fn record_server_count(&mut self, server_count: u32, passed_pps: u64) {
+        if self.observed_ms == 0 {
+            self.server_count = server_count;
+        } else if self.observed_ms < PARAMETERS.max_ramp_ms
+            && (1..server_count).contains(&self.server_count)
+        {
+            let average = self.millipackets_per_second;
+            let limit = scale_count(average, server_count.into(), self.server_count.into());
+            self.millipackets_per_second = passed_pps.saturating_mul(1000).clamp(average, limit);
+            self.server_count = server_count;
+        }
     }
 
     /// Adds `elapsed` time at `passed_pps` to the moving average.

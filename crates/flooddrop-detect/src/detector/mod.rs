@@ -4,6 +4,8 @@ mod automatic_rules;
 mod fleet;
 mod proposals;
 mod rule_changes;
+#[cfg(test)]
+mod tests;
 mod verdicts;
 
 use std::collections::BTreeMap;
@@ -171,6 +173,9 @@ impl Detector {
                 } else {
                     SampleOutcome::Observed
                 };
+                if action.is_some() {
+                    self.rule_counters.add_header(now, id, &sample.header);
+                }
                 if action.is_some() && self.automatic_rules.record_match(id) {
                     self.newly_matching_rules.push(id);
                 }
@@ -267,6 +272,7 @@ impl Detector {
         self.index_matching_rules(round);
         self.mark_covered_samples(now);
         self.absorb_summary(now, merged);
+        self.score_dropped_traffic(round);
         let answered_queries = std::mem::take(&mut self.answered_queries);
         for OpenQuery { id, query, tally } in &merged.open_queries {
             let answered = answered_queries.iter().find(|answered| answered.id == *id);
@@ -318,7 +324,10 @@ impl Detector {
     fn absorb_summary(&mut self, now: MonotonicTime, merged: &Summary) {
         self.samples.advance_time(now);
         self.server_count = (merged.contributor_count as usize).max(1);
-        self.site_rate = merged.site_rate;
+        // A round may lack every summary that has the rate, even this server's.
+        self.site_rate = self.site_rate.max(merged.site_rate);
+        self.site_rate
+            .record_server_count(merged.contributor_count, merged.passed_pps);
         self.site_rate
             .add_observation(merged.passed_pps, now - self.last_round_time);
         if now - self.last_round_time > MAX_ROUND_GAP {
@@ -329,7 +338,8 @@ impl Detector {
         self.has_full_history = history.entries().len() >= merged.max_history_length as usize / 4
             && history.get_span_ms(now) >= merged.max_history_span_ms / 4 * 3;
 
-        if std::mem::replace(&mut self.samples.is_starting_up, !merged.has_baseline)
+        if *merged != Summary::default()
+            && std::mem::replace(&mut self.samples.is_starting_up, !merged.has_baseline)
             && merged.has_baseline
         {
             self.pool.end_start_up();

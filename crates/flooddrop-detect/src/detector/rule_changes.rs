@@ -1,15 +1,18 @@
 //! How the detector reacts to rules that enter and leave the filter.
 
-use flooddrop_core::{Action, Match, MonotonicTime, Origin, Rule, RuleId};
+use flooddrop_core::{Action, Match, MonotonicTime, Origin, PacketHeader, Rule, RuleId};
 use itertools::Itertools;
 
 use super::{Detector, Round};
 use crate::candidate::Candidate;
 use crate::history::MIN_BASELINE_MS;
 use crate::parameters::PARAMETERS;
+use crate::renewal::{SCORED_HEADER_COUNT, is_legitimate};
+use crate::statistics::thin_evenly;
 
 /// A flood that was running at start-up is in the history of every site that it reaches. A rule from
-/// a site without a baseline is therefore checked only against a history of this span.
+/// a site without a baseline is therefore checked against a shorter history only if the samples
+/// that it matches score as legitimate.
 const MIN_INDEPENDENT_SPAN_MS: u64 = 60_000;
 
 impl Detector {
@@ -50,6 +53,7 @@ impl Detector {
     pub fn handle_rule_removed(&mut self, id: RuleId) {
         self.automatic_rules.remove_rule(id);
         self.rule_collateral.remove(&id);
+        self.rule_counters.remove_rule(id);
         self.samples.new_rules.remove_rule(id);
         self.guard.remove_rule(id);
     }
@@ -61,22 +65,51 @@ impl Detector {
             .evidence
             .as_ref()
             .is_none_or(|evidence| evidence.baseline_sample_count > 0);
-        let mut entries = rule
+        let entries = rule
             .matcher
             .dst_addr
             .iter()
             .flat_map(|prefix| history.select_destination(prefix));
-        rule.author.site != self.config.site
-            && history.get_span_ms(now)
-                >= if had_baseline {
-                    MIN_BASELINE_MS
-                } else {
-                    MIN_INDEPENDENT_SPAN_MS
-                }
-            && entries.any(|entry| {
-                entry.get_age_ms(now) >= PARAMETERS.min_baseline_age_ms
-                    && rule.matcher.may_match(&entry.header)
-            })
+        let span_ms = history.get_span_ms(now);
+        if rule.author.site == self.config.site || span_ms < MIN_BASELINE_MS {
+            return false;
+        }
+        let mut matched = entries.filter(|entry| {
+            entry.get_age_ms(now) >= PARAMETERS.min_baseline_age_ms
+                && rule.matcher.may_match(&entry.header)
+        });
+        if had_baseline || span_ms >= MIN_INDEPENDENT_SPAN_MS {
+            return matched.next().is_some();
+        }
+        let matched = matched.sorted_by_key(|entry| entry.time_ms);
+        let headers = matched.map(|entry| &entry.header).collect_vec();
+        self.matches_legitimate_traffic(now, rule, &thin_evenly(&headers, SCORED_HEADER_COUNT))
+    }
+
+    /// Returns whether `headers`, which `rule` matches, score as legitimate. Those of a rule with a
+    /// source condition never do, because most signals need all of a flood's senders.
+    fn matches_legitimate_traffic(
+        &self,
+        now: MonotonicTime,
+        rule: &Rule,
+        headers: &[&PacketHeader],
+    ) -> bool {
+        let [_, source] = rule.matcher.get_address_ranges();
+        source.is_none()
+            && headers.len() >= PARAMETERS.min_sample_count
+            && !self.samples.history.is_starting_up(now)
+            && is_legitimate(headers, &self.build_baseline(now))
+    }
+
+    /// Scores the latest headers of one drop rule, if that is due.
+    pub(super) fn score_dropped_traffic(&mut self, round: Round) {
+        if let Some((id, headers)) = self.rule_counters.take_due_headers(round.now)
+            && let Some(rule) = round.rules.get_rule(id)
+        {
+            let is_legitimate =
+                self.matches_legitimate_traffic(round.now, &rule, &headers.iter().collect_vec());
+            self.rule_counters.set_legitimate(id, is_legitimate);
+        }
     }
 
     pub(super) fn record_collateral(&mut self, rule: &Rule, collateral_ppm: u32) {
