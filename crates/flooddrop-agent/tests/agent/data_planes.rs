@@ -123,3 +123,18 @@ fn tunnel_at_a_data_plane_raises_an_alert() {
         find_alert(&fleet, "unopened_tunnel").is_some_and(|message| message.contains("192.0.2.7"))
     });
 }
+
+#[test]
+fn local_exporter_is_skipped_while_the_data_plane_samples() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let mut worker = fleet.create_worker();
+    let header = parse_header(json!({"dst_addr": "198.18.0.1", "protocol": "udp"}));
+    let (socket, mut sequence) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
+    let client = fleet.create_client(0);
+    wait_until("the exporter's samples are skipped", || {
+        worker.classify(&[header], &mut [Verdict::Pass]);
+        sequence += 1;
+        fleet.send_sflow(&socket, sequence, 1, [header]);
+        client.read_metric("flooddrop_sflow_skipped_samples_total") > 0
+    });
+}

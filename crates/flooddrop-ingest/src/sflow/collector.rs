@@ -10,6 +10,7 @@ use flooddrop_core::{MonotonicTime, PacketHeader, Prefix};
 use super::datagram::{
     Datagram, FlowSample, INTERFACE_INTERNAL, INTERFACE_UNKNOWN, SampleDetails, SampleDirection,
 };
+use super::datagram_loss::LossEstimator;
 use super::drops::DropEstimator;
 use super::pacer::SamplePacer;
 
@@ -40,6 +41,7 @@ struct IngressTimes {
 struct Exporter {
     pacer: SamplePacer,
     data_sources: BTreeMap<[u32; 2], DropEstimator>,
+    loss: LossEstimator,
     /// `drops` of the latest sample.
     drop_count: u32,
     last_heard_time: MonotonicTime,
@@ -71,10 +73,13 @@ impl IngressTimes {
         let ingress_time = match details.direction {
             SampleDirection::Ingress => {
                 self.latest = Some(now);
-                if self.by_source.len() < MAX_DATA_SOURCE_COUNT
-                    || self.by_source.contains_key(&details.source_id)
-                {
-                    self.by_source.insert(details.source_id, now);
+                // The data source can be a member port of the input interface.
+                for key in [details.source_id, details.input] {
+                    if self.by_source.len() < MAX_DATA_SOURCE_COUNT
+                        || self.by_source.contains_key(&key)
+                    {
+                        self.by_source.insert(key, now);
+                    }
                 }
                 None
             }
@@ -138,8 +143,13 @@ impl Collector {
         };
         exporter.last_heard_time = now;
         let mut report = DatagramReport::default();
+        let mut has_sample_gap = false;
+        exporter.loss.add_datagram(datagram.sequence_number);
         for (mut sample, details) in datagram.samples.iter().copied().zip(&datagram.details) {
+            let source = exporter.data_sources.get(&details.source_id);
+            has_sample_gap |= source.is_some_and(|drops| drops.has_gap_before(details.counters));
             report.drop_count += exporter.correct_for_drops(&mut sample, details) as usize;
+            sample.sampling_rate = exporter.loss.correct_sampling_rate(sample.sampling_rate);
             let is_redundant = ingress_times.record_sample(now, details);
             if is_redundant {
                 report.egress_count += 1;
@@ -163,6 +173,9 @@ impl Collector {
             } else {
                 self.undelayed_samples.push(sample);
             }
+        }
+        if !datagram.samples.is_empty() {
+            exporter.loss.update_estimate(has_sample_gap);
         }
         report
     }

@@ -86,6 +86,8 @@ pub(super) enum SampleDirection {
 pub(super) struct SampleDetails {
     /// The type and the index of the data source. Type 0 is an interface.
     pub(super) source_id: [u32; 2],
+    /// The format and the index of the input interface.
+    pub(super) input: [u32; 2],
     pub(super) counters: SampleCounters,
     pub(super) direction: SampleDirection,
     /// The header inside an IPIP or GUE packet.

@@ -111,6 +111,7 @@ fn decode_flow_sample(
     };
     let details = SampleDetails {
         source_id,
+        input,
         counters: SampleCounters {
             sequence_number,
             sample_pool,

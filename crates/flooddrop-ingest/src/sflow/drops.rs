@@ -80,6 +80,14 @@ impl DropEstimator {
         drop_count
     }
 
+    /// Returns whether samples are missing between the latest one and the one with `counters`.
+    pub(super) const fn has_gap_before(&self, counters: SampleCounters) -> bool {
+        let step = counters
+            .sequence_number
+            .wrapping_sub(self.latest.sequence_number);
+        step.cast_signed() > 1
+    }
+
     /// Returns the drops of the previous sample, which only `increment` can tell from a total.
     fn confirm_previous_increment(&mut self, increment: u32, is_in_pool: bool) -> u32 {
         let repeated_total = self.repeated_total.get_or_insert(increment);

@@ -2,6 +2,7 @@
 
 mod collector;
 mod datagram;
+mod datagram_loss;
 mod decode;
 mod drops;
 mod encode;

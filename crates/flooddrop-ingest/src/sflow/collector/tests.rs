@@ -208,3 +208,56 @@ fn batch_that_follows_a_pause_of_the_collector_keeps_its_exporters_interval() {
     }
     assert_eq!(collector.release_samples(convert_time(6100)).len(), 10);
 }
+
+/// Returns the sampling rate after 1,000 datagrams of one sample each, whose datagram and sample
+/// sequence numbers are the results of `get_sequence_numbers`.
+fn estimate_sampling_rate(get_sequence_numbers: impl Fn(u32) -> [u32; 2]) -> u32 {
+    let mut collector = Collector::default();
+    for [datagram_number, sample_number] in (0..1000).map(get_sequence_numbers) {
+        let details = SampleDetails {
+            counters: SampleCounters {
+                sequence_number: sample_number,
+                sample_pool: sample_number * 1000,
+                drop_count: 0,
+            },
+            ..SampleDetails::default()
+        };
+        let datagram = Datagram {
+            sequence_number: datagram_number,
+            ..build_datagram(0, PacketHeader::default(), vec![details])
+        };
+        collector.add_datagram(convert_time(0), SOURCE, &datagram, &[]);
+    }
+    collector.release_samples(convert_time(1000))[999].sampling_rate
+}
+
+#[test]
+fn received_samples_stand_for_those_of_lost_datagrams() {
+    assert_eq!(estimate_sampling_rate(|index| [index * 4; 2]), 4000);
+}
+
+#[test]
+fn sequence_gap_without_lost_samples_keeps_the_sampling_rate() {
+    // One datagram sequence for two collectors, samples that are not IP, and reordering.
+    assert_eq!(estimate_sampling_rate(|index| [index * 2, index]), 1000);
+    assert_eq!(estimate_sampling_rate(|index| [index, index * 2]), 1000);
+    assert!(estimate_sampling_rate(|index| [index ^ 1; 2]) < 1020);
+    let add_outage = |index| [if index < 998 { index } else { index + 900 }; 2];
+    assert!(estimate_sampling_rate(add_outage) <= 1125);
+}
+
+#[test]
+fn egress_sample_is_redundant_if_a_member_of_its_port_channel_samples_on_ingress() {
+    let details = [
+        (1, SampleDirection::Ingress),
+        (2, SampleDirection::Egress { input: 100 }),
+    ]
+    .map(|(index, direction)| SampleDetails {
+        source_id: [0, index],
+        input: [0, 100],
+        direction,
+        ..SampleDetails::default()
+    });
+    let datagram = build_datagram(0, PacketHeader::default(), details.into());
+    assert_eq!(collect_samples(&datagram, &[]).0.egress_count, 1);
+}
