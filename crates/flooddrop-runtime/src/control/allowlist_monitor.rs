@@ -22,16 +22,44 @@ const BASELINE_SMOOTHING_FACTOR: f64 = 1.0 / 1800.0;
 const SCAN_DURATION: Duration = Duration::from_millis(800);
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 
+/// After a restart, the site's rate is complete from this measurement on.
+const WARM_UP_COUNT: u8 = 4;
+
+/// The site's usual allowlisted rate.
+#[derive(Default)]
+struct Baseline {
+    pps: f64,
+    /// The number of further measurements that replace `pps`.
+    warm_up_count: u8,
+}
+
+impl Baseline {
+    fn add_rate(&mut self, site_pps: f64) -> f64 {
+        if self.warm_up_count > 0 {
+            self.warm_up_count -= 1;
+            self.pps = site_pps;
+        }
+        self.pps += BASELINE_SMOOTHING_FACTOR * (site_pps - self.pps);
+        self.pps
+    }
+}
+
 #[derive(Default)]
 pub(super) struct AllowlistMonitor {
-    /// The site's usual allowlisted rate.
-    baseline_pps: Option<f64>,
+    baseline: Baseline,
     scan: Option<JoinHandle<Option<Rule>>>,
     scan_started_at: Option<Instant>,
     busiest_entry: Option<Rule>,
 }
 
 impl AllowlistMonitor {
+    /// `has_restarted` is whether the agent starts with stored rules, and so with allowlisted traffic.
+    pub(super) fn new(has_restarted: bool) -> Self {
+        let mut monitor = Self::default();
+        monitor.baseline.warm_up_count = if has_restarted { WARM_UP_COUNT } else { 1 };
+        monitor
+    }
+
     /// Call it once a second. `own_rate` is this server's allowlisted traffic per second.
     pub(super) fn check_rates(
         &mut self,
@@ -41,9 +69,7 @@ impl AllowlistMonitor {
         own_rate: Counter,
     ) {
         let site_pps = site.totals.rates.allowed_pps as f64;
-        let baseline_pps = self.baseline_pps.get_or_insert(site_pps);
-        *baseline_pps += BASELINE_SMOOTHING_FACTOR * (site_pps - *baseline_pps);
-        let baseline_pps = *baseline_pps;
+        let baseline_pps = self.baseline.add_rate(site_pps);
         let (policy, site_id) = (state.policy(), context.config.node.identity.site);
 
         if let Some(scan) = self.scan.take_if(|scan| scan.is_finished()) {
@@ -134,5 +160,17 @@ fn resolve_lowest(policy: &Policy, site: SiteId) -> EffectivePolicy {
         threshold_pps: packet_thresholds.fold(lowest.threshold_pps, u64::min),
         threshold_bps: bit_thresholds.chain(lowest.threshold_bps).min(),
         ..lowest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn baseline_after_a_restart_starts_from_a_complete_measurement() {
+        let mut baseline = AllowlistMonitor::new(true).baseline;
+        let rates = [0.0, 4e5, 2e6, 2e6, 9e6].map(|site_pps| baseline.add_rate(site_pps));
+        assert!((2e6..2.01e6).contains(&rates[4]), "{rates:?}");
     }
 }

@@ -105,9 +105,11 @@ impl NodeDriver {
         site_sender: UdpSocket,
         outputs: ControlOutputs,
     ) -> Result<Self, ConfigError> {
+        let node = Box::new(create_node(&context.config, credentials)?);
+        let has_restarted = !node.log_state().cursor().is_empty();
         Ok(Self {
             clock_origin: Instant::now(),
-            node: Box::new(create_node(&context.config, credentials)?),
+            node,
             enforcer,
             site_sender,
             links: LinkDriver::new(context.network.clone(), Service::Log),
@@ -119,7 +121,7 @@ impl NodeDriver {
             pause_filter: PauseFilter::default(),
             sflow: SflowReceiver::new(),
             rate_meter: RateMeter::default(),
-            allowlist_monitor: AllowlistMonitor::default(),
+            allowlist_monitor: AllowlistMonitor::new(has_restarted),
             own_flags: SiteFlags::default(),
             next_maintenance_at: MonotonicTime::ZERO + TRAFFIC_INTERVAL,
             context,
@@ -190,7 +192,13 @@ impl NodeDriver {
             Service::Query => drop(self.outputs.queries.try_send(connection)),
             Service::Revocations => {
                 let state = self.node.log_state();
-                connection.send_json_and_close(&(state.cursor(), state.revoked_servers()));
+                let (cursor, servers) = (state.cursor(), state.revoked_servers());
+                if connection.is_peer_outdated {
+                    connection.send_json_and_close(&(cursor, servers));
+                } else {
+                    let tokens = state.tokens().values().map(|token| token.spec.verifier);
+                    connection.send_json_and_close(&(cursor, servers, tokens.collect::<Vec<_>>()));
+                }
             }
             Service::Raft => {}
         }
