@@ -49,5 +49,6 @@ pub(crate) enum RepairItem {
         remaining: Duration,
     },
     Ended(u64, EndCause),
-    Override(VersionedRegister),
+    /// With the time since the write, for a `trust-disk` register whose age the sender knows.
+    Override(VersionedRegister, Option<Duration>),
 }

@@ -5,8 +5,9 @@
 //! seen, so no clock orders concurrent writes. The site's registers travel with the digest repair.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use flooddrop_core::{Author, Match, Origin, RuleId, ServerId, SiteId};
+use flooddrop_core::{Author, Match, MonotonicTime, Origin, RuleId, ServerId, SiteId};
 use flooddrop_log::EncodedRule;
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +130,8 @@ pub(crate) struct Overrides {
     /// The registers that were fetched from peers that may belong to another fleet. They are not stored.
     unconfirmed_keys: BTreeSet<RegisterKey>,
     writer_id: u64,
+    /// A time, and the age at that time of the site's latest `trust-disk` write. It is not stored.
+    trust_age: Option<(MonotonicTime, Duration)>,
     site_digest: u64,
     site_changed_round: u64,
     /// Whether the stored registers were unreadable, and no override has been set since.
@@ -258,10 +261,27 @@ impl Overrides {
         })
     }
 
-    /// Returns whether an operator said to trust the disk after the site's round `round`.
-    pub(crate) fn trusts_disk_since(&self, round: u64) -> bool {
-        self.iter_target_registers(OverrideScope::Site, OverrideTarget::TrustDisk)
-            .any(|(_, register)| register.is_set && register.stamp.0 > round)
+    /// Records that the site's `trust-disk` override was set `age` before `now`.
+    pub(crate) const fn record_trust_age(&mut self, now: MonotonicTime, age: Duration) {
+        self.trust_age = Some((now, age));
+    }
+
+    /// Returns the time since `entry` was set, if it is `trust-disk` and that time is known.
+    pub(crate) fn get_trust_age(
+        &self,
+        now: MonotonicTime,
+        (_, register): &VersionedRegister,
+    ) -> Option<Duration> {
+        let (time, age) = self.trust_age?;
+        (register.is_set && register.value.target == OverrideTarget::TrustDisk)
+            .then(|| age.saturating_add(now - time))
+    }
+
+    /// Returns whether an operator told the site to trust its disks after `start_time`.
+    pub(crate) fn trusts_disk_since(&self, now: MonotonicTime, start_time: MonotonicTime) -> bool {
+        self.iter_site_registers()
+            .filter_map(|entry| self.get_trust_age(now, entry))
+            .any(|age| age < now - start_time)
     }
 
     pub(crate) fn set_override(

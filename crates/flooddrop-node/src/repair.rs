@@ -143,8 +143,7 @@ pub(crate) fn build_replies(
     let registers = overrides
         .iter_site_registers()
         .filter(|_| overrides_differ)
-        .cloned()
-        .map(RepairItem::Override);
+        .map(|entry| RepairItem::Override(entry.clone(), overrides.get_trust_age(now, entry)));
     let live = rules
         .iter_range(request.range.clone())
         .filter(|entry| {

@@ -15,8 +15,6 @@ pub(crate) struct SiteView {
     pub(crate) members: Vec<Endpoint>,
     pub(crate) status: SiteStatus,
     pub(crate) control: ControlSummary,
-    /// The first round that this process merged with a peer.
-    pub(crate) first_shared_round: Option<u64>,
     /// The consecutive rounds in which no server heard an aggregator.
     pub(crate) rounds_without_aggregator: u64,
 }
@@ -45,9 +43,6 @@ impl SiteView {
             self.rounds_without_aggregator + 1
         };
         self.control = control;
-        if contributor_count > 1 {
-            self.first_shared_round.get_or_insert(round);
-        }
     }
 
     pub(crate) const fn lacks_aggregator(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flooddrop_core::{AddressRange, Match, PacketHeader, RuleId};
 use flooddrop_log::{LogState, Suppression};
@@ -16,6 +17,8 @@ pub(crate) struct SuppressionIndex {
     matches: BTreeMap<RuleId, Match>,
     /// The number of suppressions with each match.
     reference_counts: MatchIndex<usize>,
+    /// The number of the log's suppressions that are left out, since they have expired without it.
+    expired_count: usize,
 }
 
 impl SuppressionIndex {
@@ -25,6 +28,32 @@ impl SuppressionIndex {
             index.insert(suppression);
         }
         index
+    }
+
+    /// Leaves out the suppressions of `state` that expire within `outage`, the time since the log's
+    /// last tick. Without an outage only the log ends them. Returns whether any has returned.
+    pub(crate) fn apply_outage(&mut self, state: &LogState, outage: Option<Duration>) -> bool {
+        if outage.is_none() && self.expired_count == 0 {
+            return false;
+        }
+        let has_expired = |suppression: &Suppression| {
+            let remaining_ms = suppression
+                .expires_at_unix_ms
+                .saturating_sub(state.time_ms());
+            outage.is_some_and(|outage| outage >= Duration::from_millis(remaining_ms))
+        };
+        let mut has_returned = false;
+        self.expired_count = 0;
+        for suppression in state.suppressions().values() {
+            if has_expired(suppression) {
+                self.expired_count += 1;
+                self.remove(suppression.id);
+            } else if !self.matches.contains_key(&suppression.id) {
+                has_returned = true;
+                self.insert(suppression);
+            }
+        }
+        has_returned
     }
 
     pub(crate) fn insert(&mut self, suppression: &Suppression) {

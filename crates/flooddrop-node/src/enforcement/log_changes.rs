@@ -106,6 +106,17 @@ impl Enforcement {
         }
     }
 
+    /// Ends the suppressions that expire during `outage`, the time since the log's last tick.
+    pub(crate) fn apply_outage(
+        &mut self,
+        context: &mut EnforcementContext,
+        outage: Option<Duration>,
+    ) {
+        if self.suppressions.apply_outage(context.state, outage) {
+            self.apply_policy(context);
+        }
+    }
+
     fn update_suppressions(&mut self, change: &Change, position: Position) {
         match change {
             Change::Withdraw {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::RuleId;
+use flooddrop_core::{MonotonicTime, RuleId};
 use flooddrop_log::{Change, ClientEvent, RefusalKind, Reply, RequestId};
 
 use super::Node;
@@ -74,6 +74,14 @@ impl Node {
                 .discard_unconfirmed_registers();
             self.apply_overrides();
         }
+    }
+
+    /// Returns the time since the log's last tick, or else since the start, unless this server is connected.
+    pub(super) fn measure_log_outage(&self, now: MonotonicTime) -> Option<Duration> {
+        (!self.log.is_connected(now)).then(|| {
+            let tick_age_ms = self.log.get_status(now).tick_age_ms;
+            tick_age_ms.map_or(now - self.startup.start_time, Duration::from_millis)
+        })
     }
 
     pub(super) fn update_revocations(&mut self) {

@@ -1,5 +1,7 @@
 //! An operator's requests: writes to the log, and overrides that bypass it.
 
+use std::time::Duration;
+
 use flooddrop_core::{Author, MonotonicTime, Origin, ServerId};
 use flooddrop_log::{Request, RequestId};
 
@@ -60,6 +62,10 @@ impl Node {
             .set_override(value, self.build_override_stamp())?;
         self.begin_input(now);
         if target == OverrideTarget::TrustDisk {
+            if scope == OverrideScope::Site {
+                let overrides = &mut self.enforcement.modes.overrides;
+                overrides.record_trust_age(now, Duration::ZERO);
+            }
             self.trust_disk();
         }
         self.finish_override_request(scope);
@@ -108,11 +114,8 @@ impl Node {
     pub(super) fn apply_overrides(&mut self) {
         self.store_overrides();
         self.enforce(Enforcement::apply_overrides);
-        if self
-            .site_view
-            .first_shared_round
-            .is_some_and(|round| self.enforcement.modes.overrides.trusts_disk_since(round))
-        {
+        let overrides = &self.enforcement.modes.overrides;
+        if overrides.trusts_disk_since(self.clock.now, self.startup.start_time) {
             self.trust_disk();
         }
     }

@@ -110,10 +110,13 @@ impl Node {
                 local_rules.merge_rule(RuleId::Local(number), RuleId::Local(result));
             }
             RepairItem::Ended(number, cause) => local_rules.end_rule(RuleId::Local(number), cause),
-            RepairItem::Override(entry) => {
-                if entry.1.value.scope == OverrideScope::Site {
-                    let overrides = &mut self.enforcement.modes.overrides;
-                    overrides.merge_register(entry, !self.startup.is_unconfirmed_copy);
+            RepairItem::Override(entry, trust_age) => {
+                let overrides = &mut self.enforcement.modes.overrides;
+                if entry.1.value.scope == OverrideScope::Site
+                    && overrides.merge_register(entry, !self.startup.is_unconfirmed_copy)
+                    && let Some(age) = trust_age
+                {
+                    overrides.record_trust_age(now, age.saturating_add(delay));
                 }
             }
         }

@@ -40,6 +40,7 @@ pub(crate) struct Startup {
     /// Whether the disk was empty, and nothing has confirmed the state that was fetched since. Such a
     /// copy is neither stored nor reported, or one stale disk could count as a quorum.
     pub(crate) is_unconfirmed_copy: bool,
+    pub(crate) start_time: MonotonicTime,
     pub(crate) barrier_deadline: MonotonicTime,
     peers: BTreeMap<ServerId, Peer>,
     first_request_time: Option<MonotonicTime>,
@@ -52,6 +53,7 @@ impl Startup {
         Self {
             mark,
             is_unconfirmed_copy: stored.is_empty(),
+            start_time: now,
             barrier_deadline: now + BARRIER_TIMEOUT,
             ..Self::default()
         }

@@ -19,34 +19,43 @@ const MAX_RULE_LIFETIME: Duration = Duration::from_mins(2);
 pub(super) fn check_version_order(history: &History, log: &FinalLog) -> CheckResult {
     for host in 0..history.batches.len() {
         check_filters(history, host, |filter, batch| {
-            check_no_suppressed_copy(filter, batch, log)
+            check_no_suppressed_copy(filter, batch, log, &history.append_times)
         })?;
     }
     check_no_stale_publication(history)?;
     check_rules_expire(history)
 }
 
-/// A withdrawn automatic rule must not survive or return as a local rule with another ID.
+/// A withdrawn automatic rule must not survive or return as a local rule with another ID, until
+/// the log ends its suppression or `suppress_s` has passed since the append.
 fn check_no_suppressed_copy(
     filter: &ReferenceFilter,
     batch: &AppliedBatch,
     log: &FinalLog,
+    append_times: &[MonotonicTime],
 ) -> CheckResult {
+    let mut suppress_duration = Duration::ZERO;
     let mut suppressions = BTreeMap::<RuleId, &Match>::new();
-    for applied in log
+    for (applied, &append_time) in log
         .changes
         .iter()
-        .take_while(|applied| applied.revision <= batch.revision)
+        .zip(append_times)
+        .take_while(|(applied, _)| applied.revision <= batch.revision)
     {
         match &applied.change {
             Change::Withdraw {
                 suppression: Some(entry),
                 ..
             }
-            | Change::Suppress(entry) => suppressions.insert(entry.id, &entry.matcher),
-            Change::EndSuppression(id) => suppressions.remove(id),
-            _ => None,
-        };
+            | Change::Suppress(entry)
+                if batch.time < append_time + suppress_duration =>
+            {
+                suppressions.insert(entry.id, &entry.matcher);
+            }
+            Change::EndSuppression(id) => _ = suppressions.remove(id),
+            Change::Policy(policy, _) => suppress_duration = policy.suppress_duration,
+            _ => {}
+        }
     }
     for (withdrawn_id, matcher) in suppressions {
         if let Some((copy, _)) = filter

@@ -49,6 +49,25 @@ fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cle
 }
 
 #[test]
+fn suppression_ends_on_time_at_a_site_without_the_log() {
+    let mut fleet = start_fleet();
+    fleet.edit_policy(|policy| policy.suppress_duration = 10 * SECOND);
+    let flood = fleet.start_syn_flood();
+    fleet.run_for(4 * SECOND);
+    let id = fleet.list_automatic_ids(0, false)[0];
+    fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+    fleet.run_for(SECOND);
+    let cut = fleet.cut_off_site();
+    let is_dropped = |fleet: &Simulation| !list_dropping_hosts(fleet, flood).is_empty();
+    assert_eq!(fleet.run_until(8 * SECOND, is_dropped), None);
+    fleet.wait_until_dropped(0..6, flood, 4 * SECOND);
+    fleet.inject_fault(Fault::Heal(cut));
+    let is_passed = |fleet: &Simulation| (0..6).any(|host| !fleet.drops_flood(host, flood));
+    assert_eq!(fleet.run_until(6 * SECOND, is_passed), None);
+    fleet.assert_promises();
+}
+
+#[test]
 fn observe_mode_applies_to_the_fleet_a_site_or_a_prefix() {
     let mut fleet = start_fleet();
     fleet.edit_policy(|policy| policy.mode = Mode::Observe);

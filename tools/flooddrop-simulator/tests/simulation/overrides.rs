@@ -4,7 +4,7 @@ use flooddrop_core::Author;
 use flooddrop_node::{OverrideScope, OverrideTarget};
 use flooddrop_simulator::{Cut, DiskFault, Fault, FleetConfig, HostIndex, Simulation};
 
-use crate::fixture::{SECOND, start_custom_fleet, start_fleet};
+use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
 fn write_override(fleet: &mut Simulation, host: HostIndex, is_set: bool) {
     let (scope, target) = (OverrideScope::Site, OverrideTarget::DisableAll);
@@ -71,5 +71,35 @@ fn clear_in_a_split_site_ends_only_the_override_that_it_has_seen() {
         assert_override_count(&mut fleet, 1);
         write_override(&mut fleet, 2, false);
         assert_override_count(&mut fleet, 0);
+    }
+}
+
+#[test]
+fn stored_trust_disk_override_does_not_apply_to_later_processes() {
+    for seed in 0..6 {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            seed,
+            ..FleetConfig::default()
+        });
+        let id = fleet.save_idle_rule();
+        fleet.cut_off_site();
+        (0..6).for_each(|host| fleet.inject_fault(Fault::PowerLoss(host)));
+        fleet.inject_fault(Fault::Restart(0));
+        fleet.run_for(SECOND);
+        fleet.call_node(0, |node, now| {
+            let (scope, target) = (OverrideScope::Site, OverrideTarget::TrustDisk);
+            node.set_override(now, scope, target, Author::default())
+                .unwrap();
+        });
+        fleet.run_for(SECOND);
+        fleet.inject_fault(Fault::PowerLoss(0));
+        for hosts in [1..3, 0..1] {
+            hosts.for_each(|host| fleet.inject_fault(Fault::Restart(host)));
+            fleet.run_for(3 * SECOND);
+        }
+        for host in 0..3 {
+            assert_eq!(fleet.find_node(host).unwrap().iter_overrides().count(), 1);
+            assert!(!fleet.enforces_rule(host, id), "seed {seed}, host {host}");
+        }
     }
 }
