@@ -16,6 +16,7 @@
 //! ```
 
 mod address_range;
+mod admission;
 mod connection;
 mod error;
 mod factor_name;
@@ -44,6 +45,7 @@ pub mod tcp_flags;
 mod time;
 
 pub use address_range::AddressRange;
+pub use admission::Admission;
 pub use connection::{Connection, ConnectionSet};
 pub use error::ValueError;
 pub use feature_level::FeatureLevel;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use flooddrop_core::{FilterChange, RuleId, Sample};
+use flooddrop_core::{Admission, FilterChange, RuleId, Sample};
 
 use crate::{Counter, Filter, Totals};
 
@@ -57,6 +57,15 @@ pub trait DataPlane: Send + Sync {
 
     /// Appends the samples that were taken since the previous call.
     fn drain_samples(&self, _samples: &mut Vec<Sample>) {}
+
+    /// Returns the answered challenges whose SYN was not repeated here: the router may have sent it to
+    /// another server. Call it after [`Self::drain_samples`]. It returns at most 10 batches per second.
+    fn take_unused_admissions(&self) -> Vec<Admission> {
+        Vec::new()
+    }
+
+    /// Lets the SYN of each of another server's `admissions` pass once.
+    fn add_admissions(&self, _admissions: &[Admission]) {}
 
     /// Returns the traffic that the live rule `id` has decided, over all its versions.
     fn get_rule_counter(&self, id: RuleId) -> Option<Counter> {

@@ -4,15 +4,16 @@ use std::io;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use flooddrop_core::{RuleId, Sample, Verdict};
+use flooddrop_core::{Admission, RuleId, Sample, Verdict};
 use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
 use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
+use crate::admissions::{AdmissionQueue, AdmissionSet};
 use crate::bound_sockets::BoundSockets;
 use crate::clock::KernelClock;
 use crate::closed_ports::ClosedPortMonitor;
-use crate::layout::{Budget, ConnectionMap, FILTER_PROGRAM, SampleRecord};
+use crate::layout::{ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, SampleRecord};
 use crate::loaded_filter::{LoadedFilter, check_table_count};
 use crate::program::XDP_PASS;
 use crate::sample_ring::{RING_BYTES, SampleRing};
@@ -40,6 +41,7 @@ pub struct XdpDataPlane {
     /// The slots of the latest samples.
     recent_matches: Mutex<Vec<Slot>>,
     sampling: Mutex<(SampleRing, ClosedPortMonitor)>,
+    admissions: Mutex<AdmissionQueue>,
 }
 
 fn refill_budget(balance: &AtomicU64, min_balance: u64) {
@@ -65,6 +67,7 @@ impl XdpDataPlane {
         let objects = KernelObjects::create(&config)?;
         Ok(Self {
             sampling: Mutex::new((SampleRing::from_map(&objects.samples)?, monitor)),
+            admissions: Mutex::default(),
             loaded: Mutex::default(),
             recent_matches: Mutex::default(),
             has_taken_over: AtomicBool::new(false),
@@ -144,8 +147,15 @@ impl DataPlane for XdpDataPlane {
 
     fn drain_samples(&self, samples: &mut Vec<Sample>) {
         let (ring, monitor) = &mut *self.sampling.lock();
+        let drain_records = || {
+            let mut records = ring.drain_records();
+            for record in records.extract_if(.., |record| record.action == ADMISSION_ACTION) {
+                self.admissions.lock().push_record(&record);
+            }
+            records
+        };
         let records = monitor.review_samples(
-            || ring.drain_records(),
+            drain_records,
             &self.objects.connections,
             self.clock.read_time_ns(),
         );
@@ -166,6 +176,19 @@ impl DataPlane for XdpDataPlane {
                 },
             }
         }));
+    }
+
+    fn take_unused_admissions(&self) -> Vec<Admission> {
+        let set = AdmissionSet(&self.objects.connections);
+        self.admissions
+            .lock()
+            .take_unused_admissions(&set, self.clock.read_time_ns())
+    }
+
+    fn add_admissions(&self, admissions: &[Admission]) {
+        for admission in admissions {
+            AdmissionSet(&self.objects.connections).insert_admission(admission);
+        }
     }
 
     fn get_rule_counter(&self, id: RuleId) -> Option<Counter> {

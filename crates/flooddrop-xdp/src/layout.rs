@@ -152,6 +152,9 @@ define_records! {
         /// The current tick, and the UDP packets that have passed in it.
         tick: u64,
         udp_packet_count: u64,
+        /// The tick of the last answered challenge, and the IPv4 and IPv6 answers in it.
+        admission_tick: u64,
+        admission_counts: [u32; 2],
         /// For each tunnel datagram whose first fragment was dropped, its hash plus that tick.
         dropped_datagrams: [u64; DROPPED_DATAGRAM_COUNT],
         /// Keeps processors from sharing a cache line.
@@ -163,7 +166,7 @@ define_records! {
         slot: Slot,
         /// Zero if no rule matched.
         generation: u32,
-        /// The XDP action.
+        /// The XDP action, or [`ADMISSION_ACTION`].
         action: u32,
         /// Whether the packet is `closed` provided that the kernel's counters agree.
         is_unserved: u32,
@@ -251,6 +254,16 @@ pub(crate) enum FingerprintSet {
     /// The packets that a [`Budget`] did not pass.
     Refusals,
 }
+
+/// A bucket holds the three most recent fingerprints. An absent hash is found once in 700,000 times.
+pub(crate) const FINGERPRINT_BITS: u32 = 21;
+/// Stateful firewalls forward a wrong acknowledgment only if it is close to the client's sequence number.
+pub(crate) const COOKIE_MASK: u32 = 0x7fff;
+/// Separates the cookie from the fingerprints, whose salts have 32 bits.
+pub(crate) const COOKIE_SALT: u64 = 1 << 32;
+/// Marks a [`SampleRecord`] that is no sample, but the answer to a challenge. Its `generation` is the
+/// challenge's acknowledgment.
+pub(crate) const ADMISSION_ACTION: u32 = 0xff;
 
 pub(crate) const FLOW_SET_COUNT: usize = 1 << 17;
 

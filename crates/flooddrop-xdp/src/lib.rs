@@ -14,6 +14,7 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+mod admissions;
 mod arena;
 mod assembler;
 mod bound_sockets;

@@ -17,7 +17,7 @@ const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
 const RECORDED_PACKETS_PER_TICK: u32 = 256;
 const RECORDING_INTERVAL: u32 = 16;
 /// The ring buffer is polled.
-const NO_WAKEUP: u32 = 1;
+pub(super) const NO_WAKEUP: u32 = 1;
 
 fn add_packet(code: &mut Code, packet: Memory<Packet>, counter: Memory<Counter>) {
     code.add(at!(counter.packets), code.options.packet_weight);

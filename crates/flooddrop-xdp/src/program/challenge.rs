@@ -4,9 +4,10 @@
 //! echoes that number in a reset (RFC 9293, 3.10.7.3) and repeats its SYN, which then passes.
 
 use bytemuck::Zeroable;
-use flooddrop_core::{protocol, tcp_flags};
+use flooddrop_core::{PacketHeader, protocol, tcp_flags};
 use flooddrop_filter::export::ACK_PASS_INTERVAL;
 
+use super::accounting::NO_WAKEUP;
 use super::flow_table::{FingerprintBucket, hash_endpoints, mix_words};
 use super::ingress::locate_header;
 use super::parse::{TCP_HEADER_BYTES, fold_checksum};
@@ -16,15 +17,16 @@ use super::wire::{
 };
 use super::{
     Code, Context, Packet, XDP_DROP, XDP_PASS, XDP_TX, get_address_prefix, locate_in_connections,
-    split_address, update_element,
+    read_ticks, split_address, update_element,
 };
 use crate::assembler::{Expression, Helper, Label, Memory, Operand, Register, arguments, at};
-use crate::layout::{Budget, ConnectionHeader, FingerprintSet, MapIndex, Statistics};
+use crate::layout::{
+    ADMISSION_ACTION, Budget, COOKIE_MASK, COOKIE_SALT, ConnectionHeader, FingerprintSet, MapIndex,
+    SampleRecord, Statistics,
+};
 
-/// Stateful firewalls forward a wrong acknowledgment only if it is close to the client's sequence number.
-const COOKIE_MASK: u32 = 0x7fff;
-/// Separates the cookie from the fingerprints, whose salts have 32 bits.
-const COOKIE_SALT: u64 = 1 << 32;
+/// For each processor and address family. The reports share the ring buffer with the samples.
+const MAX_REPORTED_ADMISSIONS_PER_TICK: u32 = 64;
 const MAX_BUDGET: u32 = 10_000;
 const REPLY_TTL: u8 = 64;
 
@@ -141,7 +143,55 @@ pub(super) fn record_reset(code: &mut Code, packet: Memory<Packet>) -> Expressio
                 value,
             )
             .insert_fingerprint(code);
+            code.call(report_admission, arguments![packet]);
         },
+    );
+    0.into()
+}
+
+/// Tells the agent about the reset in `packet`, which has answered a challenge.
+fn report_admission(code: &mut Code, packet: Memory<Packet>) -> Expression {
+    let (record, [now]) = (
+        code.declare_local::<SampleRecord>(),
+        code.allocate_registers(),
+    );
+    read_ticks(code, now);
+    update_element(
+        code,
+        MapIndex::Statistics,
+        0,
+        |code, statistics: Memory<Statistics>| {
+            let counts = [0, 1].map(|index| at!(statistics.admission_counts[index]));
+            code.run_if(!at!(statistics.admission_tick).equals(now), |code| {
+                code.set(at!(statistics.admission_tick), now);
+                for count in counts {
+                    code.set(count, 0);
+                }
+            });
+            for (is_family, count) in [!packet.is_ipv6(), packet.is_ipv6()]
+                .into_iter()
+                .zip(counts)
+            {
+                code.run_if(is_family, |code| {
+                    code.add(count, 1);
+                    code.return_if(count.is_above(MAX_REPORTED_ADMISSIONS_PER_TICK), 0);
+                });
+            }
+        },
+    );
+    for offset in (0..size_of::<PacketHeader>()).step_by(size_of::<u64>()) {
+        code.set(record.cast_at::<u64>(offset), packet.cast_at::<u64>(offset));
+    }
+    code.set(at!(record.generation), at!(packet.sequence));
+    code.set(at!(record.action), ADMISSION_ACTION);
+    code.call_helper(
+        Helper::RingbufOutput,
+        arguments![
+            MapIndex::Samples,
+            record.get_address(),
+            size_of::<SampleRecord>(),
+            NO_WAKEUP
+        ],
     );
     0.into()
 }

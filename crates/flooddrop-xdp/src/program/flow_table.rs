@@ -8,17 +8,14 @@ use super::parse::get_port_word;
 use super::{Code, Packet, locate_in_connections, read_ticks, split_address};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, at};
 use crate::layout::{
-    ConnectionHeader, ConnectionMap, FLOW_SET_COUNT, FingerprintSet, FlowRecord, FlowSet,
-    PortRecord, convert_to_ticks,
+    ConnectionHeader, ConnectionMap, FINGERPRINT_BITS, FLOW_SET_COUNT, FingerprintSet, FlowRecord,
+    FlowSet, PortRecord, convert_to_ticks,
 };
 
 /// An active flow keeps its entry until it has been idle for this long.
 pub(super) const RETENTION_TICKS: u64 = convert_to_ticks(120_000);
 /// A UDP flow is active once it has lasted this long. Spoofed queries and their replies do not.
 const MIN_ACTIVE_TICKS: u64 = convert_to_ticks(500);
-
-/// A bucket holds the three most recent fingerprints. An absent hash is found once in 700,000 times.
-const FINGERPRINT_BITS: u32 = 21;
 
 /// Mixes each of `words` into `hash`, with the secret multiplier.
 pub(super) fn mix_words(

@@ -398,23 +398,53 @@ fn repeated_syn_passes_with_another_source_port() {
 /// A router that hashes the IPv6 flow label sends each repeated SYN to another server.
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "another server challenged the repeated SYN")]
-fn known_bug_repeated_syn_passes_at_another_server_of_the_site() {
+fn repeated_syn_passes_at_another_server_that_has_the_admission() {
     crate::isolate_thread();
     let servers = [(); 2].map(|()| create_data_plane(&crate::build_config()));
     for server in &servers {
         set_automatic_rule(server, Action::Challenge, "tcp_flags=S");
     }
-    answer_challenge(&servers[0], 1000);
-    let action = process_frame(
-        &servers[1],
-        &build_frame(&build_segment(1000, tcp_flags::SYN)),
-    );
-    assert_eq!(
-        action.unwrap(),
-        XdpAction::Pass,
-        "another server challenged the repeated SYN"
-    );
+    let ipv6_header = PacketHeader {
+        src_addr: 0x2001_0db8_0001 << 80 | 9,
+        dst_port: 80,
+        length: 60,
+        ..PacketHeader::new("2001:db8::1".parse().unwrap(), protocol::TCP)
+    };
+    for (header, sequence_offset) in [(build_segment(1000, 0), 38), (ipv6_header, 58)] {
+        let send_segment = |server: usize, tcp_flags, sequence: &[u8]| {
+            let mut frame = build_frame(&PacketHeader {
+                tcp_flags,
+                ..header
+            });
+            frame[sequence_offset..][..4].copy_from_slice(sequence);
+            process_frame(&servers[server], &frame).unwrap()
+        };
+        let sequences = (0..20_u32)
+            .map(|index| index.wrapping_mul(0x9e37_79b9).to_be_bytes())
+            .collect::<Vec<_>>();
+        for sequence in &sequences {
+            let XdpAction::Transmit(challenge) = send_segment(0, tcp_flags::SYN, sequence) else {
+                panic!("the SYN was not challenged")
+            };
+            send_segment(0, tcp_flags::RST, &challenge[sequence_offset + 4..][..4]);
+        }
+        assert_eq!(
+            send_segment(0, tcp_flags::SYN, &sequences[0]),
+            XdpAction::Pass
+        );
+        assert_eq!(take_samples(&servers[0]).len(), 41);
+        let mut admissions = Vec::new();
+        wait_until(|| {
+            admissions = servers[0].take_unused_admissions();
+            !admissions.is_empty()
+        });
+        assert_eq!(admissions.len(), 19);
+        servers[1].add_admissions(&admissions);
+        for (index, sequence) in sequences.iter().enumerate() {
+            let action = send_segment(1, tcp_flags::SYN, sequence);
+            assert_eq!(action == XdpAction::Pass, index > 0, "SYN {index}");
+        }
+    }
 }
 
 #[test]
