@@ -9,13 +9,16 @@ use anyhow::{Context, Result, bail};
 use flooddrop_client::PROTECT_DIRECTORY;
 use flooddrop_config::{
     AgentConfig, AgentSettings, Emulation, FleetPlan, HostPlan, ReplicaConfig, SitePlan,
-    build_link_local_allowlist, provision, write_file_atomically,
+    build_link_local_allowlist, provision, read_text_file, write_file_atomically,
 };
 use flooddrop_core::Policy;
 use serde_json::json;
 
 const DEFAULT_RUNTIME_DIRECTORY: &str = "/run/flooddrop-protect";
 const AGENT_NAME: &str = "localhost";
+const REPLICA_NAME: &str = "log";
+/// More than all configuration files of a host with 10,000 addresses.
+const WRITE_PROBE_BYTES: usize = 1 << 20;
 /// The peer ports of a fleet's hosts. Each node serves its API on the next port.
 const AGENT_PORT: u16 = 7400;
 const REPLICA_PORT: u16 = 7410;
@@ -63,14 +66,46 @@ impl StateDirectory {
 
     /// Writes both nodes' configuration, and the `fleet.json` through which other commands find
     /// them. Existing keys and rules stay, so `policy` applies only to the first run.
+    ///
+    /// If the directory cannot be written, the files of the last run serve, with the settings `agent`.
     pub(super) fn provision_fleet(
         &self,
         policy: Policy,
         agent: AgentSettings,
     ) -> Result<HostFleet> {
+        policy.validate()?;
+        let result = self.write_configuration(policy, agent.clone());
+        if let Err(error) = result {
+            if self.is_writable() || self.load_fleet().is_err() {
+                return Err(error);
+            }
+            tracing::warn!("starting with the files of the last run: {error:#}");
+        }
+        let mut fleet = self.load_fleet()?;
+        fleet.agent.agent = agent;
+        Ok(fleet)
+    }
+
+    fn is_writable(&self) -> bool {
+        let path = self.path.join("write-probe");
+        let result = std::fs::write(&path, vec![0xff; WRITE_PROBE_BYTES]);
+        drop(std::fs::remove_file(&path));
+        result.is_ok()
+    }
+
+    fn load_fleet(&self) -> Result<HostFleet> {
+        let replica_directory = self.path.join("hosts").join(REPLICA_NAME);
+        Ok(HostFleet {
+            agent: self.load_agent_config()?,
+            replica: ReplicaConfig::load(&replica_directory.join("replica.toml"))?,
+            token: read_text_file(&self.path.join("token"))?.trim().to_owned(),
+        })
+    }
+
+    fn write_configuration(&self, policy: Policy, agent: AgentSettings) -> Result<()> {
         let hosts = vec![
             self.plan_host(AGENT_NAME, AGENT_PORT, Some(agent)),
-            self.plan_host("log", REPLICA_PORT, None),
+            self.plan_host(REPLICA_NAME, REPLICA_PORT, None),
         ];
         let plan = FleetPlan {
             policy,
@@ -93,11 +128,7 @@ impl StateDirectory {
             manifest.to_string().as_bytes(),
             0o600,
         )?;
-        Ok(HostFleet {
-            agent,
-            replica: ReplicaConfig::load(&fleet.hosts[1].config_file)?,
-            token: fleet.token,
-        })
+        Ok(())
     }
 
     fn plan_host(&self, name: &str, port: u16, agent: Option<AgentSettings>) -> HostPlan {

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use flooddrop_testbed::KillOnDrop;
 use flooddrop_testbed::kernel::{
-    Flood, FloodVector, TestNetwork, format_mount_option, spawn_process,
+    Flood, FloodVector, TestNetwork, format_mount_option, run_clients, spawn_process,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::restarts::Prober;
+use crate::services::Programs;
 use crate::{EXECUTABLE, MAX_TIME_TO_DROP, build_flood, wait_until};
 
 const ADD_RULE: &str = "flooddrop rule add dst_addr=198.18.0.1 protocol=udp payload_prefix=0";
@@ -146,6 +147,36 @@ fn protect_drops_a_flood_and_follows_the_hosts_addresses() {
         "{}{status}",
         fs::read_to_string(host.get_output_file()).unwrap()
     );
+}
+
+#[test]
+#[ignore = "needs root"]
+fn protect_stops_floods_while_clients_are_served() {
+    let host = Host::create();
+    let _services = Programs::start_services(&host.network.servers[0]);
+    let _process = host.start_protect("flooddrop protect eth0 --threshold-pps 4000");
+    let vectors = [
+        FloodVector::DnsReflection,
+        FloodVector::Syn,
+        FloodVector::RandomUdp(None),
+    ];
+    let (clients, floods) = run_clients(&host.network, || {
+        std::thread::sleep(Duration::from_secs(4));
+        vectors.map(|vector| build_flood(vector).send_frames(&host.network).unwrap())
+    })
+    .unwrap();
+    let output = fs::read_to_string(host.get_output_file()).unwrap();
+    println!("{floods:#?}\n{clients:?}\n{output}");
+    for flood in floods {
+        assert!(
+            flood
+                .time_to_drop
+                .is_some_and(|time| time <= MAX_TIME_TO_DROP)
+        );
+        assert!(flood.leaked_fraction < 0.01);
+    }
+    assert!(clients.open_connections.has_served(100));
+    assert!(clients.new_connections.has_served(99) && clients.dns_queries.has_served(99));
 }
 
 #[test]
@@ -287,8 +318,7 @@ fn protect_stops_although_nothing_reads_its_output() {
 
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "the rule drops")]
-fn known_bug_protect_restarts_on_a_full_disk() {
+fn protect_restarts_on_a_full_disk() {
     let host = Host::create();
     host.run_command("mount -o remount,size=64m /var/lib")
         .unwrap();
