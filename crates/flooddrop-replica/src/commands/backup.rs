@@ -18,7 +18,25 @@ pub(super) fn write_backup(
 ) -> anyhow::Result<()> {
     let mut bytes = BACKUP_MAGIC.to_vec();
     append_frame(&mut bytes, &(fleet_id, state))?;
-    write_file_durably(path, &bytes, 0o600).context("cannot write the backup")
+    // The new file must replace the target of a symbolic link, which can be on another volume.
+    let target = match path.symlink_metadata() {
+        Ok(_) => path
+            .canonicalize()
+            .with_context(|| format!("cannot resolve {}", path.display()))?,
+        Err(_) => path.to_owned(),
+    };
+    ensure!(
+        target.is_file() || !target.exists(),
+        "cannot write the backup: {} is not a regular file",
+        target.display()
+    );
+    // A replica that is not the current leader can lack entries that were saved long ago.
+    ensure!(
+        !read_backup(&target, fleet_id).is_ok_and(|existing| existing.position > state.position),
+        "{} has a later state than the replicas that respond, so it was kept; see `flooddrop log status`, or name another file",
+        path.display()
+    );
+    write_file_durably(&target, &bytes, 0o600).context("cannot write the backup")
 }
 
 pub(super) fn read_backup(path: &Path, expected_fleet_id: u64) -> anyhow::Result<ExportedState> {
@@ -46,18 +64,34 @@ mod tests {
     use crate::recovery::LogPosition;
     use crate::types::{LogId, NodeId, Vote};
 
-    #[test]
-    fn every_bit_flip_and_truncation_and_another_state_format_is_refused() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("backup");
-        let last_log_id = LogId::new(Vote::new(1, NodeId::default()).leader_id, 1);
-        let mut exported = ExportedState {
+    fn build_state(index: u64) -> ExportedState {
+        let last_log_id = LogId::new(Vote::new(1, NodeId::default()).leader_id, index);
+        ExportedState {
             position: LogPosition {
                 epoch: 1,
                 last_log_id,
             },
             state: StateMachine::default().build_snapshot().encode(),
-        };
+        }
+    }
+
+    #[test]
+    fn backup_replaces_the_target_of_a_link_unless_that_is_newer() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] = ["target", "link"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        write_backup(&link, 7, &build_state(1)).unwrap_err();
+        write_backup(&target, 7, &build_state(1)).unwrap();
+        write_backup(&link, 7, &build_state(2)).unwrap();
+        let is_accepted = |index| write_backup(&target, 7, &build_state(index)).is_ok();
+        assert_eq!([1, 2, 3].map(is_accepted), [false, true, true]);
+    }
+
+    #[test]
+    fn every_bit_flip_and_truncation_and_another_state_format_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        let mut exported = build_state(1);
         write_backup(&path, 7, &exported).unwrap();
         assert_eq!(read_backup(&path, 7).unwrap().state, exported.state);
         let bytes = std::fs::read(&path).unwrap();
