@@ -74,6 +74,9 @@ impl FleetDirectory {
     /// The number of aggregators, each of which sums the suspected floods of the whole fleet.
     pub const AGGREGATOR_GROUP_COUNT: u16 = 5;
 
+    /// A host that is added to a fleet gets a number from this one on.
+    pub const FIRST_HASHED_SERVER: ServerId = ServerId(1 << 31);
+
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let directory: Self = read_json_file(path)?;
@@ -112,6 +115,16 @@ impl FleetDirectory {
     pub fn find_server(&self, name: &str) -> Option<ServerId> {
         let mut names = self.iter_host_names();
         names.find_map(|(other, server)| other.eq_ignore_ascii_case(name).then_some(server))
+    }
+
+    /// Like [`Self::find_server`], but also accepts a number. If this directory is older than
+    /// `latest_version`, a small number could be the name of a host that it lacks, and is refused.
+    pub fn resolve_server(&self, name: &str, latest_version: u64) -> Option<ServerId> {
+        let is_unambiguous = |server: &ServerId| {
+            self.version >= latest_version || *server >= Self::FIRST_HASHED_SERVER
+        };
+        self.find_server(name)
+            .or_else(|| name.parse().ok().map(ServerId).filter(is_unambiguous))
     }
 
     /// Returns the name of the current or removed host `server`.

@@ -313,3 +313,40 @@ fn a_bad_inventory_names_the_file_and_the_cause_and_writes_nothing() {
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn a_renamed_site_with_an_id_keeps_its_number_after_a_restore() {
+    let directory = TempDir::new().unwrap();
+    run_init(&directory, INVENTORY).unwrap();
+    let paths = ["authority.json", "directory.json"].map(|name| directory.path().join(name));
+    let backup = paths.map(|path| (fs::read(&path).unwrap(), path));
+    let [added, renamed] =
+        ["fra", "frankfurt"].map(|name| add_site(INVENTORY, name, "fra-1", "198.18.6.1"));
+    let deployed = find_identity(&run_init(&directory, &added).unwrap(), "fra-1");
+    let line = format!("id = {}", deployed.site.0);
+    assert!(run_init(&directory, &renamed).unwrap().warnings[0].contains(&line));
+    for (content, path) in backup {
+        fs::write(path, content).unwrap();
+    }
+    let fleet = run_init(&directory, &format!("{renamed}{line}")).unwrap();
+    assert_eq!(find_identity(&fleet, "fra-1"), deployed);
+    let error = run_init(&directory, &format!("{renamed}id = 0"))
+        .err()
+        .unwrap();
+    assert!(
+        error.cause.contains("which is the number of site"),
+        "{error}"
+    );
+}
+
+#[test]
+fn an_outdated_directory_does_not_take_an_unknown_name_for_a_number() {
+    let directory = TempDir::new().unwrap();
+    run_init(&directory, INVENTORY).unwrap();
+    let hosts = FleetDirectory::load(&directory.path().join("directory.json")).unwrap();
+    let resolve_names = |version| {
+        ["sjc-1", "1", "3000000000"].map(|name| hosts.resolve_server(name, version).is_some())
+    };
+    assert_eq!(resolve_names(hosts.version), [true; 3]);
+    assert_eq!(resolve_names(hosts.version + 1), [true, false, true]);
+}

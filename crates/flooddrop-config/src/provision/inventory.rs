@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use flooddrop_core::{Match, Mode, Policy, Role};
+use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
 use serde::Deserialize;
 
 use super::monitoring::write_monitoring_files;
@@ -38,6 +38,8 @@ struct Inventory {
 #[serde(deny_unknown_fields)]
 struct Site {
     name: String,
+    /// The number that the site must have. That of a renamed site is otherwise only in `authority.json`.
+    id: Option<SiteId>,
     /// Replaces the `interfaces` of the `[agent]` table.
     interfaces: Option<Vec<String>>,
     #[serde(default)]
@@ -135,6 +137,11 @@ impl Inventory {
             initial_mode: options.mode,
             allowlist: self.allow,
             sites,
+            site_ids: self
+                .site
+                .iter()
+                .filter_map(|site| Some((site.name.clone(), site.id?)))
+                .collect(),
             is_local: false,
             rotation_step: options.rotation_step,
         };

@@ -13,7 +13,7 @@ use super::{FleetPlan, SitePlan};
 use crate::{DirectoryHost, DirectorySite, FleetDirectory};
 
 const HASHED_SITE_NUMBERS: Range<u32> = 4096..u16::MAX as u32;
-const HASHED_SERVER_NUMBERS: Range<u32> = 1 << 31..u32::MAX;
+const HASHED_SERVER_NUMBERS: Range<u32> = FleetDirectory::FIRST_HASHED_SERVER.0..u32::MAX;
 
 /// The number of every site and host that was ever provisioned, by name.
 #[derive(Default, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ impl Numbering {
         previous: &FleetDirectory,
     ) -> Result<FleetDirectory, String> {
         self.rename_sites(plan, previous);
+        self.apply_site_ids(plan)?;
         let site_names = plan.sites.iter().map(|site| &site.name);
         assign_numbers(&mut self.site_ids, site_names, &HASHED_SITE_NUMBERS)?;
         let host_names = plan.iter_hosts().map(|host| &host.name);
@@ -59,6 +60,32 @@ impl Numbering {
             });
         }
         Ok(directory)
+    }
+
+    /// Gives sites the numbers that `plan` states, unless another of its sites has one of them.
+    fn apply_site_ids(&mut self, plan: &FleetPlan) -> Result<(), String> {
+        for (name, id) in &plan.site_ids {
+            let has_id = |site: &&SitePlan| match plan.site_ids.get(&site.name) {
+                Some(other) => other == id,
+                None => self.site_ids.get(&site.name) == Some(&id.0.into()),
+            };
+            if let Some(other) = plan
+                .sites
+                .iter()
+                .filter(has_id)
+                .find(|site| site.name != *name)
+            {
+                return Err(format!(
+                    "site {name:?} has the id {}, which is the number of site {:?}",
+                    id.0, other.name
+                ));
+            } else if u32::from(id.0) >= HASHED_SITE_NUMBERS.end {
+                return Err(format!("site {name:?} has the id {}, expected less", id.0));
+            }
+            self.site_ids.retain(|_, other| *other != u32::from(id.0));
+            self.site_ids.insert(name.clone(), id.0.into());
+        }
+        Ok(())
     }
 
     /// Moves a site's number to the name under which its hosts are now listed, unless some of them

@@ -1,10 +1,10 @@
 //! The description of a fleet to provision.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use flooddrop_core::{Match, Mode, Policy, Role};
+use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
 
 use crate::{AgentSettings, Emulation, RotationStep};
 #[cfg(doc)]
@@ -21,6 +21,8 @@ pub struct FleetPlan {
     pub allowlist: Vec<Match>,
     /// The sites. A new fleet's sites and hosts are numbered in the order listed, from 0.
     pub sites: Vec<SitePlan>,
+    /// The numbers that these sites must have, by name.
+    pub site_ids: BTreeMap<String, SiteId>,
     /// Whether the replicas' data directories are on this machine. If so, those of a new fleet get
     /// the [`FIRST_START_FILE`].
     pub is_local: bool,

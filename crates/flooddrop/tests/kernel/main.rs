@@ -2,6 +2,7 @@
 
 mod exporter;
 mod floods;
+mod install;
 mod legitimate;
 mod protect;
 mod restarts;
