@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use flooddrop_core::{Revision, Rule};
+use flooddrop_core::{Admission, Revision, Rule};
 use flooddrop_site::DatagramSize;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ pub(crate) enum Message {
     },
     StateRequest,
     StateReport(Option<StateReport>),
+    Admissions(Vec<Admission>),
 }
 
 /// Lists what the sender holds, and asks for the differences.

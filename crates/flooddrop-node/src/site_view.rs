@@ -1,6 +1,6 @@
 //! What the last merged round says about the site.
 
-use flooddrop_core::{Endpoint, ServerId};
+use flooddrop_core::{Admission, Endpoint, ServerId};
 
 use crate::SiteStatus;
 use crate::summary::ControlSummary;
@@ -13,6 +13,8 @@ const MAX_ROUNDS_WITHOUT_AGGREGATOR: u64 = 200;
 pub(crate) struct SiteView {
     /// In ascending order of ID, this server included.
     pub(crate) members: Vec<Endpoint>,
+    /// What peers have sent for the data plane, until the shell takes it.
+    pub(crate) received_admissions: Vec<Admission>,
     pub(crate) status: SiteStatus,
     pub(crate) control: ControlSummary,
     /// The consecutive rounds in which no server heard an aggregator.

@@ -5,11 +5,21 @@ use std::time::Duration;
 use flooddrop_core::{LinkEvent, MonotonicTime};
 
 use super::Node;
+use crate::FleetLayout;
 
 /// A delegate that has been silent for this long at the end of a round is replaced.
 const DELEGATE_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl Node {
+    /// Replaces [`NodeConfig::fleet`](crate::NodeConfig::fleet), after sites or hosts were added or removed.
+    pub fn set_fleet_layout(&mut self, now: MonotonicTime, layout: &FleetLayout) {
+        self.begin_input(now);
+        self.fleet.set_layout(layout);
+        self.detection.detector.set_site_count(layout.site_count());
+        self.detection.set_policy(self.log.state().policy());
+        self.finish_input();
+    }
+
     /// Handles an event of a connection of the Exchange service, inbound or outbound.
     pub fn handle_exchange_event(&mut self, now: MonotonicTime, event: LinkEvent) {
         self.begin_input(now);

@@ -12,6 +12,12 @@ use crate::{
 };
 
 impl Node {
+    /// Returns whether the override `all` is set before this node has given the filter any rules. The
+    /// data plane must then discard those that it has from an earlier process.
+    pub fn overrides_inherited_rules(&self) -> bool {
+        !self.enforcement.is_active() && self.enforcement.modes.overrides.disables_all()
+    }
+
     /// Sends a request to the log. Exactly one [`crate::Output::Reply`] follows, within
     /// [`flooddrop_log::REQUEST_TIMEOUT`], or 2 s more on a server that is not ready. A withdrawal
     /// also takes a local rule's ID.

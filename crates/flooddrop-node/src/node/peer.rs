@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Action, Origin, RuleId, ServerId};
+use flooddrop_core::{Action, Admission, MonotonicTime, Origin, RuleId, ServerId};
 use flooddrop_site::DatagramSize;
 
 use super::Node;
@@ -12,7 +12,42 @@ use crate::local_rules::{EndCause, LocalRule};
 use crate::message::{Message, RepairItem};
 use crate::repair::{build_replies, build_requests};
 
+/// This many IPv6 admissions fit in one datagram.
+const ADMISSIONS_PER_MESSAGE: usize = 24;
+/// Bounds the messages of one batch to all peers, unless a site has more servers.
+const MAX_MESSAGES_PER_BATCH: usize = 120;
+const MAX_RECEIVED_ADMISSIONS: usize = 4096;
+
 impl Node {
+    /// Sends each peer the first of `admissions`: 48 at a site of 60 servers, and more at a smaller one.
+    pub fn share_admissions(&mut self, now: MonotonicTime, admissions: &[Admission]) {
+        self.begin_input(now);
+        let members = self.site_view.members.iter();
+        let mut peers: Vec<_> = members.map(|member| member.identity.server).collect();
+        peers.retain(|peer| *peer != self.site.local_server());
+        let messages: Vec<_> = admissions
+            .chunks(ADMISSIONS_PER_MESSAGE)
+            .take((MAX_MESSAGES_PER_BATCH / peers.len().max(1)).max(1))
+            .map(|chunk| Message::Admissions(chunk.to_vec()))
+            .collect();
+        for peer in peers {
+            self.send_messages(peer, DatagramSize::Full, &messages);
+        }
+        self.finish_input();
+    }
+
+    /// Returns the admissions that peers have sent since the last call.
+    pub fn take_received_admissions(&mut self) -> Vec<Admission> {
+        std::mem::take(&mut self.site_view.received_admissions)
+    }
+
+    fn receive_admissions(&mut self, admissions: Vec<Admission>) {
+        self.site_view.received_admissions.extend(admissions);
+        self.site_view
+            .received_admissions
+            .truncate(MAX_RECEIVED_ADMISSIONS);
+    }
+
     pub(super) fn send_messages(
         &mut self,
         recipient: ServerId,
@@ -71,6 +106,7 @@ impl Node {
                 self.send_messages(sender, DatagramSize::Small, &[reply]);
             }
             Some(Message::StateReport(report)) => self.startup.record_report(now, sender, report),
+            Some(Message::Admissions(admissions)) => self.receive_admissions(admissions),
             None => self.counters.malformed_messages += 1,
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use flooddrop_config::{AgentConfig, ConfigError, Credentials, FleetDirectory};
+use flooddrop_config::{AgentConfig, ConfigError, Credentials};
 use flooddrop_core::{LinkEvent, MonotonicTime, Sample};
 use flooddrop_log::Reply;
 use flooddrop_net::{Connection, LinkDriver, Service};
@@ -17,6 +17,7 @@ use flooddrop_site::{SiteConfig, Transmit};
 use tokio::sync::{mpsc, oneshot};
 
 use super::allowlist_monitor::AllowlistMonitor;
+use super::directory_watcher::DirectoryWatcher;
 use super::pause_filter::PauseFilter;
 use super::sender::send_datagrams;
 use super::sflow::SflowReceiver;
@@ -57,20 +58,18 @@ pub(super) struct NodeDriver {
     sflow: SflowReceiver,
     rate_meter: RateMeter,
     allowlist_monitor: AllowlistMonitor,
+    directory_watcher: DirectoryWatcher,
+    has_discarded_inherited_rules: bool,
     /// The flags that this server contributes to its site.
     own_flags: SiteFlags,
     next_maintenance_at: MonotonicTime,
 }
 
-/// An agent without a directory still protects its own site.
-fn load_fleet_layout(config: &AgentConfig) -> FleetLayout {
-    FleetDirectory::load(&config.directory_file)
-        .inspect_err(|error| tracing::error!(%error, "this agent takes no part in the exchange between sites"))
-        .map(|directory| FleetLayout::new(directory.iter_aggregator_rankings()))
-        .unwrap_or_default()
-}
-
-fn create_node(config: &AgentConfig, credentials: &Credentials) -> Result<Node, ConfigError> {
+fn create_node(
+    config: &AgentConfig,
+    credentials: &Credentials,
+    fleet: FleetLayout,
+) -> Result<Node, ConfigError> {
     let site = SiteConfig {
         site: config.node.identity.site,
         local: config.node.get_endpoint(),
@@ -87,7 +86,7 @@ fn create_node(config: &AgentConfig, credentials: &Credentials) -> Result<Node, 
         NodeConfig {
             site,
             replicas: config.node.replicas.clone(),
-            fleet: load_fleet_layout(config),
+            fleet,
             verifier: credentials.build_stream_verifier(),
         },
         stored,
@@ -105,9 +104,12 @@ impl NodeDriver {
         site_sender: UdpSocket,
         outputs: ControlOutputs,
     ) -> Result<Self, ConfigError> {
-        let node = Box::new(create_node(&context.config, credentials)?);
+        let (directory_watcher, layout) = DirectoryWatcher::new(&context.config.directory_file);
+        let node = Box::new(create_node(&context.config, credentials, layout)?);
         let has_restarted = !node.log_state().cursor().is_empty();
         Ok(Self {
+            directory_watcher,
+            has_discarded_inherited_rules: false,
             clock_origin: Instant::now(),
             node,
             enforcer,
@@ -171,10 +173,16 @@ impl NodeDriver {
         context.counters.samples_received.add_count(samples.len());
         self.pause_filter.discard_backlog(now, samples);
         self.node.add_samples(now, samples);
+        let admissions = context.data_plane.take_unused_admissions();
+        if !admissions.is_empty() {
+            self.node.share_admissions(now, &admissions);
+        }
     }
 
     pub(super) fn handle_datagram(&mut self, datagram: &[u8]) {
         self.node.handle_datagram(self.read_clock(), datagram);
+        let admissions = self.node.take_received_admissions();
+        self.context.data_plane.add_admissions(&admissions);
         self.flush_outputs();
     }
 
@@ -248,6 +256,9 @@ impl NodeDriver {
 
     fn run_maintenance(&mut self, now: MonotonicTime) {
         self.exchange_flags(now);
+        if let Some(layout) = self.directory_watcher.poll_layout() {
+            self.node.set_fleet_layout(now, &layout);
+        }
         let context = &self.context;
         self.node
             .set_wall_clock(now, context.config.node.emulation.read_unix_ms());
@@ -276,6 +287,10 @@ impl NodeDriver {
     }
 
     fn route_outputs(&mut self) {
+        if !self.has_discarded_inherited_rules && self.node.overrides_inherited_rules() {
+            self.has_discarded_inherited_rules = true;
+            self.steps.push(Step::DiscardInheritedRules);
+        }
         let mut transmits = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {

@@ -2,6 +2,7 @@
 //! after start-up.
 
 mod allowlist_monitor;
+mod directory_watcher;
 mod driver;
 mod pause_filter;
 mod sender;

@@ -44,6 +44,8 @@ pub(crate) enum Step {
     Apply(Vec<Event>),
     /// Renews the data plane's lease. It takes the path of a withdrawal, and so proves that path.
     RenewLease,
+    /// Ends the rules that the kernel has from an earlier process, before this one has any.
+    DiscardInheritedRules,
     /// Releases a reply, now that the filter enforces everything that the reply reflects.
     Reply(Box<dyn FnOnce() + Send>),
 }
@@ -323,6 +325,8 @@ impl Enforcer {
                 }
                 Step::Apply(events) => self.apply_events(context, events),
                 Step::RenewLease => self.synchronizer.renew_lease(context),
+                // An error also lets every packet pass.
+                Step::DiscardInheritedRules => drop(context.data_plane.synchronize_rules()),
                 Step::Reply(send_reply) => send_reply(),
             }
         }

@@ -168,6 +168,26 @@ fn rules_end_with_the_lease_unless_an_agent_can_withdraw_them() {
 
 #[test]
 #[ignore = "needs root"]
+fn override_all_ends_the_rules_of_the_previous_process() {
+    let mut fleet = start_fleet(1);
+    let prober = Prober::open(&fleet.network);
+    create_rule(&fleet, "drop", 0);
+    for node in [REPLICA_NODE, 0] {
+        fleet.kill_node(node);
+    }
+    std::fs::remove_dir_all(fleet.load_config(0).unwrap().node.data_directory).unwrap();
+    fleet.start_node(0).unwrap();
+    assert!(prober.list_passing(&[0]).is_empty());
+    wait_until("the override is set", || {
+        fleet
+            .send_request(0, "PUT", "/v1/overrides/site/all", "")
+            .is_ok()
+    });
+    assert_eq!(prober.list_passing(&[0]), [0]);
+}
+
+#[test]
+#[ignore = "needs root"]
 fn chained_filter_follows_the_rules_across_a_restart() {
     let xdp = XdpSettings {
         mode: XdpMode::Chained,

@@ -298,3 +298,43 @@ fn site_that_reaches_no_aggregator_says_so() {
         assert_eq!(fleet.get_status(0).warnings, expected);
     }
 }
+
+#[test]
+fn site_that_ran_alone_joins_the_exchange_without_a_restart() {
+    let mut fleet = start_sites(2, 3, 0);
+    let set_layout = |fleet: &mut Simulation, layout| {
+        for host in 0..3 {
+            fleet.call_node(host, |node, now| node.set_fleet_layout(now, &layout));
+        }
+    };
+    set_layout(&mut fleet, flooddrop_node::FleetLayout::default());
+    fleet.edit_policy(|policy| policy.fleet_threshold_pps = Some(2 * SITE_PPS));
+    let flood = start_spread_flood(&mut fleet, Vector::Ntp, 0..2);
+    assert_eq!(
+        fleet.run_until(5 * SECOND, |fleet| fleet.drops_flood(0, flood)),
+        None
+    );
+    let layout = fleet.config().build_layout();
+    set_layout(&mut fleet, layout);
+    fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+}
+
+#[test]
+fn admissions_reach_only_the_other_servers_of_the_site() {
+    let mut fleet = start_sites(2, 3, 0);
+    let address = "2001:db8::1".parse().unwrap();
+    let admissions = [flooddrop_core::Admission {
+        source: address,
+        destination: address,
+        dst_port: u16::MAX,
+        acknowledgment: u32::MAX,
+    }; 100];
+    fleet.call_node(0, |node, now| node.share_admissions(now, &admissions));
+    fleet.run_for(SECOND);
+    let counts = [0, 1, 2, 3].map(|host| {
+        fleet
+            .call_node(host, |node, _| node.take_received_admissions().len())
+            .unwrap()
+    });
+    assert_eq!(counts, [0, 100, 100, 0]);
+}
