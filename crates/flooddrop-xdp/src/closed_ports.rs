@@ -186,7 +186,9 @@ impl ClosedPortMonitor {
                     interval.dropped_sample_count += 1;
                 }
             }
-            if interval.dropped_sample_count >= MIN_SAMPLE_COUNT {
+            // The previous process's confirmation lasts until this one has had time to renew it.
+            let is_first_review = interval.drop_count_start_ns == 0;
+            if is_first_review || interval.dropped_sample_count >= MIN_SAMPLE_COUNT {
                 interval.restart_drop_count(now_ns);
             } else if interval.is_confirmation_expired(self.sample_rate, now_ns) {
                 interval.restart_drop_count(now_ns);
@@ -238,10 +240,8 @@ mod tests {
     use super::*;
     use crate::program::XDP_DROP;
 
-    /// Reviews `batches` of samples of one UDP port, each as its action and length. The kernel has
-    /// rejected 200 packets when the first has been drained, and none later. Returns whether closed
-    /// ports are then confirmed, and whether the port is served.
-    fn review_batches(batches: &[(u32, usize)]) -> [bool; 2] {
+    /// Returns a monitor whose kernel has rejected 200 UDP packets, and an empty connection map.
+    fn create_monitor() -> (ClosedPortMonitor, SharedMemory) {
         let counter_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&counter_file, "Udp: NoPorts\nUdp: 200\n").unwrap();
         let mut monitor = ClosedPortMonitor::open(1).unwrap();
@@ -255,6 +255,14 @@ mod tests {
         map_file.set_len(size_of::<ConnectionMap>() as u64).unwrap();
         let connections =
             SharedMemory::from_map(map_file.into(), size_of::<ConnectionMap>()).unwrap();
+        (monitor, connections)
+    }
+
+    /// Reviews `batches` of samples of one UDP port, each as its action and length. The kernel has
+    /// rejected 200 packets when the first has been drained, and none later. Returns whether closed
+    /// ports are then confirmed, and whether the port is served.
+    fn review_batches(batches: &[(u32, usize)]) -> [bool; 2] {
+        let (mut monitor, connections) = create_monitor();
         let mut record = SampleRecord::zeroed();
         (record.is_unserved, record.header.protocol) = (1, protocol::UDP);
         record.header.set_connection(Connection::Closed);
@@ -276,6 +284,20 @@ mod tests {
     #[test]
     fn port_stays_closed_if_its_rejections_are_counted_before_its_samples_are_drained() {
         assert_eq!(review_batches(&[(XDP_PASS, 100); 2]), [true, false]);
+    }
+
+    #[test]
+    fn confirmation_of_the_previous_process_lasts_until_it_could_have_been_renewed() {
+        let (mut monitor, connections) = create_monitor();
+        connections.write_values(locate_confirmation(1), &[1_u64]);
+        let confirmations = [1000, 1004, 1006].map(|now_s| {
+            monitor.review_samples(Vec::new, &connections, now_s * READING_INTERVAL_NS);
+            connections
+                .mapping
+                .get_u64(locate_confirmation(1))
+                .load(Relaxed)
+        });
+        assert_eq!(confirmations, [1, 1, 0]);
     }
 
     #[test]

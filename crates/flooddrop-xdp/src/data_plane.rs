@@ -146,6 +146,10 @@ impl DataPlane for XdpDataPlane {
     }
 
     fn drain_samples(&self, samples: &mut Vec<Sample>) {
+        // The previous process's filter writes to its own ring, so the monitor would see no flood.
+        if !self.has_taken_over.load(Relaxed) {
+            return;
+        }
         let (ring, monitor) = &mut *self.sampling.lock();
         let drain_records = || {
             let mut records = ring.drain_records();
