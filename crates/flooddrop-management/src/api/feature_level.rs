@@ -33,6 +33,16 @@ async fn get_committed_level(api: &Api) -> ApiResult<FeatureLevel> {
         .await?)
 }
 
+/// An older directory can lack a server, although each site has the same number of them.
+fn check_directory_version(version: u64, committed_version: u64) -> ApiResult<()> {
+    if version < committed_version {
+        return Err(ErrorCode::PreconditionFailed.with_message(format!(
+            "this agent's directory.json has version {version}, but the replicas have {committed_version}, so it cannot ask every server; install its current files, or use another agent"
+        )));
+    }
+    Ok(())
+}
+
 /// Returns the names of the agents that do not confirm that they support this release's level.
 async fn list_unconfirmed_servers(api: &Api) -> ApiResult<Vec<String>> {
     if get_committed_level(api).await? == FeatureLevel::LATEST {
@@ -43,9 +53,16 @@ async fn list_unconfirmed_servers(api: &Api) -> ApiResult<Vec<String>> {
         Instant::now() + CONFIRMATION_TIMEOUT,
     );
     let control = &api.context.control;
-    let revoked = control
-        .call_node(|node, _| node.log_state().revoked_servers().clone())
+    let (revoked, committed_version) = control
+        .call_node(|node, _| {
+            let state = node.log_state();
+            (
+                state.revoked_servers().clone(),
+                state.site_sizes().generation,
+            )
+        })
         .await?;
+    check_directory_version(directory.version, committed_version)?;
     let mut endpoints: Vec<_> = directory.iter_endpoints(Role::Agent).collect();
     endpoints.retain(|endpoint| !revoked.contains(&endpoint.identity.server));
     let queries = stream::iter(endpoints).map(|endpoint| async move {
@@ -118,4 +135,15 @@ pub(super) async fn raise_feature_level(
     Ok(Json(
         json!({"level": FeatureLevel::LATEST, "revision": revision}),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_directory_that_is_not_outdated_can_confirm_the_servers() {
+        let is_accepted = |version| check_directory_version(version, 7).is_ok();
+        assert_eq!([0, 6, 7, 8].map(is_accepted), [false, false, true, true]);
+    }
 }
