@@ -29,7 +29,7 @@ pub(crate) struct CompiledRule {
 impl CompiledRule {
     pub(crate) fn new(rule: &Rule, observe: bool, generation: u32) -> Self {
         Self {
-            pattern: PackedPattern::new(&Pattern::compile(&rule.matcher)),
+            pattern: PackedPattern::new(&Pattern::compile(&rule.matcher)).with_origin(rule.origin),
             rank: encode_rank(rule, observe),
             generation,
             id: rule.id,

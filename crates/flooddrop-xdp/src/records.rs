@@ -32,7 +32,8 @@ pub(crate) fn encode_row(row: &Row) -> Vec<RowRecord> {
         attribute_set: row.bounds.attribute_set,
         protocol_classes: row.bounds.protocol_classes,
         excluded_states: row.bounds.excluded_connections
-            | (crate::layout::OPENING_BIT * u8::from(row.bounds.spares_opening)),
+            | (crate::layout::OPENING_BIT * u8::from(row.bounds.spares_opening))
+            | (crate::layout::AUTOMATIC_BIT * u8::from(row.bounds.is_automatic)),
     };
     [record, bytemuck::cast(addresses)][..=usize::from(needs_addresses)].to_vec()
 }

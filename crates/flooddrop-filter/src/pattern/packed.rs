@@ -4,7 +4,7 @@ use std::array;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use flooddrop_core::PacketHeader;
+use flooddrop_core::{Origin, PacketHeader};
 
 use super::{ATTRIBUTE_MASK, AddressBounds, PREFIX_MASKS, PROTOCOL_CLASSES, Pattern, Region};
 
@@ -39,6 +39,8 @@ const TEST_SETS: u8 = 1;
 const TEST_EXTENSION: u8 = 2;
 /// Set in `remaining_tests` if opening packets are excluded.
 const TEST_OPENING: u8 = 4;
+/// Set in `remaining_tests` for [`Bounds::is_automatic`]. It excludes no header.
+const IS_AUTOMATIC: u8 = 8;
 /// From this bit on, `remaining_tests` has a bit for each connection state that is excluded.
 const CONNECTION_SHIFT: u8 = 4;
 
@@ -56,6 +58,8 @@ pub struct Bounds {
     pub excluded_connections: u8,
     /// Whether opening packets do not match.
     pub spares_opening: bool,
+    /// Whether the match excludes a connection state, and belongs to an automatic rule.
+    pub is_automatic: bool,
 }
 
 /// The conditions that decide most IPv4 rules.
@@ -94,6 +98,14 @@ fn fill_host_bits(addresses: [u128; 2], prefix_lengths: [u8; 2]) -> [u128; 2] {
 }
 
 impl PackedPattern {
+    /// Records the `origin` of the match's rule, for [`Bounds::is_automatic`].
+    pub(crate) fn with_origin(mut self, origin: Origin) -> Self {
+        if origin == Origin::Automatic && self.head.remaining_tests >> CONNECTION_SHIFT != 0 {
+            self.head.remaining_tests |= IS_AUTOMATIC;
+        }
+        self
+    }
+
     pub(crate) fn new(pattern: &Pattern) -> Self {
         let [min, max]: [PacketHeader; 2] = bytemuck::cast(pattern.compute_word_bounds());
         let (minima, maxima) = (extract_key(&min), extract_key(&max));
@@ -186,6 +198,7 @@ impl PackedPattern {
             protocol_classes: self.head.protocol_classes,
             excluded_connections: self.head.remaining_tests >> CONNECTION_SHIFT,
             spares_opening: self.head.remaining_tests & TEST_OPENING != 0,
+            is_automatic: self.head.remaining_tests & IS_AUTOMATIC != 0,
         }
     }
 

@@ -17,7 +17,8 @@ use crate::assembler::{
     Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::{
-    ArenaHeader, Budget, FILTER_PROGRAM, MapIndex, NEXT_PROGRAM, OPENING_BIT, RowRecord,
+    AUTOMATIC_BIT, ArenaHeader, Budget, FILTER_PROGRAM, MapIndex, NEXT_PROGRAM, OPENING_BIT,
+    RowRecord,
 };
 
 /// Continues in the program at `index` of the program array, if there is one.
@@ -211,9 +212,11 @@ fn spare_long_lived_flow(
         is_restricted,
         1,
     );
-    let has_budget = rank
-        .equals(PARTIAL_DROP_RANK)
-        .or(rank.equals(DROP_RANK).and(!excludes_state(unknown)));
+    let is_automatic = at!(row.excluded_states).has_any_bit(AUTOMATIC_BIT);
+    let has_budget = rank.equals(PARTIAL_DROP_RANK).or(rank
+        .equals(DROP_RANK)
+        .and(is_automatic)
+        .and(!excludes_state(unknown)));
     code.run_if(has_budget, |code| {
         let balance = accrue_budget(code, Budget::LongLivedFlow, scratch);
         code.jump_if(

@@ -302,6 +302,11 @@ fn one_way_flow_is_spared_only_if_it_preceded_the_flood() {
     }
     for change in [
         parse_upsert(1, "protocol=udp connection=new", Action::Drop),
+        parse_upsert(
+            1,
+            "protocol=udp connection=unknown+new+closed",
+            Action::Drop,
+        ),
         build_automatic_rule(Action::RateLimit { pps: 0 }, "protocol=udp connection=new"),
     ] {
         apply_changes(&data_plane, [FilterChange::Clear, change]);

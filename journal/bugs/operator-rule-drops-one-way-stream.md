@@ -1,0 +1,8 @@
+# operator-rule-drops-one-way-stream
+
+Found by an independent test of the operator's tools.
+
+- Symptom: An operator's rule with `connection=unknown+new+closed` dropped 90% of an old one-way UDP stream.
+- Cause: The fix of old-udp-flood-never-dropped limits such flows under automatic rules, and took every rule that matches `unknown` for one.
+- Fix: The kernel's rows have a bit for the rule's origin.
+- Test: `one_way_flow_is_spared_only_if_it_preceded_the_flood`.
