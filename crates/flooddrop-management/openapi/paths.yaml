@@ -69,6 +69,7 @@ paths:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - { name: If-Match, in: header, schema: { type: string }, description: "The version of the rule that was read" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/RuleSpec" } } }
@@ -80,6 +81,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/RuleLimit" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Overloaded" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -294,6 +296,7 @@ paths:
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
         - { name: If-Match, in: header, schema: { type: string }, description: "The ETag of the policy that was read" }
+        - { name: dry_run, in: query, schema: { type: boolean }, description: "Only check the policy" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } }
@@ -760,7 +763,7 @@ components:
       description: Nothing was saved. Retry after the seconds in `Retry-After`
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     PreconditionFailed:
-      description: If-Match is not the policy's ETag
+      description: If-Match is not the policy's ETag or the rule's version
       content: *error
     TooLarge:
       description: The body is over 32 MB

@@ -49,7 +49,9 @@ RuleSpec:
     pps: { $ref: "#/components/schemas/OptionalRate" }
     confirm_broad: { type: boolean, description: "Required for a match with no prefix of at least /8 (IPv6: /16), or one that matches a whole protected prefix, the fleet's control traffic or most normal traffic" }
     mode: { $ref: "#/components/schemas/Mode" }
-    sites: { type: array, items: { type: [string, integer] }, description: By default every site }
+    sites: { type: array, minItems: 1, items: { type: [string, integer] }, description: By default every site }
+    keep_expiry: { type: boolean, description: "Only in an update, in place of ttl_s" }
+    feed: { type: string, description: Only in an import. The feed to add the rule to }
 Author:
   type: object
   required: [site, server]
@@ -136,6 +138,7 @@ Operation:
   description: create needs rule, update needs id and rule, and withdraw needs id
   properties:
     operation: { enum: [create, update, withdraw] }
+    if_version: { type: integer, description: The version that the updated rule must have }
     id: { $ref: "#/components/schemas/RuleId" }
     rule: { $ref: "#/components/schemas/RuleSpec" }
 BatchRequest:
@@ -259,6 +262,7 @@ HistoryEntry:
     rule: { $ref: "#/components/schemas/Rule" }
     attack: { $ref: "#/components/schemas/Attack" }
     headers: { type: array, items: { type: object } }
+    list_digests: { type: object, additionalProperties: { type: string } }
     policy: { $ref: "#/components/schemas/Policy" }
     author: { anyOf: [{ $ref: "#/components/schemas/Author" }, { type: "null" }] }
 HistoryPage:
@@ -369,6 +373,7 @@ Status:
     server: { $ref: "#/components/schemas/Count" }
     site: { $ref: "#/components/schemas/Count" }
     enforcement: { enum: [none, local, full] }
+    token_name: { type: [string, "null"] }
     mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
     log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
     rule_count: { $ref: "#/components/schemas/Count" }
@@ -538,7 +543,7 @@ TokenRequest:
   properties:
     name: { type: string, maxLength: 64 }
     access: { enum: [read_only, operator] }
-    prefixes: { type: array, maxItems: 256, items: { type: string } }
+    prefixes: { type: array, minItems: 1, maxItems: 256, items: { type: string } }
     ttl_s: { type: number, exclusiveMinimum: 0, default: 7776000 }
 TokenReply:
   type: object
