@@ -98,6 +98,8 @@ pub enum LinkEvent {
     Connected(ConnectionId, PeerIdentity),
     /// The next frame arrived.
     Frame(ConnectionId, Bytes),
+    /// Part of the next frame arrived. It is reported at most every 100 ms after the last frame.
+    Receiving(ConnectionId),
     /// A [`LinkCommand::Flush`] completed.
     Flushed(ConnectionId),
     /// The connection failed, or the peer closed it. A paused or partitioned peer causes no event.

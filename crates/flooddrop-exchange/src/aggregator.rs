@@ -68,6 +68,7 @@ impl Aggregator {
                 };
                 self.table.add_report(now, link.peer.site, items);
             }
+            LinkEvent::Receiving(_) => {}
             LinkEvent::Flushed(id) => {
                 self.connections
                     .entry(id)

@@ -265,7 +265,7 @@ impl Delegate {
                 self.record_failure(now, id, links);
             }
             LinkEvent::Closed(_) => self.record_failure(now, id, links),
-            LinkEvent::Flushed(_) => {}
+            LinkEvent::Receiving(_) | LinkEvent::Flushed(_) => {}
         }
         Vec::new()
     }

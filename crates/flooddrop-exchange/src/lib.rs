@@ -170,6 +170,7 @@ impl FleetExchange {
     pub fn handle_link_event(&mut self, now: MonotonicTime, event: LinkEvent) -> Vec<KeyState> {
         let (LinkEvent::Connected(id, _)
         | LinkEvent::Frame(id, _)
+        | LinkEvent::Receiving(id)
         | LinkEvent::Flushed(id)
         | LinkEvent::Closed(id)) = event;
         if let ConnectionId::Outbound(_) = id {

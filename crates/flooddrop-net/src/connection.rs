@@ -1,16 +1,21 @@
 //! Frames over one TLS stream: a big-endian `u32` length, then that many bytes.
 
 use std::io;
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use flooddrop_core::{MAX_FRAME_BYTES, PeerIdentity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use crate::counting_stream::CountingStream;
 use crate::emulation::EmulatedLink;
 use crate::{Network, Service};
 
-type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
+type Stream = tokio_rustls::TlsStream<CountingStream>;
 
 const LAST_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
@@ -51,6 +56,7 @@ impl Connection {
         let is_peer_outdated =
             stream.get_ref().1.alpn_protocol() != service.alpn_names().first().copied();
         let is_inbound = matches!(stream, Stream::Server(_));
+        let received_byte_count = Arc::clone(&stream.get_ref().0.received_byte_count);
         let (read_half, write_half) = tokio::io::split(stream);
         let reader = FrameReader {
             stream: read_half,
@@ -70,6 +76,7 @@ impl Connection {
             },
             receiver: FrameReceiver {
                 reader,
+                received_byte_count,
                 emulated_link: EmulatedLink::new(network.emulator(), peer, is_inbound),
             },
         }
@@ -167,6 +174,7 @@ fn check_read_length(length: usize) -> io::Result<usize> {
 /// The receiving half of a [`Connection`].
 pub struct FrameReceiver {
     reader: FrameReader,
+    received_byte_count: Arc<AtomicUsize>,
     emulated_link: Option<EmulatedLink>,
 }
 
@@ -174,6 +182,31 @@ impl FrameReceiver {
     /// Returns how many bytes of an incomplete frame have arrived.
     pub fn get_partial_length(&self) -> usize {
         self.reader.body.len()
+    }
+
+    /// Like [`Self::receive`], but returns `None` once bytes that complete no frame arrive after
+    /// `min_delay`. An emulated link delivers whole frames only.
+    pub(crate) async fn receive_or_progress(
+        &mut self,
+        min_delay: Duration,
+    ) -> io::Result<Option<Bytes>> {
+        let counter = Arc::clone(&self.received_byte_count);
+        let (start, is_emulated) = (Instant::now(), self.emulated_link.is_some());
+        let mut receiving = pin!(self.receive());
+        std::future::poll_fn(|context| {
+            let initial_count = counter.load(Ordering::Relaxed);
+            let result = receiving.as_mut().poll(context).map_ok(Some);
+            let is_progress = result.is_pending()
+                && !is_emulated
+                && counter.load(Ordering::Relaxed) != initial_count
+                && start.elapsed() >= min_delay;
+            if is_progress {
+                Poll::Ready(Ok(None))
+            } else {
+                result
+            }
+        })
+        .await
     }
 
     /// Returns the next frame, or an error once the connection has closed. Cancel-safe.

@@ -20,6 +20,8 @@ const MAX_QUEUED_EVENTS: usize = 256;
 const MAX_UNREAD_BYTES: u32 = 4 << 20;
 /// [`MAX_QUEUED_EVENTS`] bounds the frames up to this size to [`MAX_UNREAD_BYTES`] too.
 const MAX_SHORT_FRAME_BYTES: usize = MAX_UNREAD_BYTES as usize / MAX_QUEUED_EVENTS;
+/// The least time from a frame or a [`LinkEvent::Receiving`] to the next of the latter.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a closed connection may go on sending its queue.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -127,9 +129,10 @@ impl LinkDriver {
     fn register_event(&mut self, event: &LinkEvent) -> bool {
         match event {
             LinkEvent::Closed(id) => self.links.remove(id).is_some(),
-            LinkEvent::Connected(id, _) | LinkEvent::Frame(id, _) | LinkEvent::Flushed(id) => {
-                self.links.contains_key(id)
-            }
+            LinkEvent::Connected(id, _)
+            | LinkEvent::Frame(id, _)
+            | LinkEvent::Receiving(id)
+            | LinkEvent::Flushed(id) => self.links.contains_key(id),
         }
     }
 
@@ -212,8 +215,11 @@ impl Link {
 
     async fn read_frames(&self, mut receiver: FrameReceiver) -> io::Result<()> {
         loop {
-            self.report_event(LinkEvent::Frame(self.id, receiver.receive().await?))
-                .await?;
+            let event = match receiver.receive_or_progress(PROGRESS_INTERVAL).await? {
+                Some(frame) => LinkEvent::Frame(self.id, frame),
+                None => LinkEvent::Receiving(self.id),
+            };
+            self.report_event(event).await?;
         }
     }
 

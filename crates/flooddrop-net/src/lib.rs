@@ -4,6 +4,7 @@
 //! has no I/O. [`Emulator`] adds delay, loss and partitions in test fleets, without root.
 
 mod connection;
+mod counting_stream;
 mod driver;
 mod emulation;
 mod failure_log;

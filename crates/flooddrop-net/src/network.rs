@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::counting_stream::CountingStream;
 use crate::failure_log::FailureLog;
 use crate::socket::connect_tcp;
 use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
@@ -136,7 +137,7 @@ impl Network {
                 // An orderly close would go on retransmitting an abandoned proposal.
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
             }
-            connector.connect(name, socket).await
+            connector.connect(name, CountingStream::from(socket)).await
         };
         let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
             .await
@@ -156,6 +157,7 @@ impl Network {
 
     pub(crate) async fn accept_socket(&self, socket: TcpStream) -> io::Result<Connection> {
         let acceptor = TlsAcceptor::from(self.tls.peer_server.clone());
+        let socket = CountingStream::from(socket);
         let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
         let session = stream.get_ref().1;
         let peer = session

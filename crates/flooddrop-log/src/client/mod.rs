@@ -323,6 +323,9 @@ impl LogClient {
                     .extend(reached.map(|_| ClientEvent::BarrierReached));
                 self.report_due_replies(now);
             }
+            LinkEvent::Receiving(connection @ ConnectionId::Outbound(_)) => {
+                self.handle_partial_frame(now, connection);
+            }
             inbound_event => self.handle_downstream_event(now, inbound_event),
         }
     }

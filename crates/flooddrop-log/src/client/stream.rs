@@ -47,8 +47,15 @@ impl LogClient {
                 bytes,
             } => {
                 let chunk = frame.slice_ref(bytes);
+                upstream.record_chunk(now, chunk.len());
                 if let Some(record) = upstream.reassemble_record(is_first, is_last, chunk)? {
+                    let previous_cursor = self.state.cursor();
                     self.apply_record(now, record, is_first.then(|| frame.clone()))?;
+                    if self.state.cursor() != previous_cursor {
+                        self.upstreams.record_applied(connection);
+                    }
+                } else if upstream.is_subscribed() {
+                    self.fanout.publish_progress(now);
                 }
                 self.upstreams.record_progress(now, connection);
             }
@@ -104,6 +111,23 @@ impl LogClient {
             self.update_links(now);
         }
         Ok(())
+    }
+
+    /// Handles bytes that complete no frame. On a slow link they are the only sign of progress.
+    pub(super) fn handle_partial_frame(&mut self, now: MonotonicTime, connection: ConnectionId) {
+        let replica_delay = self.upstreams.topology.get_replica_delay();
+        let Some(upstream) = self.upstreams.get_mut(connection) else {
+            return;
+        };
+        let needs_update = upstream.record_frame(now, replica_delay);
+        upstream.record_partial_frame(now);
+        if upstream.is_subscribed() {
+            self.fanout.publish_progress(now);
+            self.upstreams.record_progress(now, connection);
+        }
+        if needs_update {
+            self.update_links(now);
+        }
     }
 
     fn apply_record(

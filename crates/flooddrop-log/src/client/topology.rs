@@ -149,14 +149,9 @@ impl UpstreamTopology {
         } else {
             peer_count.max(RELAY_AND_STANDBY_COUNT)
         };
-        let probed_index = isolation.checked_sub(PROGRESS_TIMEOUT).and_then(|elapsed| {
-            (elapsed.as_millis() / RECONNECT_TIMEOUT.as_millis() + self.own_rank as u128)
-                .checked_rem(self.replicas.len() as u128)
-        });
-        let replicas = (0..)
-            .zip(&self.replicas)
-            .filter(move |(index, _)| self.own_rank < direct_count || probed_index == Some(*index))
-            .map(|(_, replica)| replica);
+        // The only path may lead to any one replica, and trying them in turn would exceed 5 s.
+        let is_direct = self.own_rank < direct_count || isolation >= PROGRESS_TIMEOUT;
+        let replicas = self.replicas.iter().filter(move |_| is_direct);
         self.candidates
             .iter()
             .take(peer_count)
@@ -199,10 +194,10 @@ impl UpstreamTopology {
         (self.own_rank >= RELAY_COUNT).then_some(Duration::from_millis(delay_ms))
     }
 
-    /// Returns the delay after a failed connection. For a replica it grows with the rank, so that
-    /// a relay is the first to reconnect after an outage, and the other servers no longer need to.
-    pub(super) fn get_retry_delay(&self, is_replica: bool) -> Duration {
-        let multiple = if is_replica && !self.is_candidate() {
+    /// Returns the delay after a failed connection. If a replica has closed or refused it, the delay
+    /// grows with the rank, so that a relay reconnects first, and the other servers no longer need to.
+    pub(super) fn get_retry_delay(&self, is_closed_by_replica: bool) -> Duration {
+        let multiple = if is_closed_by_replica && !self.is_candidate() {
             self.own_rank
         } else {
             1

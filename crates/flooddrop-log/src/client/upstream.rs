@@ -17,8 +17,8 @@ use super::probe::DeliveryProbe;
 use crate::format::encode;
 use crate::message::{Advertisement, LogReachability, SubscriberMessage};
 use crate::timing::{
-    HOLD_DOWN_DURATION, KEEPALIVE_INTERVAL, PROGRESS_TIMEOUT, RECONNECT_TIMEOUT, SILENCE_TIMEOUT,
-    STANDBY_SILENCE_TIMEOUT, TICK_INTERVAL,
+    HOLD_DOWN_DURATION, KEEPALIVE_INTERVAL, PROGRESS_TIMEOUT, RECONNECT_TIMEOUT, RETRY_DELAY,
+    SILENCE_TIMEOUT, STALL_TIMEOUT, STANDBY_SILENCE_TIMEOUT, TICK_INTERVAL,
 };
 use crate::{Cursor, FormatError, LogState};
 
@@ -49,6 +49,8 @@ pub(super) struct Upstream {
     pub(super) probe: DeliveryProbe,
     /// When the client's topology last included this upstream.
     pub(super) last_required_at: MonotonicTime,
+    /// The bytes of records since the start of the current measurement of a transfer.
+    pub(super) interval_byte_count: usize,
     state: ConnectionState,
     subscription: SubscriptionState,
     /// Set while the upstream is left unused, because it was stale or a relay should use it first.
@@ -60,6 +62,11 @@ pub(super) struct Upstream {
     next_keepalive_at: MonotonicTime,
     last_tick_time_ms: Option<u64>,
     partial_record: Option<Vec<u8>>,
+    has_partial_frame: bool,
+    /// When a relay last said that it is receiving the next record, unless that has arrived.
+    last_notice_at: Option<MonotonicTime>,
+    /// When the first and the last bytes of records arrived without a subscription.
+    unsubscribed_data_times: Option<(MonotonicTime, MonotonicTime)>,
 }
 
 impl Upstream {
@@ -80,6 +87,10 @@ impl Upstream {
             next_keepalive_at: now + KEEPALIVE_INTERVAL,
             last_tick_time_ms: None,
             partial_record: None,
+            has_partial_frame: false,
+            last_notice_at: None,
+            unsubscribed_data_times: None,
+            interval_byte_count: 0,
         }
     }
 
@@ -97,6 +108,37 @@ impl Upstream {
 
     pub(super) fn is_subscribed(&self) -> bool {
         self.subscription != SubscriptionState::Idle
+    }
+
+    /// Returns whether the stream is in the middle of a record or frame.
+    pub(super) fn is_transferring(&self) -> bool {
+        self.is_subscribed() && (self.has_partial_frame || self.partial_record.is_some())
+    }
+
+    /// Returns whether the upstream is a relay that is receiving the next record.
+    pub(super) fn is_fetching(&self, now: MonotonicTime) -> bool {
+        self.last_notice_at
+            .is_some_and(|time| now - time < PROGRESS_TIMEOUT)
+    }
+
+    pub(super) fn record_partial_frame(&mut self, now: MonotonicTime) {
+        self.has_partial_frame = true;
+        self.record_data(now);
+    }
+
+    /// Notes a chunk. An empty one is a relay's notice of its own progress.
+    pub(super) fn record_chunk(&mut self, now: MonotonicTime, byte_count: usize) {
+        self.interval_byte_count += byte_count;
+        self.last_notice_at = (byte_count == 0).then_some(now);
+        self.record_data(now);
+    }
+
+    fn record_data(&mut self, now: MonotonicTime) {
+        if !self.is_subscribed() {
+            let times = self.unsubscribed_data_times;
+            let times = times.filter(|(_, last)| now - *last < SILENCE_TIMEOUT);
+            self.unsubscribed_data_times = Some((times.map_or(now, |(first, _)| first), now));
+        }
     }
 
     /// Returns the advertised access, unless the upstream is silent or held down, or is a replica
@@ -130,6 +172,7 @@ impl Upstream {
     ) -> bool {
         let was_silent = !self.is_live();
         (self.state, self.last_heard_at) = (ConnectionState::Live, now);
+        self.has_partial_frame = false;
         if was_silent && self.is_replica() {
             self.held_down_until = self
                 .held_down_until
@@ -164,6 +207,8 @@ impl Upstream {
         match self.subscription {
             _ if !self.is_live() => MonotonicTime::MAX,
             SubscriptionState::Idle => standby_deadline,
+            // A transfer fills the link's queue, and each retransmission is a pause.
+            _ if self.is_transferring() => standby_deadline,
             SubscriptionState::Requested(sent_at) | SubscriptionState::Streaming(sent_at) => {
                 // An upstream answers a subscription at once.
                 let response_deadline = sent_at + self.handshake_duration + TICK_INTERVAL;
@@ -177,7 +222,8 @@ impl Upstream {
     }
 
     /// Returns whether the connection has failed in either direction. A subscription that was lost
-    /// in a one-way partition would otherwise wait for TCP's backoff.
+    /// in a one-way partition would otherwise wait for TCP's backoff. Closing is also the only way
+    /// to discard what a replica has queued for an ended subscription, which fills a slow link.
     pub(super) fn needs_reconnection(&self, now: MonotonicTime) -> bool {
         let waiting_since = match self.subscription {
             SubscriptionState::Requested(sent_at) if self.probe.has_failed() => {
@@ -185,7 +231,12 @@ impl Upstream {
             }
             _ => self.last_heard_at,
         };
-        now - waiting_since >= RECONNECT_TIMEOUT
+        let is_draining = self.is_replica()
+            && self.unsubscribed_data_times.is_some_and(|(first, last)| {
+                last - first >= self.handshake_duration.min(STALL_TIMEOUT) + RETRY_DELAY
+            });
+        let timeout = RECONNECT_TIMEOUT * if self.is_transferring() { 2 } else { 1 };
+        is_draining || now - waiting_since >= timeout
     }
 
     /// Returns whether the topology no longer needs the connection.
@@ -235,6 +286,7 @@ impl Upstream {
             return None;
         }
         (self.subscription, self.last_progress_at) = (SubscriptionState::Requested(now), now);
+        (self.partial_record, self.unsubscribed_data_times) = (None, None);
         self.probe.request_probe(0);
         Some(self.build_send(&SubscriberMessage::Subscribe {
             cursor: state.cursor(),

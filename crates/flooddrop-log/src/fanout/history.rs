@@ -12,7 +12,8 @@ use crate::format::encode;
 use crate::message::UpstreamMessage;
 use crate::{Cursor, LogState};
 
-/// Short enough that a subscriber on a 2 Mbit/s path hears a frame before it suspects the upstream.
+/// Short enough that a subscriber of an earlier release, which hears only whole frames, keeps its
+/// upstream on a 2 Mbit/s path.
 const MAX_CHUNK_BYTES: usize = 60 << 10;
 /// The allocations of one [`FramedRecord`] besides its payload.
 const RECORD_OVERHEAD_BYTES: usize = 256;

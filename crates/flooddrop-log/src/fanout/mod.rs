@@ -27,8 +27,11 @@ use crate::{Cursor, LogState};
 /// upstream from one that waits for a leader.
 const SUBSCRIBED_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(130);
 const STANDBY_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(450);
-/// A connection that sends nothing, or reads nothing, for this long is closed.
+/// A connection that sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(4);
+/// The same for one whose send window stays full. The kernel takes more only after it has sent a
+/// third of its buffer, which takes minutes on a slow link.
+const SEND_TIMEOUT: Duration = Duration::from_mins(5);
 const MAX_CONNECTIONS_PER_SERVER: usize = 4;
 
 /// What a replica or a relay serves.
@@ -56,6 +59,7 @@ pub(crate) struct Fanout {
     pub(crate) ignores_probes: bool,
     new_barrier: Option<Barrier>,
     next_timer_at: MonotonicTime,
+    next_progress_at: MonotonicTime,
     statistics: FanoutStatistics,
     commands: VecDeque<LinkCommand>,
 }
@@ -71,6 +75,7 @@ impl Fanout {
             ignores_probes: false,
             new_barrier: None,
             next_timer_at: MonotonicTime::ZERO,
+            next_progress_at: MonotonicTime::ZERO,
             statistics: FanoutStatistics::default(),
             commands: VecDeque::new(),
         }
@@ -113,6 +118,9 @@ impl Fanout {
             }
             LinkEvent::Closed(connection) => {
                 self.downstreams.remove(&connection);
+            }
+            LinkEvent::Receiving(connection) => {
+                self.downstreams.get_mut(&connection)?.last_heard_at = now;
             }
             LinkEvent::Flushed(connection) => {
                 self.downstreams.get_mut(&connection)?.handle_flushed();
@@ -261,6 +269,25 @@ impl Fanout {
         }
     }
 
+    /// Tells waiting subscribers, by an empty chunk, that this relay is receiving the next record.
+    /// The rate limit ends a notice that two peers would pass to each other.
+    pub(crate) fn publish_progress(&mut self, now: MonotonicTime) {
+        if now < self.next_progress_at {
+            return;
+        }
+        self.next_progress_at = now + TICK_INTERVAL;
+        let frame = encode(&UpstreamMessage::Chunk {
+            is_first: false,
+            is_last: false,
+            bytes: &[],
+        });
+        for downstream in self.downstreams.values_mut() {
+            if downstream.subscription.is_some() && downstream.has_send_window() {
+                downstream.send_frame(now, frame.clone(), &mut self.commands);
+            }
+        }
+    }
+
     pub(crate) fn send_reply(
         &mut self,
         now: MonotonicTime,
@@ -339,8 +366,8 @@ impl Fanout {
         self.next_timer_at = now + TICK_INTERVAL;
         self.history.release_unused_snapshot(now);
         self.downstreams.retain(|&connection, downstream| {
-            let should_close = now - downstream.last_heard_at.min(downstream.last_sent_at)
-                > IDLE_TIMEOUT
+            let should_close = now - downstream.last_heard_at > IDLE_TIMEOUT
+                || now - downstream.last_sent_at > SEND_TIMEOUT
                 || state.revoked_servers().contains(&downstream.peer.server);
             self.commands
                 .extend(should_close.then_some(LinkCommand::Close(connection)));

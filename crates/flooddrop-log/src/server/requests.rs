@@ -22,10 +22,11 @@ impl LogServer {
     ) {
         let author = &mut request.submission.author;
         author.site = peer.site;
-        if address.relay_connection.is_none()
-            || self.state().revoked_servers().contains(&peer.server)
-        {
+        if address.relay_connection.is_none() {
             author.server = peer.server;
+        } else if self.state().revoked_servers().contains(&peer.server) {
+            // The relay's connection is about to close, and the sender then takes another route.
+            return;
         }
         let (submission, request_id) = (&request.submission, request.submission.request_id);
         let operation = self.decode_authorized_operation(&request);

@@ -103,6 +103,28 @@ fn a_server_with_the_wan_stays_current_when_every_candidate_has_lost_it() {
 }
 
 #[test]
+fn the_last_server_finds_its_only_replica_within_5_s() {
+    for reachable_index in 0..REPLICA_COUNT {
+        let mut fleet = Fleet::start(2, 11);
+        let ranked = fleet.rank_agents(0);
+        let network = &mut fleet.network;
+        network
+            .servers_without_wan
+            .extend(ranked[..10].iter().copied().map(get_agent_id));
+        for index in (0..REPLICA_COUNT).filter(|index| *index != reachable_index) {
+            let replica = build_replica_endpoint(index).identity.server;
+            network
+                .one_way_cuts
+                .insert((replica, get_agent_id(ranked[10])));
+        }
+        fleet.execute_operation(11, build_create(1)).unwrap();
+        fleet.wait_until(Duration::from_secs(5), |fleet| {
+            fleet.agents[ranked[10]].client.state().rules().len() == 1
+        });
+    }
+}
+
+#[test]
 fn a_new_leader_is_used_without_a_handshake() {
     for fault in [Fault::Kill, Fault::Pause] {
         let mut fleet = Fleet::start(3, 12);

@@ -14,6 +14,7 @@ mod lifecycle_model;
 mod network;
 mod preconditions;
 mod requests;
+mod slow_links;
 mod stream;
 mod tokens;
 mod withdrawal;

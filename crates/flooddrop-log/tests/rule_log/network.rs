@@ -24,6 +24,12 @@ pub(crate) struct Network {
     pub(crate) one_way_cuts: BTreeSet<(ServerId, ServerId)>,
     /// Servers whose WAN path drops large packets. A connection stalls at its first long frame.
     pub(crate) servers_with_small_mtu: BTreeSet<ServerId>,
+    /// Senders whose WAN frames share one link of [`Self::slow_bytes_per_ms`].
+    pub(crate) slow_senders: BTreeSet<ServerId>,
+    pub(crate) slow_bytes_per_ms: usize,
+    /// What has crossed that link of each socket's next frame, and when the last event was reported.
+    partial_frames: BTreeMap<Socket, (usize, MonotonicTime)>,
+    last_step_at: MonotonicTime,
     pub(crate) paused_servers: BTreeSet<ServerId>,
     pub(crate) dead_servers: BTreeSet<ServerId>,
     pub(crate) wan_byte_count: usize,
@@ -161,9 +167,46 @@ impl Network {
             .sum()
     }
 
+    /// Shares the slow link equally between the sockets. Returns the reports of their progress, and
+    /// the sockets whose next frame is incomplete.
+    fn advance_slow_link(
+        &mut self,
+        now: MonotonicTime,
+    ) -> (Vec<(PeerIdentity, LinkEvent)>, BTreeSet<Socket>) {
+        let elapsed = now - std::mem::replace(&mut self.last_step_at, now);
+        let mut frames = Vec::new();
+        for (socket, queue) in &self.queues {
+            if let Some((arrival, sender, LinkEvent::Frame(_, frame))) = queue.front()
+                && *arrival <= now
+                && self.slow_senders.contains(&sender.server)
+                && !self.servers_without_wan.contains(&sender.server)
+                && !self.servers_without_wan.contains(&socket.0.server)
+            {
+                frames.push((*socket, frame.len()));
+            }
+        }
+        let share = self.slow_bytes_per_ms * elapsed.as_millis() as usize / frames.len().max(1);
+        let (mut events, mut incomplete_sockets) = (Vec::new(), BTreeSet::new());
+        for (socket, length) in frames {
+            let (byte_count, reported_at) = self.partial_frames.entry(socket).or_insert((0, now));
+            *byte_count += share;
+            if *byte_count >= length {
+                self.partial_frames.remove(&socket);
+                continue;
+            }
+            incomplete_sockets.insert(socket);
+            if now - *reported_at >= Duration::from_millis(100) {
+                *reported_at = now;
+                events.push((socket.0, LinkEvent::Receiving(socket.1)));
+            }
+        }
+        (events, incomplete_sockets)
+    }
+
     pub(crate) fn take_due_events(&mut self, now: MonotonicTime) -> Vec<(PeerIdentity, LinkEvent)> {
-        let mut events = Vec::new();
-        self.queues.retain(|&(receiver, _), queue| {
+        let (mut events, incomplete_sockets) = self.advance_slow_link(now);
+        self.queues.retain(|socket @ &(receiver, _), queue| {
+            let mut is_link_busy = incomplete_sockets.contains(socket);
             while let Some((_, sender, event)) = queue.pop_front_if(|(arrival, sender, event)| {
                 let is_long = matches!(event, LinkEvent::Frame(_, frame) if frame.len() > 1300);
                 let is_cut_off = sender.site != receiver.site
@@ -174,7 +217,11 @@ impl Network {
                     || self
                         .one_way_cuts
                         .contains(&(sender.server, receiver.server));
-                *arrival <= now && !is_cut_off && !self.paused_servers.contains(&receiver.server)
+                let is_slow = self.slow_senders.contains(&sender.server);
+                !(is_slow && std::mem::replace(&mut is_link_busy, true))
+                    && *arrival <= now
+                    && !is_cut_off
+                    && !self.paused_servers.contains(&receiver.server)
             }) {
                 match &event {
                     _ if sender.site == receiver.site => {}

@@ -1,12 +1,14 @@
 //! The outbound connections, and the route for requests.
 
 mod selection;
+mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, MonotonicTime};
 
 pub(super) use self::selection::StreamDemand;
+use self::transfer::Transfer;
 use super::topology::{RELAY_COUNT, UpstreamTopology};
 use super::upstream::Upstream;
 use crate::LogState;
@@ -22,6 +24,7 @@ pub(super) struct UpstreamSet {
     pub(super) topology: UpstreamTopology,
     upstreams: Vec<Upstream>,
     selected: Option<ConnectionId>,
+    transfer: Option<Transfer>,
     retry_times: BTreeMap<Endpoint, MonotonicTime>,
     isolated_since: Option<MonotonicTime>,
     /// Since when no upstream has offered the stream.
@@ -38,6 +41,7 @@ impl UpstreamSet {
             topology,
             upstreams: Vec::new(),
             selected: None,
+            transfer: None,
             retry_times: BTreeMap::new(),
             isolated_since: None,
             unserved_since: None,
@@ -145,10 +149,14 @@ impl UpstreamSet {
         {
             *stalled_since = now;
         }
+        let trial = self.transfer.as_ref().and_then(|transfer| transfer.trial);
         for upstream in &mut self.upstreams {
             if upstream.connection == connection {
                 upstream.record_progress(now);
-            } else if upstream.is_subscribed() && self.selected == Some(connection) {
+            } else if upstream.is_subscribed()
+                && self.selected == Some(connection)
+                && trial != Some(upstream.connection)
+            {
                 self.commands.push_back(upstream.unsubscribe());
             }
         }
@@ -173,7 +181,9 @@ impl UpstreamSet {
                 .push_back(LinkCommand::Close(upstream.connection));
             self.retry_times.insert(
                 upstream.endpoint,
-                now + self.topology.get_retry_delay(upstream.is_replica()),
+                now + self
+                    .topology
+                    .get_retry_delay(upstream.is_replica() && !upstream.needs_reconnection(now)),
             );
         }
     }

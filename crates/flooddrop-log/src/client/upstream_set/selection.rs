@@ -93,7 +93,9 @@ impl UpstreamSet {
         demand: StreamDemand,
     ) {
         self.update_isolated_subscriptions(now, state);
-        if let Some(connection) = self.find_best_upstream(demand) {
+        if !self.update_transfer(now, state)
+            && let Some(connection) = self.find_best_upstream(now, demand)
+        {
             self.selected = Some(connection);
             let command = self
                 .get_mut(connection)
@@ -102,7 +104,7 @@ impl UpstreamSet {
         }
     }
 
-    fn find_best_upstream(&self, demand: StreamDemand) -> Option<ConnectionId> {
+    fn find_best_upstream(&self, now: MonotonicTime, demand: StreamDemand) -> Option<ConnectionId> {
         let get_cost = |upstream: &Upstream| {
             self.topology
                 .get_cost(upstream.endpoint.identity, demand.has_subscribers)
@@ -129,6 +131,11 @@ impl UpstreamSet {
         // A peer that is catching up has already asked for the backlog. Leaving it for one that is
         // not current, or for a replica, would fetch the backlog over the WAN again.
         let can_replace = |selected: &Upstream, other: &Upstream| {
+            if selected.is_fetching(now) || selected.is_transferring() {
+                return !other.is_replica()
+                    && other.advertisement.is_current
+                    && !selected.advertisement.is_current;
+            }
             other.connection == selected.connection
                 || other.get_access() > selected.get_access()
                 || other.advertisement.is_current

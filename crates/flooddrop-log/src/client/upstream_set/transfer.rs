@@ -1,0 +1,128 @@
+//! A record that takes a while to arrive from a replica.
+//!
+//! Another upstream would start it from the first byte, and usually over the same slow link. So the
+//! transfer continues while it makes progress. If it is slow or silent, one other upstream gets a
+//! trial beside it, and stays only if it is much faster.
+
+use std::time::Duration;
+
+use flooddrop_core::{ConnectionId, MonotonicTime};
+
+use super::UpstreamSet;
+use crate::LogState;
+use crate::client::upstream::Upstream;
+use crate::timing::PROGRESS_TIMEOUT;
+
+/// Rates are compared over this time, which spans TCP's slow start over the WAN.
+const MEASUREMENT_INTERVAL: Duration = PROGRESS_TIMEOUT;
+/// A transfer that delivers less in one interval is slow: 1.6 Mbit/s.
+const MIN_INTERVAL_BYTES: usize = 300_000;
+/// A trial that merely takes a larger share of the same link stays below this factor.
+const MIN_TRIAL_SPEEDUP: usize = 4;
+/// The pause after a trial of a replica grows by this much each time.
+const TRIAL_BACKOFF: Duration = Duration::from_secs(6);
+
+pub(super) struct Transfer {
+    source: ConnectionId,
+    interval_end: MonotonicTime,
+    /// What `source` delivered in the last interval without a trial.
+    solo_byte_count: usize,
+    pub(super) trial: Option<ConnectionId>,
+    trial_count: u32,
+    next_trial_at: MonotonicTime,
+}
+
+impl UpstreamSet {
+    /// Starts and ends trials. Returns whether the selected replica is in the middle of a record.
+    pub(super) fn update_transfer(&mut self, now: MonotonicTime, state: &LogState) -> bool {
+        let source = self
+            .get_selected()
+            .filter(|upstream| upstream.is_replica() && upstream.is_transferring());
+        let Some((source, is_live)) = source.map(|source| (source.connection, source.is_live()))
+        else {
+            self.transfer = None;
+            return false;
+        };
+        let previous = self.transfer.take();
+        let mut transfer = previous
+            .filter(|transfer| transfer.source == source)
+            .unwrap_or_else(|| Transfer {
+                source,
+                interval_end: self.start_interval(now),
+                solo_byte_count: 0,
+                trial: None,
+                trial_count: 0,
+                next_trial_at: now,
+            });
+        let trial = transfer.trial.and_then(|trial| self.get_mut(trial));
+        let trial = trial.filter(|trial| trial.is_subscribed() && trial.offers_stream());
+        let trial = trial.map(|trial| (trial.interval_byte_count, trial.is_replica()));
+        let mut needs_trial = !is_live && trial.is_none();
+        if now >= transfer.interval_end {
+            let byte_count = self.get_mut(source).map_or(0, |it| it.interval_byte_count);
+            if let Some((trial_byte_count, is_replica)) = trial {
+                let source_byte_count = byte_count.max(transfer.solo_byte_count);
+                if is_live && trial_byte_count <= MIN_TRIAL_SPEEDUP * source_byte_count {
+                    self.end_trial(&mut transfer);
+                    transfer.next_trial_at =
+                        now + TRIAL_BACKOFF * transfer.trial_count * u32::from(is_replica);
+                }
+            } else {
+                transfer.solo_byte_count = byte_count;
+                needs_trial |= byte_count < MIN_INTERVAL_BYTES && now >= transfer.next_trial_at;
+            }
+            transfer.interval_end = self.start_interval(now);
+        }
+        if needs_trial {
+            self.start_trial(now, state, &mut transfer);
+        }
+        self.transfer = Some(transfer);
+        true
+    }
+
+    /// Returns the interval's end.
+    fn start_interval(&mut self, now: MonotonicTime) -> MonotonicTime {
+        for upstream in &mut self.upstreams {
+            upstream.interval_byte_count = 0;
+        }
+        now + MEASUREMENT_INTERVAL
+    }
+
+    fn start_trial(&mut self, now: MonotonicTime, state: &LogState, transfer: &mut Transfer) {
+        self.end_trial(transfer);
+        let is_candidate = |upstream: &&mut Upstream| {
+            upstream.connection != transfer.source
+                && upstream.offers_stream()
+                && (upstream.is_replica() || upstream.advertisement.is_current)
+        };
+        let mut candidates: Vec<_> = self.upstreams.iter_mut().filter(is_candidate).collect();
+        // A peer that is current spares the WAN.
+        candidates.sort_by_key(|upstream| upstream.is_replica());
+        let Some(index) = (transfer.trial_count as usize).checked_rem(candidates.len()) else {
+            return;
+        };
+        self.commands
+            .extend(candidates[index].subscribe(now, state));
+        transfer.trial = Some(candidates[index].connection);
+        transfer.trial_count += 1;
+        transfer.interval_end = self.start_interval(now);
+    }
+
+    fn end_trial(&mut self, transfer: &mut Transfer) {
+        let trial = transfer.trial.take().and_then(|trial| self.get_mut(trial));
+        let command = trial.map(Upstream::unsubscribe);
+        self.commands.extend(command);
+    }
+
+    /// Notes that a record from `connection` was applied. A transfer that it has overtaken ends.
+    pub(crate) fn record_applied(&mut self, connection: ConnectionId) {
+        if self.transfer.is_some()
+            && self.selected != Some(connection)
+            && self
+                .get_mut(connection)
+                .is_some_and(|it| it.is_subscribed())
+        {
+            (self.selected, self.transfer) = (Some(connection), None);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Large records over slow links.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
+
+/// Starts an import while the first `slow_replica_count` replicas share one slow link to the site.
+/// Returns the time that one copy of it takes on that link.
+fn start_import(fleet: &mut Fleet, slow_replica_count: usize, bytes_per_ms: usize) -> Duration {
+    let slow_replicas = (0..slow_replica_count).map(build_replica_endpoint);
+    fleet.network.slow_senders = slow_replicas.map(|it| it.identity.server).collect();
+    fleet.network.slow_bytes_per_ms = bytes_per_ms;
+    fleet.submit_operation(0, build_import(20_000));
+    fleet.wait_until(Duration::from_secs(2), |fleet| {
+        !fleet.leader_state().rules().is_empty()
+    });
+    let byte_count = fleet.leader_state().encode_snapshot().len();
+    Duration::from_millis((byte_count / bytes_per_ms) as u64)
+}
+
+#[test]
+fn a_site_behind_a_slow_link_downloads_a_change_once_per_relay() {
+    for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
+        let mut fleet = Fleet::start(1, server_count);
+        let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
+        let relay_count = server_count.min(2) as u32;
+        fleet.wait_until_current(copy_duration * relay_count * 5 / 4 + Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn a_transfer_continues_after_pauses() {
+    let mut fleet = Fleet::start(1, 1);
+    let copy_duration = start_import(&mut fleet, REPLICA_COUNT, 50);
+    let start = fleet.now;
+    while fleet.agents[0].client.state().rules().is_empty() {
+        assert!(fleet.now - start < copy_duration * 3);
+        fleet.run_for(Duration::from_secs(2));
+        fleet.network.servers_without_wan = fleet.network.slow_senders.clone();
+        fleet.run_for(Duration::from_millis(1200));
+        fleet.network.servers_without_wan.clear();
+    }
+}
+
+#[test]
+fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_record() {
+    for has_failed in [false, true] {
+        let mut fleet = Fleet::start(1, 6);
+        let copy_duration = start_import(&mut fleet, 1, 20);
+        assert!(copy_duration > Duration::from_secs(10));
+        fleet.run_for(Duration::from_millis(500));
+        if has_failed {
+            fleet.network.servers_without_wan = fleet.network.slow_senders.clone();
+        }
+        fleet.wait_until_current(Duration::from_millis(4500));
+    }
+}
