@@ -1,5 +1,6 @@
 //! The commands, one module for each noun.
 
+mod adoption;
 mod allow;
 mod attacks;
 mod existing_rules;
@@ -132,12 +133,7 @@ impl ClientCommand {
             Self::Host(command) => command.execute(session),
             Self::History(command) => command.execute(session),
             Self::Watch => watch::watch_events(session),
-            Self::AdoptLog(options) => session.save_change(
-                "/v1/log/adopt",
-                WriteMethod::PostEmpty,
-                &options,
-                "Adopted the log",
-            ),
+            Self::AdoptLog(options) => adoption::adopt_log(session, &options),
         }
     }
 }

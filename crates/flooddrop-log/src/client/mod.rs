@@ -83,7 +83,7 @@ pub enum ClientEvent {
         /// The state that was replaced.
         previous: Box<LogState>,
     },
-    /// A request was answered. A saved one follows its batch, unless that takes until the timeout.
+    /// A request was answered. A saved write follows its batch, or times out.
     Reply {
         /// The value that [`LogClient::submit`] returned.
         id: RequestId,
@@ -415,7 +415,7 @@ impl LogClient {
     }
 
     fn report_due_replies(&mut self, now: MonotonicTime) {
-        while let Some((id, reply)) = self.requests.poll_expired(now) {
+        while let Some((id, reply)) = self.requests.poll_expired(now, &self.state) {
             self.report_reply(id, reply);
         }
         self.report_applied_outcomes();

@@ -441,11 +441,25 @@ impl PendingRequests {
     }
 
     /// Returns the reply to a request whose deadline has passed.
-    pub(super) fn poll_expired(&mut self, now: MonotonicTime) -> Option<(RequestId, Reply)> {
-        let (&id, _) = self
+    pub(super) fn poll_expired(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+    ) -> Option<(RequestId, Reply)> {
+        let (&id, request) = self
             .requests
             .first_key_value()
             .filter(|(_, request)| now >= request.deadline)?;
+        if let Some((revision, Ok(_))) = request.held_reply
+            && request.priority != Priority::Automatic
+            && !state.cursor().has_reached(&self.saved[&(revision, id)])
+        {
+            self.remove_request(id);
+            return Some((id, Err(RefusalKind::Unavailable.with_message(format!(
+                "the write was saved at revision {revision}, but this server has not applied it within {} s",
+                REQUEST_TIMEOUT.as_secs()
+            )))));
+        }
         let reply = self.remove_request(id).unwrap_or_else(|| {
             Err(RefusalKind::Unavailable.with_message(format!(
                 "no leader of the rule log answered within {} s; the write may or may not have been saved",

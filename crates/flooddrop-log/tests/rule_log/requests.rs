@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use flooddrop_core::{ConnectionId, LinkEvent, RuleId};
-use flooddrop_log::{FORMAT_VERSION, Operation, Proposal, REQUEST_TIMEOUT, RefusalKind, Request};
+use flooddrop_log::{
+    FORMAT_VERSION, LogServer, Operation, Proposal, REQUEST_TIMEOUT, RefusalKind, Request,
+};
 
 use crate::fixture::*;
 use crate::fleet::{Fleet, OPERATOR_TOKEN, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
@@ -378,5 +380,71 @@ fn slow_consensus_holds_back_and_then_refuses_routine_writes() {
     assert!(
         statistics.refusal_counts[&RefusalKind::Overloaded] > 50_000,
         "{statistics:?}"
+    );
+}
+
+#[test]
+fn writes_in_transit_through_a_revoked_relay_are_saved() {
+    let mut fleet = Fleet::start(1, 6);
+    let ranked = fleet.rank_agents(0);
+    fleet.submit_operation(
+        ranked[1],
+        Operation::SetRevoked(get_agent_id(ranked[0]), true),
+    );
+    let mut requests = Vec::new();
+    for _ in 0..40 {
+        for &index in &ranked[2..] {
+            requests.push((index, fleet.submit_operation(index, build_create(1))));
+        }
+        fleet.run_for(Duration::from_millis(10));
+    }
+    for (index, id) in requests {
+        fleet.wait_for_reply(index, id).unwrap();
+    }
+}
+
+#[test]
+fn a_forwarded_write_is_repeated_after_a_handover_or_a_failed_forward() {
+    for notify_follower in [
+        LogServer::record_leader_change,
+        LogServer::record_forwarding_failure,
+    ] {
+        let mut fleet = Fleet::start(1, 1);
+        let replicas = [0, 1].map(|index| build_replica_endpoint(index).identity.server);
+        fleet
+            .network
+            .one_way_cuts
+            .extend(replicas.map(|replica| (replica, get_agent_id(0))));
+        fleet.run_for(Duration::from_secs(3));
+        let id = fleet.submit_operation(0, build_create(1));
+        let is_forwarding =
+            |replica: &LogServer| replica.get_statistics().pending_request_count > 0;
+        fleet.wait_until(Duration::from_secs(1), |fleet| {
+            is_forwarding(&fleet.replicas[0])
+        });
+        fleet.elect_leader(1);
+        let follower = fleet
+            .replicas
+            .iter_mut()
+            .find(|replica| is_forwarding(replica));
+        notify_follower(follower.unwrap(), fleet.now);
+        fleet.wait_for_reply(0, id).unwrap();
+    }
+}
+
+#[test]
+fn a_saved_write_is_not_confirmed_by_a_server_that_has_not_applied_it() {
+    let mut fleet = Fleet::start(1, 6);
+    let index = fleet.rank_agents(0)[0];
+    // The version byte, the variant `Chunk`, and `is_first`: without it, no record is complete.
+    fleet.network.corrupt_frame = Some(Box::new(|frame| match &frame[..] {
+        [FORMAT_VERSION, 1, 1, rest @ ..] => [&[FORMAT_VERSION, 1, 0], rest].concat().into(),
+        _ => frame,
+    }));
+    let refusal = fleet.execute_operation(index, build_create(1)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Unavailable);
+    assert!(
+        refusal.message.contains("was saved at revision"),
+        "{refusal}"
     );
 }

@@ -32,6 +32,14 @@ struct Fleet {
 }
 
 fn provision_fleet(directory: &TempDir, rotation_step: Option<RotationStep>) -> Fleet {
+    provision_hosts(directory, rotation_step, true)
+}
+
+fn provision_hosts(
+    directory: &TempDir,
+    rotation_step: Option<RotationStep>,
+    is_emulated: bool,
+) -> Fleet {
     let conditions_file = directory.path().join("conditions.json");
     Conditions::default().save(&conditions_file).unwrap();
     let build_site = |port: u16, agent| SitePlan {
@@ -44,7 +52,7 @@ fn provision_fleet(directory: &TempDir, rotation_step: Option<RotationStep>) -> 
             data_directory: directory.path().join("data"),
             runtime_directory: directory.path().join("runtime"),
             emulation: Emulation {
-                conditions_file: Some(conditions_file.clone()),
+                conditions_file: is_emulated.then(|| conditions_file.clone()),
                 clock_offset_ms: 0,
             },
         }],
@@ -307,4 +315,30 @@ async fn closing_a_log_connection_aborts_it() {
     drop(outbound);
     let error = inbound.receiver.receive().await.unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn the_driver_reports_bytes_that_complete_no_frame() {
+    let directory = TempDir::new().unwrap();
+    let fleet = provision_hosts(&directory, None, false);
+    let (outbound, mut inbound) = connect_log_pair(&fleet).await;
+    let mut driver = LinkDriver::new(fleet.agent.clone(), Service::Log);
+    driver.adopt_connection(outbound);
+    assert!(matches!(
+        driver.next_event().await,
+        LinkEvent::Connected(..)
+    ));
+    let stream = &mut inbound.sender.stream;
+    stream.write_u32(1000).await.unwrap();
+    let send_slowly = async {
+        loop {
+            stream.write_u8(0).await.unwrap();
+            stream.flush().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        event = driver.next_event() => assert!(matches!(event, LinkEvent::Receiving(_))),
+        () = send_slowly => {}
+    }
 }

@@ -11,12 +11,14 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use flooddrop_config::{FleetDirectory, ReplicaConfig};
+use flooddrop_core::FeatureLevel;
 use flooddrop_log::StateMachine;
 use flooddrop_net::Network;
 
 use self::backup::{read_backup, write_backup};
 use crate::recovery::{
-    EpochSource, RecoveryReport, can_elect_leader, find_epoch_conflict, start_epoch,
+    EpochSource, RecoveryReport, can_elect_leader, find_epoch_conflict, includes_all_voters,
+    start_epoch,
 };
 use crate::transport::{ExportedState, Peers};
 
@@ -121,9 +123,17 @@ impl LogCommand {
             } => {
                 let backup = read_backup(&file, node.fleet_id)?;
                 let content = describe_state(&backup)?;
+                let level = StateMachine::decode(&backup.state)?.state().feature_level();
                 let source = EpochSource::Backup(backup);
                 let summary = restart_log(&peers, source, without_absent_replicas).await?;
-                format!("Restored {content}. {summary}")
+                let mut output = format!("Restored {content}. {summary}");
+                if level < FeatureLevel::LATEST {
+                    output = format!(
+                        "{output}\nThe log is at the backup's feature level {level}. If every node is upgraded, \
+                         run `flooddrop upgrade finish` once the agents follow the log."
+                    );
+                }
+                output
             }
             Self::Recover {
                 without_absent_replicas,
@@ -183,9 +193,22 @@ async fn restart_log(
             "a replica that may hold newer rules is absent; {remedy}"
         )));
     }
-    let epoch = start_epoch(peers, &reports, source).await?;
+    ensure!(
+        without_absent_replicas || includes_all_voters(&reports),
+        "the log has voters that this replica's configuration does not list, and they may still \
+         confirm writes; list them again, or stop them and pass --without-absent-replicas"
+    );
+    let may_lack_revocations = without_absent_replicas || matches!(source, EpochSource::Backup(_));
+    let started = start_epoch(peers, &reports, source).await?;
+    let caveat = if may_lack_revocations && !started.has_agent_revocations {
+        "\nNo agent of this release answered, so hosts and tokens that were revoked after this state \
+         may be valid again. `flooddrop adopt-log` through a diverged agent revokes them again."
+    } else {
+        ""
+    };
     Ok(format!(
-        "Started epoch {epoch} on {} of {} replicas.",
+        "Started epoch {} on {} of {} replicas.{caveat}",
+        started.epoch,
         reports.len(),
         peers.replica_count()
     ))

@@ -9,7 +9,9 @@ use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::{join_all, try_join_all};
 
 use super::decision::{Base, RecoveryReport, choose_base};
-use super::revocations::{add_revocations, fetch_revocations, find_latest_epoch};
+use super::revocations::{
+    add_revocations, fetch_revocations, find_latest_epoch, has_complete_answer,
+};
 use crate::storage::Identity;
 use crate::transport::{ExportedState, Peer, Peers, Request};
 use crate::types::{LogId, Membership, NodeId, Snapshot, SnapshotMeta, StoredMembership, Vote};
@@ -46,12 +48,18 @@ impl EpochSource {
     }
 }
 
-/// Starts an epoch on the replicas that sent `reports`, and returns its number.
+pub(crate) struct StartedEpoch {
+    pub(crate) epoch: u64,
+    /// Whether the state was compared with the revocations of at least one agent.
+    pub(crate) has_agent_revocations: bool,
+}
+
+/// Starts an epoch on the replicas that sent `reports`.
 pub(crate) async fn start_epoch(
     peers: &Peers,
     reports: &[RecoveryReport],
     source: EpochSource,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<StartedEpoch> {
     ensure!(
         reports.len() > peers.replica_count() / 2,
         "only {} of {} replicas respond; start a majority first, with empty disks if necessary",
@@ -111,7 +119,10 @@ pub(crate) async fn start_epoch(
             result.with_context(|| format!("cannot install epoch {epoch}"))?;
         }
     }
-    Ok(epoch)
+    Ok(StartedEpoch {
+        epoch,
+        has_agent_revocations: has_complete_answer(&revocations),
+    })
 }
 
 /// Suspends `participants`, and proves that all of them were waiting at one instant: a node ID is

@@ -13,7 +13,7 @@ mod state;
 
 pub(crate) use decision::{
     LogPosition, Phase, RecoveryReport, can_elect_leader, describe_epoch_conflict,
-    find_epoch_conflict,
+    find_epoch_conflict, includes_all_voters,
 };
 #[cfg(test)]
 pub(crate) use epoch::build_base;

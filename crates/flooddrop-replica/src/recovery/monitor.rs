@@ -189,7 +189,7 @@ pub(crate) async fn monitor_quorum(lifecycle: Lifecycle, peers: Peers) {
             && !can_elect_leader(&reports)
         {
             match start_epoch(&peers, &reports, EpochSource::Replicas).await {
-                Ok(epoch) => tracing::info!(epoch, "started a new epoch"),
+                Ok(started) => tracing::info!(epoch = started.epoch, "started a new epoch"),
                 Err(error) if error.to_string() == previous_error => {}
                 Err(error) => {
                     tracing::warn!("cannot start a new epoch: {error:#}");

@@ -38,6 +38,11 @@ pub(super) struct AgentRevocations {
     tokens: Option<Vec<TokenVerifier>>,
 }
 
+/// Returns whether any agent has reported both its revoked hosts and its tokens.
+pub(super) fn has_complete_answer(answers: &[AgentRevocations]) -> bool {
+    answers.iter().any(|answer| answer.tokens.is_some())
+}
+
 /// Returns the latest epoch that an agent has seen.
 pub(super) fn find_latest_epoch(answers: &[AgentRevocations]) -> Option<u64> {
     let epochs = answers.iter().map(|answer| answer.cursor.epoch);

@@ -274,18 +274,25 @@ async fn many_random_faults_on_starved_threads_lose_no_saved_rule() {
     }
 }
 
-/// Kills `failure_count` leaders in a row, each new one between its first append and that append's
-/// commit. Returns the time until the next leader's first commit, and the shortest election.
-async fn measure_leader_failures(failure_count: usize, wan_rtt: Duration) -> (Duration, Duration) {
-    let mut cluster = Cluster::start(5).await;
+/// Kills leaders in a row, each new one between its first append and that append's commit.
+///
+/// A busy machine only lengthens an election, or lets a leader commit before it is killed. So the
+/// failures continue until one election is shorter than any that waits for a lease can be.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_for_its_lease() {
+    const MAX_FAILURE_COUNT: usize = 20;
+    // The lease, the pre-vote and the vote would take at least 1.4 s.
+    const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1300);
+    let (mut cluster, wan_rtt) = (Cluster::start(5).await, Duration::from_millis(200));
     cluster.fleet.set_conditions(&Conditions {
         wan_rtt_ms: wan_rtt.as_secs_f64() * 1e3,
         ..Conditions::default()
     });
     cluster.save_rules(1).await;
     let ([mut leader], mut stopped) = (cluster.list_from_leader().await, None);
-    let (start, mut shortest_election) = (std::time::Instant::now(), Duration::MAX);
-    for _ in 0..failure_count {
+    let mut durations = Vec::new();
+    while durations.len() < 3 || durations.iter().all(|it| *it >= MAX_ELECTION_DURATION) {
+        assert!(durations.len() < MAX_FAILURE_COUNT, "{durations:?}");
         let failure_time = std::time::Instant::now();
         cluster.kill_replicas([leader]).await;
         cluster.start_replicas(stopped.replace(leader)).await;
@@ -297,19 +304,8 @@ async fn measure_leader_failures(failure_count: usize, wan_rtt: Duration) -> (Du
         };
         let find_winner = async || (0..5).filter(|index| *index != leader).find(has_won);
         leader = wait_until("an election is won", find_winner).await;
-        shortest_election = shortest_election.min(failure_time.elapsed());
+        durations.push(failure_time.elapsed());
         tokio::time::sleep(wan_rtt * 3 / 4).await;
     }
-    let is_ready = async || cluster.get_status(leader).await.ready.then_some(());
-    wait_until("the leader has committed", is_ready).await;
-    let duration = start.elapsed();
     cluster.check_replicas().await;
-    (duration, shortest_election)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_for_its_lease() {
-    let (_, election) = measure_leader_failures(3, Duration::from_millis(200)).await;
-    // The lease, the pre-vote and the vote would take at least 1.4 s.
-    assert!(election < Duration::from_millis(1300), "{election:?}");
 }

@@ -181,6 +181,7 @@ async fn rebooted_replica_that_lists_only_itself_starts_no_epoch() {
     cluster.fleet.write_files();
     cluster.start_replicas([0]).await;
     cluster.check_log_unavailable().await;
+    check_refusal(&cluster, &["recover"], "does not list").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -361,4 +362,48 @@ async fn bootstrap_reuses_no_rule_id_of_the_lost_log() {
     cluster.agent = cluster.fleet.start_agent();
     cluster.save_rules(1).await;
     assert_eq!(cluster.saved_ids.lock().len(), 21);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_epoch_exceeds_that_of_the_agents_whatever_the_clock_reads() {
+    let mut cluster = Cluster::start(1).await;
+    let path = cluster.fleet.directory.path().join("backup");
+    let file = path.to_str().unwrap();
+    run_command(&cluster, &["backup", file]).await.unwrap();
+    // The log continues in an epoch that is a year ahead of this host's clock.
+    let future_epoch = cluster.get_status(0).await.epoch + 365 * 86_400_000;
+    let peers = cluster.get_lifecycle(0).context().peers.clone();
+    let peer = peers.iter().next().unwrap();
+    let state = peers
+        .export_state(peer.get_report().await.unwrap().node_id)
+        .await
+        .unwrap()
+        .state;
+    cluster.wipe_disks([0]).await;
+    cluster.start_replicas([0]).await;
+    let report = wait_until("the replica reports", async || peer.get_report().await.ok()).await;
+    let request = Request::InstallEpoch {
+        identity: Identity {
+            fleet_id: peers.fleet_id(),
+            epoch: future_epoch,
+            node_id: report.node_id,
+        },
+        base: build_base(&peers, &[report], state),
+    };
+    wait_until("the epoch is installed", async || {
+        peer.send_request(&request).await.ok()
+    })
+    .await;
+    wait_until("the agent is in that epoch", async || {
+        let cursor = cluster
+            .agent
+            .inspect_client(|client, _| client.state().cursor())
+            .await;
+        (cursor.epoch == future_epoch).then_some(())
+    })
+    .await;
+    cluster.wipe_disks([0]).await;
+    cluster.start_replicas([0]).await;
+    run_command(&cluster, &["restore", file]).await.unwrap();
+    assert!(cluster.fleet.fetch_state().await.cursor().epoch > future_epoch);
 }

@@ -104,9 +104,12 @@ async fn backup_of_the_second_release_is_restored_whole() {
     let mut cluster = provision_released_fleet("dc55135");
     cluster.start_replicas([0]).await;
     let path = get_fixture_path("../dc55135/log.backup");
-    run_command(&cluster, &["restore", path.to_str().unwrap()])
+    let output = run_command(&cluster, &["restore", path.to_str().unwrap()])
         .await
         .unwrap();
+    for caveat in ["feature level 2", "may be valid again"] {
+        assert!(output.contains(caveat), "{output}");
+    }
     let state = cluster.fleet.fetch_state().await;
     let rules = state.rules().iter().map(flooddrop_log::EncodedRule::decode);
     let is_control_entry = |feed: Option<&str>| feed == Some(flooddrop_log::CONTROL_FEED);

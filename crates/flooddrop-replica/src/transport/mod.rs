@@ -4,6 +4,8 @@ mod client;
 mod framing;
 mod message;
 mod server;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use client::{Peer, Peers};
 pub(crate) use message::{ExportedState, RaftRequest, Request, Response};

@@ -1,0 +1,150 @@
+//! `adopt-log`: makes diverged agents take the log's state, without reviving revoked access.
+//!
+//! A restore keeps the revocations that running agents of this release report. Any other is known
+//! only to the diverged agents, and only until they adopt the log.
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+use super::Session;
+use crate::arguments::WriteOptions;
+use crate::client::WriteMethod;
+use crate::format::{format_text, get_items};
+
+/// The revoked hosts and the named tokens in one agent's state.
+struct AccessState {
+    revocations: Value,
+    tokens: Value,
+}
+
+impl AccessState {
+    fn fetch(session: &Session, has_tokens: bool) -> Result<Self> {
+        let fetch_list =
+            |name: &str| anyhow::Ok(session.client.get_json(&format!("/v1/{name}"))?[name].take());
+        Ok(Self {
+            revocations: fetch_list("revocations")?,
+            tokens: if has_tokens {
+                fetch_list("tokens")?
+            } else {
+                Value::Null
+            },
+        })
+    }
+
+    /// Returns the description, path and method of each write that revokes what `adopted` permits
+    /// and this state does not.
+    fn list_missing_revocations(
+        &self,
+        adopted: &Self,
+    ) -> Vec<(String, String, WriteMethod<'static>)> {
+        let hosts =
+            subtract_items(&self.revocations, &adopted.revocations, &["server"]).map(|host| {
+                // A name takes precedence over a number, so a number is sent only without one.
+                let name = format_text(if host["name"].is_string() {
+                    &host["name"]
+                } else {
+                    &host["server"]
+                });
+                (
+                    format!("the host {name}"),
+                    format!("/v1/revocations/{name}"),
+                    WriteMethod::PutEmpty,
+                )
+            });
+        let keys = &["name", "created_at_unix_ms"];
+        let tokens = subtract_items(&adopted.tokens, &self.tokens, keys).map(|token| {
+            let name = format_text(&token["name"]);
+            (
+                format!("the token {name}"),
+                format!("/v1/tokens/{name}"),
+                WriteMethod::Delete,
+            )
+        });
+        hosts.chain(tokens).collect()
+    }
+}
+
+/// Returns the elements of `items` that equal no element of `others` in all of `keys`.
+fn subtract_items<'a>(
+    items: &'a Value,
+    others: &Value,
+    keys: &[&str],
+) -> impl Iterator<Item = &'a Value> {
+    get_items(items).iter().filter(|item| {
+        !get_items(others)
+            .iter()
+            .any(|other| keys.iter().all(|key| item[key] == other[key]))
+    })
+}
+
+pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()> {
+    let status = session.client.get_json("/v1/status")?;
+    let is_diverged = get_items(&status["alerts"])
+        .iter()
+        .any(|alert| alert["code"] == "log_diverged");
+    let has_tokens = status["version"] != "0.1.0";
+    let previous = is_diverged
+        .then(|| AccessState::fetch(session, has_tokens))
+        .transpose()?;
+    let adopt_and_revoke = || {
+        let reply = session.send_write("/v1/log/adopt", WriteMethod::PostEmpty, options)?;
+        if let Some(previous) = &previous {
+            let adopted = AccessState::fetch(session, has_tokens)?;
+            for (description, path, write) in previous.list_missing_revocations(&adopted) {
+                let mut options = options.clone();
+                options.part.clone_from(&path);
+                session
+                    .send_write(&path, write, &options)
+                    .with_context(|| format!("cannot revoke {description}"))?;
+                eprintln!(
+                    "Revoked {description}, which the restored log permitted and this agent did not."
+                );
+            }
+        }
+        anyhow::Ok(reply)
+    };
+    let reply = adopt_and_revoke().inspect_err(|_| {
+        if previous.is_some() {
+            eprintln!("If the agents adopt the log, check `flooddrop host list-revoked` and `flooddrop token list`.");
+        }
+    })?;
+    session.print_confirmation(&reply, "Adopted the log")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn access_that_the_diverged_agent_refused_is_revoked_again() {
+        let build_token = |name, time_ms| json!({"name": name, "created_at_unix_ms": time_ms});
+        let previous = AccessState {
+            revocations: json!([{"server": 1, "name": "ams-1"}, {"server": 2, "name": "ams-2"}, {"server": 9, "name": null}]),
+            tokens: json!([
+                build_token("kept", 1),
+                build_token("replaced", 5),
+                build_token("lost", 6)
+            ]),
+        };
+        let adopted = AccessState {
+            revocations: json!([{"server": 1, "name": "ams-1"}, {"server": 3, "name": "ams-3"}]),
+            tokens: json!([
+                build_token("kept", 1),
+                build_token("replaced", 2),
+                build_token("revoked", 3)
+            ]),
+        };
+        let writes = previous.list_missing_revocations(&adopted);
+        assert_eq!(
+            writes.iter().map(|(_, path, _)| path).collect::<Vec<_>>(),
+            [
+                "/v1/revocations/ams-2",
+                "/v1/revocations/9",
+                "/v1/tokens/replaced",
+                "/v1/tokens/revoked"
+            ]
+        );
+    }
+}
