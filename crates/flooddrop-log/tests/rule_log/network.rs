@@ -217,8 +217,9 @@ impl Network {
                     || self
                         .one_way_cuts
                         .contains(&(sender.server, receiver.server));
-                let is_slow = self.slow_senders.contains(&sender.server);
-                !(is_slow && std::mem::replace(&mut is_link_busy, true))
+                let is_delayed = self.slow_senders.contains(&sender.server)
+                    && std::mem::replace(&mut is_link_busy, true);
+                !is_delayed
                     && *arrival <= now
                     && !is_cut_off
                     && !self.paused_servers.contains(&receiver.server)

@@ -24,7 +24,7 @@ fn a_site_behind_a_slow_link_downloads_a_change_once_per_relay() {
     for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
         let mut fleet = Fleet::start(1, server_count);
         let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
-        let relay_count = server_count.min(2) as u32;
+        let relay_count = if server_count == 1 { 1 } else { 2 };
         fleet.wait_until_current(copy_duration * relay_count * 5 / 4 + Duration::from_secs(2));
     }
 }
