@@ -73,3 +73,5 @@ and finds the old violation with two stopped clocks and no such check.
 
 If the entries hold a change, the replica waits for a leader to resolve it, but only until its last quorum read is 3 s old by its own clock. Waiting longer would break P3 when two leaders fail in a row. The replicas cannot tell that run from
 the suspended one, so one of the two promises must yield there. A violation now needs a majority suspended within one round trip of a change, and then unable to commit anything in 3 s of running time.
+
+That timeout was later removed, because a withdrawn rule matters more than the deadline (`bugs/limits-log.md`).

@@ -357,7 +357,14 @@ impl StateMachine {
             }
             Operation::Withdraw(id) => self.withdraw_rule(*id, author),
             Operation::Import(specs) => self.import_rules(specs, author),
-            Operation::SetPolicy { policy, if_match } => self.set_policy(policy, *if_match, author),
+            Operation::SetPolicy { policy, if_match } => {
+                let previous_ttl = self.state.policy().rule_ttl;
+                let outcome = self.set_policy(policy, *if_match, author)?;
+                if self.has_level_3() && policy.rule_ttl < previous_ttl {
+                    self.shorten_automatic_rules();
+                }
+                Ok(outcome)
+            }
             Operation::Suppress(id, matcher) => self.suppress_local_rule(*id, matcher, author),
             Operation::ClearSuppression(id) => self.clear_suppressions(*id, author),
             Operation::RaiseFeatureLevel(level) => self.raise_feature_level(*level, author),

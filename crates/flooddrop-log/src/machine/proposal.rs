@@ -172,6 +172,26 @@ impl StateMachine {
         Ok(())
     }
 
+    /// Lowers each automatic rule's expiry to the latest that a proposal could now set.
+    pub(super) fn shorten_automatic_rules(&mut self) {
+        let max_expiry_ms = self
+            .state
+            .compute_expiry_ms(self.state.clamp_ttl(Duration::MAX));
+        let later_rules: Vec<_> = self
+            .expiries
+            .iter()
+            .filter(|(expiry_ms, _)| *expiry_ms > max_expiry_ms)
+            .filter_map(|(_, id)| self.state.rules().get(*id))
+            .filter(|rule| rule.decode_automatic_match().is_some())
+            .map(EncodedRule::decode)
+            .collect();
+        for mut rule in later_rules {
+            rule.version = rule.version.saturating_add(1);
+            rule.expires_at_unix_ms = Some(max_expiry_ms);
+            self.commit_rule(&rule);
+        }
+    }
+
     fn renew_rule(&mut self, mut rule: Rule, expiry_ms: u64) -> Rule {
         rule.version = rule.version.saturating_add(1);
         rule.expires_at_unix_ms = Some(expiry_ms);

@@ -144,3 +144,25 @@ fn a_refused_raise_of_the_level_leaves_every_entry_readable_by_the_earlier_relea
     });
     assert_eq!(fleet.leader_state().feature_level(), FeatureLevel::V1);
 }
+
+#[test]
+fn a_lower_rule_ttl_shortens_automatic_rules_from_level_3() {
+    for (level, expected_rule_count) in [(FeatureLevel::V2, 2), (FeatureLevel::V3, 1)] {
+        let mut policy = build_policy();
+        policy.rule_ttl = Duration::from_hours(1);
+        let mut log = TestLog::with_level(policy.clone(), level);
+        log.execute_operation(&build_proposal(NARROW_MATCH))
+            .unwrap();
+        let mut spec = build_drop_spec(1);
+        spec.ttl = Some(policy.rule_ttl);
+        log.execute_operation(&Operation::Create(spec)).unwrap();
+        policy.rule_ttl = Duration::from_secs(2);
+        log.execute_operation(&Operation::SetPolicy {
+            policy: policy.into(),
+            if_match: None,
+        })
+        .unwrap();
+        log.advance_time_ms(32_000);
+        assert_eq!(log.state().rules().len(), expected_rule_count);
+    }
+}

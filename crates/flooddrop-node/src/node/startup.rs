@@ -32,9 +32,11 @@ impl Node {
             let site_size = state
                 .get_site_size(self.identity.site)
                 .map_or(estimate, SiteSize::Committed);
+            let now = self.clock.now;
+            let diverged_from = self.log.get_status(now).diverged_from;
             let level = self
                 .startup
-                .decide_level(self.clock.now, state.cursor(), site_size);
+                .decide_level(now, state.cursor(), diverged_from, site_size);
             self.raise_enforcement_level(level);
         }
     }

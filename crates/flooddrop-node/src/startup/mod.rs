@@ -7,6 +7,8 @@
 #[cfg(test)]
 mod model;
 mod rule;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -128,6 +130,7 @@ impl Startup {
         &self,
         now: MonotonicTime,
         cursor: Cursor,
+        diverged_from: Option<Cursor>,
         site_size: SiteSize,
     ) -> EnforcementLevel {
         let mut reports = self.list_reports();
@@ -140,6 +143,11 @@ impl Startup {
         {
             reports.clear();
         }
+        // A diverged server can never fetch the state of a peer that follows the restored log.
+        let follows_log = |other: &Cursor| {
+            diverged_from.is_some_and(|log| other.log_id == log.log_id && other.epoch >= log.epoch)
+        };
+        reports.retain(|report| follows_log(&cursor) || !follows_log(&report.cursor));
         decide_level(build_report(cursor, self.mark), &reports, site_size)
     }
 }

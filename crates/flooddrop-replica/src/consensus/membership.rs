@@ -15,6 +15,9 @@ use crate::types::NodeId;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Below the transport's timeout, so that a leader without a quorum refuses in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Together with [`ADMISSION_TIMEOUT`], below the transport's timeout.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(800);
+const MIN_REFRESH_BYTES: usize = 256 << 10;
 
 impl Member {
     /// Handles a join request. Success proves that a majority without `node_id` holds every
@@ -35,6 +38,9 @@ impl Member {
         if is_same_epoch && membership.get_node(&node_id).is_some() {
             return Ok(());
         }
+        if membership.get_node(&node_id).is_none() {
+            self.refresh_snapshot().await?;
+        }
         let commit = async {
             if sender_epoch.is_some() && !is_same_epoch {
                 // The sender only needs proof that this epoch is live. It returns under a new ID.
@@ -54,6 +60,19 @@ impl Member {
         tokio::time::timeout(ADMISSION_TIMEOUT, commit)
             .await
             .context("no majority responded")??;
+        Ok(())
+    }
+
+    /// A learner copies the snapshot and the entries after it, which may be as large again. This
+    /// replaces them with a new snapshot if that saves much of the transfer.
+    async fn refresh_snapshot(&self) -> anyhow::Result<()> {
+        let size = self.store.size();
+        if size.bytes_after_snapshot >= MIN_REFRESH_BYTES.max(size.snapshot_bytes / 8) {
+            // After the timeout, the learner copies the entries instead.
+            if let Ok(result) = tokio::time::timeout(REFRESH_TIMEOUT, self.build_snapshot()).await {
+                result?;
+            }
+        }
         Ok(())
     }
 

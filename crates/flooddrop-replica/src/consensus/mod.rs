@@ -276,13 +276,19 @@ impl Member {
             {
                 continue;
             }
-            self.raft.trigger().snapshot().await?;
-            let is_built = |later: &RaftMetrics| later.snapshot > metrics.snapshot;
-            self.raft.wait(None).metrics(is_built, "snapshot").await?;
-            // Entries since the previous snapshot stay in memory, for followers that lag a little.
-            if let Some(previous) = metrics.snapshot {
-                self.raft.trigger().purge_log(previous.index).await?;
-            }
+            self.build_snapshot().await?;
         }
+    }
+
+    async fn build_snapshot(&self) -> anyhow::Result<()> {
+        let previous = self.metrics().snapshot;
+        self.raft.trigger().snapshot().await?;
+        let is_built = |later: &RaftMetrics| later.snapshot > previous;
+        self.raft.wait(None).metrics(is_built, "snapshot").await?;
+        // Entries since the previous snapshot stay in memory, for followers that lag a little.
+        if let Some(previous) = previous {
+            self.raft.trigger().purge_log(previous.index).await?;
+        }
+        Ok(())
     }
 }

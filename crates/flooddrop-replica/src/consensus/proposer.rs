@@ -32,6 +32,7 @@ impl Member {
         let (mut forwards, mut unacknowledged_bytes) = (FuturesUnordered::new(), 0);
         // Awaiting a job here could deadlock with a service that waits to send its next input.
         let (mut jobs, mut leader) = (FuturesUnordered::new(), None);
+        let mut applied_author = None;
         let notify_service = |job: fn(&mut LogServer, _)| self.service.run_job(job);
         loop {
             tokio::select! {
@@ -72,6 +73,11 @@ impl Member {
                 (leader, unacknowledged_bytes) = (metrics.current_leader, 0);
                 forwards.clear();
                 jobs.extend(leader.map(|_| notify_service(LogServer::record_leader_change)));
+            }
+            // A new leader discards the requests that arrive before a majority has answered it.
+            let last_author = metrics.last_applied.map(|log_id| log_id.leader_id);
+            if std::mem::replace(&mut applied_author, last_author) != last_author {
+                jobs.push(notify_service(LogServer::record_leader_change));
             }
             // During a handover Raft refuses commands although its lease looks valid, so only an
             // acknowledgement after the refusal counts.

@@ -407,3 +407,45 @@ async fn restored_epoch_exceeds_that_of_the_agents_whatever_the_clock_reads() {
     run_command(&cluster, &["restore", file]).await.unwrap();
     assert!(cluster.fleet.fetch_state().await.cursor().epoch > future_epoch);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
+    let mut cluster = Cluster::start(3).await;
+    let [leader, follower] = cluster.list_from_leader().await;
+    let member = cluster
+        .get_lifecycle(leader)
+        .state()
+        .get_member()
+        .unwrap()
+        .clone();
+    let get_size = || member.store().size();
+    let import_rules = async |numbers: std::ops::Range<u64>| {
+        let import = Operation::Import(numbers.map(super::support::build_rule).collect());
+        cluster.agent.submit_operation(import).await.unwrap();
+    };
+    import_rules(0..30_000).await;
+    wait_until("the first import is compacted", async || {
+        (get_size().snapshot_bytes > 500_000).then_some(())
+    })
+    .await;
+    import_rules(30_000..50_000).await;
+    assert!(get_size().bytes_after_snapshot > 256 << 10);
+    cluster.wipe_disks([follower]).await;
+    cluster.start_replicas([follower]).await;
+    cluster.check_replicas().await;
+    wait_until("the second import is compacted", async || {
+        let mut replicas = (0..3).filter(|index| *index != follower);
+        let is_compacted = |index| {
+            let state = cluster.get_lifecycle(index).state();
+            state
+                .get_member()
+                .unwrap()
+                .store()
+                .size()
+                .bytes_after_snapshot
+                < 256 << 10
+        };
+        replicas.any(is_compacted).then_some(())
+    })
+    .await;
+}

@@ -1,0 +1,29 @@
+# Known limits of the rule log, and why they stay
+
+## A withdrawn rule can return
+
+- **A reboot with a disk that lost the change, under a quorum that lacks it too.** Open (`known_bug_quorum_that_lacks_a_withdrawal_restores_the_rule`). We tried restoring global rules from a quorum only 1.5 s after the start, so that a reachable log answers first. That missed the deadline of `rolling_reboot_without_the_log_keeps_every_rule` and left the case without the log open, so it was undone. It cannot be closed by any rule that lets a cut-off server enforce anything: that server sees exactly what it would had the change never been made (`change_that_a_server_and_its_quorum_lack_is_not_recovered`). Always waiting for the log would close it, but a rolling reboot during an outage would then remove every rule from a site.
+- **A suspended majority of replicas.** Closed. A replica no longer trusts its clock after 3 s: it answers no barrier while it holds an unapplied change. The cost is that a rebooted agent waits for a leader's commit in that case.
+- **A proposal that outlives an outage.** A leader discards queued proposals when its wall clock jumps ahead. One that it had appended, or holds while both clocks are stopped, is committed. No replica can tell that from a commit just before the outage. It revives nothing, since a proposal is refused if an overlapping rule has ended since its author's revision.
+- **A lost file of ended local rule IDs.** The server has no record of what it applied, as in the first case. A withdrawal's suppression still reaches it with the log's state. No fix was attempted.
+- **`trust-disk`, a restored runtime directory, and `adopt-log` after a restore** are the operator's choice of an older state.
+
+## Outside the promises
+
+- **A majority of disks that lose data, or disks that ignore fsync:** no copy remains. `log restore` and `--without-absent-replicas` discard newer rules by request, and agents that hold them raise `log_diverged`.
+- **Release 0.1.0 agents at feature level 1** keep that release's withdrawals. Released code cannot be changed; the upgrade ends it.
+- **A cut-off server keeps its rules past their expiry,** as it must. It cannot know a newer allowlist entry.
+- **A compromised agent or replica:** the promises assume that hosts do not lie.
+- **A fleet restored from another's backup, keys and addresses** is that fleet by every identifier that exists. A restore keeps a revocation that most answering agents report, so that one agent can neither hide nor forge one. If a newer backup is restored after an older one was adopted, a token that only the newer has is revoked: the agents cannot tell its loss from its revocation.
+- **An entry that panics:** none is known, and skipping one would let replicas differ. `entry_that_panics_ends_the_replicas_and_a_backup_omits_it` tests the recovery.
+- **Unread frames** are bounded by bytes (`MAX_UNREAD_BYTES` in `flooddrop-net`).
+- **An agent that vanished once without a log line** was not reproduced. An independent test saw SIGHUP have that effect.
+
+## The 5 s deadline
+
+None of these was measured again.
+
+- **Saturated machines** (3,600 subscribers at 3,000 writes/s, or 1,000 agents on one VM) measure the test host.
+- **Three leaders that fail in a row, 600 ms per fsync, or replicas that run a fifth of the time:** each election needs two syncs and two round trips, so no consensus protocol bounds these.
+- **Paths with an MTU under 1,280 bytes** are below IPv6's minimum.
+- **2.5 s with paused relays** is within the deadline.
