@@ -351,6 +351,19 @@ impl Match {
         self.validate_transport_fields()
     }
 
+    /// Refuses an address such as `::ffff:192.0.2.1`. Dual-stack servers log an IPv4 client so, but it
+    /// matches none of its packets. The whole block, which bogon lists have, is a valid IPv6 match.
+    pub fn refuse_mapped_addresses(&self) -> Result<(), ValueError> {
+        let block = Prefix::new(Family::V6, 0xffff << 32, 96);
+        let mut prefixes = [self.dst_addr, self.src_addr].into_iter().flatten();
+        match prefixes.find(|prefix| *prefix != block && block.covers(prefix)) {
+            Some(prefix) => Err(ValueError::new(format!(
+                "{prefix} is IPv4-mapped, so it matches no IPv4 packet; write it as IPv4, without ::ffff:"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn validate_families(&self) -> Result<(), ValueError> {
         match self.dst_addr.zip(self.src_addr) {
             Some((destination, source)) if destination.family() != source.family() => {

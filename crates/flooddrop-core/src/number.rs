@@ -26,7 +26,8 @@ pub fn parse_count(text: &str) -> Result<u64, ValueError> {
     parse_number(text).map(round_to_u64)
 }
 
-fn refuse_thousands_separator(text: &str) -> Result<(), ValueError> {
+/// Refuses a number such as `20.000`, whose point may separate thousands.
+pub fn refuse_thousands_separator(text: &str) -> Result<(), ValueError> {
     if let Some((whole, fraction)) = text.trim().split_once('.')
         && (whole.len() <= 3 && fraction.len() == 3)
         && fraction.bytes().all(|byte| byte.is_ascii_digit())

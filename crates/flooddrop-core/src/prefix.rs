@@ -157,7 +157,9 @@ impl FromStr for Prefix {
         let host = Self::from(parse_address(address)?);
         let parse_netmask = || {
             let (family, mask) = Family::split_address(length.trim().parse().ok()?);
-            (0..=host.length).find(|length| family == host.family && get_mask(*length) == mask)
+            // After a host's address, `0.0.0.0` is a wildcard mask, which means only that host.
+            (u8::from(host.bits() != 0)..=host.length)
+                .find(|length| family == host.family && get_mask(*length) == mask)
         };
         match length.trim().parse().ok().or_else(parse_netmask) {
             Some(length) if length <= host.length => Ok(host.truncate(length)),

@@ -126,6 +126,18 @@ impl EncodedRule {
 
     /// Returns the next version, with the expiry `expiry_ms`. Every other field keeps its bytes.
     pub(crate) fn with_expiry(&self, expiry_ms: u64) -> Result<Self, FormatError> {
+        self.replace_expiry(expiry_ms, 1)
+    }
+
+    /// Returns a copy that expires `delay_ms` later, or `None` if the rule has no readable expiry.
+    pub fn with_later_expiry(&self, delay_ms: u64) -> Option<Self> {
+        let fields = decode_prefix::<(Header, Action, Match, u64, Expiry)>(self.bytes());
+        let ((.., expiry), _) = fields.ok()?;
+        let expiry_ms = expiry.into_parts().0?.saturating_add(delay_ms);
+        self.replace_expiry(expiry_ms, 0).ok()
+    }
+
+    fn replace_expiry(&self, expiry_ms: u64, version_increment: u32) -> Result<Self, FormatError> {
         let ((id, version, origin), body) = self.split_header();
         let (_, from_expiry): ((Action, Match, u64), _) = decode_prefix(body)?;
         let (expiry, remainder): (Expiry, _) = decode_prefix(from_expiry)?;
@@ -134,7 +146,10 @@ impl EncodedRule {
             _ => Expiry::Some(expiry_ms),
         };
         let mut bytes = Vec::with_capacity(self.bytes().len());
-        append_value(&mut bytes, &(id, version.saturating_add(1), origin));
+        append_value(
+            &mut bytes,
+            &(id, version.saturating_add(version_increment), origin),
+        );
         bytes.extend_from_slice(&body[..body.len() - from_expiry.len()]);
         append_value(&mut bytes, &expiry);
         bytes.extend_from_slice(remainder);

@@ -15,7 +15,7 @@ use crate::{LogState, Operation, Refusal, RefusalKind};
 /// The conditions of an operation, and what identifies its repetitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preconditions {
-    /// The version that the rule of an [`Operation::Update`] must have.
+    /// The version that the rule of an [`Operation::Update`] or [`Operation::Withdraw`] must have.
     pub rule_version: Option<u32>,
     /// Whether an [`Operation::Update`] keeps the rule's expiry, instead of using its `ttl`.
     pub keeps_expiry: bool,
@@ -127,7 +127,8 @@ impl Preconditions {
         for key in &self.omitted_policy_keys {
             key.check_omission(state.policy())?;
         }
-        if let (Some(expected), Operation::Update(id, _)) = (self.rule_version, operation)
+        if let (Some(expected), Operation::Update(id, _) | Operation::Withdraw(id)) =
+            (self.rule_version, operation)
             && let Some(version) = state.rules().get(*id).map(|rule| rule.decode().version)
             && version != expected
         {

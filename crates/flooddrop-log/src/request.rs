@@ -369,12 +369,17 @@ impl Operation {
     }
 
     pub(crate) fn get_priority(&self) -> Priority {
+        /// A longer list would delay the withdrawals behind it.
+        const MAX_URGENT_SPECS: usize = 10_000;
+        let is_urgent = |(index, spec): (usize, &RuleSpec)| {
+            spec.action == Action::Allow && index < MAX_URGENT_SPECS
+        };
         match self {
             Self::Propose(_) => Priority::Automatic,
-            Self::Create(spec) if spec.action == Action::Allow => Priority::Urgent,
-            Self::Create(_) | Self::Update(..) | Self::Import(_) => Priority::Routine,
-            Self::ReplaceFeed { rules, .. } if !rules.is_empty() => Priority::Routine,
-            _ => Priority::Urgent,
+            // It only carries an agent's refusal to the log.
+            Self::Import(specs) if specs.is_empty() => Priority::Routine,
+            _ if self.iter_specs().enumerate().all(is_urgent) => Priority::Urgent,
+            _ => Priority::Routine,
         }
     }
 }
@@ -388,4 +393,28 @@ pub(crate) enum Priority {
     Automatic,
     /// An operator's other rules.
     Routine,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_short_write_of_only_allowlist_entries_is_urgent() {
+        use Action::{Allow, Drop};
+        for (actions, expected) in [
+            (vec![Allow; 2], Priority::Urgent),
+            (vec![Drop, Allow], Priority::Routine),
+            (vec![Allow; 10_001], Priority::Routine),
+        ] {
+            let build_spec = |action| RuleSpec::new(action, Match::default());
+            let rules: Vec<_> = actions.into_iter().map(build_spec).collect();
+            assert_eq!(Operation::Import(rules.clone()).get_priority(), expected);
+            let name = "partners".into();
+            assert_eq!(
+                Operation::ReplaceFeed { name, rules }.get_priority(),
+                expected
+            );
+        }
+    }
 }

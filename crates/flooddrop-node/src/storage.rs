@@ -49,7 +49,7 @@ pub enum StorageCommand {
     WriteTombstones(Bytes),
     /// Atomically replace the detector's baseline.
     WriteBaseline(Bytes),
-    /// Atomically replace the addresses of the site's servers, and sync them.
+    /// Atomically replace the addresses of the site's servers and the log's clock offset, and sync them.
     WritePeerAddresses(Bytes),
 }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Author, FeatureLevel, Match, Origin, Policy, Revision, Rule, RuleId, covers_destinations,
+    Action, Author, FeatureLevel, Match, Mode, Origin, Policy, Revision, Rule, RuleId,
+    covers_destinations,
 };
 
 use super::StateMachine;
@@ -115,14 +116,35 @@ impl StateMachine {
         author: &Author,
     ) -> Reply {
         spec.validate()?;
-        let previous = self.get_live_rule(id)?;
+        let mut previous = self.get_live_rule(id)?;
         self.counts.check_operator_rules(
             self.state.policy(),
             [spec.action].into_iter(),
             [previous.clone()],
         )?;
         self.check_rule_bytes([spec], [id], author)?;
+        if self.has_level_3() && previous.evidence.is_some() {
+            self.end_stronger_copies(&previous, spec, author);
+            // The evidence marks a rule whose match detection has derived.
+            previous
+                .evidence
+                .take_if(|_| spec.matcher != previous.matcher);
+        }
         Ok(self.commit_next_version(previous, spec, None, keeps_expiry, author))
+    }
+
+    /// Suppresses the match of the derived rule `previous` if its update to `spec` may let some of
+    /// its packets pass. Otherwise the sites' own rules would go on dropping them.
+    fn end_stronger_copies(&mut self, previous: &Rule, spec: &RuleSpec, author: &Author) {
+        let is_kept = [Action::Drop, previous.action].contains(&spec.action)
+            && spec.matcher.covers(&previous.matcher)
+            && spec.mode == Mode::Enforce
+            && spec.sites.is_empty();
+        if !is_kept {
+            let suppression = self.prepare_suppression(previous.id, &previous.matcher, author);
+            self.commit_change(Change::Suppress(suppression));
+            self.withdraw_overlapping_rules(previous.id, &previous.matcher, author);
+        }
     }
 
     fn commit_next_version(
@@ -147,7 +169,9 @@ impl StateMachine {
 
     pub(super) fn withdraw_rule(&mut self, id: RuleId, author: &Author) -> Reply {
         let rule = self.get_live_rule(id)?;
-        let is_automatic = rule.origin == Origin::Automatic;
+        // An updated automatic rule is the operator's, but the sites still hold its local copies.
+        let is_automatic =
+            rule.origin == Origin::Automatic || self.has_level_3() && rule.evidence.is_some();
         // The named rule ends last, so that the outcome's revision includes every change.
         if is_automatic && self.has_level_2() {
             self.withdraw_overlapping_rules(id, &rule.matcher, author);

@@ -1,7 +1,7 @@
 //! Which rules a withdrawal ends, and which match it suppresses.
 
-use flooddrop_core::{FeatureLevel, RuleId};
-use flooddrop_log::Operation;
+use flooddrop_core::{Action, FeatureLevel, Mode, RuleId};
+use flooddrop_log::{Operation, Proposal, RuleSpec};
 
 use crate::fixture::*;
 
@@ -35,5 +35,26 @@ fn a_withdrawal_ends_a_wider_rule_that_only_overlaps_it() {
         log.execute_operation(&operation).unwrap();
         let state = log.state();
         assert_eq!((state.rules().len(), state.suppressions().len()), (0, 1));
+    }
+}
+
+#[test]
+fn an_updated_automatic_rule_is_suppressed_once_it_stops_dropping() {
+    for (mode, expected_after_update) in [(Mode::Enforce, 0), (Mode::Observe, 1)] {
+        let mut log = TestLog::new(build_policy());
+        let proposal = Proposal {
+            evidence: Some(std::sync::Arc::default()),
+            ..Proposal::new(NARROW_MATCH.parse().unwrap())
+        };
+        let spec = RuleSpec {
+            mode,
+            ..RuleSpec::new(Action::Drop, proposal.matcher.clone())
+        };
+        let id = get_rule_id(log.execute_operation(&Operation::Propose(proposal)));
+        log.execute_operation(&Operation::Update(id, spec)).unwrap();
+        assert_eq!(log.state().suppressions().len(), expected_after_update);
+        assert_eq!(log.state().rules().len(), 1);
+        log.execute_operation(&Operation::Withdraw(id)).unwrap();
+        assert!(log.state().suppressions().contains_key(&id));
     }
 }

@@ -2,6 +2,7 @@
 
 mod fleet;
 mod log;
+mod log_clock;
 mod operator;
 mod peer;
 mod query;
@@ -70,6 +71,8 @@ pub struct Node {
     site_view: SiteView,
     peer_addresses: PeerAddresses,
     log: LogClient,
+    /// The last known lag of log time behind the wall clock.
+    log_clock_offset_ms: u64,
     fleet: FleetExchange,
     detection: Detection,
     startup: Startup,
@@ -103,6 +106,7 @@ impl Node {
         let writer_id = hash_value(&(site.session_seed, site.local.identity.server));
         let overrides = Overrides::restore(stored.overrides.as_deref(), site.site, writer_id);
         let has_overrides = overrides.iter_registers().next().is_some();
+        let stored_offset = decode_stored::<(PeerAddresses, u64)>(stored.peer_addresses.clone());
         let stored_addresses = decode_stored::<PeerAddresses>(stored.peer_addresses);
         let has_moved = stored_addresses
             .as_ref()
@@ -166,6 +170,7 @@ impl Node {
             enforcement: Enforcement::new(identity.site, &state, overrides, tombstones),
             record_file: RecordFile::new(state.cursor().is_empty()),
             log: LogClient::new(client_config, state, now),
+            log_clock_offset_ms: stored_offset.map_or(0, |(_, offset_ms)| offset_ms),
             publisher: Publisher::default(),
             repair: Repair::default(),
             withdrawals: Withdrawals::default(),
@@ -253,6 +258,7 @@ impl Node {
         self.fleet.handle_timeout(now);
         if self.log.poll_timeout() <= now {
             self.log.handle_timeout(now);
+            self.update_log_clock_offset();
         }
         self.finish_input();
     }
@@ -343,8 +349,7 @@ impl Node {
                     .set_members(self.clock.now, members.iter().copied());
                 self.startup.set_members(&members, self.identity.server);
                 if self.peer_addresses.add_members(&members) {
-                    let bytes = encode_value(&self.peer_addresses).into();
-                    self.queue_write(StorageCommand::WritePeerAddresses(bytes));
+                    self.store_peer_addresses();
                 }
                 self.site_view.members = members;
             }
@@ -371,14 +376,21 @@ impl Node {
     }
 
     fn flush_events(&mut self) {
-        let events = self.enforce(Enforcement::take_events);
+        let mut events = self.enforce(Enforcement::take_events);
         if let Some(tombstones) = self.enforcement.local_rules.take_unstored_tombstones() {
             let bytes = encode_value(&tombstones).into();
             self.queue_write(StorageCommand::WriteTombstones(bytes));
         }
         if !events.is_empty() {
+            self.shift_event_expiries(&mut events);
             self.outputs.push_back(Output::Apply(events));
         }
+    }
+
+    /// The offset of the log's clock follows the addresses, where earlier releases ignore it.
+    fn store_peer_addresses(&mut self) {
+        let bytes = encode_value(&(&self.peer_addresses, self.log_clock_offset_ms)).into();
+        self.queue_write(StorageCommand::WritePeerAddresses(bytes));
     }
 
     fn queue_write(&mut self, command: impl Into<Option<StorageCommand>>) {

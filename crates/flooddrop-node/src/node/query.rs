@@ -2,10 +2,11 @@
 
 use flooddrop_core::{Endpoint, Match, MonotonicTime, RuleId};
 use flooddrop_detect::MatchEstimate;
-use flooddrop_log::{EncodedRule, LogState, Suppression};
+use flooddrop_log::{LogState, Suppression};
 use flooddrop_site::{DatagramSize, SiteCounters};
 
 use super::Node;
+use super::log_clock::shift_expiry;
 use crate::{
     AttackReport, DestinationModes, EnforcedRule, EnforcementLevel, NodeCounters, NodeStatus,
     NodeWarning, Override,
@@ -124,19 +125,6 @@ impl Node {
         })
     }
 
-    /// Returns how far log time, which omits outages of the whole log, is behind the wall clock. An
-    /// offset that delay and clock skew can explain counts as 0, so that servers list equal rules.
-    fn compute_log_clock_offset_ms(&self, now: MonotonicTime) -> u64 {
-        const RESOLUTION_MS: u64 = 5000;
-        let tick_age_ms = self.log.get_status(now).tick_age_ms.unwrap_or(u64::MAX);
-        let log_time_ms = self.log.state().time_ms().saturating_add(tick_age_ms);
-        self.clock
-            .convert_to_unix_ms(now)
-            .saturating_sub(log_time_ms)
-            / RESOLUTION_MS
-            * RESOLUTION_MS
-    }
-
     /// Returns the log's state: policy, suppressions and revocations. Its rules are all enforced
     /// only at [`EnforcementLevel::Full`].
     pub const fn log_state(&self) -> &LogState {
@@ -199,15 +187,4 @@ impl Node {
     pub fn site_counters(&self) -> SiteCounters {
         self.site.counters()
     }
-}
-
-fn shift_expiry(rule: &EncodedRule, offset_ms: u64) -> EncodedRule {
-    if offset_ms == 0 {
-        return rule.clone();
-    }
-    let mut rule = rule.decode();
-    rule.expires_at_unix_ms = rule
-        .expires_at_unix_ms
-        .map(|expiry_ms| expiry_ms.saturating_add(offset_ms));
-    EncodedRule::from(&rule)
 }

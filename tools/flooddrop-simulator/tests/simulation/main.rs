@@ -5,6 +5,7 @@ mod fixture;
 mod fleet_exchange;
 mod leader_failures;
 mod local_rules;
+mod log_clock;
 mod operator;
 mod operator_reports;
 mod overrides;
