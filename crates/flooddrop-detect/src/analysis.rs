@@ -106,7 +106,10 @@ impl FromIterator<PacketHeader> for CaptureSample {
 /// A rule that the detector derived from a capture.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AnalyzedRule {
-    /// The packets that the rule drops.
+    /// A drop or a challenge.
+    #[serde(skip)]
+    pub action: Action,
+    /// The packets that the rule applies to.
     #[serde(rename = "match")]
     pub matcher: Match,
     /// The evidence for it.
@@ -120,7 +123,7 @@ pub struct AnalyzedRule {
 /// The result of [`analyze`]. Counts are exact for up to 65,536 headers, and estimates beyond.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Analysis {
-    /// The rules, in the order in which they were derived.
+    /// The drop rules in the order in which they were derived, and then the challenges.
     pub rules: Vec<AnalyzedRule>,
     /// The number of packets in the capture.
     pub packet_count: u64,
@@ -132,7 +135,7 @@ pub struct Analysis {
     pub baseline_matched_count: u64,
 }
 
-/// Returns the drop rules that a server would derive if `capture` arrived at twice the threshold, on
+/// Returns the drop rules and challenges that a server would derive if `capture` arrived at twice the threshold, on
 /// top of the legitimate traffic of `baseline`. Without a baseline, nothing counts as new.
 pub fn analyze(capture: &CaptureSample, baseline: Option<&CaptureSample>) -> Analysis {
     let baseline = baseline.cloned().unwrap_or_default();
@@ -153,13 +156,20 @@ pub fn analyze(capture: &CaptureSample, baseline: Option<&CaptureSample>) -> Ana
     }
     let mut rules: Vec<flooddrop_core::Rule> = Vec::new();
     for rule in replay.table.rules {
-        rules.retain(|earlier| !rule.matcher.covers(&earlier.matcher));
+        let is_replaced = |earlier: &flooddrop_core::Rule| {
+            rule.matcher.covers(&earlier.matcher)
+                && [Action::Drop, earlier.action].contains(&rule.action)
+        };
+        rules.retain(|earlier| !is_replaced(earlier));
         rules.push(rule);
     }
+    // A drop rule takes precedence over a challenge.
+    rules.sort_by_key(|rule| rule.action != Action::Drop);
     let matches: Vec<_> = rules.iter().map(|rule| &rule.matcher).collect();
     let [counts, baseline_counts] =
         [capture, &baseline].map(|sample| sample.count_first_matches(&matches));
     let rules = rules.iter().enumerate().map(|(index, rule)| AnalyzedRule {
+        action: rule.action,
         matcher: rule.matcher.clone(),
         factors: rule
             .evidence
@@ -266,7 +276,7 @@ impl Replay {
         for new_rule in decision
             .new_rules
             .into_iter()
-            .filter(|rule| rule.action == Action::Drop)
+            .filter(|rule| matches!(rule.action, Action::Drop | Action::Challenge))
         {
             let rule = self.table.add_rule(RuleId::Local, SiteId(0), new_rule);
             self.detector.handle_rule_added(self.now, rule);

@@ -189,7 +189,10 @@ impl RecentSamples {
             total += sample.get_volume();
             if matcher.matches(&sample.header) {
                 matching += sample.get_volume();
-                if !sample.outcome.has_drop_rule() {
+                if !matches!(
+                    sample.outcome,
+                    SampleOutcome::Covered | SampleOutcome::Limited | SampleOutcome::Dropped
+                ) {
                     newly_matched += sample.get_volume();
                 }
                 if example_headers.len() < ESTIMATE_HEADER_COUNT {

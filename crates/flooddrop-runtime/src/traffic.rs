@@ -17,7 +17,7 @@ const MAX_POINT_COUNT: usize = 300;
 /// Derives rates from successive readings of the filter's totals.
 #[derive(Default)]
 pub(crate) struct RateMeter {
-    read_at: MonotonicTime,
+    read_at: Option<MonotonicTime>,
     totals: Totals,
     suppressed_packets: u64,
 }
@@ -33,12 +33,16 @@ impl RateMeter {
         let previous = std::mem::replace(
             self,
             Self {
-                read_at: now,
+                read_at: Some(now),
                 totals,
                 suppressed_packets,
             },
         );
-        let elapsed_s = (now - previous.read_at).as_secs_f64();
+        // The kernel's totals outlive a process, so its first reading covers an unknown interval.
+        let Some(previous_time) = previous.read_at else {
+            return Default::default();
+        };
+        let elapsed_s = (now - previous_time).as_secs_f64();
         let compute_rate = |read: fn(&Totals) -> u64| {
             round_to_u64(read(&totals).saturating_sub(read(&previous.totals)) as f64 / elapsed_s)
         };
@@ -87,5 +91,22 @@ impl TrafficSeries {
     /// Returns the points, newest first.
     pub fn list_points(&self) -> Vec<TrafficPoint> {
         self.0.lock().iter().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_of_an_earlier_process_are_no_rate() {
+        let (mut meter, mut totals) = (RateMeter::default(), Totals::default());
+        let mut now = MonotonicTime::ZERO;
+        for (packets, expected_pps) in [(9000, 0), (9100, 100)] {
+            now += TRAFFIC_INTERVAL;
+            totals.dropped.packets = packets;
+            let (rates, _) = meter.measure_rates(now, totals, 0);
+            assert_eq!(rates.dropped_pps, expected_pps);
+        }
     }
 }

@@ -30,6 +30,7 @@ struct Report {
 
 #[derive(Serialize)]
 struct RuleReport {
+    action: &'static str,
     #[serde(rename = "match")]
     matcher: Match,
     evidence: Vec<EvidenceFactor>,
@@ -82,6 +83,7 @@ fn read_headers(path: &Path, read_errors: &mut Vec<String>) -> Result<CaptureSam
 fn build_report(analysis: &Analysis) -> Report {
     let get_fraction = |count: u64, total: u64| (total > 0).then(|| count as f64 / total as f64);
     let rules = analysis.rules.iter().map(|rule| RuleReport {
+        action: rule.action.name(),
         matcher: rule.matcher.clone(),
         evidence: rule.factors.clone(),
         coverage: get_fraction(rule.matched_count, analysis.packet_count),
@@ -116,10 +118,13 @@ fn format_report(report: &Report) -> String {
             format!("{:.2}%", 100.0 * fraction)
         })
     };
-    let rows = report
-        .rules
-        .iter()
-        .map(|rule| (rule.coverage, rule.collateral, rule.matcher.to_string()));
+    let rows = report.rules.iter().map(|rule| {
+        (
+            rule.coverage,
+            rule.collateral,
+            format!("{} {}", rule.action, rule.matcher),
+        )
+    });
     let rows = rows.chain([(report.coverage, report.collateral, "(all rules)".to_owned())]);
     let rows = rows.map(|(coverage, collateral, matcher)| {
         [
@@ -130,6 +135,6 @@ fn format_report(report: &Report) -> String {
     });
     format!(
         "{summary}\n\n{}",
-        format_table(["COVERAGE", "COLLATERAL", "DROP RULE"], rows)
+        format_table(["COVERAGE", "COLLATERAL", "RULE"], rows)
     )
 }

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod captures;
+mod estimates;
 mod evidence;
 mod floods;
 mod guard;

@@ -136,7 +136,7 @@ pub fn create_file(path: &Path) -> io::Result<RecordFile> {
 }
 
 /// Flushes the file or directory at `path` to its disk.
-pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+pub fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 

@@ -17,7 +17,7 @@ pub(super) const FLOOD_COLUMNS: [&str; 7] = [
     "Leaked in all",
 ];
 
-pub(super) const FLOOD_TABLE_NOTE: &str = "\"Dropped after 3 s\" covers the attacked sites, from 3 s after the flood reached a threshold.\n\"Leaked in all\" counts every packet that passed at any site, before the first rule too.";
+pub(super) const FLOOD_TABLE_NOTE: &str = "\"Dropped after 3 s\" covers the attacked sites, from 3 s after the flood reached a threshold.\n\"Leaked in all\" counts the packets that passed at any site, before the first rule too, but no allowlisted ones.";
 
 fn format_percent(fraction: f64) -> String {
     format!("{:.3}%", fraction * 100.0)
@@ -48,7 +48,7 @@ impl FloodReport {
         let format_time =
             |time: Option<TimeToDrop>| time.map_or("-".to_owned(), |time| time.to_string());
         [
-            self.name.escape_debug().to_string(),
+            self.name.replace(char::is_control, " "),
             match self.outcome {
                 FloodOutcome::Dropped => "dropped",
                 FloodOutcome::Challenged => "challenged",

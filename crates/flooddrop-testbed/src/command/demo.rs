@@ -16,6 +16,8 @@ use crate::run::{DataPlaneKind, HostRun, ProgressDisplay, RunClock};
 use flooddrop_scenario::{Scenario, ScenarioSource};
 
 const SCENARIO_TEXT: &str = include_str!("demo.toml");
+/// The scenario names the sites 0 to 2.
+const MIN_SITE_COUNT: u16 = 3;
 const EVENT_POLL_INTERVAL_S: f64 = 0.1;
 
 #[derive(Debug, clap::Args)]
@@ -34,6 +36,13 @@ impl DemoArguments {
             FrameClassifier::check_requirements()?;
             return run_validated_fleet(kernel_demo::run_demo());
         }
+        anyhow::ensure!(
+            self.options
+                .overrides
+                .sites
+                .is_none_or(|count| count >= MIN_SITE_COUNT),
+            "the demo needs --sites {MIN_SITE_COUNT} or more"
+        );
         let source = ScenarioSource {
             path: "demo.toml".into(),
             text: SCENARIO_TEXT.to_owned(),

@@ -109,7 +109,7 @@ impl ScoreArguments {
     pub(super) fn execute(self) -> anyhow::Result<ExitCode> {
         let directory = RunDirectory::new(&self.directory)?;
         let scenario = directory.load_scenario()?;
-        self.output.create_files()?;
+        self.output.prepare_paths()?;
         self.output
             .publish_report(&directory.score_records(&scenario)?)
     }

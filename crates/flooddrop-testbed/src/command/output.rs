@@ -26,14 +26,22 @@ pub(super) struct ReportOptions {
 }
 
 impl ReportOptions {
-    /// Creates the files empty. A bad path then fails before the run, and no older report remains
-    /// if the run fails.
-    pub(super) fn create_files(&self) -> anyhow::Result<()> {
+    /// Creates and removes the files. A bad path then fails before the run, and a failed run leaves
+    /// neither an older report nor an empty one.
+    pub(super) fn prepare_paths(&self) -> anyhow::Result<()> {
         for path in [&self.report, &self.html].into_iter().flatten() {
             let result = path
                 .parent()
                 .map_or(Ok(()), fs::create_dir_all)
-                .and_then(|()| File::create(path));
+                .and_then(|()| File::create(path))
+                .and_then(|_| fs::symlink_metadata(path))
+                .and_then(|metadata| {
+                    if metadata.is_file() {
+                        fs::remove_file(path)
+                    } else {
+                        Ok(())
+                    }
+                });
             result.with_context(|| format!("cannot create {}", path.display()))?;
         }
         self.plots.as_deref().map_or(Ok(()), create_directory)

@@ -84,7 +84,7 @@ impl RunOptions {
             self.record.is_some(),
             self.data_plane,
         )?;
-        self.output.create_files()?;
+        self.output.prepare_paths()?;
 
         run_validated_fleet(async move {
             let progress = ProgressDisplay::new(scenario.duration_s);
