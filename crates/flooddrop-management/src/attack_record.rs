@@ -182,6 +182,9 @@ impl AttackRecord {
             AttackStatus::Observed => {
                 "rules match it, but observe mode, an override or a missing data plane lets it pass"
             }
+            AttackStatus::Suppressed if traffic.dropped_pps > 0 => {
+                "an operator withdrew one of its rules, so what no other rule drops passes"
+            }
             AttackStatus::Suppressed => {
                 "an operator withdrew its rule, so it passes, and may go on after this record ends"
             }

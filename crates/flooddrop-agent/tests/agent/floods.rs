@@ -33,6 +33,7 @@ pub(crate) struct WebhookReceiver {
     is_accepting: Arc<AtomicBool>,
     /// The bodies that it accepted.
     pub(crate) notifications: mpsc::Receiver<Value>,
+    refused_bodies: mpsc::Receiver<Value>,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -47,10 +48,12 @@ pub(crate) fn start_sites_with_webhook(server_counts: &[usize]) -> (TestFleet, W
         .unwrap();
     let url = format!("http://{}/hook", listener.local_addr().unwrap());
     let (sender, notifications) = mpsc::channel();
+    let (refusal_sender, refused_bodies) = mpsc::channel();
     let is_accepting = Arc::new(AtomicBool::new(true));
     let handler_is_accepting = Arc::clone(&is_accepting);
     let router = axum::Router::new().fallback(async move |axum::Json(body)| {
         if !handler_is_accepting.load(Ordering::Relaxed) {
+            refusal_sender.send(body).ok();
             return StatusCode::SERVICE_UNAVAILABLE;
         }
         sender.send(body).unwrap();
@@ -64,6 +67,7 @@ pub(crate) fn start_sites_with_webhook(server_counts: &[usize]) -> (TestFleet, W
     let webhook = WebhookReceiver {
         is_accepting,
         notifications,
+        refused_bodies,
         _runtime: runtime,
     };
     (fleet.start_nodes(), webhook)
@@ -308,4 +312,21 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
         );
         reply.expect_status(200)["newly_matched_pps"].as_u64() > Some(0)
     });
+}
+
+#[test]
+fn retry_of_a_notification_repeats_its_body() {
+    let (fleet, webhook) = start_sites_with_webhook(&[1]);
+    webhook.is_accepting.store(false, Ordering::Relaxed);
+    let _flood_guard = start_flood(&fleet);
+    let receive_body = || {
+        webhook
+            .refused_bodies
+            .recv_timeout(Duration::from_secs(40))
+            .unwrap()
+    };
+    let first_body = receive_body();
+    for _ in 0..3 {
+        assert_eq!(receive_body(), first_body);
+    }
 }

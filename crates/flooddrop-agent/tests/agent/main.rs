@@ -6,6 +6,7 @@ mod data_planes;
 mod fleet;
 mod floods;
 mod overload;
+mod partial_state;
 mod records;
 mod reports;
 mod requests;

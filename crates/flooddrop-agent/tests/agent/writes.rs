@@ -219,3 +219,18 @@ fn a_stale_agent_skips_no_check_of_the_current_policy() {
         thread.join().unwrap();
     }
 }
+
+#[test]
+fn a_withdrawal_honors_if_match() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let path = client.create_rule(&build_drop_rule("198.18.0.1"));
+    let reply = client.send_request("PUT", &path, &build_drop_rule("198.18.0.2"));
+    reply.expect_status(200);
+    for (tag, expected) in [("\"1\"", 412), ("\"2\"", 200)] {
+        let reply = client
+            .with_header("if-match", tag)
+            .send_request("DELETE", &path, "");
+        reply.expect_status(expected);
+    }
+}

@@ -78,6 +78,8 @@ pub(super) fn check_protected_prefixes(
                 let sources = matcher.get_address_ranges()[1].map(|range| range.bounds());
                 sources.is_none_or(|[first, last]| (first..=last).contains(src_bits))
                     && matcher.overlaps(packet)
+                    // A match overlaps a packet's match in every field that the latter omits.
+                    && matcher.iter_ranges().all(|(field, _)| packet.get_range(field).is_some())
             });
             retain_covered_prefixes(&mut covered, matching);
             covered.first()?;
@@ -260,6 +262,8 @@ mod tests {
                 "dst_addr=10.0.0.0/24 protocol=tcp;dst_addr=10.0.0.0/25 protocol=udp",
                 false,
             ),
+            ("dst_addr=10.0.0.0/24 icmp_type=8", false),
+            ("dst_addr=10.0.0.0/24 payload_prefix=7", false),
         ];
         let prefixes = ["10.0.0.0/24".parse().unwrap()];
         assert_breadth(&cases, |matches| {

@@ -110,6 +110,7 @@ pub(super) async fn list_feeds(
     State(api): State<Arc<Api>>,
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
+    api.require_log_state().await?;
     let feeds = api
         .scan_log_state(flooddrop_log::LogState::list_feeds)
         .await?;

@@ -47,10 +47,11 @@ struct SuppressionList {
 }
 
 pub(super) async fn list_suppressions(State(api): State<Arc<Api>>, _: NoParameters) -> ApiResult {
+    api.require_log_state().await?;
     let suppressions: Vec<_> = api
         .context
         .control
-        .call_node(|node, _| node.log_state().suppressions().values().cloned().collect())
+        .call_node(|node, now| node.list_suppressions(now).collect())
         .await?;
     Ok(build_json_response(suppressions.len(), SuppressionList { suppressions }).await)
 }
@@ -88,6 +89,7 @@ pub(super) async fn list_revocations(
     State(api): State<Arc<Api>>,
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
+    api.require_log_state().await?;
     let servers = api
         .context
         .control
@@ -106,12 +108,11 @@ pub(super) async fn list_revocations(
 /// Returns the server whose name, or else whose number, is `name`. A number need not be in the
 /// directory, so that a host can be revoked after it has left the inventory.
 async fn resolve_server(api: &Api, name: String) -> ApiResult<ServerId> {
-    let server = api
-        .fleet
-        .get_directory()
-        .await?
-        .find_server(&name)
-        .or_else(|| name.parse().ok().map(ServerId));
+    let (directory, control) = (api.fleet.get_directory().await?, &api.context.control);
+    let latest_version = control
+        .call_node(|node, _| node.log_state().site_sizes().generation)
+        .await?;
+    let server = directory.resolve_server(&name, latest_version);
     Ok(server.ok_or(FleetError::UnknownName { kind: "host", name })?)
 }
 
@@ -164,12 +165,16 @@ pub(super) async fn adopt_log(
     // A diverged agent adopts only a higher stamp than its own, which a fast clock may have set.
     let control = &api.context.control;
     let adopted_at_unix_ms = control.call_node(|node, _| node.log_state().adopted_at_unix_ms());
+    let adopted_at_unix_ms = adopted_at_unix_ms.await?;
     let operation = Operation::AdoptLog {
-        unix_ms: unix_ms.max(adopted_at_unix_ms.await?.saturating_add(1)),
+        unix_ms: unix_ms.max(adopted_at_unix_ms.saturating_add(1)),
     };
     let reply = save_and_reply(&api, &operator, operation, "adopt the log".to_owned()).await?;
-    let is_diverged =
-        control.call_node(|node, now| node.get_status(now).log.diverged_from.is_some());
+    // `diverged_from` is cleared only by the first tick after the adoption.
+    let is_diverged = control.call_node(move |node, now| {
+        node.get_status(now).log.diverged_from.is_some()
+            && node.log_state().adopted_at_unix_ms() == adopted_at_unix_ms
+    });
     if is_diverged.await? {
         return Err(ErrorCode::Unavailable.with_message(
             "the adoption was saved, but this server does not follow the log yet; if it stays diverged, adopt the log again with a new Idempotency-Key",

@@ -16,6 +16,7 @@ mod overrides;
 mod packets;
 mod parameters;
 mod policy;
+mod remote_rules;
 mod response;
 mod rule_body;
 mod rule_reads;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use flooddrop_core::Action;
 use flooddrop_node::{Override, OverrideError, OverrideScope, OverrideTarget};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 
 use super::auth::OperatorRequest;
@@ -12,6 +14,7 @@ use super::error::{ApiError, ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments};
 use super::state::Api;
 use crate::history::{Note, Subject};
+use crate::query::PeerQuery;
 
 const ALL_TARGET: &str = "all";
 const TRUST_DISK_TARGET: &str = "trust-disk";
@@ -81,6 +84,23 @@ pub(super) async fn list_overrides(
     build_override_list(&api).await
 }
 
+/// An override stops dropping, so it has no effect on an allowlist entry.
+async fn refuse_allowlist_entry(api: &Api, target: OverrideTarget) -> ApiResult<()> {
+    let OverrideTarget::DisableRule(id) = target else {
+        return Ok(());
+    };
+    let action = api
+        .context
+        .control
+        .call_node(move |node, _| Some(node.log_state().rules().get(id)?.decode_match().0));
+    if action.await? == Some(Action::Allow) {
+        return Err(ErrorCode::InvalidRequest.with_message(format!(
+            "{id} is an allowlist entry, which no override disables; withdraw it"
+        )));
+    }
+    Ok(())
+}
+
 pub(super) async fn set_override(
     State(api): State<Arc<Api>>,
     operator: OperatorRequest,
@@ -88,6 +108,7 @@ pub(super) async fn set_override(
 ) -> ApiResult<Json<Value>> {
     operator.require_all_destinations()?;
     let (target, author) = (parse_target(&target)?, operator.author.clone());
+    refuse_allowlist_entry(&api, target).await?;
     api.context
         .control
         .call_node(move |node, now| node.set_override(now, scope, target, author))
@@ -113,7 +134,7 @@ pub(super) async fn clear_override(
 
 /// The reply does not wait for the history, because an override must work with a stalled disk.
 fn record_change(
-    api: &Api,
+    api: &Arc<Api>,
     operator: OperatorRequest,
     verb: &str,
     scope: OverrideScope,
@@ -136,6 +157,28 @@ fn record_change(
         author: Some(operator.author),
         ..Note::new("override", message)
     };
-    let history = Arc::clone(&api.responder.history);
-    tokio::spawn(async move { history.append_subject(Subject::Note(Box::new(note))).await });
+    let (history, note) = (Arc::clone(&api.responder.history), Box::new(note));
+    if scope == OverrideScope::Site {
+        tokio::spawn(send_to_members(
+            Arc::clone(api),
+            PeerQuery::RecordOverride(note.clone()),
+        ));
+    }
+    tokio::spawn(async move { history.append_subject(Subject::Note(note)).await });
+}
+
+/// A search of a site's history asks any one of its servers, so each needs the entry.
+async fn send_to_members(api: Arc<Api>, query: PeerQuery) {
+    let members = api
+        .context
+        .control
+        .read_node(|node, _| node.members().to_vec());
+    let mut members = members.await.unwrap_or_default();
+    members.retain(|member| member.identity != api.context.config.node.identity);
+    let queries = members
+        .iter()
+        .map(|member| api.fleet.query_server::<bool>(*member, &query));
+    if join_all(queries).await.iter().any(Result::is_err) {
+        tracing::warn!("some servers of the site lack the override's history entry");
+    }
 }

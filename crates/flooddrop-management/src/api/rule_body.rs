@@ -68,6 +68,7 @@ impl TryFrom<ParsedRule> for RuleBody {
 
     fn try_from(rule: ParsedRule) -> Result<Self, Refusal> {
         rule.spec.validate()?;
+        rule.spec.matcher.refuse_mapped_addresses()?;
         let message = if rule.sites.as_ref().is_some_and(Vec::is_empty) {
             "sites is empty; omit it for a rule that applies at every site"
         } else if rule.keep_expiry && rule.spec.ttl.is_some() {
@@ -118,12 +119,23 @@ fn parse_action(name: &str, pps: Option<u64>) -> Result<Action, String> {
     }
 }
 
+/// Returns whether a live rule lists `site`, which may have left the inventory since.
+async fn is_listed_by_rule(api: &Api, site: SiteId) -> bool {
+    let scan = api.scan_log_state(move |state| {
+        let mut rules = state.rules().iter();
+        rules.any(|rule| rule.decode().sites.contains(&site))
+    });
+    scan.await.unwrap_or(false)
+}
+
 async fn resolve_site(api: &Api, reference: &SiteReference) -> Result<SiteId, FleetError> {
     match reference {
         SiteReference::Name(name) => Ok(api.fleet.find_site(name.trim()).await?.id),
         SiteReference::Id(id) => {
             let directory = api.fleet.get_directory().await?;
-            if directory.sites.iter().any(|site| site.id == *id) {
+            if directory.sites.iter().any(|site| site.id == *id)
+                || is_listed_by_rule(api, *id).await
+            {
                 return Ok(*id);
             }
             Ok(api.fleet.find_site(&id.to_string()).await?.id)

@@ -6,16 +6,15 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use flooddrop_core::{Match, Origin, Prefix, Revision, RuleId};
+use flooddrop_core::{Origin, Prefix, Revision, RuleId};
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use tokio::time::{Instant, timeout_at};
 
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, QueryString, get_page_length, parse_rule_id};
 use super::state::Api;
-use crate::query::{MAX_REPORTED_RULES, PeerQuery, QUERY_TIMEOUT};
+use crate::query::{MAX_REPORTED_RULES, PeerQuery};
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
 use crate::view::{ModeIndex, RuleJson, RuleRow, find_global_copy};
 
@@ -171,21 +170,6 @@ pub(super) async fn list_fleet_rules(
     let (rule_count, rules) = (rules.len(), rules.into_values().collect::<Value>());
     let body = json!({"rules": rules, "is_truncated": is_truncated, "unreachable_sites": unreachable_sites});
     api.listings.build_response(rule_count, body).await
-}
-
-/// Returns the match and the version of the local rule `id`, if a site that answers in time has it.
-pub(super) async fn find_remote_rule(api: &Api, id: RuleId) -> Option<(Match, u32)> {
-    let query = PeerQuery::LocalRules(vec![Term::Id(id)]);
-    let query_site = |site| api.fleet.query_site::<String>(site, None, query.clone());
-    let mut answers = api.fleet.map_sites(query_site).await.ok()?;
-    let deadline = Instant::now() + QUERY_TIMEOUT;
-    loop {
-        let (_, answer) = timeout_at(deadline, answers.next()).await.ok()??;
-        let rows: Value = answer.unwrap_or_default().parse().unwrap_or_default();
-        if let Some(row) = rows.get(0) {
-            return serde_json::from_value(json!([row["match"], row["version"]])).ok();
-        }
-    }
 }
 
 pub(super) async fn get_rule(

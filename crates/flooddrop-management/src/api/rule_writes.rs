@@ -18,11 +18,12 @@ use super::body::{JsonBody, Object, ObjectList};
 use super::error::{ApiError, ApiResult, ErrorCode};
 use super::parameters::{PathSegments, parse_rule_id};
 use super::policy::parse_if_match;
+use super::remote_rules::find_remote_rule;
 use super::response::build_json_response;
 use super::rule_body::{
     ParsedRule, RuleBody, build_rule_request, queue_rule_request, resolve_rules,
 };
-use super::rule_reads::{find_remote_rule, find_rule};
+use super::rule_reads::find_rule;
 use super::state::Api;
 
 /// The local rules of a batch that other sites are asked for at one time.
@@ -84,7 +85,7 @@ async fn save_withdrawal(
     let search = async {
         let is_remote = id.is_local() && find_rule(api, id).await?.is_none();
         ApiResult::Ok(if is_remote {
-            find_remote_rule(api, id).await
+            find_remote_rule(api, id).await?
         } else {
             None
         })
@@ -145,9 +146,11 @@ pub(super) async fn withdraw_rule(
     State(api): State<Arc<Api>>,
     operator: OperatorRequest,
     PathSegments(id): PathSegments<String>,
+    headers: HeaderMap,
 ) -> ApiResult<Json<WriteReply>> {
     let id = parse_rule_id(&id)?;
-    let request = operator.build_request(Operation::Withdraw(id));
+    let mut request = operator.build_request(Operation::Withdraw(id));
+    request.preconditions.rule_version = parse_if_match(&headers, "the rule's version")?;
     Ok(Json(
         save_withdrawal(&api, &operator, id, request).await?.into(),
     ))

@@ -7,7 +7,7 @@ use flooddrop_log::LogState;
 use flooddrop_runtime::AgentContext;
 use tokio::sync::Semaphore;
 
-use super::error::ApiResult;
+use super::error::{ApiResult, ErrorCode};
 use super::response::ListingStreamer;
 use super::snapshot::{NodeSnapshot, SnapshotCache};
 use crate::blocking::run_blocking;
@@ -28,6 +28,17 @@ impl Api {
         self.snapshots
             .get_snapshot(&self.context, &self.fleet)
             .await
+    }
+
+    /// Fails until this server has a state of the log, whose lists would otherwise read as empty.
+    pub(super) async fn require_log_state(&self) -> ApiResult<()> {
+        let control = &self.context.control;
+        let is_empty = control.call_node(|node, _| node.log_state().cursor().is_empty());
+        if is_empty.await? {
+            return Err(ErrorCode::Unavailable
+                .with_message("this server has not yet received the state of the rule log"));
+        }
+        Ok(())
     }
 
     /// Runs `scan`, which may read every rule, on a copy of the state and off the control thread.

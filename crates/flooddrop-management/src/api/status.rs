@@ -133,14 +133,16 @@ pub(super) async fn get_traffic(
         None => None,
     };
     let reports = api.fleet.collect_reports().await?;
-    let (mut passed_pps, mut dropped_pps) = (Vec::<u64>::new(), Vec::<u64>::new());
-    let sites = reports
+    let series: Vec<_> = reports
         .iter_sites()
-        .filter(|(site, _)| selected_site.is_none_or(|id| id == site.id));
-    for report in sites.filter_map(|(_, result)| result.as_ref().ok()) {
-        passed_pps.resize(passed_pps.len().max(report.traffic.len()), 0);
-        dropped_pps.resize(passed_pps.len(), 0);
-        for (age, point) in report.traffic.iter().enumerate() {
+        .filter(|(site, _)| selected_site.is_none_or(|id| id == site.id))
+        .filter_map(|(_, result)| Some(&result.as_ref().ok()?.traffic))
+        .collect();
+    // A restarted server lacks its site's earlier points, so a sum of those would be too low.
+    let point_count = series.iter().map(|points| points.len()).min().unwrap_or(0);
+    let [mut passed_pps, mut dropped_pps] = [(); 2].map(|()| vec![0_u64; point_count]);
+    for points in series {
+        for (age, point) in points[..point_count].iter().enumerate() {
             passed_pps[age] = passed_pps[age].saturating_add(point.passed_pps);
             dropped_pps[age] = dropped_pps[age].saturating_add(point.dropped_pps);
         }

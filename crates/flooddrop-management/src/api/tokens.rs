@@ -82,6 +82,7 @@ pub(super) async fn list_tokens(
     State(api): State<Arc<Api>>,
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
+    api.require_log_state().await?;
     let snapshot = api.get_snapshot().await?;
     let tokens = snapshot.tokens.values().map(|token| {
         json!({

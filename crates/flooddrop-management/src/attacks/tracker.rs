@@ -218,7 +218,7 @@ impl AttackTracker {
             let (now, path) = (Instant::now(), self.get_table_path());
             let stored = self.table.lock().export_entries(now, read_system_unix_ms());
             let write = run_blocking(move || {
-                record_file::replace_file(&path, &encode_frame(&stored), |_| Ok(()))
+                record_file::replace_file(&path, &encode_frame(&stored), record_file::sync_path)
             });
             let error_count = write.await.is_err().into();
             self.context.counters.storage_errors.add_count(error_count);

@@ -16,7 +16,7 @@ use crate::attack_record::get_event_name;
 use crate::blocking::run_blocking;
 use crate::view::AttackView;
 
-/// A notification that is this old gets no further attempt.
+/// A notification that is this old gets no retry.
 const DELIVERY_TIMEOUT: Duration = Duration::from_mins(15);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -64,21 +64,31 @@ impl AttackTracker {
 
     /// Never returns.
     pub(super) async fn deliver_notifications(&self) {
-        let mut lease = self.lease_deadline.subscribe();
+        let (mut lease, mut last_attempt) = (self.lease_deadline.subscribe(), None);
         while lease.changed().await.is_ok() {
             if let Some(url) = &self.context.config.agent.webhook_url {
-                self.deliver_pending_notifications(url.as_str()).await;
+                self.deliver_pending_notifications(url.as_str(), &mut last_attempt)
+                    .await;
             }
         }
     }
 
-    async fn deliver_pending_notifications(&self, url: &str) {
+    /// A retry repeats the figures of `last_attempt`, so that one `Idempotency-Key` has one body.
+    async fn deliver_pending_notifications(
+        &self,
+        url: &str,
+        last_attempt: &mut Option<PendingNotification>,
+    ) {
         let find_notification = || self.table.lock().find_notification(Instant::now());
         let (counters, mut progress_time) = (&self.context.counters, Instant::now());
         while self.holds_lease()
-            && let Some(notification) = find_notification()
+            && let Some(mut notification) = find_notification()
         {
-            match self.attempt_delivery(url, &notification).await {
+            if let Some(last) = last_attempt.take_if(|last| last.has_same_key(&notification)) {
+                notification.record = last.record;
+            }
+            let notification = &*last_attempt.insert(notification);
+            match self.attempt_delivery(url, notification).await {
                 Ok(()) => counters.webhook_deliveries.add_count(1),
                 Err(DeliveryError::Permanent(_)) => {
                     counters.webhook_lost_notifications.add_count(1);
@@ -97,7 +107,7 @@ impl AttackTracker {
                     continue;
                 }
             }
-            self.update_table(|table| table.complete_notification(&notification));
+            self.update_table(|table| table.complete_notification(notification));
             self.sync_requested.notify_one();
             progress_time = Instant::now();
         }
@@ -108,7 +118,9 @@ impl AttackTracker {
         url: &str,
         notification: &PendingNotification,
     ) -> Result<(), DeliveryError> {
-        if notification.age >= DELIVERY_TIMEOUT {
+        let has_expired = notification.age >= DELIVERY_TIMEOUT;
+        // After a long downtime, the receiver still lists the attack as ongoing.
+        if has_expired && notification.kind != AttackEventKind::Ended {
             return Err(DeliveryError::Permanent(
                 "the notification has expired".to_owned(),
             ));
@@ -118,10 +130,15 @@ impl AttackTracker {
         let (id, url) = (message.id.clone(), url.to_owned());
         let secret = config.agent.webhook_secret.clone();
         let result = run_blocking(move || message.send_request(&url, secret.as_ref())).await;
-        result.inspect_err(|error| {
+        result.map_err(|error| {
             self.context.counters.webhook_failed_attempts.add_count(1);
             // The URL is left out because it usually contains a secret.
             tracing::warn!(%error, notification = id, "a webhook request failed");
+            if has_expired {
+                DeliveryError::Permanent(error.to_string())
+            } else {
+                error
+            }
         })
     }
 

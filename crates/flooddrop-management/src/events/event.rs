@@ -22,11 +22,13 @@ impl Event {
         match &self.kind {
             EventKind::Snapshot { rules, .. } => rules.len().max(1),
             EventKind::Policy(change) => match &**change {
-                flooddrop_node::PolicyChange::Replaced { policy, .. } => {
+                flooddrop_node::PolicyChange::Replaced { policy, modes, .. } => {
                     1 + policy.protected_prefixes.len()
                         + policy.site_overrides.len()
                         + policy.prefix_overrides.len()
                         + policy.tunnel_sources.len()
+                        + modes.prefixes.len()
+                        + modes.tunnel_sources.len()
                 }
                 flooddrop_node::PolicyChange::Modes(modes) => {
                     1 + modes.prefixes.len() + modes.tunnel_sources.len()

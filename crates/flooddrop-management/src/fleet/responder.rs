@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::attack_record::MitigationOutcome;
 use crate::attacks::AttackTracker;
 use crate::events::EventBuffer;
-use crate::history::{Category, HistorySearch, HistoryService, StoredEntry};
+use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
 use crate::query::{
     FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, PeerQuery, ServerReport, SiteStatusReport,
     decode_frame, encode_frame,
@@ -62,6 +62,13 @@ impl Responder {
             PeerQuery::History(search) => encode_frame(&self.search_history(*search).await?),
             PeerQuery::LocalRules(terms) => {
                 encode_frame(&serde_json::json!(self.search_local_rules(&terms).await?).to_string())
+            }
+            PeerQuery::RecordOverride(note) => {
+                let is_accepted = peer.site == identity.site;
+                if is_accepted {
+                    self.history.append_subject(Subject::Note(note)).await;
+                }
+                encode_frame(&is_accepted)
             }
             PeerQuery::SyncAttacksV1 => encode_frame(&None::<()>),
             PeerQuery::SyncAttacks(request) => encode_frame(

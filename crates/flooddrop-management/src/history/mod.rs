@@ -16,8 +16,9 @@ use std::time::{Duration, Instant};
 use flooddrop_core::Revision;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_runtime::AgentContext;
+use flooddrop_runtime::record_file::sync_path;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::entry::{Category, EntryView, StoredEntry, Subject};
 pub(crate) use self::note::Note;
@@ -29,6 +30,8 @@ use crate::events::EventBuffer;
 /// A lone change is written at once. While changes keep arriving, the interval doubles.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between two syncs of the files.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// A search can occupy a core for a second, which the server needs for its packets.
 const MAX_CONCURRENT_SEARCHES: usize = 4;
 
@@ -42,6 +45,7 @@ pub(crate) struct HistoryService {
     append_lock: tokio::sync::Mutex<()>,
     /// The lost entries that no gap entry mentions yet.
     unmarked_loss_count: AtomicU64,
+    files_changed: Notify,
 }
 
 impl HistoryService {
@@ -52,12 +56,36 @@ impl HistoryService {
             store: OnceLock::new(),
             append_lock: tokio::sync::Mutex::default(),
             unmarked_loss_count: AtomicU64::new(0),
+            files_changed: Notify::new(),
             search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SEARCHES)),
         })
     }
 
-    /// Writes each new event. Never returns.
+    /// Writes and syncs each new event. Never returns.
     pub(crate) async fn record_events(self: &Arc<Self>) {
+        tokio::join!(self.write_events(), self.sync_changed_files());
+    }
+
+    /// Syncs without the store's lock, so that no search waits for it. Never returns.
+    async fn sync_changed_files(self: &Arc<Self>) {
+        loop {
+            self.files_changed.notified().await;
+            let history = Arc::clone(self);
+            let sync = move || {
+                let paths = history.lock_current_store().take_unsynced_paths();
+                let errors = paths.iter().filter_map(|path| sync_path(path).err());
+                // The size limit may have deleted a segment meanwhile.
+                errors
+                    .filter(|error| error.kind() != io::ErrorKind::NotFound)
+                    .count()
+            };
+            let error_count = run_blocking(sync).await;
+            self.context.counters.storage_errors.add_count(error_count);
+            tokio::time::sleep(MIN_SYNC_INTERVAL).await;
+        }
+    }
+
+    async fn write_events(self: &Arc<Self>) {
         let (mut last_sequence, mut interval) = (0, MIN_WRITE_INTERVAL);
         loop {
             let idle_since = Instant::now();
@@ -209,7 +237,9 @@ impl HistoryService {
     }
 
     fn count_failure(&self, entry_count: u64, result: io::Result<()>) {
-        let Err(error) = result else { return };
+        let Err(error) = result else {
+            return self.files_changed.notify_one();
+        };
         self.unmarked_loss_count
             .fetch_add(entry_count, Ordering::Relaxed);
         let counter = &self.context.counters.history_lost_entries;

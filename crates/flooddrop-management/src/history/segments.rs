@@ -1,6 +1,6 @@
 //! The files of one category: a size-limited sequence of segments, named after their first entry.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
@@ -61,6 +61,8 @@ pub(super) struct SegmentLog {
     segments: VecDeque<Segment>,
     /// The last segment, if this process created it and has had no error.
     file: Option<RecordFile>,
+    /// The files and directories that have changed since they were last synced.
+    unsynced_paths: BTreeSet<PathBuf>,
 }
 
 impl SegmentLog {
@@ -75,6 +77,7 @@ impl SegmentLog {
             limit_bytes,
             segments: segments.into(),
             file: None,
+            unsynced_paths: BTreeSet::new(),
         }
     }
 
@@ -101,6 +104,7 @@ impl SegmentLog {
         file.append_record(record)?;
         if let Some(segment) = self.segments.back_mut() {
             segment.byte_count = file.byte_count();
+            self.unsynced_paths.insert(segment.path.clone());
         }
         if file.byte_count() >= self.get_segment_limit() {
             return file.flush();
@@ -117,6 +121,10 @@ impl SegmentLog {
         Ok(())
     }
 
+    pub(super) fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
+        std::mem::take(&mut self.unsynced_paths)
+    }
+
     fn get_segment_limit(&self) -> u64 {
         MAX_SEGMENT_BYTES.min(self.limit_bytes / MIN_SEGMENT_COUNT)
     }
@@ -126,6 +134,7 @@ impl SegmentLog {
         if let Some(empty) = self.segments.pop_back_if(|segment| {
             fs::metadata(&segment.path).is_ok_and(|metadata| metadata.len() == 0)
         }) {
+            self.unsynced_paths.remove(&empty.path);
             fs::remove_file(empty.path)?;
         }
         let mut total_bytes: u64 = self
@@ -138,10 +147,14 @@ impl SegmentLog {
         {
             total_bytes -= oldest.byte_count.max(BLOCK_BYTES);
             // An operator may already have deleted the file to free space.
-            drop(fs::remove_file(oldest.path));
+            drop(fs::remove_file(&oldest.path));
+            self.unsynced_paths.remove(&oldest.path);
         }
         let path = self.directory.join(format!("{first_id:020}"));
         let file = create_file(&path)?;
+        // The category's directory, the history's and the data directory may each have a new entry.
+        self.unsynced_paths
+            .extend(self.directory.ancestors().take(3).map(Path::to_owned));
         self.segments.push_back(Segment {
             first_id,
             path,

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flooddrop_core::{Author, Match, Policy, Revision, RuleId};
@@ -158,6 +158,12 @@ impl HistoryStore {
     pub(super) fn flush_files(&mut self) -> io::Result<()> {
         let results = self.logs.each_mut().map(SegmentLog::flush_file);
         results.into_iter().collect()
+    }
+
+    /// Returns the files and directories that have changed since the last call.
+    pub(super) fn take_unsynced_paths(&mut self) -> Vec<PathBuf> {
+        let logs = self.logs.iter_mut();
+        logs.flat_map(SegmentLog::take_unsynced_paths).collect()
     }
 
     /// Returns a function that reads the matching entries, newest first, without borrowing the store.

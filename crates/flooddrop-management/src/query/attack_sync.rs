@@ -31,8 +31,9 @@ impl Announcement {
         }
     }
 
-    /// Returns whether `record` needs a notification: a peak has grown by half, or the status is new.
-    pub(crate) fn is_outdated(&self, record: &AttackRecord) -> bool {
+    /// Returns whether `record` needs a notification: a peak has grown by half, the victim extends
+    /// beyond `announced_victim`, or the status is new.
+    pub(crate) fn is_outdated(&self, announced_victim: Prefix, record: &AttackRecord) -> bool {
         let elapsed_ms = record.duration_ms.saturating_sub(self.duration_ms);
         let has_grown = [
             (self.peak_pps, record.peak_pps),
@@ -42,7 +43,8 @@ impl Announcement {
         .any(|(announced, peak)| peak.saturating_sub(*announced) > announced / 2);
         let status_interval_ms =
             Self::MIN_INTERVAL_MS << self.sequence.min(Self::MAX_INTERVAL_EXPONENT);
-        has_grown && elapsed_ms >= Self::MIN_INTERVAL_MS
+        (has_grown || !announced_victim.covers(&record.victim))
+            && elapsed_ms >= Self::MIN_INTERVAL_MS
             || record.status != self.status && elapsed_ms >= status_interval_ms
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attack_sync::SyncRequest;
 use crate::attack_record::{AttackRecord, AttackSearch};
-use crate::history::{HistorySearch, StoredEntry};
+use crate::history::{HistorySearch, Note, StoredEntry};
 use crate::rule_search::Term;
 use crate::status::{Alert, Status};
 use crate::victims::VictimTotals;
@@ -46,6 +46,8 @@ pub(crate) enum PeerQuery {
     LocalRules(Vec<Term>),
     /// Answered with the highest `FeatureLevel` that the server supports.
     FeatureLevel,
+    /// Adds the change of a site's override to the history. Answered with whether it was accepted.
+    RecordOverride(Box<Note>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Match, convert_to_millis};
+use flooddrop_core::{Match, Prefix, convert_to_millis};
 use flooddrop_detect::AttackEventKind;
 
 use crate::attack_record::AttackRecord;
@@ -27,6 +27,10 @@ pub(super) struct PeerState {
 impl PeerState {
     pub(super) fn is_active(&self, now: Instant) -> bool {
         self.state.is_active && now - self.receive_time < PEER_STATE_TIMEOUT
+    }
+
+    pub(super) fn has_final_end(&self) -> bool {
+        !self.state.is_active && self.state.delivery == Delivery::End
     }
 
     pub(super) fn get_start_time(&self) -> Instant {
@@ -73,6 +77,8 @@ pub(super) struct TrackedAttack {
     pub(super) is_recorded: bool,
     pub(super) delivery: Delivery,
     pub(super) announcement: Option<Announcement>,
+    /// The victim when this server learned of `announcement`.
+    pub(super) announced_victim: Prefix,
     /// Since when the attack has differed enough from `announcement` to need a notification.
     pub(super) update_due_since: Option<Instant>,
     pub(super) has_unsent_change: bool,
@@ -82,6 +88,7 @@ impl TrackedAttack {
     /// Creates the entry of an attack that the history has, and that this process has not detected.
     pub(super) const fn new(record: AttackRecord, start_time: Instant, delivery: Delivery) -> Self {
         Self {
+            announced_victim: record.victim,
             record,
             detection: None,
             measurement: None,
@@ -176,6 +183,7 @@ impl TrackedAttack {
     pub(super) fn merge_announcement(&mut self, announcement: Option<Announcement>) {
         if announcement > self.announcement {
             (self.announcement, self.update_due_since) = (announcement, None);
+            self.announced_victim = self.record.victim;
         }
     }
 
@@ -218,7 +226,7 @@ impl TrackedAttack {
         self.merge_state(&known);
         let is_update_due = self
             .announcement
-            .is_some_and(|last| last.is_outdated(&self.record));
+            .is_some_and(|last| last.is_outdated(self.announced_victim, &self.record));
         self.update_due_since = is_update_due.then(|| self.update_due_since.unwrap_or(now));
     }
 

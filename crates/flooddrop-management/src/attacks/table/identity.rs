@@ -194,7 +194,7 @@ impl AttackRecordTable {
             .entries
             .iter()
             .filter(|entry| ids.remove(&entry.record.id) || entry.detection.is_some())
-            .map(|entry| entry.build_state(now))
+            .map(|entry| self.build_reply_state(now, entry))
             .collect();
         for state in &mut reply {
             if let Some(peer) = self.peer_states.get(&state.id) {
@@ -207,6 +207,16 @@ impl AttackRecordTable {
                 .filter_map(|id| Some(self.peer_states.get(id)?.state)),
         );
         reply
+    }
+
+    /// Without a webhook no delivery marks an end as final, so its age does.
+    fn build_reply_state(&self, now: Instant, entry: &TrackedAttack) -> AttackState {
+        let mut state = entry.build_state(now);
+        let idle_time = Duration::from_millis(state.age_ms.saturating_sub(state.duration_ms));
+        if !self.has_webhook && !entry.record.is_active() && idle_time > RESUMPTION_TIMEOUT {
+            state.delivery = Delivery::End;
+        }
+        state
     }
 
     pub(crate) fn merge_states(&mut self, now: Instant, states: &[AttackState]) {
@@ -322,9 +332,7 @@ impl AttackRecordTable {
             let peer = self.peer_states.get(&entry.record.id);
             if entry.detection.and(entry.unconfirmed_since).is_some()
                 && entry.start_time < self.process_start_time
-                && peer.is_some_and(|peer| {
-                    !peer.state.is_active && peer.state.delivery == Delivery::End
-                })
+                && peer.is_some_and(PeerState::has_final_end)
             {
                 let next = entry.split_off_detection();
                 entry.end_attack(&mut self.steps);
@@ -345,7 +353,10 @@ impl AttackRecordTable {
                     entry.emit_step(AttackEventKind::Ended, &mut self.steps);
                 }
             }
-            if entry.awaits_resumption() && uptime >= RESUMPTION_TIMEOUT {
+            let peer = self.peer_states.get(&entry.record.id);
+            if entry.awaits_resumption()
+                && (uptime >= RESUMPTION_TIMEOUT || peer.is_some_and(PeerState::has_final_end))
+            {
                 entry.end_attack(&mut self.steps);
             }
         }

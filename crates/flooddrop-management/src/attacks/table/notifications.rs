@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use flooddrop_detect::AttackEventKind;
 
+use super::entry::TrackedAttack;
 use super::identity::{AttackRecordTable, START_UP_PERIOD};
 use crate::attack_record::AttackRecord;
 use crate::query::{Announcement, Delivery};
 
-/// A minority of a site sees only its share of a flood, so it delays the notification of an end for
-/// up to this long.
+/// A part of a site that is no majority sees only its share of a flood, so it delays the
+/// notification of an end for up to this long.
 const MINORITY_END_DELAY: Duration = Duration::from_mins(5);
 
 pub(crate) struct PendingNotification {
@@ -19,6 +20,12 @@ pub(crate) struct PendingNotification {
     pub(crate) sequence: u32,
     /// The time since it became due.
     pub(crate) age: Duration,
+}
+
+impl PendingNotification {
+    pub(crate) fn has_same_key(&self, other: &Self) -> bool {
+        (self.kind, self.record.id, self.sequence) == (other.kind, other.record.id, other.sequence)
+    }
 }
 
 impl AttackRecordTable {
@@ -54,12 +61,17 @@ impl AttackRecordTable {
                 )),
                 Delivery::Start => {
                     let age = age.saturating_sub(Duration::from_millis(record.duration_ms));
-                    let is_minority = 2 * self.member_count < entry.member_count;
-                    (!is_minority || age >= MINORITY_END_DELAY).then_some((
-                        age,
-                        AttackEventKind::Ended,
-                        entry,
-                    ))
+                    let is_minority = (1..=entry.member_count).contains(&(2 * self.member_count));
+                    // The start of the victim's next attack must not overtake this end.
+                    let is_successor = |other: &TrackedAttack| {
+                        other.start_time
+                            > entry.start_time + Duration::from_millis(record.duration_ms)
+                            && other.record.victim.overlaps(&record.victim)
+                    };
+                    (!is_minority
+                        || self.entries.iter().any(is_successor)
+                        || age >= MINORITY_END_DELAY)
+                        .then_some((age, AttackEventKind::Ended, entry))
                 }
                 Delivery::End => None,
             }
@@ -84,6 +96,7 @@ impl AttackRecordTable {
                 AttackEventKind::Started | AttackEventKind::Updated => Delivery::Start,
             });
             entry.merge_announcement(Some(Announcement::new(notification.sequence, record)));
+            entry.announced_victim = record.victim;
             entry.has_unsent_change = true;
         }
     }

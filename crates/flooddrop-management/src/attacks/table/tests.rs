@@ -299,13 +299,22 @@ fn copied_attack_cancels_no_notification_of_a_peer() {
 
 #[test]
 fn minority_of_a_site_announces_no_end() {
+    assert_end_awaits_the_other_members(3);
+}
+
+#[test]
+fn half_of_a_site_announces_no_end() {
+    assert_end_awaits_the_other_members(2);
+}
+
+fn assert_end_awaits_the_other_members(member_count: usize) {
     let mut site = build_attacked_site();
-    site.tables[0].set_member_count(3);
+    site.tables[0].set_member_count(member_count);
     site.tables[0].set_member_count(1);
     site.report_attack(&[0], Ended, 5);
     site.now += Duration::from_secs(30);
     assert_eq!(site.deliver_notifications(0), []);
-    site.tables[0].set_member_count(3);
+    site.tables[0].set_member_count(member_count);
     assert_eq!(site.deliver_notifications(0), [(Ended, 5)]);
 }
 
@@ -386,4 +395,51 @@ fn restart_neither_narrows_nor_splits_an_attack_that_moves_in_its_prefix() {
         assert_eq!(figures, [(5, 24, true)]);
     }
     assert_eq!(site.list_figures(0, |record| record.matches.len()), [3]);
+}
+
+#[test]
+fn wider_victim_is_announced_once() {
+    let mut site = Site::new(1);
+    site.report_attack(&[0], Started, 7);
+    site.sync_alone(0);
+    assert_eq!(site.deliver_notifications(0), [(Started, 7)]);
+    for (duration_ms, expected) in [(6000, &[(Updated, 7)][..]), (12_000, &[])] {
+        let mut report = build_attack_record("192.0.2.0/24");
+        (report.id, report.duration_ms) = (7, duration_ms);
+        site.tables[0].handle_report(site.now, Some(Updated), report);
+        assert_eq!(site.deliver_notifications(0), expected);
+    }
+}
+
+#[test]
+fn end_at_a_minority_precedes_the_next_attack_on_its_victim() {
+    let mut site = build_attacked_site();
+    site.tables[0].set_member_count(3);
+    site.tables[0].set_member_count(1);
+    site.report_attack(&[0], Ended, 5);
+    site.now += Duration::from_secs(30);
+    site.report_attack(&[0], Started, 6);
+    site.sync_alone(0);
+    assert_eq!(site.deliver_notifications(0), [(Ended, 5), (Started, 6)]);
+}
+
+#[test]
+fn restarted_server_without_a_webhook_does_not_revive_an_ended_attack() {
+    let mut site = Site::new(2);
+    site.tables[0].has_webhook = false;
+    site.report_attack(&[0, 1], Started, 5);
+    site.sync_tables(1, 0);
+    site.report_attack(&[0], Ended, 5);
+    site.now += Duration::from_secs(30);
+    site.restart_server(1);
+    site.tables[1].has_webhook = false;
+    site.sync_tables(1, 0);
+    site.report_attack(&[0, 1], Started, 6);
+    site.sync_tables(1, 0);
+    let records = site.tables[1].list_records(site.now);
+    let states: Vec<_> = records
+        .iter()
+        .map(|record| (record.id, record.is_active()))
+        .collect();
+    assert_eq!(states, [(5, false), (6, true)]);
 }
