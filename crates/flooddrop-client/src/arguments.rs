@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
-use flooddrop_core::{AddressRange, Match, Prefix};
+use flooddrop_core::{AddressRange, Match};
 
 use crate::query::QueryParameters;
 
@@ -35,6 +35,9 @@ pub(crate) struct WriteOptions {
     /// Extends the idempotency key, if the command sends several requests.
     #[arg(skip)]
     pub(crate) part: String,
+    /// Makes the agent only check the request.
+    #[arg(skip)]
+    pub(crate) is_dry_run: bool,
 }
 
 fn parse_text<const MAX_BYTES: usize>(text: &str) -> Result<String> {
@@ -123,27 +126,13 @@ pub(crate) fn parse_match_terms(terms: &[String]) -> Result<Match> {
         .collect::<Vec<_>>()
         .join(" ")
         .parse::<Match>()
-        .map_err(anyhow::Error::from)
-        .and_then(refuse_mapped_addresses)
+        .and_then(|matcher| matcher.refuse_mapped_addresses().map(|()| matcher))
         .with_context(|| UsageError("invalid FIELD=VALUE arguments".to_owned()))
-}
-
-/// Dual-stack servers log an IPv4 client as `::ffff:192.0.2.1`, which matches none of its packets.
-/// The whole block, which bogon lists have, is a valid IPv6 match.
-pub(crate) fn refuse_mapped_addresses(matcher: Match) -> Result<Match> {
-    static MAPPED_BLOCK: LazyLock<Prefix> =
-        LazyLock::new(|| "::ffff:0:0/96".parse().expect("the prefix is valid"));
-    for prefix in [matcher.dst_addr, matcher.src_addr].into_iter().flatten() {
-        ensure!(
-            prefix == *MAPPED_BLOCK || !MAPPED_BLOCK.covers(&prefix),
-            "{prefix} is IPv4-mapped, so it matches no IPv4 packet; write it as IPv4, without ::ffff:"
-        );
-    }
-    Ok(matcher)
 }
 
 /// Parses a duration such as `10m` or `1h 30m`. A bare number is seconds.
 pub(crate) fn parse_duration(text: &str) -> Result<Duration> {
+    flooddrop_core::number::refuse_thousands_separator(text)?;
     let seconds = text
         .parse()
         .ok()

@@ -133,7 +133,8 @@ impl Client {
         };
         let query = QueryParameters::default()
             .with_optional("user", options.get_user())
-            .with_optional("reason", options.reason.as_ref());
+            .with_optional("reason", options.reason.as_ref())
+            .with_optional("dry_run", options.is_dry_run.then_some(true));
         let result = self
             .prepare_request(request, &query)
             .header("Idempotency-Key", format!("{key}{}", options.part))

@@ -62,7 +62,7 @@ pub(crate) struct ListedRule {
     rule_mode: Option<Mode>,
     #[serde(default)]
     sites: Vec<SiteReference>,
-    feed: Option<String>,
+    pub(crate) feed: Option<String>,
 }
 
 impl ListedRule {
@@ -96,7 +96,7 @@ pub(crate) struct RuleSpecification {
         skip_serializing_if = "Vec::is_empty"
     )]
     pub(crate) sites: Vec<SiteReference>,
-    /// Only in files.
+    /// Only in an import.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) feed: Option<String>,
 }
@@ -167,7 +167,9 @@ pub(crate) fn format_rule_file(rules: Vec<ListedRule>) -> Result<Vec<u8>> {
 
 /// Returns whether `text` is JSON that holds rules, and not an address list.
 pub(crate) fn is_rule_file(text: &str) -> bool {
-    text.trim_start().starts_with(['{', '['])
+    // JSON after a comment gets the error of the JSON parser, and not that of a table.
+    text.lines()
+        .any(|line| line.trim_start().starts_with(['{', '[']))
         && ["\"rules\"", "\"match\""]
             .iter()
             .any(|key| text.contains(key))

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::ambiguity::is_label;
 use super::record::{
     ListRecord, ListTable, is_address, is_match_field, names_condition, normalize_name,
 };
@@ -19,6 +20,10 @@ const ERROR_KEYS: [&str; 8] = [
 /// The cell of a match field whose value is an array or an object. No field accepts it.
 const NESTED_VALUE: &str = "[...]";
 
+fn has_address(record: &ListRecord) -> bool {
+    record.cells.iter().any(|cell| is_address(cell))
+}
+
 pub(super) fn read_records(text: &str) -> serde_json::Result<ListTable<'_>> {
     // The first column is that of bare strings.
     let mut table = ListTable {
@@ -26,7 +31,6 @@ pub(super) fn read_records(text: &str) -> serde_json::Result<ListTable<'_>> {
         ..ListTable::default()
     };
     let (mut root_count, mut has_error) = (0, false);
-    let has_address = |record: &ListRecord| record.cells.iter().any(|cell| is_address(cell));
     for document in serde_json::Deserializer::from_str(text).into_iter::<&RawValue>() {
         let document = document?;
         let mut root_indexes = Vec::new();
@@ -139,11 +143,15 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
         let mut cells: Vec<Cow<str>> = Vec::new();
         while let Some(key) = entries.next_key::<String>()? {
             let key = normalize_name(&key);
+            let record_count = self.table.records.len();
             let value = entries.next_value_seed(ValueReader {
                 table: self.table,
                 root_indexes: self.root_indexes.as_deref_mut(),
                 is_element: false,
             })?;
+            if is_label(&key) && self.table.records[record_count..].iter().any(has_address) {
+                self.table.labels.insert(key.clone());
+            }
             let Some(text) = value.filter(|text| {
                 text != NESTED_VALUE || is_match_field(&key) || names_condition(&key)
             }) else {

@@ -3,13 +3,17 @@
 use anyhow::{Context, Result, bail, ensure};
 use flooddrop_core::{AddressRange, Match};
 
+use super::ambiguity::{
+    are_family_columns, check_annotation, check_destination_column, check_other_addresses,
+    check_source_column,
+};
 use super::record::{
-    ListRecord, ListTable, is_address, is_address_field, is_match_field, names_condition,
+    ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field, names_condition,
     normalize_name, parse_addresses,
 };
 
 /// The field that a list's bare addresses match.
-#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
 pub(super) enum AddressField {
     #[default]
@@ -39,6 +43,9 @@ pub(crate) struct ListOptions {
     /// the range, or the prefix length [default: the only one that has addresses]
     #[arg(long = "column", value_name = "NAME[,NAME]", value_delimiter = ',')]
     pub(super) columns: Vec<String>,
+    /// Whether the entries become allowlist entries.
+    #[arg(skip)]
+    pub(crate) is_allowlist: bool,
 }
 
 const RANGE_END_WORDS: [&str; 3] = ["end", "last", "to"];
@@ -72,7 +79,9 @@ impl Layout {
                 let is_field = |(_, name): &(usize, String)| is_match_field(name);
                 for name in &table.names {
                     ensure!(
-                        is_match_field(name) || !names_condition(name),
+                        is_match_field(name)
+                            || !(names_condition(name)
+                                || has_word(name, &PREFIX_LENGTH_WORDS[..5])),
                         "the column {name:?} is no match field, so its condition would be left out; rename or remove it"
                     );
                 }
@@ -80,6 +89,7 @@ impl Layout {
                     !table.names.iter().any(|name| name == "action"),
                     "the list has an `action` column; import one action at a time, with --action"
                 );
+                check_other_addresses(table)?;
                 return Ok(Self::Fields(
                     table
                         .names
@@ -109,15 +119,16 @@ impl Layout {
             ),
             _ => bail!("--column takes one or two columns"),
         };
-        let is_destination = table
-            .names
-            .get(column)
-            .is_some_and(|name| name == "dst_addr");
+        let name = table.names.get(column).map_or("", String::as_str);
+        let named_field = clap::ValueEnum::from_str(name, false).ok();
+        let field = options.field.or(named_field);
+        match field {
+            Some(AddressField::DstAddr) => check_destination_column(table)?,
+            None if options.columns.is_empty() => check_source_column(table, column)?,
+            _ => {}
+        }
         Ok(Self::Addresses {
-            field: options
-                .field
-                .or(is_destination.then_some(AddressField::DstAddr))
-                .unwrap_or_default(),
+            field: field.unwrap_or_default(),
             column,
             extent_column,
             is_explicit: !options.columns.is_empty(),
@@ -143,7 +154,7 @@ impl Layout {
         }
     }
 
-    pub(super) fn parse_record(&self, record: &ListRecord) -> Result<Match> {
+    pub(super) fn parse_record(&self, names: &[String], record: &ListRecord) -> Result<Match> {
         if let Some(terms) = record.get_terms() {
             return Ok(terms.parse()?);
         }
@@ -169,10 +180,19 @@ impl Layout {
             } => {
                 // Some lists have one column for IPv4 and another for IPv6.
                 if !is_explicit && record.get_cell(column).is_empty() {
-                    column = list_address_columns(record)
+                    let other = list_address_columns(record)
                         .first()
                         .copied()
                         .unwrap_or(column);
+                    ensure!(
+                        other == column || are_family_columns(names, [column, other]),
+                        "{:?} is under another name than the earlier addresses; choose with --column",
+                        record.get_cell(other)
+                    );
+                    column = other;
+                }
+                if !is_explicit && extent_column != Some(column + 1) {
+                    check_annotation(record, column)?;
                 }
                 for (index, cell) in record.cells.iter().enumerate().filter(|_| !is_explicit) {
                     ensure!(
@@ -180,7 +200,7 @@ impl Layout {
                         "{cell:?} is a condition beside other columns; write the entry as FIELD=VALUE terms separated by spaces"
                     );
                     ensure!(
-                        index == column || Some(index) == extent_column || !is_address(cell),
+                        index == column || Some(index) == extent_column || !lists_addresses(cell),
                         "{cell:?} is a second address; put one entry on each line, or choose with --column"
                     );
                 }
@@ -196,7 +216,7 @@ impl ListTable<'_> {
         (self
             .names
             .iter()
-            .position(|other| *other == normalize_name(name)))
+            .position(|other| other.replace('_', "") == normalize_name(name).replace('_', "")))
         .or_else(|| name.parse::<usize>().ok()?.checked_sub(1))
         .with_context(|| {
             format!(
@@ -207,10 +227,14 @@ impl ListTable<'_> {
     }
 
     fn has_word_in_name(&self, column: usize, words: &[&str]) -> bool {
-        let name = self.names.get(column).map_or("", String::as_str);
-        name.split(|character: char| !character.is_alphanumeric())
-            .any(|word| words.contains(&word))
+        self.names
+            .get(column)
+            .is_some_and(|name| has_word(name, words))
     }
+}
+
+fn lists_addresses(cell: &str) -> bool {
+    is_address(cell) || !cell.trim().is_empty() && cell.split_whitespace().all(is_address)
 }
 
 fn list_address_columns(record: &ListRecord) -> Vec<usize> {

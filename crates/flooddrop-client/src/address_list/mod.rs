@@ -2,6 +2,7 @@
 //!
 //! Each format is read into [`record::ListRecord`]s, and one [`Layout`] says which of their cells count.
 
+mod ambiguity;
 mod cells;
 mod json;
 mod layout;
@@ -17,7 +18,6 @@ use flooddrop_core::Match;
 
 use self::layout::Layout;
 pub(crate) use self::layout::{ListOptions, format_list_entry};
-use crate::arguments::refuse_mapped_addresses;
 
 /// Returns the distinct matches of a list, or an error that names the first bad entry.
 pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Vec<Match>> {
@@ -27,6 +27,7 @@ pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Ve
     } else {
         table::read_records(text)?
     };
+    ambiguity::check_labels(&table, options.is_allowlist)?;
     let layout = Layout::choose(&table, options)?;
     let mut matches = Vec::with_capacity(table.records.len());
     for record in &table.records {
@@ -34,10 +35,13 @@ pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Ve
         if is_json && layout.lacks_address(record) {
             continue;
         }
-        let entry = layout.parse_record(record).and_then(|matcher| {
-            matcher.validate()?;
-            refuse_mapped_addresses(matcher)
-        });
+        let entry = layout
+            .parse_record(&table.names, record)
+            .and_then(|matcher| {
+                matcher.validate()?;
+                matcher.refuse_mapped_addresses()?;
+                Ok(matcher)
+            });
         let unit = if is_json { "entry" } else { "line" };
         matches.push(entry.with_context(|| format!("{unit} {}", record.number))?);
     }

@@ -1,6 +1,7 @@
 //! The cells of an address list, whatever its format.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use flooddrop_core::{AddressRange, Match};
 
@@ -30,6 +31,8 @@ pub(super) struct ListTable<'a> {
     pub(super) records: Vec<ListRecord<'a>>,
     /// Whether an address stands among other text as in an error message, or in a list's metadata.
     pub(super) may_be_message: bool,
+    /// The JSON keys that say how the addresses under them are meant.
+    pub(super) labels: BTreeSet<String>,
 }
 
 pub(super) fn is_match_field(name: &str) -> bool {
@@ -56,17 +59,29 @@ pub(super) fn names_condition(name: &str) -> bool {
         "mode",
         "sites",
     ];
+    has_word(name, &CONDITION_WORDS)
+}
+
+pub(super) fn has_word(name: &str, words: &[&str]) -> bool {
     name.split(|character: char| !character.is_alphanumeric())
-        .any(|word| CONDITION_WORDS.contains(&word))
+        .any(|word| words.contains(&word))
 }
 
 pub(super) fn is_address_field(name: &str) -> bool {
     ["src_addr", "dst_addr"].contains(&name)
 }
 
-/// Returns the match field that `name` spells, as `Src Port` does, or else `name` in lower case.
-pub(super) fn normalize_name(name: &str) -> String {
-    let name = name.to_lowercase();
+/// Returns the match field that `name` spells, as `Src Port` does, or else `name` in lower case,
+/// with an underscore between the words of `camelCase`.
+pub(super) fn normalize_name(text: &str) -> String {
+    let (mut name, mut follows_lower_case) = (String::new(), false);
+    for character in text.chars() {
+        if follows_lower_case && character.is_uppercase() {
+            name.push('_');
+        }
+        follows_lower_case = character.is_lowercase();
+        name.extend(character.to_lowercase());
+    }
     let letters = name.chars().filter(|character| character.is_alphanumeric());
     let field = Match::iter_field_names().find(|field| {
         field

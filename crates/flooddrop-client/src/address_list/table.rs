@@ -80,6 +80,7 @@ pub(super) fn read_records(text: &str) -> Result<ListTable<'_>> {
         unread_length = line.remainder.len() - length;
     }
     reader.read_rows_among_comments(&comments)?;
+    check_commented_headers(&reader.table, &comments)?;
     if let [record] = &reader.table.records[..] {
         let is_word = |cell: &Cow<str>| cell.starts_with(char::is_alphabetic) && !is_address(cell);
         let mut lines = iter_lines(text).filter(|line| line.number == record.number);
@@ -146,8 +147,11 @@ impl<'a> TableReader<'a> {
                 .map_or(&[][..], |(_, rows)| &rows[index]);
             cells.len() * usize::from(cells.iter().any(|cell| is_address(cell)))
         };
-        candidates.retain(|(line, index, ..)| {
-            !is_comment(line.text) || count_cells(*index) > 1 || first_entry.is_none()
+        candidates.retain(|(line, index, names, _)| {
+            !is_comment(line.text)
+                || names.len() == 1
+                || count_cells(*index) > 1
+                || first_entry.is_none()
         });
         let header = candidates
             .into_iter()
@@ -322,6 +326,37 @@ impl<'a> TableReader<'a> {
         self.table.records.sort_by_key(|record| record.number);
         Ok(())
     }
+}
+
+/// Refuses a comment among the rows that names other match fields than the header does.
+fn check_commented_headers(table: &ListTable, comments: &[ListLine]) -> Result<()> {
+    let mut rows = table
+        .records
+        .iter()
+        .filter(|record| record.get_terms().is_none());
+    let Some(first_row) = rows.next() else {
+        return Ok(());
+    };
+    let is_separator = |character: char| !character.is_alphanumeric() && character != '_';
+    for line in comments
+        .iter()
+        .filter(|line| line.number > first_row.number)
+    {
+        let words = line
+            .text
+            .split(is_separator)
+            .filter(|word| !word.is_empty());
+        let names: Vec<_> = words.map(normalize_name).collect();
+        let fields = names.iter().filter(|name| is_match_field(name));
+        let is_header = names.iter().any(|name| is_address_field(name))
+            && 2 * fields.clone().count() > names.len();
+        ensure!(
+            !is_header || fields.eq(table.names.iter().filter(|name| is_match_field(name))),
+            "line {} may be the header of another table; import each table by itself",
+            line.number
+        );
+    }
+    Ok(())
 }
 
 fn list_word_spans(line: &str) -> impl Iterator<Item = std::ops::Range<usize>> {

@@ -347,3 +347,72 @@ fn random_rules_read_back_from_each_format() {
         }
     }
 }
+
+#[test]
+fn a_selected_destination_column_keeps_its_field_and_its_conditions() {
+    let entries = parse_entries("dst_addr,comment\n203.0.113.7,dns", &["dst_addr"]);
+    assert_eq!(entries.unwrap(), "dst_addr=203.0.113.7");
+    let table = "dst_addr,protocol,src_port\n203.0.113.8,udp,123";
+    let error = parse_entries(table, &["dst_addr"]).unwrap_err();
+    assert!(
+        format!("{error:#}").contains("would leave out"),
+        "{error:#}"
+    );
+}
+
+#[test]
+fn a_list_that_says_more_than_its_addresses_is_refused() {
+    for (text, expected) in [
+        ("Destination,note\n203.0.113.7,a", "may hold destinations"),
+        (
+            "ip,Protocol,Source Port\n203.0.113.7,udp,123",
+            "would be left out",
+        ),
+        (
+            "dst_addr,Source Address\n203.0.113.7,192.0.2.1",
+            "would be left out",
+        ),
+        (
+            r#"[{"dstAddr":"203.0.113.7","sourcePort":123}]"#,
+            "no match field",
+        ),
+        ("src_addr,prefix_length\n192.0.2.0,24", "no match field"),
+        (
+            r#"[{"ip":"192.0.2.1","asn":{"route":"192.0.0.0/16"}}]"#,
+            "another name",
+        ),
+        (
+            r#"[{"ip":"192.0.2.1","reporters":["198.51.100.9"]}]"#,
+            "another name",
+        ),
+        (
+            "ip,reporter\n192.0.2.1,alice\n,198.51.100.9",
+            "another name",
+        ),
+        (
+            r#"[{"source":{"ip":"192.0.2.1"},"destination":{"ip":"203.0.113.7"}}]"#,
+            "both sources",
+        ),
+        ("ip,action\n192.0.2.1,drop\n192.0.2.2,allow", "marked"),
+        (r#"{"deny":["192.0.2.1"],"allow":["192.0.2.2"]}"#, "marked"),
+        ("deny 192.0.2.1\nallow 192.0.2.2", "marked"),
+        ("192.0.2.1,192.0.2.2 192.0.2.3", "second address"),
+        ("192.0.2.1 - 20\n192.0.2.41 - 60", "line 1"),
+        ("192.0.2.1 a\n192.0.2.3 b\n198.51.100.0 /24 c", "line 3"),
+        ("192.0.2.1/0.0.0.0", "line 1"),
+        (
+            "# dst_addr,src_port\n203.0.113.8,123\n# dst_addr,dst_port\n203.0.113.7,53",
+            "another table",
+        ),
+    ] {
+        let error = format!("{:#}", parse_entries(text, &[]).expect_err(text));
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+    for (text, expected) in [
+        ("# dst_addr\n203.0.113.7", "dst_addr=203.0.113.7"),
+        ("network,owner,prefixLength\n192.0.2.0,a,24", "192.0.2.0/24"),
+        ("deny 192.0.2.1\ndeny 192.0.2.3", "192.0.2.1, 192.0.2.3"),
+    ] {
+        assert_eq!(parse_entries(text, &[]).expect(text), expected);
+    }
+}

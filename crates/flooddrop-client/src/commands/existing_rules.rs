@@ -1,16 +1,14 @@
 //! Compares an import with the rules that the log already has.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use flooddrop_core::{Match, Mode};
 
 use super::Session;
 use super::rule_list::RuleFilter;
 use super::site_names::SiteNames;
 use crate::rule_file::{ListedRule, RuleSpecification};
-
-pub(super) type RulesByFeed = BTreeMap<String, Vec<RuleSpecification>>;
 
 /// The action, rate and match.
 type RuleKey = (Option<String>, Option<u64>, Match);
@@ -58,33 +56,4 @@ impl<'a> ExistingRules<'a> {
             sites.collect(),
         )
     }
-}
-
-/// Extends each of `feeds` with its current rules, so that saving it only adds rules. Leaves out
-/// the feeds that would gain none.
-pub(super) fn add_current_feed_rules(session: &Session, feeds: RulesByFeed) -> Result<RulesByFeed> {
-    let mut extended = RulesByFeed::new();
-    for (name, mut rules) in feeds {
-        let mut filter = RuleFilter::default();
-        filter.search.feed = Some(name.clone());
-        ensure!(
-            session.client.get_json("/v1/status")?["log_connected"] == true,
-            "this server is not connected to the log, so it cannot add rules to feed {name}"
-        );
-        let listed = filter.fetch_log_rules::<ListedRule>(session)?.into_iter();
-        let mut current: Vec<_> = listed
-            .map(|rule| RuleSpecification {
-                confirm_broad: true,
-                feed: None,
-                ..rule.into()
-            })
-            .collect();
-        let keys: HashSet<_> = current.iter().map(build_key).collect();
-        rules.retain(|rule| !keys.contains(&build_key(rule)));
-        if !rules.is_empty() {
-            rules.append(&mut current);
-            extended.insert(name, rules);
-        }
-    }
-    Ok(extended)
 }

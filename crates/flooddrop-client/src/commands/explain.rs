@@ -11,6 +11,8 @@ use crate::arguments::parse_match_terms;
 use crate::format::{format_fields, format_suppression, format_text, get_items};
 use crate::query::QueryParameters;
 
+/// The fields by which `spare=opening` recognizes a packet.
+const SPARE_FIELDS: [&str; 3] = ["payload_prefix", "dst_port", "length"];
 const MAX_CANDIDATE_RULES: usize = 10;
 /// In ascending order of precedence.
 const ACTIONS: [&str; 4] = ["rate_limit", "challenge", "drop", "allow"];
@@ -32,8 +34,9 @@ impl ExplainCommand {
         )?;
         reply["candidate_rules"] = find_candidate_rules(session, &packet, &reply["rule"])?.into();
         let is_decided = get_items(&reply["candidate_rules"]).is_empty()
-            && !parse_match(&reply["rule"])
-                .is_some_and(|matcher| depends_on_omitted_field(&matcher, &packet));
+            && !parse_match(&reply["rule"]).is_some_and(|matcher| {
+                depends_on_omitted_field(&reply["rule"]["action"], &matcher, &packet)
+            });
         reply["is_decided"] = is_decided.into();
         session
             .output
@@ -81,7 +84,7 @@ fn parse_match(rule: &Value) -> Option<Match> {
     Match::deserialize(&rule["match"]).ok()
 }
 
-fn depends_on_omitted_field(matcher: &Match, packet: &Match) -> bool {
+fn depends_on_omitted_field(action: &Value, matcher: &Match, packet: &Match) -> bool {
     let (conditions, given) = (json!(matcher), json!(packet));
     let mut names = conditions
         .as_object()
@@ -98,15 +101,10 @@ fn depends_on_omitted_field(matcher: &Match, packet: &Match) -> bool {
     // An allowlist entry covers a later fragment whatever its transport conditions.
     !matcher
         .get_later_fragment_match()
-        .is_some_and(|fragments| fragments.covers(packet))
-        && names.any(|name| {
-            given
-                .get(if name == "spare" {
-                    "payload_prefix"
-                } else {
-                    name
-                })
-                .is_none()
+        .is_some_and(|fragments| action == "allow" && fragments.covers(packet))
+        && names.any(|name| match name {
+            "spare" => SPARE_FIELDS.iter().any(|field| given.get(field).is_none()),
+            _ => given.get(name).is_none(),
         })
 }
 
@@ -141,7 +139,8 @@ fn find_candidate_rules(
     let is_candidate = |rule: &&Value| {
         get_precedence(rule).is_some()
             && parse_match(rule).is_some_and(|matcher| {
-                matcher.overlaps(packet) && depends_on_omitted_field(&matcher, packet)
+                matcher.overlaps(packet)
+                    && depends_on_omitted_field(&rule["action"], &matcher, packet)
             })
     };
     // An allowlist entry changes nothing for a packet that passes anyway.

@@ -91,21 +91,24 @@ impl PolicyCommand {
         if let Some(path) = command.file.as_ref().filter(|_| !command.force) {
             refuse_reversal(session, path, &current, &policy, &changes)?;
         }
+        let tag = response
+            .headers()
+            .get("etag")
+            .context("the policy has no ETag")?
+            .to_str()?;
+        let body = apply_changes(current, &changes);
+        let request = WriteMethod::PutIfMatch(&body, tag);
         if command.dry_run {
+            check_policy(session, request, command.write)?;
             return session
                 .output
                 .print_result(&json!({"changes": changes}), |_| {
                     format!("Nothing was saved.\n{}", format_changes(session, &changes))
                 });
         }
-        let tag = response
-            .headers()
-            .get("etag")
-            .context("the policy has no ETag")?
-            .to_str()?;
         session.save_change(
             "/v1/policy",
-            WriteMethod::PutIfMatch(&apply_changes(current, &changes), tag),
+            request,
             &command.write,
             if changes.is_empty() {
                 "Kept the policy"
@@ -118,6 +121,27 @@ impl PolicyCommand {
         } else {
             print_text(&format_changes(session, &changes))
         }
+    }
+}
+
+/// Fails if the agent would refuse `request`. With a read-only token, or an agent of 0.2.0,
+/// the command still shows the changes.
+fn check_policy(
+    session: &Session,
+    request: WriteMethod<'_>,
+    mut options: WriteOptions,
+) -> Result<()> {
+    options.is_dry_run = true;
+    match session.client.send_write("/v1/policy", request, &options) {
+        Err(error)
+            if ["read-only", "dry_run"]
+                .iter()
+                .any(|cause| error.to_string().contains(cause)) =>
+        {
+            eprintln!("warning: the agent has not checked the change: {error}");
+            Ok(())
+        }
+        result => result.map(drop),
     }
 }
 

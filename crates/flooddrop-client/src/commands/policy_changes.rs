@@ -1,6 +1,7 @@
 //! The difference between two policies, and whether it undoes a later change.
 
 use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -139,7 +140,8 @@ fn find_undone_change(entries: &[Value], changes: &[SettingChange]) -> Option<St
                 Some(stored_digest) => *stored_digest == digest,
                 // A key that a version omits is at its default, and `to` is null for such a key.
                 None => version["policy"][key] == *to,
-            })?;
+            })
+            .or_else(|| find_undone_list_edit(&versions, key, to))?;
         let replacement = versions[..index]
             .last()
             .filter(|version| version["type"] == "policy");
@@ -154,6 +156,34 @@ fn find_undone_change(entries: &[Value], changes: &[SettingChange]) -> Option<St
             },
         ))
     })
+}
+
+/// Returns the index of the version before the latest change of the list `key`, if `requested`
+/// removes an element that this change added, or restores one that it removed.
+fn find_undone_list_edit(versions: &[&Value], key: &str, requested: &Value) -> Option<usize> {
+    let collect_identities = |list: &Value| -> HashSet<String> {
+        let items = get_items(list).iter();
+        items
+            .map(|item| {
+                item.get("site")
+                    .or_else(|| item.get("prefix"))
+                    .unwrap_or(item)
+                    .to_string()
+            })
+            .collect()
+    };
+    // The history has only the digest of a long list.
+    let mut lists = versions
+        .iter()
+        .take_while(|version| version["list_digests"].get(key).is_none())
+        .map(|version| collect_identities(&version["policy"][key]))
+        .enumerate();
+    let ((_, latest), requested) = (lists.next()?, collect_identities(requested));
+    let (index, previous) = lists.find(|(_, list)| *list != latest)?;
+    let mut edited = latest.symmetric_difference(&previous);
+    edited
+        .any(|identity| requested.contains(identity) != latest.contains(identity))
+        .then_some(index)
 }
 
 /// Names a scope that `current` observes and `requested` enforces.

@@ -210,12 +210,16 @@ impl UpdateCommand {
         {
             body["keep_expiry"] = true.into();
         }
-        session.save_change(
-            &path,
-            WriteMethod::PutIfMatch(&body, &tag),
-            write,
-            "Updated",
-        )?;
+        let save_rule = |body: &Value| {
+            session.save_change(&path, WriteMethod::PutIfMatch(body, &tag), write, "Updated")
+        };
+        match save_rule(&body) {
+            // During an upgrade, an agent of 0.2.0 takes only the remaining lifetime.
+            Err(error) if error.to_string().contains("unknown field `keep_expiry`") => {
+                save_rule(&json!(specification))?;
+            }
+            result => result?,
+        }
         let mut site_names = SiteNames::new(session);
         for site in &mut specification.sites {
             *site = SiteReference::Name(site_names.resolve_name(site));

@@ -8,7 +8,7 @@ use flooddrop_config::{read_text, read_text_file};
 use serde_json::{Value, json};
 
 use super::Session;
-use super::existing_rules::{ExistingRules, RulesByFeed, add_current_feed_rules};
+use super::existing_rules::ExistingRules;
 use super::rule_options::{ActionOptions, RuleOptions};
 use crate::address_list::{ListOptions, parse_address_list};
 use crate::arguments::{WriteOptions, parse_path_segment};
@@ -30,7 +30,7 @@ pub(super) struct ImportCommand {
     /// Say what would change, and save nothing
     #[arg(long)]
     dry_run: bool,
-    /// Leave out the entries that already exist with no expiry
+    /// Leave out the entries that already exist outside a feed, with no expiry
     #[arg(long, conflicts_with = "feed")]
     skip_existing: bool,
     #[command(flatten)]
@@ -54,25 +54,21 @@ impl ImportCommand {
 
     fn import_text(&self, session: &Session, text: &str, action: ActionOptions) -> Result<()> {
         let mut rules = self.parse_specifications(text, action)?;
-        // The rules of an export return to their feeds, so that the next refresh finds them.
-        let mut feeds = RulesByFeed::new();
-        for mut rule in rules.extract_if(.., |rule| rule.feed.is_some()) {
-            let name = parse_path_segment(&rule.feed.take().unwrap_or_default()).context("feed")?;
-            feeds.entry(name).or_default().push(rule);
-        }
         if let Some(name) = &self.feed {
-            rules.extend(feeds.into_values().flatten());
-            feeds = [(name.clone(), std::mem::take(&mut rules))].into();
-        } else {
-            feeds = add_current_feed_rules(session, feeds)?;
+            for rule in &mut rules {
+                rule.feed = None;
+            }
+            return self.print_summary(session, &self.replace_feed(session, name, &rules)?);
         }
         if self.skip_existing {
-            let mut existing =
-                ExistingRules::fetch(session, |rule| rule.expires_at_unix_ms.is_none())?;
-            rules.retain(|rule| !existing.contains_rule(rule));
+            let mut existing = ExistingRules::fetch(session, |rule| {
+                rule.expires_at_unix_ms.is_none() && rule.feed.is_none()
+            })?;
+            // The log itself skips what a feed has.
+            rules.retain(|rule| rule.feed.is_some() || !existing.contains_rule(rule));
         }
         let parts = encode_parts(&rules)?;
-        match parts.len() + feeds.len() {
+        match parts.len() {
             0 => {
                 let message = |_: &_| "No entries to import.".to_owned();
                 return session
@@ -80,25 +76,14 @@ impl ImportCommand {
                     .print_result(&json!({"rule_count": 0}), message);
             }
             1 if !self.dry_run => {}
-            _ => self.check_requests(session, &feeds, &parts)?,
+            _ => self.check_parts(session, &parts)?,
         }
-        // Nothing is printed between the writes, since a closed standard output ends the command.
-        let mut summaries = Vec::new();
-        let result = self.save_lists(session, &feeds, &parts, &mut summaries);
-        let saved_count: usize = summaries.iter().map(|summary| summary.rule_count).sum();
-        if saved_count > 0 && !self.dry_run {
-            result.with_context(|| {
-                format!(
-                    "only {saved_count} entries were saved; {}",
-                    self.format_resumption_hint()
-                )
-            })?;
+        let reply = if self.dry_run {
+            json!({"rule_count": rules.len()})
         } else {
-            result?;
-        }
-        summaries
-            .iter()
-            .try_for_each(|summary| self.print_summary(session, summary))
+            self.save_parts(session, &parts)?
+        };
+        self.print_summary(session, &ImportSummary::new(reply, &rules, String::new()))
     }
 
     fn format_resumption_hint(&self) -> String {
@@ -108,35 +93,31 @@ impl ImportCommand {
         )
     }
 
-    /// Sends each request as a dry run. Only one request is atomic, so several are checked first.
-    fn check_requests(
-        &self,
-        session: &Session,
-        feeds: &RulesByFeed,
-        parts: &[ImportPart],
-    ) -> Result<()> {
+    /// Sends each part as a dry run. Only one request is atomic, so several are checked first.
+    fn check_parts(&self, session: &Session, parts: &[ImportPart]) -> Result<()> {
         // A repeat with the same key does not save again the parts that the first attempt saved.
-        let mut existing = (self.write.has_idempotency_key() && parts.len() + feeds.len() > 1)
+        let is_repeat = self.write.has_idempotency_key() && parts.len() > 1;
+        let has_feeds = parts
+            .iter()
+            .flat_map(|part| part.rules)
+            .any(|rule| rule.feed.is_some());
+        let mut existing = (is_repeat || has_feeds)
             .then(|| ExistingRules::fetch(session, |_| true))
             .transpose()?;
+        let mut is_saved = |rule: &RuleSpecification| {
+            existing
+                .as_mut()
+                .is_some_and(|existing| existing.contains_rule(rule))
+        };
         let mut limited_count = 0;
-        for (name, rules) in feeds {
-            let changes = &self.send_feed(session, name, rules, true)?["changes"];
-            let [added, removed] = ["added", "removed"].map(|key| get_count(&changes[key]));
-            ensure!(
-                removed == 0 || self.feed.is_some(),
-                "feed {name} has just changed; repeat the command"
-            );
-            limited_count += added
-                .min(count_limited_rules(rules))
-                .saturating_sub(removed);
-        }
         for (index, part) in parts.iter().enumerate() {
-            let is_saved = |existing: &mut ExistingRules| {
-                part.rules.iter().all(|rule| existing.contains_rule(rule))
-            };
-            if !existing.as_mut().is_some_and(is_saved) {
-                limited_count += count_limited_rules(part.rules);
+            if !(is_repeat && part.rules.iter().all(&mut is_saved)) {
+                // An allowlist entry does not count, and a feed gets no second copy of an entry.
+                let limited = part.rules.iter().filter(|rule| {
+                    rule.action.as_deref() != Some("allow")
+                        && !(rule.feed.is_some() && is_saved(rule))
+                });
+                limited_count += limited.count() as u64;
                 self.send_part(session, index, &part.elements, true)?;
             }
         }
@@ -148,27 +129,32 @@ impl ImportCommand {
         Ok(())
     }
 
-    fn send_feed(
+    fn replace_feed(
         &self,
         session: &Session,
         name: &str,
         rules: &[RuleSpecification],
-        dry_run: bool,
-    ) -> Result<Value> {
+    ) -> Result<ImportSummary> {
         let parts: Vec<_> = encode_parts(rules)?
             .into_iter()
             .map(|part| part.elements)
             .collect();
-        let mut body = format_body(&parts.join(","), dry_run);
+        let mut body = format_body(&parts.join(","), self.dry_run);
         // An export confirms every rule. The largest feeds fit a request only as they were saved.
         if parts.len() > 1 {
             body = body.replace(",\"confirm_broad\":true", "");
         }
-        let (path, options) = (
-            format!("/v1/feeds/{name}"),
-            self.write.for_part(format_args!("feeds/{name}")),
-        );
-        session.send_write(&path, WriteMethod::Put(&body), &options)
+        let options = self.write.for_part(format_args!("feeds/{name}"));
+        let reply = session.send_write(
+            &format!("/v1/feeds/{name}"),
+            WriteMethod::Put(&body),
+            &options,
+        )?;
+        let [added, updated, removed] =
+            ["added", "updated", "removed"].map(|key| &reply["changes"][key]);
+        let details =
+            format!(" as feed {name}: {added} added, {updated} updated, {removed} removed");
+        Ok(ImportSummary::new(reply, rules, details))
     }
 
     fn send_part(
@@ -190,7 +176,9 @@ impl ImportCommand {
         let mut specifications = if is_rule_file(text) {
             parse_rule_file(text)?
         } else {
-            parse_address_list(text, &self.list)?
+            let mut list = self.list.clone();
+            list.is_allowlist = action.get_name() == Some("allow");
+            parse_address_list(text, &list)?
                 .into_iter()
                 .map(RuleSpecification::from)
                 .collect()
@@ -208,43 +196,26 @@ impl ImportCommand {
         Ok(specifications)
     }
 
-    /// Adds to `summaries` what each request has saved.
-    fn save_lists(
-        &self,
-        session: &Session,
-        feeds: &RulesByFeed,
-        parts: &[ImportPart],
-        summaries: &mut Vec<ImportSummary>,
-    ) -> Result<()> {
-        if parts.len() > 1 && !self.dry_run {
+    /// Returns the first part's reply, with the count and the revision of all parts. It prints nothing
+    /// to standard output, since a closed one would end the command between two parts.
+    fn save_parts(&self, session: &Session, parts: &[ImportPart]) -> Result<Value> {
+        let hint = self.format_resumption_hint();
+        if parts.len() > 1 {
             eprintln!(
-                "Saving {} parts. If this is interrupted, {}",
-                parts.len(),
-                self.format_resumption_hint()
+                "Saving {} parts. If this is interrupted, {hint}",
+                parts.len()
             );
         }
-        for (name, rules) in feeds {
-            let reply = self.send_feed(session, name, rules, self.dry_run)?;
-            let [added, updated, removed] =
-                ["added", "updated", "removed"].map(|key| &reply["changes"][key]);
-            let details =
-                format!(" as feed {name}: {added} added, {updated} updated, {removed} removed");
-            summaries.push(ImportSummary::new(reply, rules, details));
+        let mut total = self.send_part(session, 0, &parts[0].elements, false)?;
+        for (index, part) in parts.iter().enumerate().skip(1) {
+            let saved_count = get_count(&total["rule_count"]);
+            let mut reply = self
+                .send_part(session, index, &part.elements, false)
+                .with_context(|| format!("only {saved_count} entries were saved; {hint}"))?;
+            total["rule_count"] = (saved_count + get_count(&reply["rule_count"])).into();
+            total["revision"] = reply["revision"].take();
         }
-        for (index, part) in parts.iter().enumerate() {
-            let mut reply = json!({"rule_count": part.rules.len()});
-            if !self.dry_run {
-                reply = self.send_part(session, index, &part.elements, false)?;
-            }
-            let Some(summary) = summaries.last_mut().filter(|_| index > 0) else {
-                summaries.push(ImportSummary::new(reply, part.rules, String::new()));
-                continue;
-            };
-            summary.rule_count += part.rules.len();
-            summary.reply["rule_count"] = summary.rule_count.into();
-            summary.reply["revision"] = reply["revision"].take();
-        }
-        Ok(())
+        Ok(total)
     }
 
     fn print_summary(&self, session: &Session, summary: &ImportSummary) -> Result<()> {
@@ -269,10 +240,9 @@ impl ImportCommand {
     }
 }
 
-/// The result of one feed, or of all the other rules.
 struct ImportSummary {
     reply: Value,
-    rule_count: usize,
+    rule_count: u64,
     details: String,
     example: String,
 }
@@ -281,8 +251,8 @@ impl ImportSummary {
     fn new(reply: Value, rules: &[RuleSpecification], details: String) -> Self {
         let example = rules.first().map(RuleSpecification::format_summary);
         Self {
+            rule_count: get_count(&reply["rule_count"]),
             reply,
-            rule_count: rules.len(),
             details,
             example: example.unwrap_or_default(),
         }
@@ -294,12 +264,6 @@ struct ImportPart<'a> {
     rules: &'a [RuleSpecification],
     /// The content of their JSON array.
     elements: String,
-}
-
-/// Returns how many of `rules` count toward the policy's `rule_limit`.
-fn count_limited_rules(rules: &[RuleSpecification]) -> u64 {
-    let actions = rules.iter().map(|rule| rule.action.as_deref());
-    actions.filter(|action| *action != Some("allow")).count() as u64
 }
 
 fn encode_parts(rules: &[RuleSpecification]) -> Result<Vec<ImportPart<'_>>> {

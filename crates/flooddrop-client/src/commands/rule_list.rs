@@ -98,8 +98,12 @@ impl RuleFilter {
         session: &Session,
     ) -> Result<Vec<T>> {
         let status = session.client.get_json("/v1/status")?;
-        ensure!(!status["log_age_ms"].is_null(), HELD_BACK_MESSAGE);
-        if status["log_connected"] != true {
+        let mut alerts = get_items(&status["alerts"]).iter();
+        // The recovery exports a diverged server's rules, and such a server never catches up.
+        if alerts.any(|alert| alert["code"] == "log_diverged") {
+            eprintln!("warning: this server has diverged from the log, and lists its own rules");
+        } else if status["log_connected"] != true {
+            ensure!(!status["log_age_ms"].is_null(), HELD_BACK_MESSAGE);
             eprintln!(
                 "warning: this server lacks the changes of the last {}",
                 format_millis(&status["log_age_ms"])

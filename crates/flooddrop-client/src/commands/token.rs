@@ -63,8 +63,10 @@ impl TokenCommand {
                 write,
             } => {
                 let access = if read_only { "read_only" } else { "operator" };
-                let prefixes = (!prefixes.is_empty()).then_some(prefixes);
-                let body = json!({"name": name, "access": access, "prefixes": prefixes, "ttl_s": ttl.as_secs_f64()});
+                let mut body = json!({"name": name, "access": access, "ttl_s": ttl.as_secs_f64()});
+                if !prefixes.is_empty() {
+                    body["prefixes"] = json!(prefixes);
+                }
                 let reply = session.send_write("/v1/tokens", WriteMethod::Post(&body), &write)?;
                 eprintln!(
                     "Created the {access} token {name}. It expires in {}, and is not shown again.",

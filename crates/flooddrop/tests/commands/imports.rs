@@ -141,3 +141,56 @@ fn a_reason_does_not_read_as_a_verified_author() {
     });
     fleet.assert_output("history", "(no user: alice)");
 }
+
+#[test]
+fn a_dry_run_of_the_policy_gets_the_refusal_of_the_write() {
+    let fleet = Fleet::start();
+    fleet.assert_error("policy set threshold_pps=100 --dry-run", "threshold_pps");
+    fleet.assert_output("policy set threshold_pps=2M --dry-run", "Nothing was saved");
+    assert_eq!(fleet.get_json("policy show")["threshold_pps"], 1_000_000);
+}
+
+#[test]
+fn an_edited_policy_file_does_not_remove_a_later_prefix() {
+    let fleet = Fleet::start();
+    let mut policy = fleet.get_json("policy show");
+    fleet.get_text("policy set protected_prefixes+=100.64.0.0/24");
+    let prefixes = policy["protected_prefixes"].as_array_mut().unwrap();
+    prefixes.push("100.64.1.0/24".into());
+    fleet.write_file("policy.json", &policy.to_string());
+    fleet.assert_error("policy set --file policy.json", "would undo");
+}
+
+#[test]
+fn skip_existing_does_not_rely_on_a_feed() {
+    let fleet = Fleet::start();
+    fleet.write_file("list", "192.0.2.7");
+    fleet.get_text("allow import list --feed cdn");
+    assert_eq!(
+        fleet.get_json("allow import list --skip-existing")["rule_count"],
+        1
+    );
+    fleet.assert_error("allow add 192.0.2.8 --ttl 3.600", "ambiguous");
+}
+
+#[test]
+fn explain_is_undecided_without_the_fields_of_spare_or_of_a_fragment() {
+    let fleet = Fleet::start();
+    fleet.get_text("rule add dst_addr=203.0.113.7 protocol=udp spare=opening");
+    let reply =
+        fleet.get_json("explain dst_addr=203.0.113.7 protocol=udp payload_prefix=0x12340100");
+    assert_eq!(reply["is_decided"], false);
+    fleet.get_text("rule add dst_addr=203.0.113.8 protocol=udp length=1400-1500");
+    let reply = fleet.get_json("explain dst_addr=203.0.113.8 protocol=udp fragment=later");
+    assert_eq!(reply["is_decided"], false);
+}
+
+#[test]
+#[should_panic(expected = "no allowlist entry has exactly the match")]
+fn known_bug_repeated_removal_by_match_gets_its_first_outcome() {
+    let fleet = Fleet::start();
+    fleet.get_text("allow add 192.0.2.7");
+    for _ in 0..2 {
+        fleet.get_text("allow remove 192.0.2.7 --idempotency-key once");
+    }
+}

@@ -1,0 +1,134 @@
+//! Refuses a list that says more than the chosen columns do.
+
+use anyhow::{Result, bail, ensure};
+
+use super::record::{
+    ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field,
+};
+
+const ALLOW_WORDS: [&str; 5] = ["allow", "allowlist", "whitelist", "permit", "accept"];
+const DENY_WORDS: [&str; 6] = ["deny", "blocklist", "blacklist", "drop", "block", "reject"];
+const SOURCE_WORDS: [&str; 3] = ["source", "src", "attacker"];
+const DESTINATION_WORDS: [&str; 5] = ["destination", "dst", "dest", "victim", "target"];
+const PROTOCOL_WORDS: [&str; 3] = ["proto", "protocol", "protocols"];
+const PORT_WORDS: [&str; 4] = ["port", "ports", "sport", "dport"];
+
+/// Returns whether a JSON `key` says how the addresses under it are meant.
+pub(super) fn is_label(key: &str) -> bool {
+    let word_sets = [
+        &ALLOW_WORDS[..],
+        &DENY_WORDS,
+        &SOURCE_WORDS,
+        &DESTINATION_WORDS,
+    ];
+    word_sets.iter().any(|words| words.contains(&key))
+}
+
+/// Refuses entries that are marked with the opposite action, and sources mixed with destinations.
+pub(super) fn check_labels(table: &ListTable, is_allowlist: bool) -> Result<()> {
+    let opposite_words = if is_allowlist {
+        &DENY_WORDS[..]
+    } else {
+        &ALLOW_WORDS
+    };
+    // Further along a line without a header, the word may belong to a note.
+    let cells = table.records.iter().flat_map(|record| {
+        let cell_count = if record.cells.len() == 2 {
+            2
+        } else {
+            table.names.len().max(1)
+        };
+        record.cells.iter().take(cell_count).map(|cell| &**cell)
+    });
+    let is_opposite = |text: &&str| {
+        opposite_words
+            .iter()
+            .any(|word| text.eq_ignore_ascii_case(word))
+    };
+    if let Some(label) = table
+        .labels
+        .iter()
+        .map(String::as_str)
+        .chain(cells)
+        .find(is_opposite)
+    {
+        bail!(
+            "some entries are marked {label:?}, which is not the action of this import; import each action's entries by themselves"
+        );
+    }
+    let has_label = |words: &[&str]| {
+        table
+            .labels
+            .iter()
+            .any(|label| words.contains(&label.as_str()))
+    };
+    ensure!(
+        !(has_label(&SOURCE_WORDS) && has_label(&DESTINATION_WORDS)),
+        "the list has both sources and destinations; keep only one kind, or use the keys src_addr and dst_addr"
+    );
+    Ok(())
+}
+
+/// Refuses a table of match fields that has addresses in another column.
+pub(super) fn check_other_addresses(table: &ListTable) -> Result<()> {
+    for record in &table.records {
+        for (column, cell) in record.cells.iter().enumerate() {
+            let name = table.names.get(column).map_or("", String::as_str);
+            ensure!(
+                is_match_field(name) || !is_address(cell),
+                "the column {name:?} is no match field, so its address {cell} would be left out; rename or remove it"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a list of destinations beside a condition, without which an entry would match
+/// all of the victim's traffic.
+pub(super) fn check_destination_column(table: &ListTable) -> Result<()> {
+    let is_condition = |name: &&String| {
+        is_match_field(name) && !is_address_field(name)
+            || has_word(name, &PROTOCOL_WORDS)
+            || has_word(name, &PORT_WORDS)
+    };
+    if let Some(name) = table.names.iter().find(is_condition) {
+        bail!(
+            "the import would leave out the condition in the column {name:?}; name each column after its match field and omit --column, or remove it"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses to assume that `column` is a plain list of sources, if the header suggests otherwise.
+pub(super) fn check_source_column(table: &ListTable, column: usize) -> Result<()> {
+    let name = table.names.get(column).map_or("", String::as_str);
+    // Lists of botnet controllers name their column `dst_ip`.
+    ensure!(
+        !has_word(name, &["destination", "victim", "target"]),
+        "the column {name:?} may hold destinations; choose with --field"
+    );
+    let has_column = |words: &[&str]| table.names.iter().any(|name| has_word(name, words));
+    ensure!(
+        !(has_column(&PROTOCOL_WORDS) && has_column(&PORT_WORDS)),
+        "the protocol and the port would be left out; name each column after its match field, or give --column {} to ignore them",
+        column + 1
+    );
+    Ok(())
+}
+
+/// Returns whether the addresses of `columns` form one list, as those of IPv4 and IPv6 do.
+pub(super) fn are_family_columns(names: &[String], columns: [usize; 2]) -> bool {
+    let mut column_names = columns.iter().filter_map(|column| names.get(*column));
+    names.is_empty() || column_names.any(|name| name.contains(['4', '6']))
+}
+
+/// Refuses an annotation after `column` that may continue its address.
+pub(super) fn check_annotation(record: &ListRecord, column: usize) -> Result<()> {
+    let is_number = |text: &str| text.parse::<u8>().is_ok();
+    let [address, next, after_next] = [0, 1, 2].map(|offset| record.get_cell(column + offset));
+    ensure!(
+        !(next.strip_prefix('/').is_some_and(is_number) || next == "-" && is_number(after_next)),
+        "{next:?} after {address} may be part of a prefix or range; write it as ADDRESS/LENGTH or FIRST-LAST"
+    );
+    Ok(())
+}
