@@ -67,8 +67,7 @@ In all 18 cases the receiver accepted exactly one start and one end, and every s
 Two more cases ran once with 6 servers. With a receiver that refused only the coordinator, other servers delivered the start and the end, 6 and 7 s late. Ten pulses with gaps from 2.9 to 3.4 s
 made 8 attacks, with the same IDs on every server and no repeated notification.
 
-Left: delivery is at least once, since a sender can die before it tells a peer. The parts of a split site announce separately. A server that is paused across the end of one pulse and the
-start of the next may list both under the first ID. The file is not synced, so a power loss at a site of one server can lose its last seconds.
+Left: delivery is at least once, since a sender can die before it tells a peer. The parts of a split site announce separately.
 
 ## The capture
 
