@@ -133,7 +133,7 @@ define_records! {
         generation: u32,
         attribute_set: u16,
         protocol_classes: u8,
-        /// A bit for each connection state that does not match, [`OPENING_BIT`] and [`AUTOMATIC_BIT`].
+        /// A bit for each connection state that does not match, [`OPENING_BIT`] and [`LONG_LIVED_BIT`].
         excluded_states: u8,
     }
 
@@ -228,8 +228,8 @@ pub(crate) type AddressBounds = [[u128; 2]; 2];
 
 /// Stands for opening packets in [`RowRecord::excluded_states`].
 pub(crate) const OPENING_BIT: u8 = 1 << 4;
-/// Set there for an automatic rule that excludes a state. No packet has this bit.
-pub(crate) const AUTOMATIC_BIT: u8 = 1 << 5;
+/// Stands for long-lived UDP flows there, if the rule spares them without a budget.
+pub(crate) const LONG_LIVED_BIT: u8 = 1 << 5;
 
 /// The connection map's clock is the monotonic time in nanoseconds, shifted by this: a tick is 67 ms.
 pub(crate) const TICK_SHIFT: u32 = 26;

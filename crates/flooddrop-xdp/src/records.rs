@@ -3,12 +3,22 @@
 use std::array;
 
 use bytemuck::Zeroable;
-use flooddrop_core::PacketHeader;
-use flooddrop_filter::export::{Row, Table};
+use flooddrop_core::{Connection, PacketHeader};
+use flooddrop_filter::export::{DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK, Row, Table};
 
 use crate::layout::{
     AddressBounds, DigestWindow, Fields, KeyWord, RowRecord, TableRecord, convert_to_u32,
 };
+
+/// Returns whether `row` spares `established` packets, and is no automatic drop rule.
+fn spares_long_lived_flows(row: &Row) -> bool {
+    let is_drop = matches!(
+        row.rank % (OBSERVED_RANK - DROP_RANK),
+        DROP_RANK | PARTIAL_DROP_RANK
+    );
+    row.bounds.excluded_connections >> Connection::Established as u8 & 1 == 1
+        && !(is_drop && row.bounds.is_automatic)
+}
 
 /// Returns the record of `row`, followed by its [`AddressBounds`] if it needs them.
 pub(crate) fn encode_row(row: &Row) -> Vec<RowRecord> {
@@ -33,7 +43,7 @@ pub(crate) fn encode_row(row: &Row) -> Vec<RowRecord> {
         protocol_classes: row.bounds.protocol_classes,
         excluded_states: row.bounds.excluded_connections
             | (crate::layout::OPENING_BIT * u8::from(row.bounds.spares_opening))
-            | (crate::layout::AUTOMATIC_BIT * u8::from(row.bounds.is_automatic)),
+            | (crate::layout::LONG_LIVED_BIT * u8::from(spares_long_lived_flows(row))),
     };
     [record, bytemuck::cast(addresses)][..=usize::from(needs_addresses)].to_vec()
 }

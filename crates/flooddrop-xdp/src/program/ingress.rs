@@ -17,7 +17,7 @@ use crate::assembler::{
     Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::{
-    AUTOMATIC_BIT, ArenaHeader, Budget, FILTER_PROGRAM, MapIndex, NEXT_PROGRAM, OPENING_BIT,
+    ArenaHeader, Budget, FILTER_PROGRAM, LONG_LIVED_BIT, MapIndex, NEXT_PROGRAM, OPENING_BIT,
     RowRecord,
 };
 
@@ -173,13 +173,16 @@ fn find_best_row(
         code.run_if(is_excluded, |code| {
             search_row(code);
         });
-        spare_long_lived_flow(code, packet, scratch, done);
-        search_row(code);
+        // A row that always spares the flow can precede one that does so only within the budget.
+        for _ in 0..2 {
+            spare_long_lived_flow(code, packet, scratch, done);
+            search_row(code);
+        }
     });
 }
 
-/// Makes a packet of a long-lived UDP flow `established` if that exempts it from the row at the
-/// address in `scratch`, or else jumps to `is_refused`.
+/// Changes the states of a packet of a long-lived UDP flow so that the row at the address in
+/// `scratch` spares it, or else jumps to `is_refused`.
 ///
 /// The flows of a flood that grows slowly are long-lived too, so an automatic drop rule spares them
 /// only within a budget. Its match already avoids the flows that are busy enough to be sampled.
@@ -189,7 +192,7 @@ fn spare_long_lived_flow(
     scratch: Register,
     is_refused: Label,
 ) {
-    let [unknown, _, closed, established] = Connection::ALL.map(|state| 1 << state as u8);
+    let [_, _, closed, established] = Connection::ALL.map(|state| 1 << state as u8);
     let (row, states) = (scratch.dereference::<RowRecord>(), at!(packet.states));
     let excludes_state = |state: u8| at!(row.excluded_states).has_any_bit(state);
     code.jump_if(
@@ -212,21 +215,17 @@ fn spare_long_lived_flow(
         is_restricted,
         1,
     );
-    let is_automatic = at!(row.excluded_states).has_any_bit(AUTOMATIC_BIT);
-    let has_budget = rank.equals(PARTIAL_DROP_RANK).or(rank
-        .equals(DROP_RANK)
-        .and(is_automatic)
-        .and(!excludes_state(unknown)));
-    code.run_if(has_budget, |code| {
+    code.run_if(!excludes_state(LONG_LIVED_BIT), |code| {
         let balance = accrue_budget(code, Budget::LongLivedFlow, scratch);
         code.jump_if(
             (!is_eligible.clone()).or(balance.is_signed_below(1)),
             is_refused,
         );
         code.add_atomically(balance, -1);
+        code.set(states, states & OPENING_BIT | established);
     });
     code.jump_if(!is_eligible, is_refused);
-    code.set(states, states & OPENING_BIT | established);
+    code.set(states, states | LONG_LIVED_BIT);
 }
 
 /// Sets the action of a classified packet, which it also counts and may sample.

@@ -17,8 +17,9 @@ const VLAN_ETHER_TYPES: [u16; 3] = [0x8100, 0x88a8, 0x9100];
 const ETHER_TYPE_MPLS: u16 = 0x8847;
 const ETHER_TYPE_PPPOE: u16 = 0x8864;
 const PPP_IP_PROTOCOLS: [u16; 2] = [0x0021, 0x0057];
-/// A frame with more VLAN tags, or more MPLS labels, passes like one without an IP packet.
-const MAX_TAG_COUNT: u32 = 16;
+/// A frame with more VLAN tags, or more MPLS labels, passes like one without an IP packet. Only a
+/// jumbo frame has room for more.
+const MAX_TAG_COUNT: u32 = 384;
 
 const IP_IN_IP_PROTOCOLS: [u8; 2] = [4, 41];
 const FRAGMENT_HEADER: u8 = 44;

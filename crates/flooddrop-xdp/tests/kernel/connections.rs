@@ -331,6 +331,13 @@ fn one_way_flow_is_spared_only_if_it_preceded_the_flood() {
     // Without a flood, each renewal allows the packets that one sample stands for.
     data_plane.renew_lease();
     assert_eq!(count_deliveries(&data_plane, &old_flow, 5), 1);
+    // An operator's rule that spares the flow does not exempt it from an automatic one.
+    apply_changes(
+        &data_plane,
+        [parse_upsert(1, "protocol=udp connection=new", Action::Drop)],
+    );
+    set_automatic_rule(&data_plane, Action::Drop, "protocol=udp connection=new");
+    assert_eq!(count_deliveries(&data_plane, &old_flow, 5), 0);
 }
 
 #[test]

@@ -75,3 +75,27 @@ fn pseudowire_is_not_read_as_ip() {
         assert_eq!(parse_ethernet(&frame), None);
     }
 }
+
+/// Linux removes any number of tags with the VLAN ID 0, and delivers the packet.
+#[test]
+#[ignore = "needs root"]
+fn tags_that_fill_a_frame_do_not_hide_its_packet() {
+    isolate_thread();
+    let data_plane = create_data_plane(&build_config());
+    apply_changes(
+        &data_plane,
+        [build_upsert(1, Match::default(), Action::Drop, false)],
+    );
+    let plain = build_frame(&parse_header("src_addr=192.0.2.7 protocol=udp length=28"));
+    let vlan_tags = [&[0x81, 0, 0, 0].repeat(368)[..], &[0x08, 0]].concat();
+    let labels = [
+        &[0x88, 0x47][..],
+        &[0, 0, 0, 64].repeat(367),
+        &[0, 0, 1, 64],
+    ]
+    .concat();
+    for headers in [vlan_tags, labels] {
+        let frame = [&plain[..12], &headers, &plain[14..]].concat();
+        assert_eq!(process_frame(&data_plane, &frame).unwrap(), XdpAction::Drop);
+    }
+}
