@@ -47,7 +47,11 @@ struct VerifyingKeys {
 
 impl StreamVerifier for VerifyingKeys {
     fn verify_signature(&self, digest: &Digest, signature: &Signature) -> bool {
-        self.public_keys.iter().any(|key| {
+        self.find_signing_key(digest, signature).is_some()
+    }
+
+    fn find_signing_key(&self, digest: &Digest, signature: &Signature) -> Option<usize> {
+        self.public_keys.iter().position(|key| {
             UnparsedPublicKey::new(&ED25519, key.0)
                 .verify(digest, signature.0.as_flattened())
                 .is_ok()

@@ -25,6 +25,11 @@ pub trait StreamVerifier: Send + Sync {
     /// Returns whether a replica made `signature` for `digest`.
     fn verify_signature(&self, digest: &Digest, signature: &Signature) -> bool;
 
+    /// Returns the index of the accepted key that made `signature`. There are two during a rotation.
+    fn find_signing_key(&self, digest: &Digest, signature: &Signature) -> Option<usize> {
+        self.verify_signature(digest, signature).then_some(0)
+    }
+
     /// Returns the secret key that only this server and the replicas have.
     fn server_key(&self) -> &[u8; 32];
 }

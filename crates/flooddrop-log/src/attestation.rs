@@ -77,6 +77,18 @@ impl Attestation {
             .check_signature(verifier, &self.signature)
     }
 
+    /// Like [`Self::check_signature`], but returns [`StreamVerifier::find_signing_key`].
+    pub(crate) fn find_signing_key(
+        &self,
+        verifier: &dyn StreamVerifier,
+        running_hash: &Digest,
+    ) -> Option<usize> {
+        verifier.find_signing_key(
+            &self.build_statement(running_hash).compute_digest(),
+            &self.signature,
+        )
+    }
+
     /// Returns what the codes of this attestation's batch authenticate.
     pub(crate) fn compute_signed_digest(&self, running_hash: &Digest) -> Digest {
         let statement = self.build_statement(running_hash);

@@ -92,6 +92,8 @@ pub enum ClientEvent {
     },
     /// The state includes every write that was saved before [`LogClient::request_barrier`].
     BarrierReached,
+    /// Another key has signed the state. Store it again: peers will refuse the old key's signature.
+    SigningKeyChanged,
 }
 
 /// A server's relation to the log.
@@ -124,6 +126,8 @@ pub struct LogClient {
     verifier: Arc<dyn StreamVerifier>,
     /// From this time on, a tick counts only if its signature is valid.
     next_verification_at: MonotonicTime,
+    /// The key of the last verified tick, or of the stored state. `usize::MAX` is a retired one.
+    signing_key: Option<usize>,
     /// For the next record, of this server and of its subscribers.
     codes: Vec<BatchCode>,
     /// The last audience that a replica was sent.
@@ -150,6 +154,10 @@ impl LogClient {
     pub fn new(config: ClientConfig, state: LogState, now: MonotonicTime) -> Self {
         Self {
             identity: config.identity,
+            signing_key: state.attestation().map(|attestation| {
+                let key = attestation.find_signing_key(&*config.verifier, state.running_hash());
+                key.unwrap_or(usize::MAX)
+            }),
             state,
             verifier: Arc::clone(&config.verifier),
             next_verification_at: now,

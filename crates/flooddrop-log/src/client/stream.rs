@@ -217,7 +217,16 @@ impl LogClient {
             if time_ms <= verified_time_ms {
                 return Ok(false);
             }
-            attestation.check_signature(&*self.verifier, self.state.running_hash())?;
+            let key = attestation
+                .find_signing_key(&*self.verifier, self.state.running_hash())
+                .ok_or(RecordError::Unauthenticated)?;
+            if self
+                .signing_key
+                .replace(key)
+                .is_some_and(|previous| previous != key)
+            {
+                self.events.push_back(ClientEvent::SigningKeyChanged);
+            }
             self.state.set_attestation(*attestation);
             self.next_verification_at = now + TICK_VERIFICATION_INTERVAL;
         }

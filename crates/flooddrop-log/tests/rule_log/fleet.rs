@@ -97,6 +97,7 @@ impl Agent {
                 ClientEvent::Reply { id, reply } => {
                     assert!(self.replies.insert(id, reply).is_none());
                 }
+                ClientEvent::SigningKeyChanged => {}
                 ClientEvent::BarrierReached => self.barrier_cursor = Some(self.cursor),
             }
         }

@@ -54,6 +54,10 @@ impl Node {
                 self.update_revocations();
                 self.enforce(|enforcement, context| enforcement.apply_snapshot(context, &previous));
             }
+            ClientEvent::SigningKeyChanged => {
+                let command = self.record_file.store_snapshot(|| self.log.state().into());
+                self.queue_write(command);
+            }
             ClientEvent::BarrierReached => self.raise_enforcement_level(EnforcementLevel::Full),
             ClientEvent::Reply { id, reply } => self.handle_reply(id, reply),
         }

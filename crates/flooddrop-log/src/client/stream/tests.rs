@@ -266,3 +266,20 @@ fn a_relay_cannot_report_a_withdrawal_as_saved() {
         assert_eq!(subscriber.receive_message(&reply), expected);
     }
 }
+
+#[test]
+fn only_a_tick_with_another_key_than_the_stored_state_needs_a_write() {
+    for (stored_key, expected) in [(REPLICA_KEY, false), (RELAY_KEY, true)] {
+        let mut state = build_signed_state();
+        state.set_attestation(sign_state(&state, stored_key));
+        let mut subscriber = Subscriber::new(state);
+        for (time_ms, expected) in [(5000, expected), (9000, false)] {
+            subscriber.receive_tick(time_ms, REPLICA_KEY).unwrap();
+            let event = subscriber.client.poll_event();
+            assert_eq!(
+                matches!(event, Some(ClientEvent::SigningKeyChanged)),
+                expected
+            );
+        }
+    }
+}

@@ -168,7 +168,9 @@ pub(crate) async fn run_subscriber(settings: SubscriberSettings, recorder: Recor
                 (cursor.revision.0, cursor.hash),
                 subscriber.client.is_relay(),
             ),
-            ClientEvent::Reply { .. } | ClientEvent::BarrierReached => {}
+            ClientEvent::Reply { .. }
+            | ClientEvent::BarrierReached
+            | ClientEvent::SigningKeyChanged => {}
         }
         // A backlog must not stall the other subscribers of this thread, as it would not on real hosts.
         if waiting_since.elapsed() < BACKLOG_INTERVAL {
