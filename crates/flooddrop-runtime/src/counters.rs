@@ -60,7 +60,7 @@ define_counters! {
     sflow_datagrams: "Datagrams accepted from sFlow exporters",
     sflow_refused_datagrams: "Datagrams from an address outside the configured sFlow exporters",
     sflow_malformed_datagrams: "Datagrams from an exporter that were not valid sFlow version 5",
-    sflow_skipped_samples: "Flow samples that were malformed, not IP, had a sampling rate of 0, or came from this host while its data plane sampled",
+    sflow_skipped_samples: "Flow samples that were malformed, not IP, had a sampling rate of 0, or repeated what the data plane had sampled",
     sflow_egress_samples: "Egress flow samples that were left out, so that no packet counts twice",
     sflow_exporter_drops: "Samples that sFlow exporters reported as dropped for lack of resources",
     attack_starts: "Attacks that started at this site",

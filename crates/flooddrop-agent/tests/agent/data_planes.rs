@@ -125,7 +125,7 @@ fn tunnel_at_a_data_plane_raises_an_alert() {
 }
 
 #[test]
-fn local_exporter_is_skipped_while_the_data_plane_samples() {
+fn local_exporter_is_skipped_where_it_repeats_the_data_plane() {
     let fleet = TestFleet::start_sites(&[1]);
     let mut worker = fleet.create_worker();
     let header = parse_header(json!({"dst_addr": "198.18.0.1", "protocol": "udp"}));

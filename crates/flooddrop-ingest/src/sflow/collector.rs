@@ -180,6 +180,11 @@ impl Collector {
         report
     }
 
+    /// Returns whether any exporter has sent a datagram within the last minute.
+    pub fn has_exporter(&self) -> bool {
+        !self.exporters.is_empty()
+    }
+
     /// Returns the samples that are due. Call it each time that the socket has been emptied.
     pub fn release_samples(&mut self, now: MonotonicTime) -> Vec<FlowSample> {
         self.poll_time = now;

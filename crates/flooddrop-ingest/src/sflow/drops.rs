@@ -63,8 +63,13 @@ impl DropEstimator {
             return 0;
         }
         self.latest = counters;
-        // The specification allows one total for all of an exporter's data sources.
-        let increment = increment.min(counters.drop_count.wrapping_sub(exporter_drop_count));
+        // The specification allows one total for all of an exporter's data sources. A counter that
+        // grows by a repeated total is the source's own, even when it passes another source's.
+        let increment = if increment / sample_count == self.increments[0] {
+            increment
+        } else {
+            increment.min(counters.drop_count.wrapping_sub(exporter_drop_count))
+        };
         let is_in_pool = packet_count / sampling_rate.max(1) > increment / 2;
         let drop_count = self.confirm_previous_increment(increment / sample_count, is_in_pool);
         // A pool that grows by exactly the sampling rate is computed from the samples that were
@@ -176,6 +181,15 @@ mod tests {
     #[test]
     fn total_from_before_the_first_sample_adds_no_drops() {
         assert_eq!(estimate_rate([[1, 1000, 50_000]; 5]), (1000, 0));
+    }
+
+    #[test]
+    fn repeated_total_that_wraps_beside_another_data_source_adds_no_drops() {
+        let mut estimator = DropEstimator::new(build_counters([0; 3]), 1000);
+        for index in 1..2000_u32 {
+            let counters = build_counters([index, index * 1000, index.wrapping_mul(3_000_000)]);
+            assert_eq!(estimator.add_sample(counters, 1000, 0), 0, "sample {index}");
+        }
     }
 
     #[test]

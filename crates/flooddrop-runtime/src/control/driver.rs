@@ -161,9 +161,7 @@ impl NodeDriver {
             .add_count(samples.len());
         context.samples.merge_samples(Instant::now(), samples);
         tunnel_alert::check_samples(&context.alerts, samples);
-        if !samples.is_empty() {
-            self.sflow.record_data_plane_sample(now);
-        }
+        self.sflow.record_data_plane_samples(now, samples);
         sflow_socket.read_datagrams(|payload, source| {
             let policy = self.node.log_state().policy();
             self.sflow

@@ -4,6 +4,7 @@
 mod allowlist_monitor;
 mod directory_watcher;
 mod driver;
+mod duplicate_filter;
 mod pause_filter;
 mod sender;
 mod sflow;

@@ -6,20 +6,20 @@ use std::time::{Duration, Instant};
 use flooddrop_core::{MonotonicTime, Policy, Prefix, Sample};
 use flooddrop_ingest::sflow;
 
+use super::duplicate_filter::DuplicateFilter;
 use super::tunnel_alert;
 use crate::context::AgentContext;
 use crate::subsampler::Subsampler;
 
 /// An exporter may send a second's samples at once.
 const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
-/// An exporter on this host is ignored for this long after a sample of the data plane.
-const DATA_PLANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct SflowReceiver {
     collector: sflow::Collector,
     subsampler: Subsampler,
-    /// Until this time, the data plane samples the packets that an exporter on this host sees.
-    data_plane_expiry: MonotonicTime,
+    /// The collector of the exporters on this host, which may see the same packets as the data plane.
+    local_collector: sflow::Collector,
+    duplicate_filter: DuplicateFilter,
 }
 
 impl SflowReceiver {
@@ -27,12 +27,15 @@ impl SflowReceiver {
         Self {
             collector: sflow::Collector::default(),
             subsampler: Subsampler::new(Instant::now(), SUBSAMPLING_BURST, rand::random()),
-            data_plane_expiry: MonotonicTime::ZERO,
+            local_collector: sflow::Collector::default(),
+            duplicate_filter: DuplicateFilter::default(),
         }
     }
 
-    pub(super) fn record_data_plane_sample(&mut self, now: MonotonicTime) {
-        self.data_plane_expiry = now + DATA_PLANE_TIMEOUT;
+    pub(super) fn record_data_plane_samples(&mut self, now: MonotonicTime, samples: &[Sample]) {
+        let is_needed = self.local_collector.has_exporter();
+        self.duplicate_filter
+            .add_samples(now, if is_needed { samples } else { &[] });
     }
 
     /// `source` is the datagram's IP source; the agent address inside the datagram is not trusted.
@@ -50,16 +53,12 @@ impl SflowReceiver {
         };
         let is_local =
             source.is_loopback() || source == context.config.node.get_endpoint().address.ip();
-        if is_local && now < self.data_plane_expiry {
-            context
-                .counters
-                .sflow_skipped_samples
-                .add_count(datagram.samples.len());
-            return;
-        }
-        let report = self
-            .collector
-            .add_datagram(now, source, &datagram, &policy.tunnel_sources);
+        let collector = if is_local {
+            &mut self.local_collector
+        } else {
+            &mut self.collector
+        };
+        let report = collector.add_datagram(now, source, &datagram, &policy.tunnel_sources);
         let counters = &context.counters;
         counters.sflow_datagrams.add_count(1);
         counters
@@ -87,8 +86,19 @@ impl SflowReceiver {
         context: &AgentContext,
         now: MonotonicTime,
     ) -> Vec<Sample> {
-        let flow_samples = self.collector.release_samples(now).into_iter();
+        let mut flow_samples = self.collector.release_samples(now);
+        for mut sample in self.local_collector.release_samples(now) {
+            sample.sampling_rate = self
+                .duplicate_filter
+                .deduct_packets(&sample.header, sample.sampling_rate);
+            if sample.sampling_rate == 0 {
+                context.counters.sflow_skipped_samples.add_count(1);
+            } else {
+                flow_samples.push(sample);
+            }
+        }
         let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
+            .into_iter()
             .map(|sample| (sample.header, sample.sampling_rate))
             .unzip();
         let mut samples = Vec::with_capacity(headers.len());

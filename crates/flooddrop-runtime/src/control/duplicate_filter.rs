@@ -1,0 +1,100 @@
+//! Leaves out the samples of an exporter on this host that repeat those of the data plane.
+//!
+//! The two sources sample different packets, and the exporter need not name its interface. So each
+//! class of traffic counts with the larger of their two rates.
+
+use std::time::Duration;
+
+use flooddrop_core::{Family, MonotonicTime, PacketHeader, Sample};
+use foldhash::HashMap;
+
+/// The data plane's samples count for one to two of these. An exporter's can be 1 s late.
+const GENERATION_DURATION: Duration = Duration::from_secs(2);
+/// Further classes of a generation are not recorded.
+const MAX_CLASS_COUNT: usize = 65_536;
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+
+/// The destination's /24 or /48, the protocol, and the lower port if it is privileged.
+type TrafficClass = (u128, u8, u16);
+
+fn classify_header(header: &PacketHeader) -> TrafficClass {
+    let prefix_length = if header.family() == Family::V4 {
+        24
+    } else {
+        48
+    };
+    let port = header.src_port.min(header.dst_port);
+    (
+        header.dst_addr >> (128 - prefix_length),
+        header.protocol,
+        port.min(FIRST_UNPRIVILEGED_PORT),
+    )
+}
+
+#[derive(Default)]
+pub(super) struct DuplicateFilter {
+    /// The packets that the data plane has reported and the exporter has not, older generation first.
+    packet_counts: [HashMap<TrafficClass, u64>; 2],
+    generation_end_time: MonotonicTime,
+}
+
+impl DuplicateFilter {
+    /// Records the data plane's `samples`. Call it at each poll.
+    pub(super) fn add_samples(&mut self, now: MonotonicTime, samples: &[Sample]) {
+        if now >= self.generation_end_time {
+            self.generation_end_time = now + GENERATION_DURATION;
+            self.packet_counts.swap(0, 1);
+            self.packet_counts[1].clear();
+        }
+        let counts = &mut self.packet_counts[1];
+        for sample in samples {
+            let class = classify_header(&sample.header);
+            if counts.len() < MAX_CLASS_COUNT || counts.contains_key(&class) {
+                *counts.entry(class).or_default() += u64::from(sample.weight);
+            }
+        }
+    }
+
+    /// Returns the part of an exporter's sample of `weight` packets that the data plane has not reported.
+    pub(super) fn deduct_packets(&mut self, header: &PacketHeader, mut weight: u32) -> u32 {
+        let class = classify_header(header);
+        for counts in &mut self.packet_counts {
+            if let Some(count) = counts.get_mut(&class) {
+                let duplicate_count = weight.min(u32::try_from(*count).unwrap_or(u32::MAX));
+                *count -= u64::from(duplicate_count);
+                weight -= duplicate_count;
+            }
+        }
+        weight
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::{Verdict, protocol};
+
+    use super::*;
+
+    #[test]
+    fn exporter_counts_only_for_traffic_beyond_that_of_the_data_plane() {
+        let header = PacketHeader::new([198, 18, 0, 1].into(), protocol::UDP);
+        let other_header = PacketHeader::new([198, 18, 0, 1].into(), protocol::TCP);
+        let sample = Sample {
+            header,
+            weight: 1000,
+            rule: None,
+            verdict: Verdict::Pass,
+        };
+        let mut filter = DuplicateFilter::default();
+        filter.add_samples(MonotonicTime::ZERO, &[sample]);
+        assert_eq!(filter.deduct_packets(&other_header, 400), 400);
+        let weights = [400; 4].map(|weight| filter.deduct_packets(&header, weight));
+        assert_eq!(weights, [0, 0, 200, 400]);
+
+        filter.add_samples(MonotonicTime::ZERO, &[sample]);
+        for time_ms in [2000, 4000] {
+            filter.add_samples(MonotonicTime::from_millis(time_ms), &[]);
+        }
+        assert_eq!(filter.deduct_packets(&header, 400), 400);
+    }
+}
