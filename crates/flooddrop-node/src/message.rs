@@ -23,6 +23,8 @@ pub(crate) enum Message {
     },
     StateRequest,
     StateReport(Option<StateReport>),
+    /// A register that the sender has just written, with [`RepairItem::Override`]'s age.
+    OverrideWrite(Box<VersionedRegister>, Option<Duration>),
     Admissions(Vec<Admission>),
 }
 

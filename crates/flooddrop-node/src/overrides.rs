@@ -4,6 +4,7 @@
 //! it, and is in force while any of them is set. A clear ends only the registers that its server has
 //! seen, so no clock orders concurrent writes. The site's registers travel with the digest repair.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -232,6 +233,20 @@ impl Overrides {
         self.registers
             .range((scope, target, 0)..=(scope, target, u64::MAX))
             .map(|(_, entry)| entry)
+    }
+
+    /// Returns the site's most recently written registers of `target`, with those that are set
+    /// first, so that a peer which applies them in order has no gap.
+    pub(crate) fn iter_latest_site_registers(
+        &self,
+        target: OverrideTarget,
+    ) -> impl Iterator<Item = &VersionedRegister> {
+        const MAX_REGISTER_COUNT: usize = 4;
+        let mut entries: Vec<_> = self
+            .iter_target_registers(OverrideScope::Site, target)
+            .collect();
+        entries.sort_by_key(|(_, register)| Reverse((register.is_set, register.stamp)));
+        entries.into_iter().take(MAX_REGISTER_COUNT)
     }
 
     /// Returns the overrides in force, with one for each scope and target.

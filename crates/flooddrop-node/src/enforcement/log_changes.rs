@@ -38,7 +38,7 @@ impl Enforcement {
         previous: &LogState,
     ) {
         let position = Position::from(previous.cursor());
-        if self.local_rules.len() == 0 || !Position::from(state.cursor()).is_after(position) {
+        if self.local_rules.len() == 0 || !state.cursor().has_reached(&previous.cursor()) {
             return;
         }
         let ended_rules = state

@@ -74,7 +74,7 @@ impl Node {
             }
             self.trust_disk();
         }
-        self.finish_override_request(scope);
+        self.finish_override_request(scope, target);
         Ok(())
     }
 
@@ -91,7 +91,7 @@ impl Node {
             self.build_override_stamp(),
         )?;
         self.begin_input(now);
-        self.finish_override_request(scope);
+        self.finish_override_request(scope, target);
         Ok(())
     }
 
@@ -99,9 +99,10 @@ impl Node {
         (self.site_view.status.round + 1, self.identity.server)
     }
 
-    fn finish_override_request(&mut self, scope: OverrideScope) {
+    fn finish_override_request(&mut self, scope: OverrideScope, target: OverrideTarget) {
         self.apply_overrides();
         if scope == OverrideScope::Site {
+            self.send_override_write(target);
             self.site.request_round(self.clock.now);
         }
         self.finish_input();

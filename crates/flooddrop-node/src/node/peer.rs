@@ -6,11 +6,11 @@ use flooddrop_core::{Action, Admission, MonotonicTime, Origin, RuleId, ServerId}
 use flooddrop_site::DatagramSize;
 
 use super::Node;
-use crate::OverrideScope;
 use crate::format::{decode_value, encode_value};
 use crate::local_rules::{EndCause, LocalRule};
 use crate::message::{Message, RepairItem};
 use crate::repair::{build_replies, build_requests};
+use crate::{OverrideScope, OverrideTarget};
 
 /// This many IPv6 admissions fit in one datagram.
 const ADMISSIONS_PER_MESSAGE: usize = 24;
@@ -92,14 +92,14 @@ impl Node {
                     items.retain(|item| !matches!(item, RepairItem::Ended(_, EndCause::Withdrawn)));
                 }
                 if let Some(delay) = self.repair.accept_reply(now, sender, nonce) {
-                    let override_digest = self.enforcement.modes.overrides.site_digest();
-                    for item in items {
-                        self.apply_repair_item(item, delay);
-                    }
-                    if override_digest != self.enforcement.modes.overrides.site_digest() {
-                        self.apply_overrides();
-                    }
+                    self.apply_repair_items(items, delay);
                 }
+            }
+            Some(Message::OverrideWrite(entry, trust_age)) => {
+                self.apply_repair_items(
+                    vec![RepairItem::Override(*entry, trust_age)],
+                    Duration::ZERO,
+                );
             }
             Some(Message::StateRequest) => {
                 let reply = Message::StateReport(self.startup.build_report(cursor));
@@ -108,6 +108,33 @@ impl Node {
             Some(Message::StateReport(report)) => self.startup.record_report(now, sender, report),
             Some(Message::Admissions(admissions)) => self.receive_admissions(admissions),
             None => self.counters.malformed_messages += 1,
+        }
+    }
+
+    /// Sends the site's latest registers of `target` to every member, so that the operator's next
+    /// request finds them at any server. The digest repair makes up for a lost datagram.
+    pub(super) fn send_override_write(&mut self, target: OverrideTarget) {
+        let (now, overrides) = (self.clock.now, &self.enforcement.modes.overrides);
+        let messages: Vec<_> = overrides
+            .iter_latest_site_registers(target)
+            .map(|entry| {
+                Message::OverrideWrite(entry.clone().into(), overrides.get_trust_age(now, entry))
+            })
+            .collect();
+        for member in self.site_view.members.clone() {
+            if member.identity.server != self.identity.server {
+                self.send_messages(member.identity.server, DatagramSize::Small, &messages);
+            }
+        }
+    }
+
+    fn apply_repair_items(&mut self, items: Vec<RepairItem>, delay: Duration) {
+        let override_digest = self.enforcement.modes.overrides.site_digest();
+        for item in items {
+            self.apply_repair_item(item, delay);
+        }
+        if override_digest != self.enforcement.modes.overrides.site_digest() {
+            self.apply_overrides();
         }
     }
 

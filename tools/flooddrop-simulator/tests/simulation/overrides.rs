@@ -103,3 +103,31 @@ fn stored_trust_disk_override_does_not_apply_to_later_processes() {
         }
     }
 }
+
+#[test]
+fn requests_through_different_servers_apply_in_their_order_within_a_round() {
+    let mut fleet = start_fleet();
+    write_override(&mut fleet, 0, true);
+    assert_override_count(&mut fleet, 1);
+    for (host, is_set) in [(1, true), (0, false)] {
+        write_override(&mut fleet, host, is_set);
+        fleet.run_for(SECOND / 500);
+    }
+    assert_override_count(&mut fleet, 0);
+}
+
+#[test]
+#[should_panic(expected = "the starting server has the site's override")]
+fn known_bug_starting_server_enforces_before_it_has_the_sites_overrides() {
+    let mut fleet = start_fleet();
+    let id = fleet.save_idle_rule();
+    fleet.inject_fault(Fault::Kill(0));
+    write_override(&mut fleet, 1, true);
+    fleet.run_for(SECOND);
+    fleet.inject_fault(Fault::Restart(0));
+    let has_override = fleet.find_node(0).unwrap().iter_overrides().count() == 1;
+    assert!(
+        has_override || !fleet.enforces_rule(0, id),
+        "the starting server has the site's override"
+    );
+}

@@ -45,6 +45,22 @@ fn snapshot_ends_the_local_copy_of_a_rule_whose_suppression_has_ended() {
 }
 
 #[test]
+fn snapshot_of_a_later_epoch_ends_the_local_copy_of_a_withdrawn_rule() {
+    let mut node = create_node(0);
+    decide_rules(&mut node, 1, [build_match(9999, 128)]);
+    let mut machine = create_machine(1);
+    submit_operation(&mut machine, &Operation::Withdraw(RuleId::Global(1)));
+    submit_operation(&mut machine, &Operation::ClearSuppression(None));
+    machine.apply(&Command {
+        epoch: 5,
+        ..Command::default()
+    });
+    assert_eq!(machine.state().cursor().epoch, 5);
+    apply_snapshot(&mut node, machine.state());
+    assert_eq!(node.enforcement.local_rules.len(), 0);
+}
+
+#[test]
 fn new_log_keeps_the_overrides_of_a_rebooted_server() {
     let stored = StoredState {
         records: vec![create_machine(1).state().encode_snapshot()],
