@@ -43,6 +43,7 @@ mod new_rules;
 mod overload;
 mod parameters;
 mod pool;
+mod port_ranges;
 mod prefix_set;
 mod protocols;
 mod query;

@@ -68,6 +68,8 @@ pub(crate) struct Parameters {
     pub(crate) deployment_population: Ramp,
     /// The estimated number of senders from which they are probably spoofed.
     pub(crate) spoofed_population: Ramp,
+    /// The estimated number of blocks of 65,536 destinations from which most of them are unused.
+    pub(crate) unused_population: Ramp,
     /// The growth in handshakes that makes TCP segments part of connections, in hundredths of a percent of their excess.
     pub(crate) handshake_share: Ramp,
     /// The share of handshakes within a vector that makes it a conversation, in tenths of a percent.
@@ -147,6 +149,7 @@ pub(crate) const PARAMETERS: Parameters = Parameters {
     crowd_source_count: Ramp(12, 48),
     deployment_population: Ramp(64, 250),
     spoofed_population: Ramp(20_000, 300_000),
+    unused_population: Ramp(500, 5000),
     known_client_share: Ramp(15, 50),
     handshake_share: Ramp(5, 30),
     sampled_handshake_share: Ramp(0, 4),

@@ -77,6 +77,10 @@ const REFLECTED_PAYLOADS: [PayloadPattern; 9] = [
 const NTP_SERVER_PAYLOAD: PayloadPattern = (0x3fe0_0000, 0x2400_0000);
 /// RTP and RTCP.
 const RTP_PAYLOAD: PayloadPattern = (0xc000_0000, 0x8000_0000);
+/// The bits of a GRE header that are zero in RFC 2784, with keys (RFC 2890) and in PPTP (RFC 2637).
+const GRE_ZERO_BITS: u32 = 0x4f7e_0000;
+/// The second byte of RTCP (RFC 5761).
+const RTCP_PACKET_TYPES: RangeInclusive<u8> = 192..=223;
 /// The packets of a session that is already open.
 const STREAM_PAYLOADS: [PayloadPattern; 13] = [
     (u32::MAX, 0xff00_0000),    // IPsec NAT keepalive
@@ -364,6 +368,25 @@ pub(crate) fn is_stream_data(header: &PacketHeader) -> bool {
 pub(crate) fn has_varying_prefix(header: &PacketHeader) -> bool {
     has_udp_payload(header, &[RTP_PAYLOAD, SHORT_HEADER_PAYLOAD])
         && header.payload_prefix & 0xff00 != 0
+}
+
+/// Returns whether `header` opens a session with a full datagram, as a QUIC Initial does.
+pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
+    header.is_opening_packet() && header.length > MIN_FULL_LENGTH
+}
+
+pub(crate) fn has_invalid_gre_header(header: &PacketHeader) -> bool {
+    header.protocol == GRE
+        && !header.is_unknown(Field::PayloadPrefix)
+        && (header.get_value(Field::PayloadPrefix))
+            .is_some_and(|payload| payload & GRE_ZERO_BITS != 0)
+}
+
+/// Returns the sequence number of `header` if it has the form of RTP. RTCP has a length there.
+pub(crate) fn get_rtp_sequence_number(header: &PacketHeader) -> Option<u16> {
+    let [_, packet_type, high, low] = header.payload_prefix.to_be_bytes();
+    (has_udp_payload(header, &[RTP_PAYLOAD]) && !RTCP_PACKET_TYPES.contains(&packet_type))
+        .then_some(u16::from_be_bytes([high, low]))
 }
 
 /// Returns whether the payload begins with one repeated byte, as only IKE's does.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
+use crate::dimension::Bounds;
+
 /// A sample of headers, oldest first where their order is known.
 pub(crate) type Headers<'a> = [&'a PacketHeader];
 
@@ -53,6 +55,20 @@ pub(crate) fn find_heaviest_run(weights: impl Iterator<Item = f64>) -> Range<usi
         }
     }
     best
+}
+
+/// Widens the range of `sample_count` samples to hold their whole service, and rounds it outward to
+/// a power of two of at least `grid`.
+pub(crate) fn add_margin((low, high): Bounds, sample_count: usize, grid: u128) -> Bounds {
+    let width = high - low;
+    let margin = (width / 8).max((width / sample_count as u128).saturating_mul(4));
+    let grid_mask = grid
+        .checked_next_power_of_two()
+        .map_or(u128::MAX, |grid| grid - 1);
+    (
+        low.saturating_sub(margin) & !grid_mask,
+        high.saturating_add(margin) | grid_mask,
+    )
 }
 
 /// Returns the log-likelihood ratio, in nats, of `count` in `total` against `expected_share`.

@@ -7,6 +7,7 @@ use crate::contrast::label_new_headers;
 use crate::destination_groups::group_destinations;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
+use crate::port_ranges::{add_port_range, extract_port_runs};
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{PacketKind, find_defect, is_reflected, is_reply, is_unrequested_reply};
 use crate::score::{SHAPE_DIMENSIONS, has_random_lengths};
@@ -100,7 +101,7 @@ impl<'a> Baseline<'a> {
 /// Packets of one service that are judged together.
 #[derive(Clone, Debug)]
 pub struct Vector<'a> {
-    /// The protocol, and the port or ICMP type if the packets share one.
+    /// The protocol, and the port, port range or ICMP type if the packets share one.
     pub(crate) service: Match,
     /// Oldest first, of one address family, and never empty.
     pub(crate) headers: Vec<&'a PacketHeader>,
@@ -352,6 +353,21 @@ fn get_protocol_class(header: &PacketHeader) -> (Option<u8>, bool) {
     )
 }
 
+/// Returns the match of all packets with the protocol class of `header`.
+pub(crate) fn build_class_match(header: &PacketHeader) -> Match {
+    let (protocol, is_later_fragment) = get_protocol_class(header);
+    let mut class = Match::default();
+    class.set_range(
+        Field::Protocol,
+        protocol.map(|number| ValueRange::exact(number.into())),
+    );
+    class.set_range(
+        Field::Fragment,
+        is_later_fragment.then_some(ValueRange::exact(Fragment::Later as u32)),
+    );
+    class
+}
+
 /// Returns a key that differs between packets that never share a vector.
 #[inline]
 pub(crate) fn get_class(header: &PacketHeader) -> u16 {
@@ -371,7 +387,14 @@ pub fn find_vectors<'a>(headers: &[&'a PacketHeader], baseline: &Baseline) -> Ve
         .collect_vec();
     sorted
         .chunk_by(|left, right| get_class(left) == get_class(right))
-        .flat_map(split_services)
+        .flat_map(|class| {
+            let mut rest = class.to_vec();
+            let mut vectors = extract_port_runs(&mut rest, baseline);
+            if !rest.is_empty() {
+                vectors.extend(split_services(&rest));
+            }
+            vectors
+        })
         .flat_map(Vector::split_unrelated_services)
         .filter(Vector::is_large_enough)
         .flat_map(|vector| {
@@ -381,6 +404,7 @@ pub fn find_vectors<'a>(headers: &[&'a PacketHeader], baseline: &Baseline) -> Ve
                 vector.split_destinations()
             }
         })
+        .map(|vector| add_port_range(vector, baseline))
         .flat_map(|vector| vector.split_heavy_sources(baseline))
         .flat_map(|vector| vector.split_new_shapes(&baseline.recent_headers))
         .flat_map(|vector| {
@@ -398,20 +422,11 @@ pub fn find_vectors<'a>(headers: &[&'a PacketHeader], baseline: &Baseline) -> Ve
 /// Divides headers of one class by their popular ports, ICMP types or protocols. The last vector has the rest.
 pub(crate) fn split_services<'a>(headers: &Headers<'a>) -> Vec<Vector<'a>> {
     type Filter = fn(&PacketHeader) -> bool;
-    let (protocol, is_later_fragment) = get_protocol_class(headers[0]);
     let mut rest = Vector {
-        service: Match::default(),
+        service: build_class_match(headers[0]),
         headers: headers.to_vec(),
     };
-    rest.service.set_range(
-        Field::Protocol,
-        protocol.map(|number| ValueRange::exact(number.into())),
-    );
-    rest.service.set_range(
-        Field::Fragment,
-        is_later_fragment.then_some(ValueRange::exact(Fragment::Later as u32)),
-    );
-    let keys: &[(Field, Filter)] = match protocol {
+    let keys: &[(Field, Filter)] = match get_protocol_class(headers[0]).0 {
         None => &[(Field::Protocol, |_| true)],
         Some(protocol::ICMP | protocol::ICMPV6) => &[(Field::IcmpType, |_| true)],
         Some(_) => &[

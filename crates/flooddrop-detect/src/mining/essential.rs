@@ -1,6 +1,6 @@
 //! Cuts out of a match the traffic that a victim needs, but that is too rare to be sampled there.
 
-use flooddrop_core::{Field, Match, PacketHeader, protocol};
+use flooddrop_core::{Family, Field, Match, PacketHeader, ValueRange, protocol};
 use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
@@ -12,6 +12,54 @@ use crate::statistics::{Headers, count_values, get_percent};
 const MAX_VALUE_SHARE: f64 = 0.005;
 /// The ports below this hold 0.8% of a flood on random ports, so cuts among them add few rules.
 const FIRST_UNRESERVED_PORT: u16 = 512;
+
+/// Pings are shorter than this.
+const MIN_LARGE_ICMP_LENGTH: u128 = 256;
+/// A flood over this many protocols has ICMP too.
+const MIN_RANDOM_PROTOCOL_COUNT: usize = 16;
+
+const fn get_icmp_protocol(family: Family) -> u8 {
+    match family {
+        Family::V4 => protocol::ICMP,
+        Family::V6 => protocol::ICMPV6,
+    }
+}
+
+/// Adds large ICMP messages of no essential type to the `shapes` of a flood of random protocols,
+/// unless the victim receives some. TCP, UDP and all of ICMP would together let 1.2% of it pass.
+pub(super) fn add_large_icmp(
+    mut shapes: Vec<Match>,
+    flood: &Headers,
+    at_victim: &Headers,
+) -> Vec<Match> {
+    let family = flood[0].family();
+    let number = get_icmp_protocol(family);
+    let protocols = count_values(flood.iter().map(|header| header.protocol));
+    let Some(mut icmp) = shapes
+        .first()
+        .cloned()
+        .filter(|_| protocols.len() >= MIN_RANDOM_PROTOCOL_COUNT)
+    else {
+        return shapes;
+    };
+    let distribution = FloodDistribution::from_field(Field::Protocol, flood);
+    if distribution.estimate_share((number.into(), number.into())) <= NEGLIGIBLE_SHARE {
+        return shapes;
+    }
+    icmp.set_range(Field::Protocol, Some(ValueRange::exact(number.into())));
+    let lengths = (MIN_LARGE_ICMP_LENGTH, u128::MAX);
+    let mut parts =
+        Vec::from_iter(Dimension::Field(Field::Length).restrict_match(&icmp, family, lengths));
+    for (_, types, _) in ESSENTIAL_ICMP.iter().filter(|entry| entry.0 == number) {
+        let bounds = ((*types.start()).into(), (*types.end()).into());
+        let subtract =
+            |part| Dimension::Field(Field::IcmpType).subtract_bounds(part, family, bounds);
+        parts = parts.iter().flat_map(subtract).collect();
+    }
+    parts.retain(|part| !at_victim.iter().any(|header| part.may_match(header)));
+    shapes.extend(parts);
+    shapes
+}
 
 /// Removes the site's main service ports from the `shapes` of a flood on random ports, if they would
 /// match a sample of `site` there. The victim may have such a service with too few packets to show it.
@@ -61,12 +109,7 @@ pub(super) fn exclude_service_ports(
 /// several protocols loses those with fields of their own, which mining has not compared it with.
 pub(super) fn exclude_essential_traffic(mut shapes: Vec<Match>, flood: &Headers) -> Vec<Match> {
     let (family, number) = (flood[0].family(), flood[0].protocol);
-    let known = [
-        protocol::ICMP,
-        protocol::TCP,
-        protocol::UDP,
-        protocol::ICMPV6,
-    ];
+    let known = [protocol::TCP, protocol::UDP, get_icmp_protocol(family)];
     if !known.contains(&number) {
         let protocols = FloodDistribution::from_field(Field::Protocol, flood);
         for number in known.map(u128::from) {

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::shape::{ORDERED_FIELDS, estimate_hull};
 use crate::dimension::{Bounds, Dimension};
 use crate::parameters::PARAMETERS;
-use crate::statistics::{Headers, compute_surprise, count_values, find_heaviest_run};
+use crate::statistics::{Headers, add_margin, compute_surprise, count_values, find_heaviest_run};
 use crate::volume::PPM;
 
 pub(super) const MAX_CUT_COUNT: usize = 24;
@@ -242,20 +242,6 @@ impl FloodDistribution {
         };
         FLOOD_WEIGHTS.iter().filter_map(find_range).collect()
     }
-}
-
-/// Widens the range of `sample_count` samples to hold their whole service, and rounds it outward to
-/// a power of two of at least `grid`.
-fn add_margin((low, high): Bounds, sample_count: usize, grid: u128) -> Bounds {
-    let width = high - low;
-    let margin = (width / 8).max((width / sample_count as u128).saturating_mul(4));
-    let grid_mask = grid
-        .checked_next_power_of_two()
-        .map_or(u128::MAX, |grid| grid - 1);
-    (
-        low.saturating_sub(margin) & !grid_mask,
-        high.saturating_add(margin) | grid_mask,
-    )
 }
 
 /// Returns the range that holds the most baseline samples at the least cost to the flood.

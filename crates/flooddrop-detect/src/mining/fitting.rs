@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
-use super::essential::{exclude_essential_traffic, exclude_service_ports};
+use super::essential::{add_large_icmp, exclude_essential_traffic, exclude_service_ports};
 use super::exclusion::exclude_services;
-use super::shape::{MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_partitions};
+use super::shape::{
+    MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_partitions, restrict_initial_ttl,
+};
 use crate::candidate::Selector;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
@@ -93,7 +95,11 @@ impl Fitter<'_> {
             let site = [&self.elsewhere[..], &self.at_victim].concat();
             draft.shapes = exclude_service_ports(draft.shapes, self.flood, &site);
         }
-        selector.set_shapes(exclude_essential_traffic(draft.shapes, self.flood));
+        if !self.has_scattered_ports && selector.sources.is_empty() && draft.shapes.len() == 1 {
+            draft.shapes = vec![restrict_initial_ttl(draft.shapes.remove(0), self.flood)];
+        }
+        let shapes = exclude_essential_traffic(draft.shapes, self.flood);
+        selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));
     }
 
     fn add_ranges(&self, shape: Match, flood: &Headers, margin: Margin) -> Match {
@@ -236,7 +242,10 @@ impl Fitter<'_> {
             .uniform
             .retain(|header| is_named(header) || !shape.may_match(header));
         let mut named = fitter.select_draft(shape);
-        if !named.is_simple() {
+        // A network has legitimate hosts too. In a small sample, two headers in a cut are no leak.
+        let has_needed_cuts =
+            !names_hosts && named.flood_percent >= 85 && named.shapes.len() <= MAX_CUT_RULE_COUNT;
+        if !named.is_simple() && !has_needed_cuts {
             named.shapes = vec![self.add_ranges(shape.clone(), self.flood, Margin::Tight)];
         }
         (named.is_simple() || !draft.is_separating).then_some((sources, named))

@@ -23,7 +23,7 @@ use crate::candidate::{CHALLENGED_FLAGS, Candidate, MAX_RULES_PER_CANDIDATE, Mit
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, join_prefixes};
-use crate::protocols::{PacketKind, is_client_syn, is_in_session};
+use crate::protocols::{PacketKind, has_unroutable_source, is_client_syn, is_in_session};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
@@ -216,10 +216,22 @@ impl Miner<'_> {
         let is_to_victim =
             |header: &&PacketHeader| selector.destinations.contains_destination(header);
         let client_syns = self.redirect_client_syns(flood, &selector.destinations);
-        let own = self.baseline.iter_headers().chain(&client_syns);
-        let legitimate = own
-            .clone()
-            .chain(self.counterexamples.iter().chain(bystanders).copied());
+        // Such sources are no clients elsewhere on the site, so those samples are the flood's own beginning.
+        let has_unroutable_sources = candidate.score.get_strength(Signal::UnroutableSources) >= 50;
+        let is_legitimate = |header: &&PacketHeader| {
+            !(has_unroutable_sources
+                && has_unroutable_source(header)
+                && is_to_victim(header)
+                && candidate.signature.may_match(header))
+        };
+        let own = (self.baseline.iter_headers().chain(&client_syns)).filter(is_legitimate);
+        let legitimate = own.clone().chain(
+            self.counterexamples
+                .iter()
+                .chain(bystanders)
+                .copied()
+                .filter(is_legitimate),
+        );
         let (at_victim, elsewhere): (Vec<_>, _) = legitimate
             .filter(|header| header.family() == flood[0].family())
             .partition(is_to_victim);

@@ -232,6 +232,22 @@ pub(super) fn restrict_length(shape: Match, flood: &Headers) -> Match {
     restricted.unwrap_or(shape)
 }
 
+/// Keeps the one initial TTL of `flood` in a `shape` that would otherwise match a whole service. The
+/// service may have clients with other stacks, but with too few packets to be sampled.
+pub(super) fn restrict_initial_ttl(mut shape: Match, flood: &Headers) -> Match {
+    let is_whole_service = shape.connection == Some(ConnectionSet::NOT_ESTABLISHED)
+        && (ORDERED_FIELDS.into_iter())
+            .all(|field| field == Field::DstPort || shape.get_range(field).is_none());
+    let is_inside = |range: &ValueRange| {
+        (flood.iter()).all(|header| (range.min..=range.max).contains(&header.ttl.into()))
+    };
+    if is_whole_service {
+        let ranges = [(0, 64), (65, 128), (129, 255)].map(|(min, max)| ValueRange::new(min, max));
+        shape.set_range(Field::Ttl, ranges.into_iter().find(is_inside));
+    }
+    shape
+}
+
 pub(super) fn remove_state(shape: &Match) -> Match {
     let mut stateless = shape.clone();
     (stateless.connection, stateless.spares_opening) = (None, false);

@@ -111,7 +111,7 @@ impl VectorSample<'_> {
         // Clients that get no answer also send nothing but opening packets.
         let opening = self.measure_dominance(|header| {
             PacketKind::from_header(header) == PacketKind::Syn
-                || (header.is_opening_packet() && header.length > 1200)
+                || protocols::is_padded_opening_packet(header)
         }) / 3;
         let service = &self.reference.service;
         let has_only_segments = service

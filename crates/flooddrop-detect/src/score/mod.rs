@@ -1,5 +1,6 @@
 //! The evidence score: a weighted sum of signals, with one threshold.
 
+mod addresses;
 mod conversation;
 mod fields;
 mod packets;
@@ -37,6 +38,8 @@ pub(crate) enum Signal {
     FlowChurn,
     RandomPorts,
     ImpossibleTtl,
+    TtlMismatch,
+    UnusedDestinations,
     UnroutableSources,
     UnrepeatedSources,
     UnusualStacks,
@@ -83,6 +86,8 @@ const DEFINITIONS: [SignalWeight; Signal::SmallSample as usize + 1] = [
     define_signal("flow_churn", 14, 100),
     define_signal("random_ports", 10, 100),
     define_signal("impossible_ttl", 10, 25),
+    define_signal("ttl_mismatch", 14, 50),
+    define_signal("unused_destinations", 14, 0),
     define_signal("unroutable_sources", 14, 50),
     define_signal("unrepeated_sources", 6, 0),
     define_signal("unusual_stacks", 6, 50),
@@ -105,6 +110,7 @@ const OVERRIDES: [(Signal, &[Signal]); 5] = [
             Signal::NoConnection,
             Signal::NoSession,
             Signal::Portless,
+            Signal::UnusedDestinations,
         ],
     ),
     (
@@ -145,6 +151,7 @@ const ABSENT_EVIDENCE: [(&[Signal], &str); 5] = [
             Signal::FlowChurn,
             Signal::RandomPorts,
             Signal::ImpossibleTtl,
+            Signal::TtlMismatch,
             Signal::UnroutableSources,
             Signal::UnrepeatedSources,
             Signal::UnusualStacks,
@@ -187,6 +194,11 @@ impl Score {
             (Signal::FlowChurn, sample.measure_flow_churn()),
             (Signal::RandomPorts, sample.measure_random_ports()),
             (Signal::ImpossibleTtl, sample.measure_impossible_ttl()),
+            (Signal::TtlMismatch, sample.measure_ttl_mismatch()),
+            (
+                Signal::UnusedDestinations,
+                sample.measure_unused_destinations(),
+            ),
             (
                 Signal::UnroutableSources,
                 sample.measure_unroutable_sources(),

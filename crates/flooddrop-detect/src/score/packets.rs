@@ -2,12 +2,22 @@
 
 use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
+use itertools::Itertools;
+
 use super::fields::{has_random_windows, measure_constancy};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind, find_defect, is_in_session};
 use crate::statistics::{Headers, count_headers, count_values, get_percent};
+
+/// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
+const MIN_AMPLIFIED_LENGTH: u16 = 300;
+
+/// Returns whether the first four bits of the payloads take more values than QUIC's 13.
+fn has_random_payloads(headers: &Headers) -> bool {
+    count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
+}
 
 impl VectorSample<'_> {
     /// UDP packets neither have nor open a session, at a service whose packets normally have one.
@@ -44,6 +54,7 @@ impl VectorSample<'_> {
         let contradiction = if is_replayed
             && self.senders.sources.len() >= 4
             && protocols::has_varying_prefix(self.first)
+            || self.has_clustered_sequence_numbers()
         {
             100
         } else if self.is_tcp() && self.first.length >= protocols::MIN_FULL_LENGTH {
@@ -62,6 +73,17 @@ impl VectorSample<'_> {
         ])
     }
 
+    /// Returns whether dozens of senders have almost the same RTP sequence number. Each real one starts
+    /// at a random number, so these bytes are a length or a type of another protocol.
+    fn has_clustered_sequence_numbers(&self) -> bool {
+        let sources = self.senders.sources.iter().copied();
+        let numbers = sources.filter_map(protocols::get_rtp_sequence_number);
+        let numbers = numbers.sorted_unstable().collect_vec();
+        numbers.len() >= PARAMETERS.min_sample_count
+            && 2 * numbers.len() > self.senders.sources.len()
+            && numbers[numbers.len() * 9 / 10] < u16::MAX / 16
+    }
+
     pub(super) fn measure_malformed(&self) -> u64 {
         let defects = self.measure_halves(|half| {
             // A third of all random lengths are valid by chance.
@@ -76,7 +98,38 @@ impl VectorSample<'_> {
             defects
                 .max(self.measure_replayed_query())
                 .max(self.measure_foreign_replies())
+                .max(self.measure_random_payloads())
+                .max(self.measure_invalid_tunnel_header())
         }
+    }
+
+    /// The payloads are random, at a victim whose service has always had a format. Many new clients
+    /// could have a new protocol, or their own security parameter indexes, but no other tunnel header.
+    fn measure_random_payloads(&self) -> u64 {
+        if self.vector.has_scattered_ports()
+            || self.vector.is_reply()
+            || !has_random_payloads(self.headers)
+        {
+            return 0;
+        }
+        let usual = self.select_at_victim(|header| self.vector.shares_service(header));
+        let first_bytes = count_values(usual.iter().map(|header| header.payload_prefix >> 24));
+        let has_format = usual.len() >= PARAMETERS.min_reference_count
+            && first_bytes.len() <= usual.len().min(256) / 3;
+        let may_be_clients = matches!(self.first.protocol, protocol::UDP | protocol::ESP);
+        // A few tunnels have few values, however random each of them is.
+        let values = count_values(self.headers.iter().map(|header| header.payload_prefix));
+        let is_random = 10 * values.len() >= 9 * self.headers.len();
+        (100 - self.crowd * u64::from(may_be_clients)) * u64::from(has_format && is_random)
+    }
+
+    /// The packets repeat one GRE header that no tunnel sends, and that the victim has never received.
+    fn measure_invalid_tunnel_header(&self) -> u64 {
+        if !protocols::has_invalid_gre_header(self.first) || self.baseline.is_starting_up {
+            return 0;
+        }
+        let usual = self.select_at_victim(|header| self.vector.shares_service(header));
+        measure_constancy(Field::PayloadPrefix, 1, self.headers, &usual)
     }
 
     /// Many senders' segments hold a filler, at a service whose data never does.
@@ -169,8 +222,8 @@ impl VectorSample<'_> {
         {
             return 0;
         }
-        // QUIC uses up to 13 values of the first four bits. Half of all random payloads look valid.
-        if count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13 {
+        // Half of all random payloads look valid.
+        if has_random_payloads(headers) {
             return 2 * get_percent(headers, |header| !is_valid(header));
         }
         get_percent(headers, |header| {
@@ -182,8 +235,10 @@ impl VectorSample<'_> {
         let listed =
             self.measure_share(|header| protocols::is_reflected(header) && !is_in_session(header));
         // Many servers that answer from one port are reflectors even if the tables do not list it.
-        let unlisted = if !self.vector.is_reply() || !self.reference.service.is_empty() {
+        let unlisted = if !self.reference.service.is_empty() {
             0
+        } else if !self.vector.is_reply() {
+            multiply_strengths([85, self.measure_replies_to_one_port()])
         } else if self.is_tcp() {
             let is_new_server = self.first.src_port < 1024 && !self.baseline.is_starting_up;
             multiply_strengths([85, 100 - self.measure_conversation(), self.large_crowd])
@@ -211,6 +266,22 @@ impl VectorSample<'_> {
             ])
         };
         multiply_strengths([listed.max(unlisted), reflectors])
+    }
+
+    /// Hundreds of hosts send large datagrams from one port to another. Clients with a fixed port send
+    /// small ones, or a stream.
+    fn measure_replies_to_one_port(&self) -> u64 {
+        let is_amplified = |header: &PacketHeader| {
+            header.protocol == protocol::UDP
+                && header.src_port != header.dst_port
+                && header.length >= MIN_AMPLIFIED_LENGTH
+                && !is_in_session(header)
+        };
+        multiply_strengths([
+            measure_constancy(Field::SrcPort, 1, &self.senders.sources, &[]),
+            (PARAMETERS.deployment_population).scale_value(self.senders.population),
+            100 - self.stream_data,
+        ]) * u64::from(get_percent(self.headers, is_amplified) > 50)
     }
 
     /// Returns whether the packets are replies of a known amplifier, or go to ports that no client uses.

@@ -216,7 +216,9 @@ impl VectorSample<'_> {
             100 - self
                 .measure_conversation()
                 .max(self.stream_data)
-                .max(self.established),
+                .max(self.established)
+                // Like a SYN, a QUIC Initial comes from a client that has sent nothing else yet.
+                .max(self.measure_dominance(protocols::is_padded_opening_packet)),
         ]) * u64::from(!self.is_control() && !self.baseline.is_starting_up)
     }
 

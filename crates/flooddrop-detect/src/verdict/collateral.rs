@@ -92,8 +92,10 @@ impl CountedCandidate<'_> {
             SEGMENT_COUNT
         };
         let matched = self.counts.matched_baseline.sum_segments(0..end);
+        // At a quiet victim, one sample is already more than the limit.
+        let victim_count = self.counts.victim_baseline.sum_segments(0..end);
         let reasons = [
-            matched > 1,
+            matched > u64::from(victim_count * PARAMETERS.victim_collateral_ppm >= PPM),
             matched > MAX_COUNTEREXAMPLE_COUNT as u64 / 2,
             // A named client loses all its packets.
             matched > 0 && !self.candidate.selector.sources.is_empty(),

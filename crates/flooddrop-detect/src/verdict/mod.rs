@@ -5,7 +5,7 @@ mod growth;
 mod report;
 mod threshold;
 
-use flooddrop_core::Action;
+use flooddrop_core::{Action, Fragment};
 
 use crate::candidate::{CHALLENGED_FLAGS, Candidate, Mitigation, Selector};
 use crate::decision::NewRule;
@@ -233,6 +233,19 @@ impl CountedCandidate<'_> {
             .then(|| self.build_rules(&selector, Action::Challenge, &related, thresholds))?
     }
 
+    /// Returns whether `other` holds the rest of this vector's datagrams. While their first fragments
+    /// pass, later ones are no orphans, and so have no evidence of their own.
+    fn has_later_fragments_in(&self, other: &Self) -> bool {
+        let (own, later) = (
+            &self.candidate.example_headers,
+            &other.candidate.example_headers,
+        );
+        itertools::iproduct!(own, later).any(|(first, later)| {
+            (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)
+                && first.protocol == later.protocol
+        }) && other.has_grown()
+    }
+
     /// Decides on this candidate, which is one of `all`.
     pub(crate) fn judge_vector(&self, all: &[Self], thresholds: &Thresholds) -> Verdict {
         let (candidate, score) = (self.candidate, self.complete_score());
@@ -240,9 +253,9 @@ impl CountedCandidate<'_> {
             !std::ptr::eq(other.candidate, candidate)
                 && self.shares_attack(other)
                 && other.candidate.mitigation != Mitigation::Challenge
-                && other.complete_score().is_flood()
-// A vector that matches the baseline may be a crowd, so it lends its rate only to plain floods.
-&& (!other.exceeds_budget() || candidate.score.has_direct_evidence())
+                && (other.complete_score().is_flood() || self.has_later_fragments_in(other))
+                // A vector that matches the baseline may be a crowd, so it lends its rate only to plain floods.
+                && (!other.exceeds_budget() || candidate.score.has_direct_evidence())
         };
         let mitigate = |action| {
             let related: Vec<_> = all.iter().filter(is_related).collect();

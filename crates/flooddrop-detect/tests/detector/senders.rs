@@ -4,7 +4,7 @@ use crate::evidence::{
     ACK, BOTS, DNS, QUIC, SPOOFED, SYN, VICTIM, WEB_MIX, add_mix, assert_flood_is_dropped,
     assert_surge_passes, build_fields, start_site,
 };
-use crate::site::TestSite;
+use crate::site::{TestSite, override_fields};
 
 #[test]
 fn crowd_over_thirty_hops_away_gets_no_rule() {
@@ -346,4 +346,133 @@ fn new_flows_are_not_limited_if_headers_separate_the_flood() {
         ],
     );
     assert_eq!(site.list_drop_matches().len(), site.table.rules.len());
+}
+
+/// Returns a site that has also had the `service` at 300,000 packets per second for 6 s.
+fn start_site_with_service(service: &[&str]) -> TestSite {
+    let mut site = start_site(0, false);
+    site.add_flow(3e5, &build_fields(service));
+    site.run_for(6000);
+    site
+}
+
+#[test]
+fn known_network_is_dropped_only_with_ttls_that_no_route_change_explains() {
+    let network = "src_addr = '203.0.113.0/24'; ttl = '116-118'";
+    let mut site = start_site_with_service(&[DNS, network]);
+    assert_flood_is_dropped(&mut site, 1000, &[DNS, network, "ttl = '46-57'"]);
+    site.assert_passed(&build_fields(&[DNS, network]));
+
+    let mut site = start_site_with_service(&[DNS, network]);
+    site.add_flow(4e6, &build_fields(&[DNS, network, "ttl = '109-111'"]));
+    site.run_for(2000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn requests_to_unused_networks_are_dropped() {
+    let service = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
+    let mut site = start_site_with_service(&[QUIC, service]);
+    let flood = "dst_addr = '2001:db8:70::/44'; src_addr = ['3fff:5:6::/56', '3fff:900:1::/48']";
+    assert_flood_is_dropped(&mut site, 1000, &[QUIC, flood]);
+    site.assert_passed(&build_fields(&[QUIC, service]));
+
+    let mut site = start_site_with_service(&[QUIC, service]);
+    site.add_flow(
+        4e6,
+        &build_fields(&[QUIC, service, "dst_addr = '2001:db8:71::/112'"]),
+    );
+    site.run_for(2000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn replies_from_an_unlisted_port_are_dropped_although_they_begin_like_rtp() {
+    let replies = "protocol = 'udp'; src_port = 41794; dst_port = 27016; length = '45-1500'; payload_prefix = '0x810a0000-0x810a05c0'";
+    assert_flood_is_dropped(&mut start_site(6000, false), 1000, &[VICTIM, BOTS, replies]);
+    assert_surge_passes(
+        &[(4e6, replies)],
+        &format!("{VICTIM}; {BOTS}; payload_prefix = '0x80600000-0x8060ffff'"),
+    );
+}
+
+#[test]
+fn new_host_at_a_tunnel_is_dropped_only_without_the_tunnel_header() {
+    let build_tunnel = |fields| {
+        let peers = "dst_addr = '198.18.22.1'\nprotocol = 'gre'\npayload_prefix = 0x800\nsrc_addr = { over = '128.0.0.0/3', count = 8 }";
+        override_fields(peers, fields)
+    };
+    for (host, is_flood) in [
+        (
+            "src_addr = '91.203.7.40'; payload_prefix = '0-0xffffffff'",
+            true,
+        ),
+        (
+            "src_addr = '91.203.7.40'; payload_prefix = 0x7842dd7e",
+            true,
+        ),
+        (
+            "src_addr = '91.203.7.40'; payload_prefix = 0x20000800",
+            false,
+        ),
+    ] {
+        let mut site = start_site(0, false);
+        site.add_flow(3e5, &build_tunnel(""));
+        site.run_for(6000);
+        site.add_flow(4e6, &build_tunnel(host));
+        site.run_for(1000);
+        site.assert_passed(&build_tunnel(""));
+        if is_flood {
+            site.assert_dropped(&build_tunnel(host));
+        } else {
+            site.assert_no_drop_rule();
+        }
+    }
+}
+
+#[test]
+fn rule_for_a_quiet_port_spares_other_initial_ttls() {
+    let service = "dst_addr = '198.18.20.4'; dst_port = 830; length = '40-140'";
+    let mut site = start_site(6000, false);
+    let flood = "src_addr = '0.0.0.0/0'; tcp_flags = ['S', 'A', 'PA']";
+    assert_flood_is_dropped(&mut site, 1000, &[SPOOFED, service, flood]);
+    site.assert_passed(&build_fields(&[service, "ttl = 255"]));
+}
+
+#[test]
+fn flood_over_the_port_range_of_a_service_gets_one_rule() {
+    for ports in ["dst_port = '27015-27030'", "dst_port = '10000-20000'"] {
+        let game = "protocol = 'udp'; dst_addr = '198.18.30.3'; length = '60-300'; src_addr = { over = '32.0.0.0/3', count = 2000 }";
+        let mut site = start_site_with_service(&[game, ports]);
+        assert_flood_is_dropped(&mut site, 1000, &[game, ports, BOTS, "length = '600-900'"]);
+        site.assert_passed(&build_fields(&[game, ports]));
+        assert_eq!(site.list_drop_matches().len(), 1);
+    }
+}
+
+#[test]
+fn syns_from_private_sources_are_dropped_at_start_up() {
+    let flood = [VICTIM, SYN, "src_addr = '10.0.0.0/8'"];
+    assert_flood_is_dropped(&mut start_site(0, false), 2500, &flood);
+}
+
+#[test]
+fn fragments_of_large_datagrams_count_toward_one_threshold() {
+    let fields = "dst_addr = '198.18.8.53'\nprotocol = 'udp'\nlength = 1500\nfragment = { choice = ['first', 'later'], weights = [1, 9] }";
+    let mut site = start_site(6000, false);
+    site.add_flow(3e6, fields);
+    site.run_for(2000);
+    site.assert_dropped(fields);
+}
+
+#[test]
+fn flood_of_random_protocols_is_dropped_with_its_large_icmp() {
+    let mut site = start_site(6000, false);
+    site.add_flow(3e6, "dst_addr = '198.18.0.0'\nprotocol = '0-255'");
+    site.run_for(500);
+    let icmp = "dst_addr = '198.18.0.0'\nprotocol = 'icmp'\nicmp_type = 8\nlength = '256-1500'";
+    site.assert_dropped(icmp);
+    site.assert_dropped("dst_addr = '198.18.0.0'\nprotocol = '18-255'");
+    site.assert_passed(&override_fields(icmp, "length = 84"));
+    site.assert_passed(&override_fields(icmp, "icmp_type = 3; icmp_code = 4"));
 }

@@ -1,0 +1,87 @@
+//! Finds the services that listen on a range of ports, such as game servers and media relays.
+//!
+//! As one vector, their packets have a reference, and the rest of their service can be counted.
+
+use flooddrop_core::{Field, PacketHeader, ValueRange};
+use itertools::Itertools;
+
+use crate::dimension::Dimension;
+use crate::parameters::PARAMETERS;
+use crate::protocols::is_reply;
+use crate::statistics::{Headers, add_margin, count_headers, count_values};
+use crate::vectors::{Baseline, Vector, build_class_match};
+
+/// A run has this many sampled ports, each at most [`MAX_PORT_GAP`] from the next.
+const MIN_RUN_PORT_COUNT: usize = 6;
+const MAX_PORT_GAP: u128 = 4;
+const MAX_RUN_WIDTH: u128 = 128;
+/// A wider range has scattered ports.
+const MAX_RANGE_WIDTH: u128 = 20_000;
+const PORT: Dimension = Dimension::Field(Field::DstPort);
+
+/// Moves each short run of ports that `baseline` knows from `headers`, which are of one class, into a
+/// vector. Each of those ports would otherwise be a vector, and the least popular ones too small.
+pub(crate) fn extract_port_runs<'a>(
+    headers: &mut Vec<&'a PacketHeader>,
+    baseline: &Baseline,
+) -> Vec<Vector<'a>> {
+    let requests = (headers.iter().copied().filter(|header| !is_reply(header))).collect_vec();
+    let ports = count_values(PORT.iter_values(&requests));
+    let mut vectors = Vec::new();
+    for run in ports.chunk_by(|left, right| right.1 - left.1 <= MAX_PORT_GAP) {
+        let (low, high) = (run[0].1, run[run.len() - 1].1);
+        let total_count: usize = run.iter().map(|(count, _)| count).sum();
+        if run.len() >= MIN_RUN_PORT_COUNT
+            && high - low <= MAX_RUN_WIDTH
+            && total_count >= PARAMETERS.min_sample_count
+            && run.iter().all(|(count, _)| 2 * count <= total_count)
+            && let Some(vector) = select_known_range(headers, (low, high), total_count, baseline)
+        {
+            headers.retain(|header| is_reply(header) || !vector.service.matches(header));
+            vectors.push(vector);
+        }
+    }
+    vectors
+}
+
+/// Gives a `vector` without a popular port the range of its ports, if `baseline` has a service there.
+pub(crate) fn add_port_range<'a>(vector: Vector<'a>, baseline: &Baseline) -> Vector<'a> {
+    let ports = PORT.sort_values(&vector.headers);
+    let outlier_count = ports.len() / 50;
+    match ports[outlier_count..ports.len() - outlier_count] {
+        [low, .., high]
+            if vector.has_scattered_ports()
+                && high - low <= MAX_RANGE_WIDTH
+                && !PORT.is_drifting(&vector.headers) =>
+        {
+            select_known_range(&vector.headers, (low, high), ports.len(), baseline)
+                .unwrap_or(vector)
+        }
+        _ => vector,
+    }
+}
+
+/// Returns the requests of `headers` to the range of which `sample_count` samples span `bounds`.
+fn select_known_range<'a>(
+    headers: &Headers<'a>,
+    bounds: (u128, u128),
+    sample_count: usize,
+    baseline: &Baseline,
+) -> Option<Vector<'a>> {
+    let first = headers.first().filter(|_| !baseline.is_starting_up)?;
+    let (low, high) = add_margin(bounds, sample_count, (bounds.1 - bounds.0) / 2);
+    let [low, high] = [low, high].map(|port| u16::try_from(port).unwrap_or(u16::MAX).into());
+    let mut service = build_class_match(first);
+    service.set_range(Field::DstPort, Some(ValueRange::new(low, high)));
+    let is_request = |header: &PacketHeader| service.matches(header) && !is_reply(header);
+    let is_usual = |header: &PacketHeader| {
+        header.family() == first.family() && PORT.is_within(header, bounds) && is_request(header)
+    };
+    let requests = (headers.iter().copied().filter(|header| is_request(header))).collect_vec();
+    let is_known =
+        count_headers(&baseline.headers, is_usual) >= PARAMETERS.min_reference_count as u64;
+    (is_known && requests.len() >= PARAMETERS.min_sample_count).then_some(Vector {
+        service,
+        headers: requests,
+    })
+}

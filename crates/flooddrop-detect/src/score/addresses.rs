@@ -1,0 +1,89 @@
+//! The signals of addresses that contradict what the baseline knows about them.
+
+use flooddrop_core::{Field, PacketHeader, Prefix};
+use itertools::Itertools;
+
+use super::sample::{VectorSample, multiply_strengths};
+use crate::dimension::Dimension;
+use crate::parameters::PARAMETERS;
+use crate::prefix_set::cover_addresses;
+use crate::protocols::get_ttl_band;
+use crate::statistics::{Headers, count_headers, count_values};
+
+/// The most source networks of one vector that are looked up in the baseline.
+const MAX_COMPARED_NETWORK_COUNT: usize = 16;
+/// The paths from one network differ by up to this many hops.
+const MAX_HOP_SPREAD: u128 = 8;
+/// A service may use all addresses that differ only in this many bits.
+const BLOCK_BIT_COUNT: u32 = 16;
+const TTL: Dimension = Dimension::Field(Field::Ttl);
+
+/// Returns the number of equally popular blocks of addresses that would repeat as often as the
+/// destinations of `headers`.
+fn estimate_block_count(headers: &Headers) -> u64 {
+    let destinations = Dimension::Destination.iter_values(headers);
+    let counts = count_values(destinations.map(|address| address >> BLOCK_BIT_COUNT));
+    let pair_count: usize = (counts.iter().map(|(count, _)| count * (count - 1) / 2)).sum();
+    (headers.len().pow(2) / 2 / (pair_count + 1)) as u64
+}
+
+/// Returns the lowest and the highest TTL of `headers`, without outliers, if there are enough of them.
+fn find_ttl_bounds(headers: &Headers) -> Option<(u128, u128)> {
+    let values = TTL.sort_values(headers);
+    let outlier_count = values.len() / 16;
+    (values.len() >= PARAMETERS.min_reference_count).then(|| {
+        (
+            values[outlier_count],
+            values[values.len() - 1 - outlier_count],
+        )
+    })
+}
+
+impl VectorSample<'_> {
+    /// The sources are in networks that the service knows, and their TTLs are not those networks'.
+    pub(super) fn measure_ttl_mismatch(&self) -> u64 {
+        if self.baseline.is_starting_up {
+            return 0;
+        }
+        let sources = self.headers.iter().map(|header| header.src_addr).collect();
+        let networks = (cover_addresses(self.first.family(), sources).into_iter())
+            .filter(|(_, count)| *count >= PARAMETERS.min_reference_count)
+            .k_largest_by_key(MAX_COMPARED_NETWORK_COUNT, |(_, count)| *count);
+        let counts = networks.filter_map(|(network, _)| self.count_mismatched_ttls(network));
+        (PARAMETERS.dominant_share).scale_share(counts.sum(), self.header_count())
+    }
+
+    /// Counts the headers from `network` that no change of its route explains. A new route shifts the
+    /// TTLs, but keeps their initial value and their narrow spread.
+    fn count_mismatched_ttls(&self, network: Prefix) -> Option<u64> {
+        let is_inside = |header: &&PacketHeader| {
+            network.contains(header.family(), header.src_addr) && self.vector.shares_service(header)
+        };
+        let [own, usual] = [self.headers, &self.baseline.headers]
+            .map(|headers| headers.iter().copied().filter(is_inside).collect_vec());
+        let (low, high) =
+            find_ttl_bounds(&usual).filter(|(low, high)| high - low <= MAX_HOP_SPREAD)?;
+        let (own_low, own_high) = find_ttl_bounds(&own)?;
+        let is_spread = own_high - own_low > high - low + MAX_HOP_SPREAD;
+        let bands = count_values(usual.iter().map(|header| get_ttl_band(header)));
+        Some(count_headers(&own, |header| {
+            let is_usual_band = bands.iter().any(|(_, band)| *band == get_ttl_band(header));
+            !TTL.is_within(header, (low, high)) && (is_spread || !is_usual_band)
+        }))
+    }
+
+    /// Requests go to networks that never repeat, although those of the service's clients do. No
+    /// client learns so many addresses, whereas replies go to as many subscribers.
+    pub(super) fn measure_unused_destinations(&self) -> u64 {
+        let population = estimate_block_count(self.headers);
+        let usual = self.reference.get_clients();
+        let has_few_addresses = !usual.is_empty() && estimate_block_count(usual) * 20 < population;
+        let is_request = self.first.has_field(Field::DstPort)
+            && !self.vector.is_reply()
+            && !self.vector.has_scattered_ports();
+        multiply_strengths([
+            PARAMETERS.unused_population.scale_value(population),
+            100 - self.measure_conversation().max(self.established),
+        ]) * u64::from(is_request && has_few_addresses)
+    }
+}
