@@ -86,7 +86,6 @@ fn build_row(family: &str, scores: &[&CaseScore]) -> Vec<String> {
 
     let floods = scores.iter().flat_map(|score| &score.report.floods);
     let mut times: Vec<_> = floods
-        .filter(|flood| flood.outcome != FloodOutcome::Challenged)
         .filter_map(|flood| flood.sites.iter().map(|site| site.time_to_drop_ms).max())
         .collect();
     times.sort_unstable();

@@ -19,7 +19,7 @@ const EXPIRY_ALLOWANCE_S: f64 = 10.0;
 pub enum Target {
     /// No rule is made for legitimate traffic.
     NoFalseRule,
-    /// Every healthy server of an attacked site drops or challenges the flood within 3 s (P4).
+    /// Every healthy server of an attacked site drops the flood within 3 s (P4).
     Deadline,
     /// Few enough legitimate packets are dropped.
     Collateral,
@@ -72,13 +72,10 @@ impl CaseScore {
             };
             misses.push((target, violation.to_string()));
         }
-        if !report.floods.is_empty() {
-            misses.extend(
-                report
-                    .exceeded_limits
-                    .iter()
-                    .map(|limit| (Target::Collateral, limit.clone())),
-            );
+        // Without a flood, a false rule is the cause of every exceeded limit.
+        if !report.floods.is_empty() || report.false_rule_count == 0 {
+            let limits = report.exceeded_limits.iter();
+            misses.extend(limits.map(|limit| (Target::Collateral, limit.clone())));
         }
         for ((_, flow), flood) in scenario.iter_floods().zip(&report.floods) {
             misses.extend(
@@ -128,9 +125,7 @@ fn check_flood(scenario: &Scenario, flow: &Flow, flood: &FloodReport) -> Option<
     }
     let mut fleet_target_ms = 0;
     for site in &flood.sites {
-        // A challenge may stop a flood long before a drop rule takes it over.
-        let time = (site.time_to_challenge_ms.into_iter()).fold(site.time_to_drop_ms, Ord::min);
-        let multiple = site.threshold_multiple;
+        let (time, multiple) = (site.time_to_drop_ms, site.threshold_multiple);
         let target_ms = get_target_ms(scenario, flow, multiple);
         if time > TimeToDrop::Milliseconds(target_ms) {
             return Some((
@@ -143,8 +138,7 @@ fn check_flood(scenario: &Scenario, flow: &Flow, flood: &FloodReport) -> Option<
         }
         fleet_target_ms = fleet_target_ms.max(target_ms + FLEET_ALLOWANCE_MS);
     }
-    let is_challenged = (flood.sites.iter()).any(|site| site.time_to_challenge_ms.is_some());
-    let time = flood.fleet_time_to_drop_ms.filter(|_| !is_challenged)?;
+    let time = flood.fleet_time_to_drop_ms?;
     (time > TimeToDrop::Milliseconds(fleet_target_ms)).then(|| {
         (
             Target::Speed,

@@ -100,6 +100,7 @@ pub struct SiteReport {
 #[serde(rename_all = "snake_case")]
 pub enum FloodOutcome {
     Dropped,
+    /// Missed, although a challenge matched it. No generated packet is stopped by one.
     Challenged,
     Missed,
     BelowThresholds,
@@ -111,8 +112,7 @@ impl FloodOutcome {
     /// Explains an outcome that lets the flood `name` pass without failing the run.
     pub(crate) fn format_warning(self, name: &str, passed_percent: f64) -> Option<String> {
         let cause = match self {
-            Self::Dropped | Self::Missed => return None,
-            Self::Challenged => "it was challenged, which stops a flood only on real frames",
+            Self::Dropped | Self::Challenged | Self::Missed => return None,
             Self::BelowThresholds => "it was below the thresholds of every site and of the fleet",
             Self::NoHealthyServer => "no server of an attacked site was healthy",
         };

@@ -63,10 +63,10 @@ pub(super) fn add_automatic_rules(
         });
     }
     report.automatic_rules.truncate(MAX_LISTED_RULES);
-    if scenario.iter_floods().next().is_none() && report.false_rule_count > 0 {
+    if scenario.iter_floods().next().is_none() && report.automatic_rule_count > 0 {
         report.exceeded_limits.push(format!(
             "{} automatic rules were created, but the scenario has no flood",
-            report.false_rule_count
+            report.automatic_rule_count
         ));
     }
 }

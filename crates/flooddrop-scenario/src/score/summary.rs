@@ -112,14 +112,14 @@ impl Scorer<'_> {
         let topology = self.facts.scenario.topology;
         let mut site_reports = Vec::new();
         let mut site_violations = Vec::new();
-        let mut is_dropped = true;
+        let mut is_challenged = true;
         for (site, score) in sites.iter().enumerate() {
             let ByEffect {
                 dropped: timings,
                 mitigated,
             } = &score.timings[attack_index];
-            site_violations.extend(check_site_mitigation(topology, attack, mitigated));
-            is_dropped &= check_site_mitigation(topology, attack, timings).is_none();
+            site_violations.extend(check_site_mitigation(topology, attack, timings));
+            is_challenged &= check_site_mitigation(topology, attack, mitigated).is_none();
             let unhealthy_count = timings
                 .iter()
                 .map(|timing| timing.unhealthy_count)
@@ -150,20 +150,21 @@ impl Scorer<'_> {
         let outcome = match (
             site_reports.is_empty(),
             site_violations.is_empty(),
-            is_dropped,
+            is_challenged,
         ) {
-            (_, false, _) => FloodOutcome::Missed,
+            (_, false, true) => FloodOutcome::Challenged,
+            (_, false, false) => FloodOutcome::Missed,
             (true, ..) if attack.attacked_times.iter().all(IntervalSet::is_empty) => {
                 FloodOutcome::BelowThresholds
             }
             (true, ..) => FloodOutcome::NoHealthyServer,
-            (.., true) => FloodOutcome::Dropped,
-            (.., false) => FloodOutcome::Challenged,
+            _ => FloodOutcome::Dropped,
         };
         let times = iter_servers(sites).map(|server| &server.dropping_times[attack_index]);
-        let fleet_timings = ByEffect::combine(times, |times| attack.measure_fleet(times));
+        let fleet_timings =
+            attack.measure_fleet(&times.map(|times| &times.dropped).collect::<Vec<_>>());
         // A rule that no site derived cannot spread, which P4 has reported.
-        if let Some(violation) = check_fleet_mitigation(topology, attack, &fleet_timings.mitigated)
+        if let Some(violation) = check_fleet_mitigation(topology, attack, &fleet_timings)
             .filter(|_| site_violations.is_empty())
         {
             let mut refusal_times = iter_servers(sites).flat_map(|server| &server.refusal_times);
@@ -194,11 +195,7 @@ impl Scorer<'_> {
             name: attack.flow.name.clone(),
             outcome,
             sites: site_reports,
-            fleet_time_to_drop_ms: fleet_timings
-                .dropped
-                .iter()
-                .map(|timing| timing.time_to_drop)
-                .max(),
+            fleet_time_to_drop_ms: fleet_timings.iter().map(|timing| timing.time_to_drop).max(),
             dropped_fraction: scored.get_dropped_fraction(),
             leaked_packets: round_to_u64(whole_run.offered - whole_run.dropped),
         });

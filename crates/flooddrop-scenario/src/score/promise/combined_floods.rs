@@ -66,7 +66,7 @@ fn check_group(
         let passing = small_floods.clone().map(|(index, multiple)| {
             let schedule = &attacks[index].flow.schedule;
             let full_rate = schedule.list_intervals_above(site, schedule.get_minimum_site_rate(site));
-            let times = IntervalSet::from_iter(full_rate).subtract(&server.dropping_times[index].mitigated);
+            let times = IntervalSet::from_iter(full_rate).subtract(&server.dropping_times[index].dropped);
             (times, multiple)
         });
         let excess = select_times_above_threshold(passing).intersect(&recovered);

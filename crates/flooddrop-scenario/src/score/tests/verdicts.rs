@@ -57,12 +57,12 @@ fn a_flood_below_threshold_pps_counts_if_it_exceeds_another_threshold() {
 }
 
 #[test]
-fn a_challenged_flood_has_no_time_to_drop_and_does_not_fail() {
+fn a_challenged_flood_has_no_time_to_drop_and_fails() {
     let report = score_variant(
         &[],
         &[(Action::Challenge, "dst_addr=198.18.0.1 tcp_flags=S")],
     );
-    assert!(report.has_passed(), "{report}");
+    assert!(!report.has_passed(), "{report}");
     let site = &report.floods[0].sites[0];
     assert_eq!(
         (site.time_to_drop_ms, site.time_to_challenge_ms),
@@ -155,5 +155,7 @@ fn a_rate_limit_on_legitimate_traffic_is_false_unless_a_server_is_overloaded() {
             &[(Action::RateLimit { pps }, "dst_addr=198.18.0.1")],
         );
         assert_eq!(report.false_rule_count, expected_count, "{report}");
+        let is_rule_limit = |limit: &String| limit.contains("the scenario has no flood");
+        assert!(report.exceeded_limits.iter().any(is_rule_limit), "{report}");
     }
 }
