@@ -166,6 +166,8 @@ impl Policy {
     pub const MAX_LIST_LENGTH: usize = 10_000;
     /// The largest `rule_limit`.
     pub const MAX_RULE_LIMIT: u32 = 1_000_000;
+    /// The default of `fleet_threshold_pps`, as a multiple of a destination's `threshold_pps`.
+    pub const FLEET_THRESHOLD_FACTOR: u64 = 10;
 
     /// Returns whether the protected prefixes together cover `destination`.
     pub fn is_protected(&self, destination: &Prefix) -> bool {
@@ -220,7 +222,7 @@ impl Policy {
         self.fleet_threshold_pps.unwrap_or_else(|| {
             self.resolve_destination(site, destination)
                 .threshold_pps
-                .saturating_mul(10)
+                .saturating_mul(Self::FLEET_THRESHOLD_FACTOR)
         })
     }
 

@@ -270,7 +270,12 @@ impl AttackTable {
     }
 
     /// Returns the index of the attack that `measurement` describes, which may be a new one.
-    fn find_measured_entry(&mut self, victim: Prefix, measurement: &Measurement) -> Option<usize> {
+    fn find_measured_entry(
+        &mut self,
+        victim: Prefix,
+        measurement: &Measurement,
+        suspects: &[(Prefix, u64)],
+    ) -> Option<usize> {
         let raises_alert = measurement.unmatched_load_percent >= PARAMETERS.alert_load_percent;
         let covering = (self.entries.iter_mut().enumerate())
             .filter(|(_, entry)| !entry.is_hold() && entry.attack.victim.covers(&victim))
@@ -280,9 +285,13 @@ impl AttackTable {
                 .then(|| self.find_or_insert(victim, measurement.status, |_| false))?;
         };
         // An alert's first prefix comes from few headers, and may include a neighbor of its victim.
+        // If it has several victims, the first takes over the alert, and the others get their own.
+        let other_pps = (suspects.iter())
+            .filter(|(other, _)| attack.victim.covers(other) && !other.overlaps(&victim))
+            .fold(0, |sum, (_, excess_pps)| excess_pps.saturating_add(sum));
         if raises_alert
             && attack.matches.is_empty()
-            && measurement.excess.packets > attack.excess_pps / 8 * 7
+            && measurement.excess.packets.saturating_add(other_pps) > attack.excess_pps / 8 * 7
         {
             attack.victim = victim;
             // The next measurement replaces evidence whose rates include that neighbor.
@@ -294,9 +303,15 @@ impl AttackTable {
         (attack.victim == victim).then_some(index)
     }
 
-    /// Updates the attack on `victim`, and returns whether it has one.
-    pub(crate) fn record_measurement(&mut self, victim: Prefix, measurement: &Measurement) -> bool {
-        let index = self.find_measured_entry(victim, measurement);
+    /// Updates the attack on `victim`, and returns whether it has one. `suspects` has the excess of
+    /// the destinations without an attack that were measured in the same round.
+    pub(crate) fn record_measurement(
+        &mut self,
+        victim: Prefix,
+        measurement: &Measurement,
+        suspects: &[(Prefix, u64)],
+    ) -> bool {
+        let index = self.find_measured_entry(victim, measurement, suspects);
         let is_in_other_attack = (self.entries.iter().filter(|entry| !entry.is_hold()))
             .any(|entry| !entry.attack.matches.is_empty() && entry.attack.victim.covers(&victim));
         let Some(entry) = index.map(|index| &mut self.entries[index]) else {
@@ -404,7 +419,7 @@ mod tests {
                 },
                 overload_limits: Vec::new(),
             };
-            table.record_measurement(victim, &measurement);
+            table.record_measurement(victim, &measurement, &[]);
             assert_eq!(table.entries[0].attack.evidence.baseline_pps, baseline_pps);
         }
     }

@@ -7,6 +7,8 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use crate::candidate::Candidate;
+use crate::history::shared::SharedHistory;
+use crate::history::vectors::VectorHistory;
 use crate::history::{History, HistoryEntry, SEGMENT_COUNT, list_segment_ages};
 use crate::prefix_set::PrefixSet;
 use crate::protocols::shows_conversation;
@@ -15,17 +17,23 @@ use crate::query::{
     Query, ServerLoad, Tally, merge_lowest,
 };
 use crate::recent::{RecentSamples, SampleOutcome, WINDOWS_MS};
-use crate::volume::Volume;
+use crate::volume::{Volume, scale_count};
 
 /// The windows of a probe. A server takes the first in which it has [`MIN_PROBE_SAMPLE_COUNT`] samples.
 pub(crate) const PROBE_WINDOWS_MS: [u64; 3] = [500, 2500, 10_000];
 const MIN_PROBE_SAMPLE_COUNT: usize = 64;
+/// A server with fewer normal samples stands for only a part of its rate.
+const MIN_NORMAL_SAMPLE_COUNT: u64 = 32;
 
 /// The samples of one server at one time.
 pub(crate) struct Counter<'a> {
     pub(crate) now: MonotonicTime,
     pub(crate) history: &'a History,
     pub(crate) recent: &'a RecentSamples,
+    pub(crate) shared_history: &'a SharedHistory,
+    pub(crate) vector_history: &'a VectorHistory,
+    /// The server's normal rate.
+    pub(crate) server_pps: u64,
 }
 
 impl Counter<'_> {
@@ -110,6 +118,10 @@ impl Counter<'_> {
     fn count_recent(&self, candidate: &Candidate) -> CandidateTally {
         let mut counts = CandidateTally {
             span_ms: self.history.get_span_ms(self.now),
+            shared_normal_pps: (self.shared_history)
+                .measure_rate(|header| candidate.selector.matches(header))
+                .packets,
+            past: self.vector_history.get_past(self.now, candidate),
             ..CandidateTally::default()
         };
         for sample in self
@@ -156,9 +168,14 @@ impl Counter<'_> {
         counts
     }
 
-    /// Sums the normal samples in the older half of a history of `span_ms`.
+    /// Returns the part of this server's normal rate that `entries` have, in the older half of a
+    /// history of `span_ms`. Histories are equally large, so their sizes would not show a busier server.
     pub(crate) fn sum_normal_samples(&self, entries: &[HistoryEntry], span_ms: u64) -> Volume {
-        self.history.sum_normal_samples(self.now, entries, span_ms)
+        let sum = |entries| self.history.sum_normal_samples(self.now, entries, span_ms);
+        let total = sum(self.history.entries());
+        let sample_count = total.sample_count.min(MIN_NORMAL_SAMPLE_COUNT);
+        let server_pps = scale_count(self.server_pps, sample_count, MIN_NORMAL_SAMPLE_COUNT);
+        sum(entries).scale_by(server_pps, total.packets)
     }
 
     /// Adds the counts for the probes of `query` to `tally`. `victims` are those of the site's attacks.
@@ -235,14 +252,20 @@ impl Counter<'_> {
         let class_rates = class_totals
             .iter()
             .map(|total| total.to_rate(interval).packets);
+        let normal =
+            sum_normal(&probe.victim).subtract_baseline(excluded.iter().map(sum_normal).sum());
         ProbeTally {
             passed,
             observed,
             covered,
             dropped,
             limited,
-            normal: sum_normal(&probe.victim)
-                .subtract_baseline(excluded.iter().map(sum_normal).sum()),
+            normal,
+            max_server_normal_pps: normal.packets,
+            shared_normal: self.shared_history.measure_rate(|header| {
+                probe.victim.contains(header.family(), header.dst_addr)
+                    && !excluded.contains_destination(header)
+            }),
             busiest_server: ServerLoad {
                 total_pps: server.packets,
                 victim_pps: passed.packets + limited.packets,

@@ -1,6 +1,6 @@
 //! What the detector asks of its server after a round.
 
-use flooddrop_core::{Action, Evidence, Match, Prefix, Rule, RuleId};
+use flooddrop_core::{Action, AddressRange, Evidence, Match, Prefix, Rule, RuleId};
 use serde::{Deserialize, Serialize};
 
 /// The rules that the server currently holds, local and global.
@@ -20,6 +20,9 @@ pub struct Decision {
     pub new_rules: Vec<NewRule>,
     /// Automatic rules whose flood continues, by the ID that the filter reported in its samples.
     pub renewals: Vec<RuleId>,
+    /// Automatic rules whose flood continues, but is below the thresholds of some of their
+    /// destinations, and the other destinations.
+    pub partial_renewals: Vec<(RuleId, Vec<AddressRange>)>,
     /// Global automatic rules whose mode at this site changes.
     pub holds: Vec<Hold>,
     /// Attacks that started, changed status or ended.

@@ -7,87 +7,144 @@ use itertools::Itertools;
 
 use crate::counting::{Counter, PROBE_WINDOWS_MS};
 use crate::decision::AttackStatus;
+use crate::history::shared::is_missing_from_histories;
 use crate::overload::list_limits;
 use crate::parameters::PARAMETERS;
-use crate::pool::{HeaderPool, PooledHeader};
-use crate::prefix_set::{get_host_prefix, join_prefixes};
+use crate::pool::HeaderPool;
+use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
 use crate::query::{Probe, ProbeTally};
+use crate::recent::SampleOutcome;
 use crate::thresholds::Thresholds;
-use crate::volume::Volume;
+use crate::volume::{PPM, Volume};
 
 const MAX_SUSPECT_COUNT: usize = 16;
-/// Fewer shared headers cannot show that a destination has excess.
+/// Fewer headers cannot show that a destination has excess.
 const MIN_SUSPECT_HEADER_COUNT: usize = 6;
+/// If the site shares fewer ordinary headers in a second, unusual ones have displaced them.
+const MIN_ORDINARY_HEADER_COUNT: usize = 64;
+/// The number of its own samples that a server then searches.
+const LOCAL_HEADER_COUNT: usize = 512;
 
-/// Returns the destinations whose shared headers suggest passing excess. The site then measures them.
-pub(crate) fn find_suspects(
-    pool: &HeaderPool,
-    counter: &Counter,
+/// Searches one second of headers for destinations with excess.
+struct SuspectFinder<'a> {
+    counter: &'a Counter<'a>,
     site_pps: u64,
-    thresholds: &Thresholds,
-) -> Vec<Prefix> {
-    let (now, window) = (counter.now, Duration::from_secs(1));
-    let headers = pool
-        .iter_passing(now, window)
-        .sorted_by_key(|pooled| get_host_prefix(&pooled.header))
-        .collect_vec();
-    // The index gives a destination's share of all samples without a scan, which rules most out.
-    let (history, span_ms) = (counter.history, counter.history.get_span_ms(now));
-    let normal_total =
-        std::cell::LazyCell::new(|| counter.sum_normal_samples(history.entries(), span_ms));
-    let measure_excess = |group: &[&PooledHeader]| {
-        let prefix = join_prefixes(
-            get_host_prefix(&group[0].header),
-            get_host_prefix(&group[group.len() - 1].header),
-        );
-        let rate: Volume = group.iter().map(|pooled| pooled.get_volume()).sum();
-        let is_large =
-            |rate| thresholds.get_highest_load_percent(rate) > PARAMETERS.no_rule_load_percent;
+    thresholds: &'a Thresholds,
+}
+
+impl SuspectFinder<'_> {
+    /// Returns the suspects among `packets`, each of which has a destination address and a volume.
+    fn search_packets(&self, packets: impl Iterator<Item = (Prefix, Volume)>) -> Vec<Prefix> {
+        (packets.sorted_by_key(|(address, _)| *address).collect_vec())
+            .chunk_by(|left, right| left.0.family() == right.0.family())
+            .flat_map(|group| self.search_group(group))
+            .map(|(prefix, _)| prefix)
+            .collect()
+    }
+
+    /// Returns the suspects and their excess in `group`, which is sorted and of one family.
+    fn search_group(&self, group: &[(Prefix, Volume)]) -> Vec<(Prefix, Volume)> {
+        let rate: Volume = group.iter().map(|(_, volume)| *volume).sum();
+        let get_load_percent = |rate| self.thresholds.get_highest_load_percent(rate);
+        let is_large = |rate| get_load_percent(rate) > PARAMETERS.no_rule_load_percent;
         if group.len() < MIN_SUSPECT_HEADER_COUNT || !is_large(rate) {
-            return None;
+            return Vec::new();
         }
-        let normal = counter
-            .sum_normal_samples(history.select_destination(&prefix), span_ms)
-            .scale_by(site_pps, normal_total.packets);
-        Some((
-            prefix,
-            rate.subtract_baseline(normal).packets,
-            is_large(subtract_normal_rate(rate, normal)),
-        ))
-    };
-    let mut suspects: Vec<(Prefix, u64)> = Vec::new();
-    let mut groups = headers
-        .chunk_by(|left, right| left.header.family() == right.header.family())
-        .collect_vec();
-    while let Some(group) = groups.pop() {
-        let Some((prefix, excess_pps, is_suspect)) = measure_excess(group) else {
-            continue;
-        };
-        // A prefix replaces the suspect that covers it if it has nearly all of that one's excess.
-        match suspects.iter_mut().find(|(other, _)| other.covers(&prefix)) {
-            Some((parent, parent_pps)) if is_suspect && excess_pps > *parent_pps / 4 * 3 => {
-                *parent = prefix;
-            }
-            None if is_suspect => suspects.push((prefix, excess_pps)),
-            _ => {}
-        }
+        let prefix = join_prefixes(group[0].0, group[group.len() - 1].0);
         let lower_half = Prefix::new(
             prefix.family(),
             prefix.bits(),
             prefix.length().saturating_add(1),
         );
+        let mut parts = Vec::new();
         if lower_half != prefix {
-            let (lower, upper) = group.split_at(group.partition_point(|pooled| {
-                lower_half.contains(prefix.family(), pooled.header.dst_addr)
-            }));
-            groups.extend([lower, upper]);
+            let (lower, upper) =
+                group.split_at(group.partition_point(|(address, _)| lower_half.covers(address)));
+            parts = [self.search_group(lower), self.search_group(upper)].concat();
+        }
+        let history = self.counter.history;
+        let span_ms = history.get_span_ms(self.counter.now);
+        let [normal, total] = [history.select_destination(&prefix), history.entries()]
+            .map(|entries| self.counter.sum_normal_samples(entries, span_ms));
+        let normal = normal.scale_by(self.site_pps, total.packets);
+        if !is_large(subtract_normal_rate(rate, normal)) {
+            return parts;
+        }
+        // Parts replace a suspect if they have nearly all of its excess. Several do so only if each
+        // is an attack by itself, and they leave out most addresses, unlike those of carpet bombing.
+        let excess = rate.subtract_baseline(normal);
+        let is_explained = |excess_pps| excess_pps > excess.packets / 4 * 3;
+        if let Some(part) = parts.iter().find(|(_, rate)| is_explained(rate.packets)) {
+            let is_kept = |other: &&(Prefix, Volume)| {
+                other.0 == part.0
+                    || !is_carpet_bombing(&parts, prefix) && get_load_percent(other.1) >= 100
+            };
+            return parts.iter().filter(is_kept).copied().collect();
+        }
+        parts.retain(|(_, rate)| get_load_percent(*rate) >= 100);
+        let parts_total: Volume = parts.iter().map(|(_, rate)| *rate).sum();
+        if is_explained(parts_total.packets) && !is_carpet_bombing(&parts, prefix) {
+            parts
+        } else {
+            vec![(prefix, excess)]
         }
     }
+}
+
+/// Returns whether `parts` hold over half of the addresses of `prefix`, or are many and not sparse.
+fn is_carpet_bombing(parts: &[(Prefix, Volume)], prefix: Prefix) -> bool {
+    let get_ppm = |part: &Prefix| PPM.unbounded_shr((part.length() - prefix.length()).into());
+    let covered_ppm: u64 = parts.iter().map(|(part, _)| get_ppm(part)).sum();
+    covered_ppm
+        > PPM
+            / if parts.len() > MAX_SUSPECT_COUNT {
+                16
+            } else {
+                2
+            }
+}
+
+/// Returns the destinations other than `victims` whose headers suggest passing excess. The site then measures them.
+pub(crate) fn find_suspects(
+    pool: &HeaderPool,
+    counter: &Counter,
+    (site_pps, server_count): (u64, usize),
+    victims: &[Prefix],
+    thresholds: &Thresholds,
+) -> Vec<Prefix> {
+    let (now, window) = (counter.now, Duration::from_secs(1));
+    let finder = SuspectFinder {
+        counter,
+        site_pps,
+        thresholds,
+    };
+    let shared = pool.iter_passing(now, window);
+    let mut suspects = finder.search_packets(
+        shared.map(|pooled| (get_host_prefix(&pooled.header), pooled.get_volume())),
+    );
+    let ordinary_count = pool.ordinary.iter_window(now, window).count();
+    if ordinary_count < MIN_ORDINARY_HEADER_COUNT
+        && pool.unusual.iter_window(now, window).count() > ordinary_count
+    {
+        let known: PrefixSet = victims.iter().chain(&suspects).copied().collect();
+        let own = (counter.recent.iter_window(now, 1000))
+            .filter(|sample| {
+                sample.outcome == SampleOutcome::Passed
+                    && thresholds.protected.contains_destination(&sample.header)
+                    && !known.contains_destination(&sample.header)
+            })
+            .collect_vec();
+        let step = own.len().div_ceil(LOCAL_HEADER_COUNT).max(1);
+        let packets = own.iter().step_by(step).map(|sample| {
+            let volume = sample.get_volume();
+            let site_volume = volume.scale_by((step * server_count) as u64, 1);
+            (get_host_prefix(&sample.header), site_volume)
+        });
+        suspects.extend(finder.search_packets(packets));
+    }
+    suspects.retain(|suspect| !victims.contains(suspect));
+    suspects.truncate(MAX_SUSPECT_COUNT);
     suspects
-        .into_iter()
-        .map(|(prefix, _)| prefix)
-        .take(MAX_SUSPECT_COUNT)
-        .collect()
 }
 
 /// Returns the part of `rate` above `normal`, or nothing if jitter and sampling explain it.
@@ -127,6 +184,11 @@ pub(crate) fn measure_victim(
     thresholds: &Thresholds,
 ) -> Measurement {
     let victim = probe.victim;
+    let normal = if is_missing_from_histories(counts.shared_normal.packets, normal.packets) {
+        counts.shared_normal
+    } else {
+        normal
+    };
     let max_normal_pps = probe.max_normal_pps.unwrap_or(u64::MAX);
     let normal = normal.scale_by(normal.packets.min(max_normal_pps), normal.packets);
     let limits = thresholds.resolve_destination(&victim);
@@ -181,7 +243,10 @@ pub(crate) fn measure_victim(
             0
         }
     };
-    let (load, normal_pps) = (&counts.busiest_server, normal.packets / server_count);
+    let load = &counts.busiest_server;
+    // One limit applies at every server, and some may carry far more of the victim than others.
+    let normal_pps =
+        (counts.max_server_normal_pps).clamp(normal.packets / server_count, normal.packets);
     let overload_limits =
         if load.total_pps > limits.overload_pps && get_load_percent(unmatched) >= 100 {
             list_limits(
@@ -189,7 +254,7 @@ pub(crate) fn measure_victim(
                 load,
                 normal_pps,
                 limits.overload_pps,
-                &thresholds.protected,
+                &thresholds.list_exceeded_ranges(unmatched, victim),
             )
         } else {
             Vec::new()

@@ -1,5 +1,8 @@
 //! One server's history of passed samples, indexed by destination.
 
+pub(crate) mod shared;
+pub(crate) mod vectors;
+
 use std::cell::{Cell, OnceCell};
 use std::ops::{AddAssign, Range};
 
@@ -8,6 +11,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
+use crate::anomaly::ANOMALY_TRAINING_AGE_MS;
 use crate::parameters::PARAMETERS;
 use crate::site_rate::{SiteRate, StoredSiteRate};
 use crate::volume::Volume;
@@ -329,7 +333,7 @@ impl History {
                     .div_ceil(MAX_EXPORTED_SAMPLE_COUNT)
                     .max(1),
             )
-            .filter(|entry| entry.is_normal(now, PARAMETERS.max_ramp_ms))
+            .filter(|entry| entry.is_normal(now, ANOMALY_TRAINING_AGE_MS))
             .map(|entry| StoredSample {
                 age_ms: entry.get_age_ms(now).try_into().unwrap_or(u32::MAX),
                 weight: entry.weight,

@@ -5,13 +5,13 @@
 //! whole destination applies to all other packets.
 
 use flooddrop_core::tcp_flags::{RST, SYN};
-use flooddrop_core::{Action, Family, Match, Rule, TcpFlagsMatch};
+use flooddrop_core::{Action, AddressRange, Family, Match, Rule, TcpFlagsMatch};
 use itertools::Itertools;
 
 use crate::candidate::CHALLENGED_FLAGS;
 use crate::decision::Attack;
 use crate::dimension::Dimension;
-use crate::prefix_set::{PrefixSet, cover_addresses};
+use crate::prefix_set::cover_addresses;
 use crate::query::{Probe, ServerLoad};
 use crate::statistics::{Headers, get_percent};
 
@@ -84,13 +84,14 @@ fn compute_fair_share(rates: &[u64], mut total_pps: u64) -> Option<u64> {
 }
 
 /// Returns the matches and per-server rates that bring `load` down to `overload_pps`. The victim of
-/// `probe` keeps twice `normal_pps`, which is its normal rate at one server.
+/// `probe` keeps twice `normal_pps`, which is its highest normal rate at one server. `destinations`
+/// are its parts that may be limited.
 pub(crate) fn list_limits(
     probe: &Probe,
     load: &ServerLoad,
     normal_pps: u64,
     overload_pps: u64,
-    protected: &PrefixSet,
+    destinations: &[AddressRange],
 ) -> Vec<(Match, u64)> {
     let victim_limit_pps = overload_pps
         .saturating_sub(load.total_pps.saturating_sub(load.victim_pps))
@@ -102,11 +103,13 @@ pub(crate) fn list_limits(
     let heavy_limit_pps = victim_limit_pps
         .saturating_sub(light_pps.max(1))
         .max(victim_limit_pps / 16);
-    let destinations = protected
-        .intersect_prefix(probe.victim)
-        .take(MAX_DESTINATION_COUNT);
-    let mut limits = destinations
-        .map(|prefix| (Match::from_destination(prefix), victim_limit_pps))
+    let build_limit = |range: &AddressRange| {
+        let mut matcher = Match::default();
+        matcher.set_address_ranges([Some(*range), None]);
+        (matcher, victim_limit_pps)
+    };
+    let mut limits = (destinations.iter().take(MAX_DESTINATION_COUNT))
+        .map(build_limit)
         .collect_vec();
     if let Some(class_limit_pps) = compute_fair_share(rates, heavy_limit_pps) {
         let pairs = itertools::iproduct!(limits.clone(), probe.heavy_classes.iter().flatten());

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::candidate::{Candidate, is_valid_shape};
 use crate::fleet::{FleetTally, KeyState};
 use crate::history::SegmentCounts;
+use crate::history::vectors::VectorPast;
 use crate::overload::MAX_HEAVY_CLASS_COUNT;
 use crate::recent::WindowRates;
 use crate::volume::Volume;
@@ -144,6 +145,9 @@ pub(crate) struct CandidateTally {
     pub(crate) service_baseline: SegmentCounts,
     /// All baseline samples to the destinations.
     pub(crate) victim_baseline: SegmentCounts,
+    /// The highest rate that matches in any server's shared history.
+    pub(crate) shared_normal_pps: u64,
+    pub(crate) past: Option<VectorPast>,
 }
 
 /// The packet rates that one server receives past its drop rules.
@@ -170,6 +174,10 @@ pub(crate) struct ProbeTally {
     pub(crate) limited: Volume,
     /// The destination's part of `Tally::normal_total`.
     pub(crate) normal: Volume,
+    /// The largest of the servers' parts of `normal`.
+    pub(crate) max_server_normal_pps: u64,
+    /// The highest rate that the destination has in any server's shared history.
+    pub(crate) shared_normal: Volume,
     pub(crate) busiest_server: ServerLoad,
 }
 
@@ -181,7 +189,7 @@ pub(crate) struct Tally {
     /// In the order of the query's candidates.
     pub(crate) candidates: Vec<CandidateTally>,
     pub(crate) counterexamples: Vec<Counterexample>,
-    /// All samples of normal traffic, if the query has probes.
+    /// The servers' normal rates and their samples, if the query has probes.
     pub(crate) normal_total: Volume,
     /// In the order of the query's probes.
     pub(crate) probes: Vec<ProbeTally>,
@@ -230,6 +238,8 @@ impl Tally {
             own.matched_baseline += &other.matched_baseline;
             own.service_baseline += &other.service_baseline;
             own.victim_baseline += &other.victim_baseline;
+            own.shared_normal_pps = own.shared_normal_pps.max(other.shared_normal_pps);
+            own.past = own.past.max(other.past);
         });
         merge_items(&mut self.probes, &other.probes, |own, other| {
             own.passed += other.passed;
@@ -238,6 +248,11 @@ impl Tally {
             own.dropped += other.dropped;
             own.limited += other.limited;
             own.normal += other.normal;
+            own.max_server_normal_pps = own.max_server_normal_pps.max(other.max_server_normal_pps);
+            own.shared_normal =
+                std::cmp::max_by_key(own.shared_normal, other.shared_normal, |rate| {
+                    (rate.packets, *rate)
+                });
             if other.busiest_server > own.busiest_server {
                 own.busiest_server.clone_from(&other.busiest_server);
             }

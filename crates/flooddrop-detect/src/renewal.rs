@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use flooddrop_core::{Match, MonotonicTime, Origin, PacketHeader, Prefix, Rule, RuleId};
+use flooddrop_core::{
+    AddressRange, Match, MonotonicTime, Origin, PacketHeader, Prefix, Rule, RuleId,
+};
 
 use crate::decision::RuleView;
 use crate::overload::is_overload_limit;
@@ -11,7 +13,7 @@ use crate::parameters::PARAMETERS;
 use crate::query::MAX_REPORTED_RULE_COUNT;
 use crate::score::Score;
 use crate::thresholds::Thresholds;
-use crate::vectors::{Baseline, find_vectors};
+use crate::vectors::{Baseline, Vector, find_vectors};
 use crate::volume::{PPM, Volume, scale_count};
 
 /// Traffic chooses which rules are counted, so their number needs a bound.
@@ -27,17 +29,24 @@ const SCORING_INTERVAL: Duration = Duration::from_secs(1);
 /// The headers of a rule that has matched no sample for this long are discarded.
 const HEADER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns whether most of `headers` are in vectors with under a third of a flood's points, and none is
-/// in any other vector. The margin keeps a flood near the limit from losing its rule by chance.
+/// Returns whether `vector`, a part of `headers`, has under a third of a flood's points. The margin
+/// keeps a flood near the limit from losing its rule by chance.
+pub(crate) fn has_legitimate_score(
+    vector: &Vector,
+    headers: &[&PacketHeader],
+    baseline: &Baseline,
+) -> bool {
+    Score::measure_vector(vector, headers, baseline).sum_centipoints()
+        < 100 * PARAMETERS.flood_points / 3
+}
+
+/// Returns whether most of `headers` are in vectors that score as legitimate, and none is in any other vector.
 pub(crate) fn is_legitimate(headers: &[&PacketHeader], baseline: &Baseline) -> bool {
     let vectors = find_vectors(headers, baseline);
     let scored_count: usize = vectors.iter().map(|vector| vector.headers.len()).sum();
     !baseline.is_starting_up
         && scored_count * 4 >= headers.len() * 3
-        && vectors.iter().all(|vector| {
-            Score::measure_vector(vector, headers, baseline).sum_centipoints()
-                < 100 * PARAMETERS.flood_points / 3
-        })
+        && (vectors.iter()).all(|vector| has_legitimate_score(vector, headers, baseline))
 }
 
 /// One server's samples per automatic rule, since the rule was last reported.
@@ -143,6 +152,8 @@ pub(crate) struct ActiveRule {
     /// The aggregate whose excess led to the rule.
     pub(crate) victim: Prefix,
     excess: Volume,
+    /// After [`select_renewed_rules`]: the destinations that keep the rule, unless all do.
+    pub(crate) renewed_parts: Option<Vec<AddressRange>>,
 }
 
 /// Returns the rules of `rule_rates` that match well over their estimated collateral, sorted by victim.
@@ -171,6 +182,7 @@ pub(crate) fn list_active_rules(
             rule,
             victim: victim.unwrap_or(destination),
             excess: rate.scale_by(rate.packets - collateral_pps, rate.packets),
+            renewed_parts: None,
         })
     };
     let mut active: Vec<_> = rule_rates.filter_map(build_active_rule).collect();
@@ -178,16 +190,43 @@ pub(crate) fn list_active_rules(
     active
 }
 
-/// Keeps the rules whose victim, or whose vector over all victims, is still at half its threshold.
+/// Returns the match of `rule` without its addresses.
+fn get_vector(rule: &Rule) -> Match {
+    let mut vector = rule.matcher.clone();
+    vector.set_address_ranges([None, None]);
+    vector
+}
+
+/// The last reported excess of each rule, if one tally cannot hold them all.
+#[derive(Debug, Default)]
+pub(crate) struct PagedRates(BTreeMap<RuleId, (Prefix, Match, Volume)>);
+
+impl PagedRates {
+    /// Forgets the rules from `first_rule` up to `last_rule`, or to the end, which a new page replaces.
+    pub(crate) fn remove_page(&mut self, first_rule: RuleId, last_rule: Option<RuleId>) {
+        (self.0).retain(|id, _| *id < first_rule || last_rule.is_some_and(|last| *id > last));
+    }
+
+    pub(crate) fn from_rules(rules: &[ActiveRule]) -> Self {
+        let get_entry = |active: &ActiveRule| {
+            let rate = (active.victim, get_vector(&active.rule), active.excess);
+            (active.rule.id, rate)
+        };
+        Self(rules.iter().map(get_entry).collect())
+    }
+
+    pub(crate) fn insert_page(&mut self, page: Self) {
+        self.0.extend(page.0);
+    }
+}
+
+/// Keeps the rules whose victim, or whose vector over all victims, is still at half the threshold of
+/// one of their addresses. `other_pages` count toward both.
 pub(crate) fn select_renewed_rules(
     mut rules: Vec<ActiveRule>,
+    other_pages: &PagedRates,
     thresholds: &Thresholds,
 ) -> Vec<ActiveRule> {
-    let get_vector = |active: &ActiveRule| {
-        let mut vector = active.rule.matcher.clone();
-        vector.set_address_ranges([None, None]);
-        vector
-    };
     let mut by_vector = BTreeMap::<Match, Volume>::new();
     let mut by_victim = BTreeMap::<Prefix, Volume>::new();
     for active in &mut rules {
@@ -198,14 +237,27 @@ pub(crate) fn select_renewed_rules(
             .filter(|previous| previous.covers(&active.victim));
         active.victim = covering.copied().unwrap_or(active.victim);
         *by_victim.entry(active.victim).or_default() += active.excess;
-        *by_vector.entry(get_vector(active)).or_default() += active.excess;
+        *by_vector.entry(get_vector(&active.rule)).or_default() += active.excess;
     }
-    rules.retain(|active| {
-        let destination = active.rule.matcher.dst_addr.unwrap_or(active.victim);
-        let excess = by_victim[&active.victim].max_rate(by_vector[&get_vector(active)]);
+    for (victim, vector, excess) in other_pages.0.values() {
+        let previous = by_victim.range_mut(..=victim).next_back();
+        let covering = previous.filter(|(other, _)| other.covers(victim));
+        for total in (covering.map(|(_, total)| total).into_iter()).chain(by_vector.get_mut(vector))
+        {
+            *total += *excess;
+        }
+    }
+    rules.retain_mut(|active| {
+        let excess = by_victim[&active.victim].max_rate(by_vector[&get_vector(&active.rule)]);
+        let [Some(range), _] = active.rule.matcher.get_address_ranges() else {
+            return false;
+        };
+        let parts: Vec<_> = thresholds.iter_renewed_ranges(excess, range).collect();
+        let has_parts = !parts.is_empty();
+        active.renewed_parts = (parts != [range]).then_some(parts);
         excess.sample_count >= MIN_SAMPLE_COUNT
-            && thresholds.overlaps_protected(destination)
-            && thresholds.get_load_percent(excess, &destination) >= PARAMETERS.no_rule_load_percent
+            && thresholds.overlaps_protected(range.to_covering_prefix())
+            && has_parts
     });
     rules
 }

@@ -10,13 +10,17 @@ use crate::anomaly::AnomalyScorer;
 use crate::counting::Counter;
 use crate::fleet::RareSketch;
 use crate::header_sample::{HeaderSample, IDLE_SAMPLE_BYTES, Interest, SampledHeader};
+use crate::history::shared::SharedHistory;
+use crate::history::vectors::VectorHistory;
 use crate::history::{History, MIN_BASELINE_MS};
 use crate::new_rules::NewRuleIndex;
 use crate::prefix_set::PrefixSet;
 use crate::protocols::{PacketKind, get_ttl_band, has_flood_evidence, is_unrequested_reply};
 use crate::query::{Query, Tally};
 use crate::recent::{RecentSamples, SampleOutcome};
-use crate::volume::Volume;
+use crate::site_rate::SiteRate;
+use crate::summary::Summary;
+use crate::volume::{Volume, scale_count};
 
 /// The history admits an anomalous sample per this interval, so that no flood can evict it.
 const ANOMALY_ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
@@ -31,6 +35,11 @@ pub(crate) struct LocalSamples {
     pub(crate) history: History,
     pub(crate) recent: RecentSamples,
     pub(crate) new_rules: NewRuleIndex,
+    pub(crate) vector_history: VectorHistory,
+    shared_history: SharedHistory,
+    /// This server's part of the site's normal rate, and the site's mean.
+    server_rate: SiteRate,
+    mean_server_pps: u64,
     /// The destinations with an attack, and those among them whose excess passes.
     pub(crate) victims: PrefixSet,
     pub(crate) unmitigated_victims: PrefixSet,
@@ -57,6 +66,10 @@ impl LocalSamples {
             history: History::default(),
             recent: RecentSamples::default(),
             new_rules: NewRuleIndex::default(),
+            vector_history: VectorHistory::default(),
+            shared_history: SharedHistory::default(),
+            server_rate: SiteRate::default(),
+            mean_server_pps: 0,
             victims: PrefixSet::default(),
             unmitigated_victims: PrefixSet::default(),
             is_starting_up: true,
@@ -174,6 +187,17 @@ impl LocalSamples {
         }
     }
 
+    /// Learns from a round that covers `elapsed` time, at a site whose normal rate is `site_pps`.
+    pub(crate) fn record_round(&mut self, merged: &Summary, elapsed: Duration, site_pps: u64) {
+        // A server that starts during a flood must not take that for its normal rate.
+        let normal_pps = scale_count(self.passed_pps, site_pps, merged.passed_pps.max(site_pps));
+        self.server_rate.add_observation(normal_pps, elapsed);
+        self.mean_server_pps = site_pps / u64::from(merged.contributor_count.max(1));
+        if merged.has_baseline && merged.passed_pps > 0 {
+            (self.shared_history).add_round(elapsed, merged.headers.entries(), &mut self.rng);
+        }
+    }
+
     /// Removes a flood from the history, and from the normal frequencies if they can include it.
     /// Ordinary samples from before its `onset_age_ms` stay, because they are a rule's collateral,
     /// unless they are replies that no service requests.
@@ -188,12 +212,13 @@ impl LocalSamples {
         } else {
             onset_age_ms.max(MIN_BASELINE_MS)
         };
-        self.history.remove_samples(|entry| {
-            matches(&entry.header)
-                && (entry.is_anomalous
-                    || entry.get_age_ms(now) < max_age_ms
-                    || is_unrequested_reply(&entry.header))
+        let is_flood = |header: &PacketHeader, age_ms, is_anomalous| {
+            matches(header) && (is_anomalous || age_ms < max_age_ms || is_unrequested_reply(header))
+        };
+        (self.history).remove_samples(|entry| {
+            is_flood(&entry.header, entry.get_age_ms(now), entry.is_anomalous)
         });
+        (self.shared_history).remove_samples(|header, age_ms| is_flood(header, age_ms, false));
         if self.is_starting_up {
             self.scorer.request_training();
         }
@@ -225,11 +250,24 @@ impl LocalSamples {
         query: &Query,
         server_count: usize,
     ) -> Tally {
+        let mut rng = self.rng.clone();
+        let tally = (self.build_counter(now)).answer_query(query, server_count, &mut rng);
+        self.rng = rng;
+        tally
+    }
+
+    pub(crate) const fn build_counter(&self, now: MonotonicTime) -> Counter<'_> {
         Counter {
             now,
             history: &self.history,
             recent: &self.recent,
+            shared_history: &self.shared_history,
+            vector_history: &self.vector_history,
+            server_pps: match self.server_rate.get_pps() {
+                0 if self.mean_server_pps == 0 => 1,
+                0 => self.mean_server_pps,
+                server_pps => server_pps,
+            },
         }
-        .answer_query(query, server_count, &mut self.rng)
     }
 }

@@ -127,6 +127,7 @@ pub(crate) struct LocalRules {
     next_expiry: Option<MonotonicTime>,
     changes: Vec<LocalChange>,
     has_unstored_tombstones: bool,
+    policy_ttl: Duration,
 }
 
 impl LocalRules {
@@ -355,6 +356,32 @@ impl LocalRules {
                 });
             }
         }
+    }
+
+    /// Replaces the rule `id` with a copy for each of `parts`.
+    pub(crate) fn replace_with_parts(&mut self, id: RuleId, parts: &[Match]) {
+        if let Some(entry) = self.get(id).cloned() {
+            self.insert_split_rules(&entry, parts.to_vec());
+            if let Some(first) = parts.first().and_then(|part| self.find_equal(part)) {
+                self.merge_rule(id, first.rule.id);
+            }
+        }
+    }
+
+    /// Lowers the TTL and the remaining lifetime of every rule to `max_ttl`, if the policy has just lowered its own to that.
+    pub(crate) fn follow_policy_ttl(&mut self, now: MonotonicTime, max_ttl: Duration) {
+        if std::mem::replace(&mut self.policy_ttl, max_ttl) <= max_ttl {
+            return;
+        }
+        for entry in self.rules.values_mut().filter(|entry| entry.ttl > max_ttl) {
+            // An idle rule must not look as if its flood had just been reported.
+            let remaining = max_ttl.saturating_sub(entry.get_idle_time(now));
+            entry.ttl = max_ttl;
+            entry.deadline = (now + remaining)
+                .max(entry.get_idle_deadline(now))
+                .min(entry.deadline);
+        }
+        self.next_expiry = self.iter().map(|entry| entry.deadline).min();
     }
 
     /// Withdraws, in the name of `author`, the rules that share a packet with `matcher`, because of

@@ -41,6 +41,8 @@ pub(crate) struct Publisher {
     /// The rule of each unanswered proposal.
     pending_proposals: BTreeMap<RequestId, RuleId>,
     log_full_until: MonotonicTime,
+    /// The global rules that cover too many destinations, and until when this server does not renew them.
+    suspended_rules: BTreeMap<RuleId, MonotonicTime>,
 }
 
 /// Returns the proposal of the local rule `id`, or the renewal of the global one, if it would
@@ -83,6 +85,11 @@ impl Publisher {
         now < self.log_full_until
     }
 
+    /// Lets the global rule `id` expire, which the proposals of its parts would renew.
+    pub(crate) fn suspend_renewals(&mut self, id: RuleId, end_time: MonotonicTime) {
+        self.suspended_rules.insert(id, end_time);
+    }
+
     /// Proposes each of `ids` that is due, and returns the number of proposals.
     pub(crate) fn publish_rules(
         &mut self,
@@ -98,12 +105,14 @@ impl Publisher {
             if attempt.is_none_or(|attempt| attempt.retry_time <= now)
                 && let Some(mut proposal) = build_proposal(now, log.state(), local_rules, id)
             {
-                // The headers show the log whether other sites' rules leak here. A renewal needs none.
-                if log
-                    .state()
-                    .find_covering_rule(&proposal.matcher, proposal.action)
-                    .is_none()
+                let covering = (log.state()).find_covering_rule(&proposal.matcher, proposal.action);
+                if (covering.as_ref())
+                    .is_some_and(|rule| self.suspended_rules.contains_key(&rule.id))
                 {
+                    continue;
+                }
+                // The headers show the log whether other sites' rules leak here. A renewal needs none.
+                if covering.is_none() {
                     proposal.sampled_headers =
                         sample_headers(&proposal.matcher, Proposal::MAX_SAMPLED_HEADERS);
                 }
@@ -152,5 +161,6 @@ impl Publisher {
     pub(crate) fn forget_old_attempts(&mut self, now: MonotonicTime) {
         self.attempts
             .retain(|_, attempt| now < attempt.retry_time + ATTEMPT_RETENTION);
+        self.suspended_rules.retain(|_, end_time| now < *end_time);
     }
 }

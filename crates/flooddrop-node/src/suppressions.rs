@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{AddressRange, Match, PacketHeader, RuleId};
+use flooddrop_core::{AddressRange, Field, Match, PacketHeader, RuleId, ValueRange};
 use flooddrop_log::{LogState, Suppression};
 
 use crate::match_index::MatchIndex;
@@ -97,6 +97,110 @@ impl SuppressionIndex {
         let overlapping = self.reference_counts.iter_overlapping(matcher);
         split_around(matcher, overlapping.map(|(other, _)| other))
     }
+
+    /// Returns the parts of a new `matcher` that overlap no suppression. If a field separates its
+    /// flood's `examples` from a suppression, the parts keep the suppressed destinations.
+    pub(crate) fn split_flood_match(
+        &self,
+        matcher: &Match,
+        examples: &[PacketHeader],
+    ) -> Vec<Match> {
+        let mut parts = vec![matcher.clone()];
+        for (other, _) in self.reference_counts.iter_overlapping(matcher) {
+            if parts.len() < MAX_SPLIT_RULES
+                && let Some((field, range)) = find_separating_range(other, examples)
+            {
+                let subtract = |part: Match| {
+                    if part.overlaps(other) {
+                        subtract_values(&part, field, range)
+                    } else {
+                        vec![part]
+                    }
+                };
+                parts = parts.into_iter().flat_map(subtract).collect();
+            }
+        }
+        let parts = parts.iter().flat_map(|part| self.split_match(part));
+        parts.take(MAX_SPLIT_RULES).collect()
+    }
+}
+
+/// Returns the most selective condition of `suppressed` that none of `examples` meets.
+fn find_separating_range(
+    suppressed: &Match,
+    examples: &[PacketHeader],
+) -> Option<(Field, ValueRange)> {
+    let is_separating = |(field, range): &(Field, ValueRange)| {
+        let is_outside = |header: &PacketHeader| {
+            (header.get_value(*field))
+                .is_some_and(|value| !(range.min..=range.max).contains(&value))
+        };
+        !examples.is_empty() && examples.iter().all(is_outside)
+    };
+    // Floods use few of the possible lengths and TTLs, so ports and payloads come first.
+    [
+        Field::SrcPort,
+        Field::DstPort,
+        Field::PayloadPrefix,
+        Field::TcpWindow,
+        Field::Length,
+        Field::Ttl,
+    ]
+    .into_iter()
+    .filter_map(|field| Some((field, suppressed.get_range(field)?)))
+    .filter(is_separating)
+    .min_by_key(|(field, range)| {
+        u64::from(range.max - range.min) * 100 / u64::from(field.max_value())
+    })
+}
+
+/// Returns the valid parts of `matcher` whose `field` is below or above `excluded`.
+fn subtract_values(matcher: &Match, field: Field, excluded: ValueRange) -> Vec<Match> {
+    let range = (matcher.get_range(field)).unwrap_or(ValueRange::new(0, field.max_value()));
+    let below = (range.min < excluded.min).then(|| ValueRange::new(range.min, excluded.min - 1));
+    let above = (range.max > excluded.max).then(|| ValueRange::new(excluded.max + 1, range.max));
+    let build_part = |range| {
+        let mut part = matcher.clone();
+        part.set_range(field, Some(range));
+        part
+    };
+    (below.into_iter().chain(above).map(build_part))
+        .filter(|part| part.validate().is_ok())
+        .collect()
+}
+
+/// Returns `matcher` for each of `destinations`.
+pub(crate) fn replace_destination(
+    matcher: &Match,
+    destinations: impl IntoIterator<Item = AddressRange>,
+) -> Vec<Match> {
+    let [_, source] = matcher.get_address_ranges();
+    let build_match = |range| {
+        let mut part = matcher.clone();
+        part.set_address_ranges([Some(range), source]);
+        part
+    };
+    (destinations
+        .into_iter()
+        .take(MAX_SPLIT_RULES)
+        .map(build_match))
+    .collect()
+}
+
+/// Returns the parts of [`split_around`], followed by those for the rest of the destinations.
+pub(crate) fn partition_around<'a>(
+    matcher: &Match,
+    overlapping: impl Iterator<Item = &'a Match>,
+) -> Vec<Match> {
+    let mut parts = split_around(matcher, overlapping);
+    let outside = parts.iter().filter_map(|part| part.get_address_ranges()[0]);
+    if let [Some(destination), _] = matcher.get_address_ranges() {
+        parts.extend(replace_destination(
+            matcher,
+            subtract_ranges(destination, outside.collect()),
+        ));
+    }
+    parts
 }
 
 /// Splits `matcher` into one match for each range of its destinations outside those of the
@@ -105,22 +209,13 @@ pub(crate) fn split_around<'a>(
     matcher: &Match,
     overlapping: impl Iterator<Item = &'a Match>,
 ) -> Vec<Match> {
-    let [Some(destination), source] = matcher.get_address_ranges() else {
+    let [Some(destination), _] = matcher.get_address_ranges() else {
         return vec![matcher.clone()];
     };
     let suppressed = overlapping.filter_map(|other| other.get_address_ranges()[0]);
     let mut ranges = subtract_ranges(destination, suppressed.collect());
     ranges.sort_by_key(|range| Reverse(range.bounds()[1] - range.bounds()[0]));
-    let build_match = |range| {
-        let mut part = matcher.clone();
-        part.set_address_ranges([Some(range), source]);
-        part
-    };
-    ranges
-        .into_iter()
-        .take(MAX_SPLIT_RULES)
-        .map(build_match)
-        .collect()
+    replace_destination(matcher, ranges)
 }
 
 /// Returns the parts of `range` outside the `excluded` ranges, each of which overlaps it.

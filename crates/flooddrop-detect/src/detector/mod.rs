@@ -2,6 +2,7 @@
 
 mod automatic_rules;
 mod fleet;
+mod holds;
 mod proposals;
 mod rule_changes;
 #[cfg(test)]
@@ -29,7 +30,7 @@ use crate::statistics::thin_evenly;
 
 use crate::pool::HeaderPool;
 use crate::query::{LOWEST_RULE_ID, Query, QueryKind, Tally};
-use crate::renewal::RuleCounters;
+use crate::renewal::{PagedRates, RuleCounters};
 use crate::samples::LocalSamples;
 use crate::schedule::MiningSchedule;
 use crate::site_rate::SiteRate;
@@ -108,6 +109,7 @@ pub struct Detector {
     rule_collateral: BTreeMap<RuleId, (Match, u32)>,
     rule_counters: RuleCounters,
     next_reported_rule: RuleId,
+    paged_rates: PagedRates,
 }
 
 impl Detector {
@@ -138,6 +140,7 @@ impl Detector {
             automatic_rules: AutomaticRules::default(),
             rule_counters: RuleCounters::default(),
             next_reported_rule: LOWEST_RULE_ID,
+            paged_rates: PagedRates::default(),
         }
     }
 
@@ -288,6 +291,7 @@ impl Detector {
                 (None, _) => {}
             }
         }
+        (decision.holds).extend(self.guard.release_unverified_rules(now));
         self.due_proposals = self.plan_proposals(round, &mut decision);
         decision.start_next_round |= self.repeat_lost_proposal(round);
         decision.start_next_round |= self.guard.iter_due_candidates(now).next().is_some();
@@ -330,6 +334,7 @@ impl Detector {
             .record_server_count(merged.contributor_count, merged.passed_pps);
         self.site_rate
             .add_observation(merged.passed_pps, now - self.last_round_time);
+        (self.samples).record_round(merged, now - self.last_round_time, self.site_rate.get_pps());
         if now - self.last_round_time > MAX_ROUND_GAP {
             self.backlog_end_time = now + BACKLOG_DURATION;
         }
@@ -377,14 +382,14 @@ impl Detector {
             }
             QueryKind::Status => {
                 self.last_status_time = now;
-                self.build_counter(now).count_probes(
+                self.samples.build_counter(now).count_probes(
                     query,
                     &self.attacks.list_victims(),
                     &mut tally,
                 );
                 tally.rule_rates = self.rule_counters.take_rates(now, query.first_rule);
                 if id.author == self.config.server {
-                    tally.held_rules = self.guard.list_held_rules();
+                    tally.held_rules = self.guard.list_held_rules(id.round);
                 }
             }
             QueryKind::Signature | QueryKind::Replacement | QueryKind::Keys | QueryKind::Import => {

@@ -8,7 +8,6 @@ use itertools::Itertools;
 use super::{Detector, Round};
 use crate::anomaly::ANOMALY_TRAINING_AGE_MS;
 use crate::candidate::{Candidate, Mitigation};
-use crate::counting::Counter;
 use crate::decision::Decision;
 use crate::excess::find_suspects;
 use crate::history::MIN_BASELINE_MS;
@@ -293,14 +292,6 @@ impl Detector {
         }
     }
 
-    pub(super) const fn build_counter(&self, now: MonotonicTime) -> Counter<'_> {
-        Counter {
-            now,
-            history: &self.samples.history,
-            recent: &self.samples.recent,
-        }
-    }
-
     fn build_probe(&self, now: MonotonicTime, victim: Prefix) -> Probe {
         let heavy_classes = self.attacks.find_overloading_attack(victim).map(|attack| {
             let headers = (self.pool.iter_passing(now, MINING_WINDOW))
@@ -321,14 +312,20 @@ impl Detector {
     }
 
     fn propose_status_query(&mut self, now: MonotonicTime) {
-        let (counter, site_pps) = (self.build_counter(now), self.site_rate.get_pps());
+        let (counter, site_pps) = (self.samples.build_counter(now), self.site_rate.get_pps());
         let mut query = Query::new(counter.history.get_span_ms(now), false, []);
-        let mut suspects = Vec::new();
+        let (victims, mut suspects) = (self.attacks.list_victims(), Vec::new());
         if query.span_ms >= MIN_BASELINE_MS {
-            suspects = find_suspects(&self.pool, &counter, site_pps, &self.thresholds);
+            suspects = find_suspects(
+                &self.pool,
+                &counter,
+                (site_pps, self.server_count),
+                &victims,
+                &self.thresholds,
+            );
         }
-        let victims = self.attacks.list_victims().into_iter();
         let victims = victims
+            .into_iter()
             .take(MAX_PROBE_COUNT - suspects.len())
             .chain(suspects)
             .unique();
@@ -359,10 +356,7 @@ impl Detector {
         held: &[Rule],
         decision: &mut Decision,
     ) {
-        if round.merged.miner.server == self.config.server
-            && !held.is_empty()
-            && self.schedule.allows_urgent_query(round.now)
-        {
+        if round.merged.miner.server == self.config.server && !held.is_empty() {
             let baseline = self.build_baseline(round.now);
             let miner = self.build_miner(round.now, &baseline);
             let candidates = held
@@ -384,7 +378,7 @@ impl Detector {
         if round.merged.miner.server == self.config.server {
             self.propose_replacements(
                 round.now,
-                consolidate_rules(rules, &self.thresholds.protected),
+                consolidate_rules(rules, &self.thresholds),
                 decision,
             );
         }

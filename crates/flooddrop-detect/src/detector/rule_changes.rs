@@ -39,11 +39,14 @@ impl Detector {
             } else if rule.id.is_local() {
                 self.pool.mark_limited(&rule.matcher);
                 self.schedule.reset_peak_load();
-            } else if rule.action == Action::Drop
-                && self.matches_baseline(now, rule)
-                && let Some(candidate) = Candidate::from_rule(rule).filter(Candidate::is_valid)
-            {
-                self.guard.record_local_collateral(now, &candidate);
+            } else if rule.action == Action::Drop && rule.author.site != self.config.site {
+                if self.samples.history.get_span_ms(now) < MIN_BASELINE_MS {
+                    self.guard.record_unchecked_rule(now, rule.id);
+                } else if self.matches_baseline(now, rule)
+                    && let Some(candidate) = Candidate::from_rule(rule).filter(Candidate::is_valid)
+                {
+                    self.guard.record_local_collateral(now, &candidate);
+                }
             }
         }
         self.guard.is_held(rule.id)
@@ -58,7 +61,7 @@ impl Detector {
         self.guard.remove_rule(id);
     }
 
-    /// Returns whether `rule` is another site's, and matches a baseline sample of this server.
+    /// Returns whether another site's `rule` matches a baseline sample of this server.
     fn matches_baseline(&self, now: MonotonicTime, rule: &Rule) -> bool {
         let history = &self.samples.history;
         let had_baseline = rule
@@ -71,9 +74,6 @@ impl Detector {
             .iter()
             .flat_map(|prefix| history.select_destination(prefix));
         let span_ms = history.get_span_ms(now);
-        if rule.author.site == self.config.site || span_ms < MIN_BASELINE_MS {
-            return false;
-        }
         let mut matched = entries.filter(|entry| {
             entry.get_age_ms(now) >= PARAMETERS.min_baseline_age_ms
                 && rule.matcher.may_match(&entry.header)

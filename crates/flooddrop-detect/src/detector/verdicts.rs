@@ -1,16 +1,16 @@
 //! Turns the tally of each kind of query into a decision.
 
-use flooddrop_core::{Action, Evidence, PacketHeader, Rule};
+use flooddrop_core::{Action, PacketHeader, Rule};
 use itertools::Itertools;
 
 use super::{Detector, Round};
-use crate::candidate::{Candidate, EXAMPLE_HEADER_COUNT};
+use crate::candidate::Candidate;
 use crate::decision::{AttackStatus, Decision, NewRule};
 use crate::excess::{Measurement, measure_victim};
 use crate::protocols::has_flood_evidence;
-use crate::query::{LOWEST_RULE_ID, MAX_REPORTED_RULE_COUNT, Query, QueryKind, Tally};
+use crate::query::{LOWEST_RULE_ID, MAX_REPORTED_RULE_COUNT, ProbeTally, Query, QueryKind, Tally};
 use crate::recent::SECOND_WINDOW;
-use crate::renewal::{list_active_rules, select_renewed_rules};
+use crate::renewal::{PagedRates, list_active_rules, select_renewed_rules};
 use crate::score::MixClass;
 use crate::verdict::{CountedCandidate, Verdict, pair_counts};
 
@@ -34,12 +34,12 @@ impl Detector {
         match kind {
             QueryKind::Guard => self.decide_holds(round, &candidates, tally, decision),
             QueryKind::Signature => self.decide_rules(round, &candidates, decision),
-            QueryKind::Replacement => self.decide_replacements(round, &candidates, decision),
+            QueryKind::Replacement => self.decide_replacements(round, &candidates, tally, decision),
             QueryKind::Keys => self.report_counts(round, query, tally, decision),
             QueryKind::Import => self.decide_imports(round, query, &candidates, decision),
             QueryKind::Status => {
                 self.synchronize_holds(round, tally, decision);
-                self.decide_renewals(round, tally, decision);
+                self.decide_renewals(round, query, tally, decision);
                 self.handle_fleet_status(round, tally, decision);
                 self.measure_attacks(round, query, tally, decision);
             }
@@ -67,6 +67,11 @@ impl Detector {
         {
             let (candidate, victim) = (counted.candidate, counted.candidate.get_victim());
             let verdict = counted.judge_vector(candidates, &self.thresholds);
+            let vectors = &mut self.samples.vector_history;
+            match verdict {
+                Verdict::Mitigate(_) => vectors.remove_vector(candidate),
+                _ => vectors.record_count(round.now, candidate, counted.get_rates()),
+            }
             self.report_vector(counted, candidates, &verdict, decision);
             if round.merged.miner.server == self.config.server {
                 tracing::debug!(
@@ -143,116 +148,13 @@ impl Detector {
         }
     }
 
-    fn decide_replacements(
+    fn decide_renewals(
         &mut self,
         round: Round,
-        candidates: &[CountedCandidate],
-        decision: &mut Decision,
-    ) {
-        let mut refused = Vec::new();
-        for counted in candidates {
-            let original = counted
-                .candidate
-                .rule
-                .and_then(|id| round.rules.get_rule(id));
-            if !counted.may_replace_rule() {
-                refused.extend(original);
-                continue;
-            }
-            let evidence = Evidence {
-                factors: Vec::new(),
-                ..counted.build_evidence(SECOND_WINDOW, &self.thresholds)
-            };
-            let destinations = self
-                .thresholds
-                .protected
-                .intersect_prefix(counted.candidate.get_victim());
-            let matches = destinations
-                .flat_map(|prefix| counted.candidate.selector.list_matches(prefix.into()));
-            decision.new_rules.extend(matches.map(|matcher| NewRule {
-                matcher,
-                action: Action::Drop,
-                evidence: evidence.clone(),
-            }));
-        }
-        if !refused.is_empty() {
-            self.schedule.record_verdict(round.now, false, true);
-            self.propose_narrowing(round, &refused, decision);
-        }
-    }
-
-    fn decide_holds(
-        &mut self,
-        round: Round,
-        candidates: &[CountedCandidate],
+        query: &Query,
         tally: &Tally,
         decision: &mut Decision,
     ) {
-        let mut held = Vec::new();
-        let mut released: Vec<&CountedCandidate> = Vec::new();
-        for (counted, id) in candidates
-            .iter()
-            .filter_map(|counted| Some((counted, counted.candidate.rule?)))
-        {
-            let victim = counted.candidate.get_victim();
-            let others = released
-                .iter()
-                .filter(|other| other.candidate.get_victim().overlaps(&victim));
-            let is_held = counted
-                .add_spent_collateral(
-                    others
-                        .map(|other| u64::from(other.get_collateral_ppm()))
-                        .sum(),
-                )
-                .has_collateral();
-            decision
-                .holds
-                .extend(self.guard.record_verdict(round.now, id, is_held));
-            released.extend((!is_held).then_some(counted));
-            let Some(rule) = round.rules.get_rule(id) else {
-                continue;
-            };
-            if is_held {
-                let matched = tally
-                    .counterexamples
-                    .iter()
-                    .map(|example| example.header)
-                    .filter(|header| rule.matcher.may_match(header));
-                let evidence = Evidence {
-                    example_headers: matched.take(EXAMPLE_HEADER_COUNT).collect(),
-                    factors: Vec::new(),
-                    ..counted.build_evidence(SECOND_WINDOW, &self.thresholds)
-                };
-                self.attacks.record_hold(victim, &evidence, &rule.matcher);
-                held.push(rule);
-            } else {
-                self.record_collateral(&rule, counted.get_collateral_ppm());
-            }
-        }
-        self.propose_narrowing(round, &held, decision);
-    }
-
-    /// Adopts the holds that this server missed, and keeps their alerts open.
-    fn synchronize_holds(&mut self, round: Round, tally: &Tally, decision: &mut Decision) {
-        self.guard.remove_unknown_rules(round.now, |id| {
-            self.automatic_rules.get_action(id).is_some()
-        });
-        let held = tally
-            .held_rules
-            .iter()
-            .filter(|id| self.automatic_rules.get_action(**id).is_some());
-        for rule in held.filter_map(|id| round.rules.get_rule(*id)) {
-            decision
-                .holds
-                .extend(self.guard.record_verdict(round.now, rule.id, true));
-            if let Some(victim) = rule.matcher.dst_addr {
-                self.attacks
-                    .record_hold(victim, &rule.evidence.unwrap_or_default(), &rule.matcher);
-            }
-        }
-    }
-
-    fn decide_renewals(&mut self, round: Round, tally: &Tally, decision: &mut Decision) {
         let last_rule = tally.rule_rates.get(MAX_REPORTED_RULE_COUNT - 1);
         self.next_reported_rule = last_rule.map_or(LOWEST_RULE_ID, |(id, _)| *id);
         let enforced = tally
@@ -260,11 +162,18 @@ impl Detector {
             .iter()
             .copied()
             .filter(|(id, _)| !self.guard.is_held(*id));
-        let renewed =
-            select_renewed_rules(list_active_rules(enforced, round.rules), &self.thresholds);
-        decision
-            .renewals
-            .extend(renewed.iter().map(|active| active.rule.id));
+        (self.paged_rates).remove_page(query.first_rule, last_rule.map(|(id, _)| *id));
+        let active = list_active_rules(enforced, round.rules);
+        let is_paged = last_rule.is_some() || query.first_rule != LOWEST_RULE_ID;
+        let page = PagedRates::from_rules(if is_paged { &active } else { &[] });
+        let renewed = select_renewed_rules(active, &self.paged_rates, &self.thresholds);
+        self.paged_rates.insert_page(page);
+        for active in &renewed {
+            match active.renewed_parts.clone() {
+                None => decision.renewals.push(active.rule.id),
+                Some(parts) => decision.partial_renewals.push((active.rule.id, parts)),
+            }
+        }
         for group in renewed.chunk_by(|left, right| left.victim == right.victim) {
             let evidence = group[0].rule.evidence.clone().unwrap_or_default();
             self.attacks.record_rules(
@@ -290,12 +199,26 @@ impl Detector {
         decision: &mut Decision,
     ) {
         let server_count = round.merged.contributor_count.max(1).into();
-        for (probe, counts) in query.probes.iter().zip(&tally.probes) {
+        let measure_probe = |(probe, counts): (_, &ProbeTally)| {
             let normal = counts
                 .normal
                 .scale_by(round.merged.site_rate.get_pps(), tally.normal_total.packets);
-            let measurement = measure_victim(probe, counts, normal, server_count, &self.thresholds);
-            if self.attacks.record_measurement(probe.victim, &measurement)
+            (
+                probe,
+                measure_victim(probe, counts, normal, server_count, &self.thresholds),
+            )
+        };
+        let measurements =
+            (query.probes.iter().zip(&tally.probes).map(measure_probe)).collect_vec();
+        let victims = self.attacks.list_victims();
+        let suspects = (measurements.iter())
+            .filter(|(probe, _)| !victims.contains(&probe.victim))
+            .map(|(probe, measurement)| (probe.victim, measurement.excess.packets))
+            .collect_vec();
+        for (probe, measurement) in measurements {
+            if self
+                .attacks
+                .record_measurement(probe.victim, &measurement, &suspects)
                 && probe.heavy_classes.is_some()
                 && !measurement.overload_limits.is_empty()
             {

@@ -67,7 +67,7 @@ pub struct KeyState {
 
 impl KeyState {
     /// The most suspects of one key.
-    pub const MAX_SUSPECT_COUNT: usize = 16;
+    pub const MAX_SUSPECT_COUNT: usize = 64;
     /// Their largest encoded size together.
     pub const MAX_SUSPECT_BYTES: usize = 8192;
 

@@ -4,12 +4,15 @@ use flooddrop_core::{Field, Match, Rule, ValueRange};
 use itertools::Itertools;
 
 use crate::candidate::Candidate;
-use crate::prefix_set::{PrefixSet, join_prefixes};
+use crate::prefix_set::join_prefixes;
+use crate::thresholds::Thresholds;
 
 /// Returns one wider candidate for each group of `rules` with the same protocol: the conditions that they share.
-pub(crate) fn consolidate_rules(rules: &[&Rule], protected: &PrefixSet) -> Vec<Candidate> {
+/// It leaves out the addresses with a higher threshold than theirs.
+pub(crate) fn consolidate_rules(rules: &[&Rule], thresholds: &Thresholds) -> Vec<Candidate> {
     let get_key = |rule: &&Rule| {
-        let aggregate = protected
+        let aggregate = thresholds
+            .protected
             .iter()
             .find(|prefix| rule.matcher.dst_addr.is_some_and(|own| prefix.covers(&own)));
         (
@@ -46,7 +49,15 @@ pub(crate) fn consolidate_rules(rules: &[&Rule], protected: &PrefixSet) -> Vec<C
                 );
             }
         }
-        Some(Candidate::new(vec![destination].into(), shape))
+        let replaced = (group.iter()).filter_map(|(_, matcher)| matcher.get_address_ranges()[0]);
+        let ranges = thresholds.list_comparable_ranges(destination, replaced);
+        let mut candidate = Candidate::new(vec![destination].into(), shape);
+        let parts = (ranges.iter()).flat_map(|range| candidate.selector.list_matches(*range));
+        let parts = parts.collect_vec();
+        (parts.len() < group.len()).then(|| {
+            candidate.selector.set_shapes(parts);
+            candidate
+        })
     };
     keyed
         .chunk_by(|left, right| left.0 == right.0)

@@ -8,8 +8,8 @@ mod import;
 mod shape;
 
 use flooddrop_core::{
-    Connection, Field, Fragment, Match, OPENING_PACKETS, PacketHeader, Prefix, Rule, ValueRange,
-    protocol,
+    Connection, Family, Field, Fragment, Match, OPENING_PACKETS, PacketHeader, Prefix, Rule,
+    ValueRange, protocol,
 };
 use itertools::Itertools;
 
@@ -30,6 +30,8 @@ use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
 use crate::volume::PPM;
 
 const MAX_MINED_VECTOR_COUNT: usize = 16;
+/// The most protected prefixes that get rules at once. A site's table holds 8,192 active rules.
+const MAX_SPREAD_PREFIX_COUNT: usize = 8000;
 const MIN_SWEPT_ADDRESS_COUNT: usize = 4;
 /// After this many refusals, a vector's match is no longer widened, and tolerates no collateral.
 const MAX_LENIENT_ATTEMPT_COUNT: u8 = 3;
@@ -161,9 +163,18 @@ impl Miner<'_> {
             .filter(|(other, prefix, is_active)| {
                 *other == signature && !is_active && !prefix.covers(&victim)
             });
+        // Any new service may match a signature without a constant source port, length or payload.
+        let is_specific = [Field::SrcPort, Field::Length, Field::PayloadPrefix]
+            .into_iter()
+            .any(|field| signature.get_range(field).is_some_and(ValueRange::is_exact));
+        let widest = victim.truncate(match victim.family() {
+            _ if is_specific => 0,
+            Family::V4 => 22,
+            Family::V6 => 44,
+        });
         let former = former
             .map(|(_, prefix, _)| *prefix)
-            .filter(|prefix| prefix.family() == victim.family())
+            .filter(|prefix| widest.covers(prefix))
             .collect_vec();
         // A second victim moves the destinations once. A sweep moves them in every part of the sample.
         let (older, newer) = vector.headers.split_at(vector.headers.len() / 2);
@@ -174,11 +185,11 @@ impl Miner<'_> {
                 .all(|half| Dimension::Destination.is_drifting(half));
         (former.len() >= 2 || is_swept).then(|| {
             let common = former.into_iter().fold(victim, join_prefixes);
-            common.truncate(
-                common
-                    .length()
-                    .saturating_sub(if is_swept { 10 } else { 4 }),
-            )
+            common.truncate(if is_swept {
+                common.length().saturating_sub(10)
+            } else {
+                common.length().saturating_sub(4).max(widest.length())
+            })
         })
     }
 
@@ -382,6 +393,7 @@ fn select_counted_service(vector: &Vector) -> Option<Match> {
 }
 
 /// Keeps only the sampled `destinations`, if there are too many or the sample has seen nearly all of them.
+/// If a candidate cannot list them, it gets shorter prefixes, whose unprotected parts get no rules.
 fn limit_destinations(destinations: Vec<Prefix>, flood: &Headers) -> PrefixSet {
     let find_prefix = |header: &&PacketHeader| {
         let end = destinations.partition_point(|prefix| prefix.bits() <= header.dst_addr);
@@ -392,8 +404,16 @@ fn limit_destinations(destinations: Vec<Prefix>, flood: &Headers) -> PrefixSet {
     };
     let sampled = count_values(flood.iter().filter_map(find_prefix));
     let single_count = sampled.iter().filter(|(count, _)| *count == 1).count();
-    if single_count * 3 > flood.len() && destinations.len() <= MAX_RULES_PER_CANDIDATE {
-        return destinations.into();
+    if single_count * 3 > flood.len() && destinations.len() <= MAX_SPREAD_PREFIX_COUNT {
+        let mut prefixes = PrefixSet::from(destinations);
+        while prefixes.len() > MAX_RULES_PER_CANDIDATE {
+            let length = prefixes.iter().map(Prefix::length).max().unwrap_or(1) - 1;
+            prefixes = prefixes
+                .iter()
+                .map(|prefix| prefix.truncate(length))
+                .collect();
+        }
+        return prefixes;
     }
     sampled
         .into_iter()

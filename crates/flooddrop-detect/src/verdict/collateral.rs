@@ -5,8 +5,14 @@ use itertools::Itertools;
 use super::{CountedCandidate, MIN_PLATEAU_MS};
 use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
+use crate::protocols::is_unrequested_reply;
 use crate::query::MAX_COUNTEREXAMPLE_COUNT;
+use crate::recent::SECOND_WINDOW;
+use crate::score::Signal;
 use crate::volume::{PPM, scale_count};
+
+/// Sampling cannot protect a slower flow in any case.
+const MAX_PRECURSOR_PPS: u64 = 2000;
 
 impl CountedCandidate<'_> {
     pub(crate) fn get_collateral_ppm(&self) -> u32 {
@@ -61,11 +67,24 @@ impl CountedCandidate<'_> {
         }
     }
 
+    /// Returns how many matching baseline samples may be the vector's own, from before its flood. That
+    /// needs packets that are evidence by themselves, and samples that mining has failed to exclude.
+    fn count_precursor_samples(&self) -> u64 {
+        let (candidate, examples) = (self.candidate, &self.candidate.example_headers);
+        let is_unwanted = candidate.score.has_invalid_packets()
+            || candidate.score.get_strength(Signal::PortScatter) > 50
+            || !examples.is_empty() && examples.iter().all(is_unrequested_reply);
+        let pps = MAX_PRECURSOR_PPS.min(self.get_excess(SECOND_WINDOW).packets / 100);
+        scale_count(self.sum_baseline(self.site_baseline), pps, self.site_pps)
+            * u64::from(is_unwanted && candidate.attempt_count >= 2)
+    }
+
     /// Returns whether the match, together with the victim's other rules, exceeds a collateral limit.
     pub(super) fn exceeds_budget(&self) -> bool {
         let victim_count = self.sum_baseline(&self.counts.victim_baseline);
         let spent = victim_count.saturating_mul(self.spent_collateral_ppm);
         let budget = (victim_count * PARAMETERS.victim_collateral_ppm)
+            .max(self.count_precursor_samples() * PPM)
             .min(self.sum_baseline(self.site_baseline) * PARAMETERS.site_collateral_ppm);
         self.count_certain_matches() * PPM > budget.saturating_sub(spent)
     }

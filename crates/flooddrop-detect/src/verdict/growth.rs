@@ -1,5 +1,7 @@
 //! The signals that only the whole site's counts show: what else changed when a vector began.
 
+mod past;
+
 use flooddrop_core::Field;
 
 use super::{CountedCandidate, find_onset};
@@ -22,7 +24,13 @@ impl CountedCandidate<'_> {
     }
 
     /// Returns by how many packets per second `service` has certainly changed since the vector began.
-    fn measure_change(&self, WindowRates(service): &WindowRates, baseline: &SegmentCounts) -> u64 {
+    /// `first_pps` is its rate from before most of the vector's growth, if the site has counted that.
+    fn measure_change(
+        &self,
+        WindowRates(service): &WindowRates,
+        baseline: &SegmentCounts,
+        first_pps: Option<u64>,
+    ) -> u64 {
         let onset_window = self.find_onset_window();
         let current = service[onset_window.unwrap_or(SECOND_WINDOW)];
         let sample_count = current.sample_count;
@@ -51,7 +59,9 @@ impl CountedCandidate<'_> {
         };
         let Some(window) = onset_window else {
             let onset = find_onset(baseline, self.site_baseline).unwrap_or(SEGMENT_COUNT);
-            return get_change(self.get_normal_pps(baseline, onset.min(self.baseline_end)));
+            // The normal rate takes minutes to follow a shift of the whole site's traffic.
+            let change = get_change(self.get_normal_pps(baseline, onset.min(self.baseline_end)));
+            return first_pps.map_or(change, |pps| change.min(get_change(pps)));
         };
         // A crowd that arrived a second earlier has not changed together with the vector.
         let get_total = |window: usize| service[window].packets.saturating_mul(WINDOWS_MS[window]);
@@ -72,8 +82,13 @@ impl CountedCandidate<'_> {
         let excess_pps = self
             .get_excess(self.find_onset_window().unwrap_or(SECOND_WINDOW))
             .packets;
+        let first_rates = self.get_rates_before_growth();
         let service = PARAMETERS.mix_change_shares[class as usize].scale_share(
-            self.measure_change(&counts.service, &counts.service_baseline),
+            self.measure_change(
+                &counts.service,
+                &counts.service_baseline,
+                first_rates.map(|rates| rates.service_pps),
+            ),
             excess_pps,
         );
         // A busy service's handshakes vary by more than a vector of segments needs.
@@ -81,8 +96,11 @@ impl CountedCandidate<'_> {
             && !self.query.is_starting_up
             && self.get_normal_pps(&counts.handshake_baseline, self.baseline_end)
                 < excess_pps / 200;
-        let handshake_pps = self.measure_change(&counts.handshakes, &counts.handshake_baseline)
-            * u64::from(is_measurable);
+        let handshake_pps = self.measure_change(
+            &counts.handshakes,
+            &counts.handshake_baseline,
+            first_rates.map(|rates| rates.handshake_pps),
+        ) * u64::from(is_measurable);
         service.max(
             PARAMETERS
                 .handshake_share
@@ -146,6 +164,9 @@ impl CountedCandidate<'_> {
         // A vector that began after the site's other traffic has an onset, even without a baseline.
         if self.counts.max_age_ms < self.counts.span_ms.min(MIN_BASELINE_MS) * 7 / 8 {
             score.set_strength(Signal::NoBaseline, 0);
+        }
+        if self.has_moved_between_servers() {
+            score.set_strength(Signal::NoBaseline, 100);
         }
         // Where the victim's ICMP messages have always looked like these, their type alone is no evidence.
         let matched_count = self.sum_baseline(&self.counts.matched_baseline);

@@ -9,7 +9,7 @@ use crate::parameters::PARAMETERS;
 use crate::recent::{SECOND_WINDOW, WINDOWS_MS, WindowRates};
 use crate::score::MixClass;
 use crate::thresholds::Thresholds;
-use crate::volume::{PPM, Volume, scale_count};
+use crate::volume::{PPM, scale_count};
 
 /// A vector needs this many samples of its own, however large the rest of its attack is.
 const MIN_OWN_SAMPLE_COUNT: u64 = PARAMETERS.min_sample_count as u64 / 3;
@@ -92,7 +92,7 @@ impl CountedCandidate<'_> {
                 .then_some(dropped.0[window]);
             let others = related.iter().map(|other| other.get_excess(window));
             let others = others.chain(dropped).filter(|_| may_join_attack);
-            let attack: Volume = others.chain([own]).sum();
+            let attack = self.remove_later_floods(others.chain([own]).sum(), related, window);
             let evidence = std::cell::LazyCell::new(|| self.build_evidence(window, thresholds));
             let rules: Vec<_> = (selector.destinations.iter())
                 .flat_map(|prefix| thresholds.list_exceeded_ranges(attack, *prefix))

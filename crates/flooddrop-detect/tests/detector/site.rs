@@ -82,6 +82,8 @@ pub(crate) struct TestSite {
     pub(crate) rounds: Vec<Vec<Summary>>,
     /// Whether a miner's first contribution after it has proposed is lost.
     pub(crate) loses_proposals: bool,
+    /// Whether all servers must make the same decisions.
+    pub(crate) requires_agreement: bool,
     /// The least time between two rounds.
     pub(crate) round_duration_ms: u64,
     next_round_ms: u64,
@@ -119,6 +121,7 @@ impl TestSite {
             decisions: Vec::new(),
             rounds: Vec::new(),
             loses_proposals: false,
+            requires_agreement: true,
             round_duration_ms: 0,
             next_round_ms: 0,
             rng: SmallRng::seed_from_u64(seed),
@@ -191,7 +194,7 @@ impl TestSite {
             .iter_mut()
             .map(|detector| detector.handle_merged(now, round, &merged, &self.table))
             .collect();
-        for decision in &decisions {
+        for decision in decisions.iter().filter(|_| self.requires_agreement) {
             assert_eq!(
                 decision.new_rules, decisions[0].new_rules,
                 "servers disagree in round {round}"

@@ -33,6 +33,7 @@ impl Enforcement {
         decision: &Decision,
     ) -> Vec<RuleId> {
         let now = context.clock.now;
+        (self.local_rules).follow_policy_ttl(now, context.state.policy().rule_ttl);
         for hold in &decision.holds {
             self.apply_hold(context.state, *hold);
         }
@@ -53,10 +54,13 @@ impl Enforcement {
         let mut renewals = decision.renewals.clone();
         renewals.retain(|&id| {
             if id.is_local() {
-                self.local_rules.renew_rule(now, id);
+                self.renew_local_rule(now, id);
             }
             !id.is_local() && self.renew_local_copies(context, site, id)
         });
+        for (id, destinations) in &decision.partial_renewals {
+            self.renew_parts(now, context.state, *id, destinations);
+        }
         self.collect_local_changes(context);
         renewals
     }
@@ -155,18 +159,26 @@ impl Enforcement {
             .into_iter()
             .chain(covering_id)
         {
-            self.local_rules.renew_rule(now, local_id);
+            self.renew_local_rule(now, local_id);
         }
         // An attacked site must not depend on the log: the global rule expires if its renewal is
         // delayed, and a server that has just rebooted does not enforce it. A server that lacks a
         // peer's later decision makes no copy, which would replace the peer's under a new ID.
         if covering_id.is_none() && !self.lacks_peer_decision(site) {
-            let copy = NewRule {
-                matcher: rule.matcher.clone(),
-                action: rule.action,
-                evidence: rule.evidence.as_deref().cloned().unwrap_or_default(),
-            };
-            self.create_local_rule(context, site, copy, MatchSource::GlobalRule(id));
+            for matcher in self.split_overridden_match(&rule.matcher) {
+                if self
+                    .local_rules
+                    .find_covering(&matcher, rule.action)
+                    .is_none()
+                {
+                    let copy = NewRule {
+                        matcher,
+                        action: rule.action,
+                        evidence: rule.evidence.as_deref().cloned().unwrap_or_default(),
+                    };
+                    self.create_local_rule(context, site, copy, MatchSource::GlobalRule(id));
+                }
+            }
         }
         self.local_rules.find_equal(&rule.matcher).is_none()
     }

@@ -1,15 +1,22 @@
-//! Keeps a rule that overlaps a suppression in force for its other destinations.
+//! Keeps a rule in force for its other packets if it overlaps a suppression, a site override or a higher threshold.
 
+use flooddrop_core::{AddressRange, Match, MonotonicTime, RuleId};
 use flooddrop_detect::{Decision, NewRule};
+use flooddrop_log::LogState;
 
 use super::Enforcement;
+use crate::OverrideScope;
 use crate::local_rules::LocalRule;
+use crate::suppressions::{partition_around, replace_destination};
 
 impl Enforcement {
-    /// Splits the new rules and the imports of `decision` around the suppressed destinations.
+    /// Splits the new rules and the imports of `decision` around the suppressions and site overrides.
     pub(crate) fn split_decided_rules(&self, decision: &mut Decision) {
         let split_rule = |rule: NewRule| {
-            let matches = self.suppressions.split_match(&rule.matcher).into_iter();
+            let matches = (self.suppressions)
+                .split_flood_match(&rule.matcher, &rule.evidence.example_headers)
+                .into_iter()
+                .flat_map(|matcher| self.split_overridden_match(&matcher));
             matches.map(move |matcher| NewRule {
                 matcher,
                 ..rule.clone()
@@ -21,6 +28,49 @@ impl Enforcement {
         let imports = &mut decision.fleet.imports;
         for (rule, cause) in std::mem::take(imports) {
             imports.extend(split_rule(rule).map(|part| (part, cause)));
+        }
+    }
+
+    /// Divides `matcher` into the destinations at which a site override disables it, and the others.
+    /// A server's own overrides do not count, because all servers must derive the same rules.
+    pub(super) fn split_overridden_match(&self, matcher: &Match) -> Vec<Match> {
+        let overridden = (self.modes.overrides.iter_set())
+            .filter(|entry| entry.scope == OverrideScope::Site)
+            .filter_map(|entry| entry.matcher.as_ref())
+            .filter(|other| other.overlaps(matcher));
+        partition_around(matcher, overridden)
+    }
+
+    /// Renews the local rule `id`, and splits it if a site override disables only a part of it.
+    pub(super) fn renew_local_rule(&mut self, now: MonotonicTime, id: RuleId) {
+        self.local_rules.renew_rule(now, id);
+        if let Some(entry) = self.local_rules.get(id)
+            && let parts @ [_, _, ..] = &self.split_overridden_match(&entry.rule.matcher)[..]
+        {
+            self.local_rules.replace_with_parts(id, parts);
+        }
+    }
+
+    /// Renews the local rules inside `destinations` of the rule `id`, and replaces one that has its whole match.
+    pub(super) fn renew_parts(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        id: RuleId,
+        destinations: &[AddressRange],
+    ) {
+        let Some(rule) = self.view_rules(state).find_rule(id) else {
+            return;
+        };
+        let (action, matcher) = rule.decode_match();
+        let parts = replace_destination(&matcher, destinations.iter().copied());
+        if let Some(whole) = self.local_rules.find_equal(&matcher) {
+            self.local_rules.replace_with_parts(whole.rule.id, &parts);
+        }
+        for part in &parts {
+            for local_id in self.local_rules.list_covered(part, action) {
+                self.local_rules.extend_rule(now, local_id, false);
+            }
         }
     }
 

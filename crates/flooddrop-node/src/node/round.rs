@@ -127,6 +127,10 @@ impl Node {
                 .defer_proposal(part, &decision.renewals);
         }
         ids.extend(enforcement.local_rules.iter().map(|entry| entry.rule.id));
+        let end_time = self.clock.now + self.log.state().policy().rule_ttl;
+        for (id, _) in (decision.partial_renewals.iter()).filter(|(id, _)| !id.is_local()) {
+            self.publisher.suspend_renewals(*id, end_time);
+        }
         self.publish_rules(ids);
         for mut event in decision.attack_events {
             self.enforcement

@@ -71,11 +71,13 @@ fn suppression_ends_an_overlapping_local_rule_in_the_operators_name() {
     let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
     fleet.wait_until_dropped(0..18, flood, 2 * SECOND);
     let overlapping = format!("dst_addr={} dst_port=1-30000", build_victim(0));
-    let operation = Operation::Suppress(RuleId::Local(1), overlapping.parse().unwrap());
+    let overlapping: Match = overlapping.parse().unwrap();
+    let operation = Operation::Suppress(RuleId::Local(1), overlapping.clone());
     fleet.execute_operation(17, operation).unwrap();
     fleet.run_for(2 * SECOND);
     for host in 0..6 {
-        assert_eq!(fleet.list_automatic_ids(host, true), []);
+        let mut rules = fleet.find_filter(host).unwrap().rules.values();
+        assert!(!rules.any(|(rule, _)| rule.action == Action::Drop && rule.matcher.overlaps(&overlapping)));
         let batches = &fleet.history().batches[usize::from(host)];
         let mut events = batches.iter().flat_map(|batch| &batch.events);
         assert!(events.any(|event| matches!(&event.kind, EventKind::Withdraw(rule) if rule.decode().author.server == ServerId(17))));

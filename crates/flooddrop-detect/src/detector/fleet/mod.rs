@@ -7,7 +7,6 @@ use flooddrop_core::{Action, Family, MonotonicTime, Policy, Prefix};
 
 use super::{Detector, Round};
 use crate::candidate::Candidate;
-use crate::counting::Counter;
 use crate::decision::Decision;
 use crate::fleet::{Finding, KeyState, KeyTable, RareSketch};
 use crate::parameters::PARAMETERS;
@@ -128,11 +127,7 @@ impl Detector {
         if id.kind == QueryKind::Keys {
             let (keys, is_author) = (&mut self.fleet.keys, id.author == self.config.server);
             keys.record_query(now, query, is_author, &self.thresholds);
-            let counter = Counter {
-                now,
-                history: &samples.history,
-                recent: &samples.recent,
-            };
+            let counter = samples.build_counter(now);
             tally.normal_total =
                 counter.sum_normal_samples(samples.history.entries(), query.span_ms);
             tally.fleet = counter.count_keys(query, keys, self.server_count);

@@ -8,7 +8,7 @@ use crate::detector::{Detector, Round};
 use crate::fleet::{ImportCause, waive_sample_size};
 use crate::prefix_set::PrefixSet;
 use crate::query::Tally;
-use crate::renewal::{ActiveRule, list_active_rules, select_renewed_rules};
+use crate::renewal::{ActiveRule, PagedRates, list_active_rules, select_renewed_rules};
 use crate::verdict::{CountedCandidate, Verdict};
 
 impl Detector {
@@ -84,7 +84,10 @@ impl Detector {
         if let (Some(sketch), false) = (&mut samples.rare_sketch, samples.is_starting_up) {
             sketch.update_scores(&tally.fleet.rare_counts);
         }
-        let own_ids = decision.renewals.iter().sorted_unstable().collect_vec();
+        let partial_ids = decision.partial_renewals.iter().map(|(id, _)| id);
+        let own_ids = (decision.renewals.iter().chain(partial_ids))
+            .sorted_unstable()
+            .collect_vec();
         let (own, others): (Vec<_>, Vec<_>) = (tally.rule_rates.iter().copied())
             .filter(|(id, _)| !self.guard.is_held(*id))
             .partition(|(id, _)| own_ids.binary_search(&id).is_ok());
@@ -111,7 +114,8 @@ impl Detector {
         }
         if self.fleet.is_delegate {
             let own = list_active_rules(own.into_iter(), round.rules);
-            let suspected = select_renewed_rules(others, suspect_thresholds);
+            let suspected =
+                select_renewed_rules(others, &PagedRates::default(), suspect_thresholds);
             report_rules(&own, true, decision);
             report_rules(&suspected, false, decision);
         }

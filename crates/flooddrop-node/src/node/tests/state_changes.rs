@@ -1,5 +1,7 @@
 //! Snapshots that replace a node's state, and the overrides that earlier releases stored.
 
+mod rule_parts;
+
 use flooddrop_log::ClientEvent;
 
 use super::*;

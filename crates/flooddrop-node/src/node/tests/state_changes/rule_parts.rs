@@ -1,0 +1,122 @@
+//! Rules that a suppression, an override or a change of the policy affects only in part.
+
+use super::*;
+use crate::suppressions::SuppressionIndex;
+
+fn list_local_matches(node: &Node) -> BTreeSet<String> {
+    let rules = node.enforcement.local_rules.iter();
+    rules.map(|entry| entry.rule.matcher.to_string()).collect()
+}
+
+fn find_local_id(node: &Node, matcher: &Match) -> RuleId {
+    (node
+        .enforcement
+        .local_rules
+        .find_equal(matcher)
+        .unwrap()
+        .rule)
+        .id
+}
+
+fn lower_ttl(machine: &mut StateMachine, rule_ttl: Duration) {
+    let operation = Operation::SetPolicy {
+        policy: Arc::new(Policy {
+            rule_ttl,
+            ..Policy::clone(machine.state().policy())
+        }),
+        if_match: None,
+    };
+    submit_operation(machine, &operation);
+}
+
+#[test]
+fn suppression_of_another_vector_is_cut_out_by_a_field() {
+    let (mut machine, victim) = (create_machine(1), "dst_addr=2001:db8::1 protocol=udp");
+    let suppressed = format!("{victim} src_port=123 length=468").parse().unwrap();
+    submit_operation(
+        &mut machine,
+        &Operation::Suppress(RuleId::Local(1), suppressed),
+    );
+    let suppressions = SuppressionIndex::from_state(machine.state());
+    for (src_port, expected_ports) in [(5000, &["0-122", "124-65535"][..]), (123, &[])] {
+        let example = PacketHeader {
+            src_port,
+            length: 468,
+            ..PacketHeader::new("2001:db8::1".parse().unwrap(), 17)
+        };
+        let build_part = |ports| format!("{victim} src_port={ports}").parse().unwrap();
+        assert_eq!(
+            suppressions.split_flood_match(&victim.parse().unwrap(), &[example]),
+            expected_ports
+                .iter()
+                .map(build_part)
+                .collect::<Vec<Match>>()
+        );
+    }
+}
+
+#[test]
+fn site_override_of_one_address_disables_only_that_part_of_a_wider_rule() {
+    let mut node = create_node(0);
+    let (address, prefix) = (build_match(5, 128), build_match(0, 120));
+    decide_rules(&mut node, 1, [address.clone()]);
+    let target = OverrideTarget::DisableRule(find_local_id(&node, &address));
+    node.set_override(
+        MonotonicTime::ZERO,
+        OverrideScope::Site,
+        target,
+        Author::default(),
+    )
+    .unwrap();
+    decide_rules(&mut node, 2, [prefix]);
+    let rules = node.enforcement.local_rules.iter().map(|entry| &entry.rule);
+    let (observed, enforced): (Vec<_>, Vec<_>) = rules.partition(|rule| {
+        node.enforcement
+            .modes
+            .attach_mode((*rule).into())
+            .is_observed
+    });
+    assert_eq!((observed.len(), enforced.len()), (1, 2));
+    assert_eq!(observed[0].matcher, address);
+}
+
+#[test]
+fn partial_renewal_replaces_a_rule_with_its_parts() {
+    let mut node = create_node(0);
+    decide_rules(&mut node, 1, [build_match(0, 120)]);
+    let part = build_match(0, 121);
+    let id = find_local_id(&node, &build_match(0, 120));
+    node.apply_decision(Decision {
+        partial_renewals: vec![(id, vec![part.dst_addr.unwrap().into()])],
+        ..Decision::default()
+    });
+    assert_eq!(list_local_matches(&node), [part.to_string()].into());
+}
+
+#[test]
+fn lower_ttl_applies_to_live_local_rules() {
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    decide_rules(&mut node, 1, [build_match(1, 128)]);
+    let rule_ttl = Duration::from_secs(2);
+    lower_ttl(&mut machine, rule_ttl);
+    apply_snapshot(&mut node, machine.state());
+    node.apply_decision(Decision::default());
+    let entry = node.enforcement.local_rules.iter().next().unwrap();
+    assert_eq!(
+        (entry.ttl, entry.deadline),
+        (rule_ttl, node.clock.now + rule_ttl)
+    );
+}
+
+#[test]
+#[should_panic(expected = "the global rule keeps its expiry")]
+fn known_bug_lower_ttl_applies_to_live_global_rules() {
+    let mut machine = create_machine(1);
+    lower_ttl(&mut machine, Duration::from_secs(1));
+    let rule = machine.state().rules().get(RuleId::Global(1)).unwrap();
+    let max_expiry_ms = machine.state().time_ms() + 1000 * u64::from(Proposal::MAX_TTL_MULTIPLE);
+    assert!(
+        rule.decode().expires_at_unix_ms <= Some(max_expiry_ms),
+        "the global rule keeps its expiry"
+    );
+}

@@ -1,0 +1,15 @@
+# Limits of the rule lifecycle that stay
+
+| subject | why it stays |
+| --- | --- |
+| A surge or an inseparable flood above `overload_pps` gets a limit that drops legitimate packets | The policy asks for it: the server would otherwise lose packets of every destination. The limit now covers only the victims, and leaves each twice its normal rate at its busiest server |
+| Detection takes over 3 s on starved cores | Not changed or measured again. A round needs each server's process to run, and nothing in the detector can supply that. See `../cpu-starvation.md` |
+| A threshold under 25 samples/s, and a flood at 5% of the threshold that needs hundreds of samples, are found late | The evidence does not exist sooner. Acting on fewer samples gives false rules. New policies refuse such thresholds |
+| A part of a split site whose share is below the threshold makes no rule | It cannot know the other part's traffic |
+| A site drops its 8,192 largest floods; imports take four keys for each count | These bound memory and the size of a summary. Refusals are reported |
+| A small flood beside a far larger one with no rule is mined late | The shared headers are bounded. Its alert and its overload limit no longer wait (`second_inseparable_flood_unreported.md`) |
+
+Two failures of the promise check were never reproduced, and so have no test of their own:
+
+- A second rule dropped a victim's normal traffic after three restarts in a fleet that was seconds old. `restart-resets-site-rate.md` fixes a cause that fits, but that is inferred.
+- A flood passed for 6.5 s beside a neighbor's suppression. `withdrawal_blocks_other_flood.md` covers the last known way in which a suppression refused another flood's rule, except by sources or flags.

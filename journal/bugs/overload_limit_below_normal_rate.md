@@ -1,0 +1,8 @@
+# An overload limit was below a server's normal rate
+
+- **Found by** an independent test of detection.
+- **Symptom.** One server carried all of a destination, and dropped 44% of it after the flood.
+- **Cause.** The normal rate was divided by the number of servers.
+- **Fix.** The limit is at least twice the highest normal rate of any server.
+- **Cost and limits.** One more number for each probe in a summary.
+- **Tests.** `overload_limit_is_twice_the_normal_rate_of_the_busiest_server`.
