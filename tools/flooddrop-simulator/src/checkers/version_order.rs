@@ -18,24 +18,29 @@ const MAX_RULE_LIFETIME: Duration = Duration::from_mins(2);
 
 pub(super) fn check_version_order(history: &History, log: &FinalLog) -> CheckResult {
     for host in 0..history.batches.len() {
+        let mut first_times = BTreeMap::new();
         check_filters(history, host, |filter, batch| {
-            check_no_suppressed_copy(filter, batch, log, &history.append_times)
+            for id in filter.rules.keys() {
+                first_times.entry(*id).or_insert(batch.time);
+            }
+            check_no_suppressed_copy(filter, batch, log, &history.append_times, &first_times)
         })?;
     }
     check_no_stale_publication(history)?;
     check_rules_expire(history)
 }
 
-/// A withdrawn automatic rule must not survive or return as a local rule with another ID, until
-/// the log ends its suppression or `suppress_s` has passed since the append.
+/// A withdrawn automatic rule must not survive or return as a local rule with another ID. Before
+/// the log ends its suppression, only a rule that first appears `suppress_s` after the append is new.
 fn check_no_suppressed_copy(
     filter: &ReferenceFilter,
     batch: &AppliedBatch,
     log: &FinalLog,
     append_times: &[MonotonicTime],
+    first_times: &BTreeMap<RuleId, MonotonicTime>,
 ) -> CheckResult {
     let mut suppress_duration = Duration::ZERO;
-    let mut suppressions = BTreeMap::<RuleId, &Match>::new();
+    let mut suppressions = BTreeMap::<RuleId, (&Match, MonotonicTime)>::new();
     for (applied, &append_time) in log
         .changes
         .iter()
@@ -47,21 +52,19 @@ fn check_no_suppressed_copy(
                 suppression: Some(entry),
                 ..
             }
-            | Change::Suppress(entry)
-                if batch.time < append_time + suppress_duration =>
-            {
-                suppressions.insert(entry.id, &entry.matcher);
+            | Change::Suppress(entry) => {
+                suppressions.insert(entry.id, (&entry.matcher, append_time + suppress_duration));
             }
             Change::EndSuppression(id) => _ = suppressions.remove(id),
             Change::Policy(policy, _) => suppress_duration = policy.suppress_duration,
             _ => {}
         }
     }
-    for (withdrawn_id, matcher) in suppressions {
+    for (withdrawn_id, (matcher, end_time)) in suppressions {
         if let Some((copy, _)) = filter
             .rules
             .values()
-            .find(|(rule, _)| rule.id.is_local() && matcher.covers(&rule.matcher))
+            .find(|(rule, _)| rule.id.is_local() && matcher.covers(&rule.matcher) && first_times[&rule.id] < end_time)
         {
             return Err(format!(
                 "enforced {}, a local copy of the withdrawn rule {withdrawn_id}",

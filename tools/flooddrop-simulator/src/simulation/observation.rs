@@ -295,8 +295,8 @@ impl Simulation {
             .sum()
     }
 
-    /// Returns whether `peers` let `host` enforce without the log: one has reached its mark, and
-    /// they are a quorum unless that mark is confirmed.
+    /// Returns whether `peers` let `host` enforce without the log: one has reached its confirmed
+    /// mark, or they are a quorum and one of them or the host has reached any unconfirmed mark.
     fn can_confirm_state(&self, host: HostIndex, peers: impl Iterator<Item = HostIndex>) -> bool {
         // The newest state may be one that cannot be fetched.
         let mut site = self.config.get_site_agents(self.config.get_site(host));
@@ -312,10 +312,12 @@ impl Simulation {
             })
         });
         let (revisions, state) = (revisions.collect::<Vec<_>>(), self.get_host(host));
-        revisions
-            .iter()
-            .any(|revision| *revision >= state.mark_revision)
-            && (state.is_mark_confirmed || revisions.len() >= self.config.count_quorum())
+        let can_fetch_mark = revisions.iter().any(|revision| *revision >= state.mark_revision);
+        if state.is_mark_confirmed {
+            return can_fetch_mark;
+        }
+        revisions.len() >= self.config.count_quorum()
+            && (can_fetch_mark || state.agent_revision >= state.mark_revision)
     }
 
     /// Returns whether a suppression, an override, observe mode or the allowlist applies to the
