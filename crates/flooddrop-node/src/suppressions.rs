@@ -17,43 +17,46 @@ pub(crate) struct SuppressionIndex {
     matches: BTreeMap<RuleId, Match>,
     /// The number of suppressions with each match.
     reference_counts: MatchIndex<usize>,
-    /// The number of the log's suppressions that are left out, since they have expired without it.
-    expired_count: usize,
+    /// The expiry of each of the log's suppressions that has run out during an outage. Log time
+    /// omits an outage of the whole log, so the log can still hold such a suppression afterwards.
+    expired_times_ms: BTreeMap<RuleId, u64>,
 }
 
 impl SuppressionIndex {
     pub(crate) fn from_state(state: &LogState) -> Self {
         let mut index = Self::default();
-        for suppression in state.suppressions().values() {
-            index.insert(suppression);
-        }
+        index.replace_state(state);
         index
     }
 
-    /// Leaves out the suppressions of `state` that expire within `outage`, the time since the log's
-    /// last tick. Without an outage only the log ends them. Returns whether any has returned.
-    pub(crate) fn apply_outage(&mut self, state: &LogState, outage: Option<Duration>) -> bool {
-        if outage.is_none() && self.expired_count == 0 {
-            return false;
-        }
-        let has_expired = |suppression: &Suppression| {
-            let remaining_ms = suppression
-                .expires_at_unix_ms
-                .saturating_sub(state.time_ms());
-            outage.is_some_and(|outage| outage >= Duration::from_millis(remaining_ms))
-        };
-        let mut has_returned = false;
-        self.expired_count = 0;
+    /// Replaces the suppressions with those of `state`, except for the ones that have run out.
+    pub(crate) fn replace_state(&mut self, state: &LogState) {
+        let expired_times_ms = std::mem::take(self).expired_times_ms;
         for suppression in state.suppressions().values() {
-            if has_expired(suppression) {
-                self.expired_count += 1;
-                self.remove(suppression.id);
-            } else if !self.matches.contains_key(&suppression.id) {
-                has_returned = true;
+            let (id, time_ms) = (suppression.id, suppression.expires_at_unix_ms);
+            if expired_times_ms.get(&id) == Some(&time_ms) {
+                self.expired_times_ms.insert(id, time_ms);
+            } else {
                 self.insert(suppression);
             }
         }
-        has_returned
+    }
+
+    /// Ends the suppressions of `state` that run out within `outage`, the time since the log's last tick.
+    pub(crate) fn apply_outage(&mut self, state: &LogState, outage: Duration) {
+        for suppression in state.suppressions().values() {
+            let (id, time_ms) = (suppression.id, suppression.expires_at_unix_ms);
+            if self.contains(id)
+                && outage >= Duration::from_millis(time_ms.saturating_sub(state.time_ms()))
+            {
+                self.remove(id);
+                self.expired_times_ms.insert(id, time_ms);
+            }
+        }
+    }
+
+    pub(crate) fn contains(&self, id: RuleId) -> bool {
+        self.matches.contains_key(&id)
     }
 
     pub(crate) fn insert(&mut self, suppression: &Suppression) {
@@ -68,6 +71,7 @@ impl SuppressionIndex {
     }
 
     pub(crate) fn remove(&mut self, id: RuleId) {
+        self.expired_times_ms.remove(&id);
         if let Some(matcher) = self.matches.remove(&id)
             && let Some(count @ 2..) = self.reference_counts.remove(&matcher)
         {

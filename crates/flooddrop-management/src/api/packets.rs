@@ -78,11 +78,9 @@ pub(super) async fn explain_packet(
     _: NoParameters,
     JsonBody(ExplainBody { packet }): JsonBody<ExplainBody>,
 ) -> ApiResult<Json<Explanation>> {
-    let inspection = api.context.control.call_node(move |node, _| {
-        let suppressions = node.log_state().suppressions().values();
-        suppressions
+    let inspection = api.context.control.call_node(move |node, now| {
+        node.list_suppressions(now)
             .filter(|entry| entry.matcher.matches(&packet))
-            .cloned()
             .collect()
     });
     let suppressions = inspection.await?;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, Origin};
+use flooddrop_core::{MonotonicTime, Origin, RuleId};
 use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 
 use super::{Enforcement, EnforcementContext};
 use crate::local_rules::EndCause;
 use crate::summary::Position;
-use crate::suppressions::{SuppressionIndex, split_around};
+use crate::suppressions::split_around;
 use crate::{EnforcementLevel, EventKind, PolicyChange};
 
 /// A flood that the site has reported within this time is still running.
@@ -21,7 +21,7 @@ impl Enforcement {
         for id in state.rules().iter_ended_since(previous.rules()) {
             self.unregister_rule(context, id);
         }
-        self.suppressions = SuppressionIndex::from_state(state);
+        self.suppressions.replace_state(state);
         self.apply_unseen_withdrawals(context.clock.now, state, previous);
         self.replace_rules(context, previous.rules());
     }
@@ -106,15 +106,14 @@ impl Enforcement {
         }
     }
 
-    /// Ends the suppressions that expire during `outage`, the time since the log's last tick.
-    pub(crate) fn apply_outage(
-        &mut self,
-        context: &mut EnforcementContext,
-        outage: Option<Duration>,
-    ) {
-        if self.suppressions.apply_outage(context.state, outage) {
-            self.apply_policy(context);
-        }
+    /// Ends the suppressions that run out during `outage`, the time since the log's last tick.
+    pub(crate) fn apply_outage(&mut self, state: &LogState, outage: Duration) {
+        self.suppressions.apply_outage(state, outage);
+    }
+
+    /// Returns whether the suppression `id` applies at this server.
+    pub(crate) fn has_suppression(&self, id: RuleId) -> bool {
+        self.suppressions.contains(id)
     }
 
     fn update_suppressions(&mut self, change: &Change, position: Position) {

@@ -118,7 +118,12 @@ impl Node {
     /// Returns the suppressions, with their expiry converted from log time to the wall clock.
     pub fn list_suppressions(&self, now: MonotonicTime) -> impl Iterator<Item = Suppression> {
         let offset_ms = self.compute_log_clock_offset_ms(now);
-        let suppressions = self.log.state().suppressions().values();
+        let suppressions = self
+            .log
+            .state()
+            .suppressions()
+            .values()
+            .filter(|suppression| self.enforcement.has_suppression(suppression.id));
         suppressions.map(move |suppression| Suppression {
             expires_at_unix_ms: suppression.expires_at_unix_ms.saturating_add(offset_ms),
             ..suppression.clone()

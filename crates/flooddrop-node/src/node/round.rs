@@ -92,8 +92,9 @@ impl Node {
         self.repair
             .compare_digests(now, digest, self.site.local_server(), control);
         if self.enforcement.is_active() {
-            let outage = self.measure_log_outage(now);
-            self.enforce(|enforcement, context| enforcement.apply_outage(context, outage));
+            if let Some(outage) = self.measure_log_outage(now) {
+                self.enforcement.apply_outage(self.log.state(), outage);
+            }
             // The detector must have heard of every rule that has ended or arrived.
             self.enforce(Enforcement::collect_local_changes);
             let rules = DetectorRules {

@@ -61,11 +61,9 @@ fn check_no_suppressed_copy(
         }
     }
     for (withdrawn_id, (matcher, end_time)) in suppressions {
-        if let Some((copy, _)) = filter
-            .rules
-            .values()
-            .find(|(rule, _)| rule.id.is_local() && matcher.covers(&rule.matcher) && first_times[&rule.id] < end_time)
-        {
+        if let Some((copy, _)) = filter.rules.values().find(|(rule, _)| {
+            rule.id.is_local() && matcher.covers(&rule.matcher) && first_times[&rule.id] < end_time
+        }) {
             return Err(format!(
                 "enforced {}, a local copy of the withdrawn rule {withdrawn_id}",
                 copy.id

@@ -312,7 +312,9 @@ impl Simulation {
             })
         });
         let (revisions, state) = (revisions.collect::<Vec<_>>(), self.get_host(host));
-        let can_fetch_mark = revisions.iter().any(|revision| *revision >= state.mark_revision);
+        let can_fetch_mark = revisions
+            .iter()
+            .any(|revision| *revision >= state.mark_revision);
         if state.is_mark_confirmed {
             return can_fetch_mark;
         }

@@ -50,6 +50,15 @@ fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cle
 
 #[test]
 fn suppression_ends_on_time_at_a_site_without_the_log() {
+    check_suppression_ends_without_the_log(false);
+}
+
+#[test]
+fn ended_suppression_does_not_return_after_an_outage_of_the_whole_log() {
+    check_suppression_ends_without_the_log(true);
+}
+
+fn check_suppression_ends_without_the_log(is_log_down: bool) {
     let mut fleet = start_fleet();
     fleet.edit_policy(|policy| policy.suppress_duration = 10 * SECOND);
     let flood = fleet.start_syn_flood();
@@ -58,10 +67,18 @@ fn suppression_ends_on_time_at_a_site_without_the_log() {
     fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
     fleet.run_for(SECOND);
     let cut = fleet.cut_off_site();
+    let replicas = fleet.config().replicas().filter(|_| is_log_down);
+    let replicas: Vec<_> = replicas.collect();
+    for &host in &replicas {
+        fleet.inject_fault(Fault::Kill(host));
+    }
     let is_dropped = |fleet: &Simulation| !list_dropping_hosts(fleet, flood).is_empty();
     assert_eq!(fleet.run_until(8 * SECOND, is_dropped), None);
     fleet.wait_until_dropped(0..6, flood, 4 * SECOND);
     fleet.inject_fault(Fault::Heal(cut));
+    for &host in &replicas {
+        fleet.inject_fault(Fault::Restart(host));
+    }
     let is_passed = |fleet: &Simulation| (0..6).any(|host| !fleet.drops_flood(host, flood));
     assert_eq!(fleet.run_until(6 * SECOND, is_passed), None);
     fleet.assert_promises();
