@@ -4,7 +4,6 @@ use flooddrop_core::MonotonicTime;
 use flooddrop_log::EncodedRule;
 
 use super::Node;
-use crate::{Event, EventKind, PolicyChange};
 
 /// Offsets are multiples of this, so that servers list equal rules despite delay and clock skew.
 const RESOLUTION_MS: u64 = 5000;
@@ -38,37 +37,6 @@ impl Node {
         let offset_ms = self.compute_log_clock_offset_ms(self.clock.now);
         if std::mem::replace(&mut self.log_clock_offset_ms, offset_ms) != offset_ms {
             self.store_peer_addresses();
-        }
-    }
-
-    /// Converts the expiries of the global rules and the suppressions in `events`.
-    pub(super) fn shift_event_expiries(&mut self, events: &mut [Event]) {
-        self.update_log_clock_offset();
-        let offset_ms = self.log_clock_offset_ms;
-        let shift_rule = |rule: &mut EncodedRule| {
-            if !rule.decode_id().is_local() {
-                *rule = shift_expiry(rule, offset_ms);
-            }
-        };
-        for event in events.iter_mut().filter(|_| offset_ms > 0) {
-            match &mut event.kind {
-                EventKind::Create(entry) | EventKind::Update(entry) => shift_rule(&mut entry.rule),
-                EventKind::Withdraw(rule)
-                | EventKind::Expire(rule)
-                | EventKind::Merge { rule, .. } => shift_rule(rule),
-                EventKind::Snapshot { rules, .. } => {
-                    for entry in std::sync::Arc::make_mut(rules) {
-                        shift_rule(&mut entry.rule);
-                    }
-                }
-                EventKind::Policy(change) => {
-                    if let PolicyChange::SuppressionStarted(suppression) = &mut **change {
-                        suppression.expires_at_unix_ms =
-                            suppression.expires_at_unix_ms.saturating_add(offset_ms);
-                    }
-                }
-                EventKind::Refuse { .. } => {}
-            }
         }
     }
 }

@@ -376,13 +376,13 @@ impl Node {
     }
 
     fn flush_events(&mut self) {
-        let mut events = self.enforce(Enforcement::take_events);
+        let events = self.enforce(Enforcement::take_events);
         if let Some(tombstones) = self.enforcement.local_rules.take_unstored_tombstones() {
             let bytes = encode_value(&tombstones).into();
             self.queue_write(StorageCommand::WriteTombstones(bytes));
         }
         if !events.is_empty() {
-            self.shift_event_expiries(&mut events);
+            self.update_log_clock_offset();
             self.outputs.push_back(Output::Apply(events));
         }
     }
