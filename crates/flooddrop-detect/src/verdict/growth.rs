@@ -61,7 +61,9 @@ impl CountedCandidate<'_> {
             let onset = find_onset(baseline, self.site_baseline).unwrap_or(SEGMENT_COUNT);
             // The normal rate takes minutes to follow a shift of the whole site's traffic.
             let change = get_change(self.get_normal_pps(baseline, onset.min(self.baseline_end)));
-            return first_pps.map_or(change, |pps| change.min(get_change(pps)));
+            // A crowd makes most of its change after its first count, and that shift precedes it.
+            let shifted_pps = first_pps.filter(|pps| current.packets.abs_diff(*pps) < change / 2);
+            return shifted_pps.map_or(change, |pps| change.min(get_change(pps)));
         };
         // A crowd that arrived a second earlier has not changed together with the vector.
         let get_total = |window: usize| service[window].packets.saturating_mul(WINDOWS_MS[window]);

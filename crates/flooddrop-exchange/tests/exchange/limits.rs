@@ -91,7 +91,7 @@ fn one_site_fills_neither_the_table_nor_a_key() {
     );
     let keys = fleet.collect_keys();
     assert!((1000..1500).contains(&keys.len()), "{} keys", keys.len());
-    assert_eq!(keys[&build_victim(0)].suspects.len(), 9);
+    assert_eq!(keys[&build_victim(0)].suspects.len(), 33);
     assert!(keys.contains_key(&build_victim(20_000)));
 }
 

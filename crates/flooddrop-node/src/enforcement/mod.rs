@@ -123,7 +123,9 @@ impl Enforcement {
             attack.status,
             AttackStatus::Mitigated | AttackStatus::RateLimited | AttackStatus::Observed
         ) {
-            let is_suppressed = |matcher| self.suppressions.split_match(matcher).is_empty();
+            let examples = &attack.evidence.example_headers;
+            let is_suppressed =
+                |matcher| (self.suppressions.split_flood_match(matcher, examples)).is_empty();
             let rules = self.view_rules(state);
             if attack.matches.iter().any(is_suppressed) {
                 attack.status = AttackStatus::Suppressed;

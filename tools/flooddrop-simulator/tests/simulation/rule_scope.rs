@@ -77,7 +77,13 @@ fn suppression_ends_an_overlapping_local_rule_in_the_operators_name() {
     fleet.run_for(2 * SECOND);
     for host in 0..6 {
         let mut rules = fleet.find_filter(host).unwrap().rules.values();
-        assert!(!rules.any(|(rule, _)| rule.action == Action::Drop && rule.matcher.overlaps(&overlapping)));
+        assert!(
+            !rules.any(
+                |(rule, _)| rule.action != Action::Allow && rule.matcher.overlaps(&overlapping)
+            )
+        );
+        // The ports above 30,000 are not suppressed.
+        assert_ne!(fleet.list_automatic_ids(host, true), []);
         let batches = &fleet.history().batches[usize::from(host)];
         let mut events = batches.iter().flat_map(|batch| &batch.events);
         assert!(events.any(|event| matches!(&event.kind, EventKind::Withdraw(rule) if rule.decode().author.server == ServerId(17))));
