@@ -43,13 +43,11 @@ impl SiteRate {
         }
     }
 
-    /// Raises a new site's rate in proportion when more of its servers get traffic, up to `passed_pps`.
+    /// Raises the rate in proportion, up to `passed_pps`, when more servers than ever get traffic or are upgraded.
     pub(crate) fn record_server_count(&mut self, server_count: u32, passed_pps: u64) {
         if self.observed_ms == 0 {
             self.server_count = server_count;
-        } else if self.observed_ms < PARAMETERS.max_ramp_ms
-            && (1..server_count).contains(&self.server_count)
-        {
+        } else if (1..server_count).contains(&self.server_count) {
             let average = self.millipackets_per_second;
             let limit = scale_count(average, server_count.into(), self.server_count.into());
             self.millipackets_per_second = passed_pps.saturating_mul(1000).clamp(average, limit);
@@ -93,6 +91,17 @@ impl SiteRate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rate_includes_a_server_that_joins_after_an_hour() {
+        let mut rate = SiteRate::default();
+        rate.record_server_count(1, 1000);
+        for _ in 0..3600 {
+            rate.add_observation(1000, Duration::from_secs(1));
+        }
+        rate.record_server_count(2, 2000);
+        assert_eq!(rate.get_pps(), 2000);
+    }
 
     #[test]
     fn rate_forgets_a_flood_at_start_up_but_outlasts_a_later_drain() {

@@ -1,7 +1,5 @@
 //! Another site's rule is held where it would drop legitimate traffic.
 
-mod lifecycle;
-
 use flooddrop_core::{Action, Evidence, Policy, RuleId, SiteId};
 use flooddrop_detect::{AttackStatus, NewRule};
 

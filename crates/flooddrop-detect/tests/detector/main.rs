@@ -6,6 +6,7 @@ mod estimates;
 mod evidence;
 mod floods;
 mod guard;
+mod lifecycle;
 mod recordings;
 mod scope;
 mod senders;

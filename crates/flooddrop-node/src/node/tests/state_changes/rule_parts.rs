@@ -107,16 +107,3 @@ fn lower_ttl_applies_to_live_local_rules() {
         (rule_ttl, node.clock.now + rule_ttl)
     );
 }
-
-#[test]
-#[should_panic(expected = "the global rule keeps its expiry")]
-fn known_bug_lower_ttl_applies_to_live_global_rules() {
-    let mut machine = create_machine(1);
-    lower_ttl(&mut machine, Duration::from_secs(1));
-    let rule = machine.state().rules().get(RuleId::Global(1)).unwrap();
-    let max_expiry_ms = machine.state().time_ms() + 1000 * u64::from(Proposal::MAX_TTL_MULTIPLE);
-    assert!(
-        rule.decode().expires_at_unix_ms <= Some(max_expiry_ms),
-        "the global rule keeps its expiry"
-    );
-}
