@@ -14,7 +14,7 @@ use super::search::{run_if_member, search_index};
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, read_time_ns};
 use crate::assembler::{
-    Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
+    Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::{
     ArenaHeader, Budget, FILTER_PROGRAM, LONG_LIVED_BIT, MapIndex, NEXT_PROGRAM, OPENING_BIT,
@@ -174,11 +174,23 @@ fn find_best_row(
             search_row(code);
         });
         // A row that always spares the flow can precede one that does so only within the budget.
-        for _ in 0..2 {
-            spare_long_lived_flow(code, packet, scratch, done);
+        // A second `spare_long_lived_flow` would exceed the stack limit of Linux 6.1.
+        let is_spared = at!(row.excluded_states).has_any_bit(LONG_LIVED_BIT);
+        code.run_if(is_long_lived(packet).and(is_spared), |code| {
+            code.set(at!(packet.states), at!(packet.states) | LONG_LIVED_BIT);
             search_row(code);
-        }
+        });
+        spare_long_lived_flow(code, packet, scratch, done);
+        search_row(code);
     });
+}
+
+/// Returns whether the packet belongs to a long-lived UDP flow whose port is not `closed`.
+fn is_long_lived(packet: Memory<Packet>) -> Condition {
+    at!(packet.udp_flow_state)
+        .equals(UdpFlowState::LongLived as u8)
+        .and(packet.is_udp())
+        .and(!at!(packet.states).has_any_bit(1_u8 << Connection::Closed as u8))
 }
 
 /// Changes the states of a packet of a long-lived UDP flow so that the row at the address in
@@ -192,16 +204,13 @@ fn spare_long_lived_flow(
     scratch: Register,
     is_refused: Label,
 ) {
-    let [_, _, closed, established] = Connection::ALL.map(|state| 1 << state as u8);
+    let established = 1 << Connection::Established as u8;
     let (row, states) = (scratch.dereference::<RowRecord>(), at!(packet.states));
     let excludes_state = |state: u8| at!(row.excluded_states).has_any_bit(state);
     code.jump_if(
         !packet.is_udp().and(excludes_state(established)),
         is_refused,
     );
-    let is_eligible = at!(packet.udp_flow_state)
-        .equals(UdpFlowState::LongLived as u8)
-        .and(!states.has_any_bit(closed));
     // An observed rule counts what it would drop.
     let (rank, is_restricted) = (RESULT, at!(packet.is_flow_restricted));
     code.set(rank, at!(row.rank));
@@ -215,17 +224,14 @@ fn spare_long_lived_flow(
         is_restricted,
         1,
     );
-    code.run_if(!excludes_state(LONG_LIVED_BIT), |code| {
-        let balance = accrue_budget(code, Budget::LongLivedFlow, scratch);
-        code.jump_if(
-            (!is_eligible.clone()).or(balance.is_signed_below(1)),
-            is_refused,
-        );
-        code.add_atomically(balance, -1);
-        code.set(states, states & OPENING_BIT | established);
-    });
-    code.jump_if(!is_eligible, is_refused);
-    code.set(states, states | LONG_LIVED_BIT);
+    code.jump_if(excludes_state(LONG_LIVED_BIT), is_refused);
+    let balance = accrue_budget(code, Budget::LongLivedFlow, scratch);
+    code.jump_if(
+        (!is_long_lived(packet)).or(balance.is_signed_below(1)),
+        is_refused,
+    );
+    code.add_atomically(balance, -1);
+    code.set(states, states & OPENING_BIT | established);
 }
 
 /// Sets the action of a classified packet, which it also counts and may sample.
