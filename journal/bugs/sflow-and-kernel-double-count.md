@@ -3,6 +3,6 @@
 - **Found by** an independent test of the connectors.
 - **Symptom.** A flood at 45% of the threshold was dropped.
 - **Cause.** Both sources sampled the same packets.
-- **Fix.** The first attempt skipped all sFlow from the same host while the data plane sampled. A second independent test (local-exporter-of-other-interface-ignored) showed that this hid a flood on another interface. Now each class of traffic (destination /24 or /48, protocol and privileged port) counts with the larger of the two rates. Comparing interface indexes was rejected: an exporter or a relay need not report them.
+- **Fix.** The first attempt skipped all sFlow from the same host while the data plane sampled. A second independent test (local-exporter-of-other-interface-ignored) showed that this hid a flood on another interface. Now each class of traffic (destination /16 or /32, protocol and privileged port) counts with the larger of the two rates. With /24 classes, a carpet flood over a /16 had too few samples in each, and still counted twice (sparse-flood-counted-twice). Comparing interface indexes was rejected: an exporter or a relay need not report them.
 - **Cost and limits.** Traffic of one class on two interfaces counts as the larger part only. A switch that samples the same server's port still counts twice.
 - **Tests.** `exporter_counts_only_for_traffic_beyond_that_of_the_data_plane`, `local_exporter_is_skipped_where_it_repeats_the_data_plane`.

@@ -14,14 +14,15 @@ const GENERATION_DURATION: Duration = Duration::from_secs(2);
 const MAX_CLASS_COUNT: usize = 65_536;
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
-/// The destination's /24 or /48, the protocol, and the lower port if it is privileged.
+/// The destination's /16 or /32, the protocol, and the lower port if it is privileged.
+/// A class needs many samples, since the two sources sample independently.
 type TrafficClass = (u128, u8, u16);
 
 fn classify_header(header: &PacketHeader) -> TrafficClass {
     let prefix_length = if header.family() == Family::V4 {
-        24
+        16
     } else {
-        48
+        32
     };
     let port = header.src_port.min(header.dst_port);
     (
@@ -92,6 +93,8 @@ mod tests {
         assert_eq!(weights, [0, 0, 200, 400]);
 
         filter.add_samples(MonotonicTime::ZERO, &[sample]);
+        let carpet_header = PacketHeader::new([198, 18, 200, 1].into(), protocol::UDP);
+        assert_eq!(filter.deduct_packets(&carpet_header, 400), 0);
         for time_ms in [2000, 4000] {
             filter.add_samples(MonotonicTime::from_millis(time_ms), &[]);
         }
