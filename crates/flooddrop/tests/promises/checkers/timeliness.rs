@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
 use crate::record::{
-    Fault, FaultKind, Flood, Observation, Operation, Probe, Process, Record, Write,
+    Fault, FaultKind, Flood, Observation, Operation, Probe, Process, Record, Rule, Write,
 };
 
 /// Two elections at a 300 ms round trip, and two attempts of a client that time out.
@@ -75,20 +75,32 @@ fn find_covering_withdrawal(
 ) -> u64 {
     let end_ms = record.level_1_end_ms.min(observation.time.end);
     let has_ended_shared_rule = |write: &&Write| {
+        let is_shared = |rule: &Rule| {
+            rule.covers_destination(write.source) && rule.covers_destination(flood.victim)
+        };
+        let was_dropped_by_shared_rules = |time_ms| {
+            let mut observations = process.observations.iter();
+            observations
+                .rfind(|earlier| earlier.time.end < time_ms)
+                .is_some_and(|earlier| {
+                    let mut rules = earlier.rules.iter().filter(|rule| {
+                        rule.action == "drop" && rule.covers_destination(flood.victim)
+                    });
+                    !earlier.passed.contains(&Probe::Flood(flood.victim)) && rules.all(is_shared)
+                })
+        };
         process.events.iter().any(|event| {
             event.kind == "withdraw"
-                && event.time_unix_ms >= write.time.start
-                && event.rule.as_ref().is_some_and(|rule| {
-                    rule.covers_destination(write.source) && rule.covers_destination(flood.victim)
-                })
+                && (write.time.start..=observation.time.end).contains(&event.time_unix_ms)
+                && event.rule.as_ref().is_some_and(is_shared)
+                && was_dropped_by_shared_rules(event.time_unix_ms)
         })
     };
     record
         .writes
         .iter()
-        .filter(|write| {
-            write.time.start <= end_ms && matches!(write.operation, Operation::Suppress { .. })
-        })
+        .filter(|write| write.time.start <= end_ms && write.acknowledgement.is_some())
+        .filter(|write| matches!(write.operation, Operation::Suppress { .. }))
         .filter(has_ended_shared_rule)
         .map(|write| write.time.start)
         .max()
