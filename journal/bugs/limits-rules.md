@@ -13,3 +13,6 @@ Two failures of the promise check were never reproduced, and so have no test of 
 
 - A second rule dropped a victim's normal traffic after three restarts in a fleet that was seconds old. `restart-resets-site-rate.md` fixes a cause that fits, but that is inferred.
 - A flood passed for 6.5 s beside a neighbor's suppression. `withdrawal_blocks_other_flood.md` covers the last known way in which a suppression refused another flood's rule, except by sources or flags.
+
+Of the eight simulator seeds that failed at 975fb72 (`../simulator.md`), only 10057534 still failed, and was traced: it is `split-rule-published-without-flood.md`.
+The other seven had stopped failing with earlier changes, and their causes are unknown. All eight are in `fixed_seeds_keep_every_promise`.
