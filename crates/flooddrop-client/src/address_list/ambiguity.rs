@@ -71,7 +71,8 @@ pub(super) fn check_labels(table: &ListTable, is_allowlist: bool) -> Result<()> 
 
 /// Refuses a table of match fields that has addresses in another column.
 pub(super) fn check_other_addresses(table: &ListTable) -> Result<()> {
-    for record in &table.records {
+    // A lone cell is a field's value, or an element of a JSON array, which fails as an entry.
+    for record in table.records.iter().filter(|record| record.cells.len() > 1) {
         for (column, cell) in record.cells.iter().enumerate() {
             let name = table.names.get(column).map_or("", String::as_str);
             ensure!(

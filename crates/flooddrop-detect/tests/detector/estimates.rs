@@ -35,7 +35,7 @@ fn generate_capture(fields: &str) -> CaptureSample {
 
 #[test]
 fn analysis_of_a_syn_flood_with_ordinary_headers_gives_a_challenge() {
-    let overrides = "dst_addr = '198.18.0.1'; src_addr = '0.0.0.0/0'; dst_port = 443; tcp_flags = 'S'; length = 60";
+    let overrides = "dst_addr = '198.18.0.1'; dst_port = 443; tcp_flags = 'S'";
     let flood = generate_capture(&override_fields(WEB, overrides));
     let analysis = analyze(&flood, Some(&generate_capture(WEB)));
     let actions: Vec<_> = analysis.rules.iter().map(|rule| rule.action).collect();
