@@ -6,8 +6,24 @@ use super::record::{
     ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field,
 };
 
-const ALLOW_WORDS: [&str; 5] = ["allow", "allowlist", "whitelist", "permit", "accept"];
-const DENY_WORDS: [&str; 6] = ["deny", "blocklist", "blacklist", "drop", "block", "reject"];
+const ALLOW_WORDS: [&str; 6] = [
+    "allow",
+    "allowed",
+    "allowlist",
+    "whitelist",
+    "permit",
+    "accept",
+];
+const DENY_WORDS: [&str; 8] = [
+    "deny",
+    "denied",
+    "denylist",
+    "blocklist",
+    "blacklist",
+    "drop",
+    "block",
+    "reject",
+];
 const SOURCE_WORDS: [&str; 3] = ["source", "src", "attacker"];
 const DESTINATION_WORDS: [&str; 5] = ["destination", "dst", "dest", "victim", "target"];
 const PROTOCOL_WORDS: [&str; 3] = ["proto", "protocol", "protocols"];

@@ -71,19 +71,13 @@ pub(super) fn is_address_field(name: &str) -> bool {
     ["src_addr", "dst_addr"].contains(&name)
 }
 
-/// Returns the match field that `name` spells, as `Src Port` does, or else `name` in lower case,
-/// with an underscore between the words of `camelCase`.
-pub(super) fn normalize_name(text: &str) -> String {
-    let (mut name, mut follows_lower_case) = (String::new(), false);
-    for character in text.chars() {
-        if follows_lower_case && character.is_uppercase() {
-            name.push('_');
-        }
-        follows_lower_case = character.is_lowercase();
-        name.extend(character.to_lowercase());
-    }
+/// Returns the match field or the known name that `name` spells, as `Src Port` does, or else `name`
+/// in lower case. Other names are not split into words: `banLength` is no prefix length.
+pub(super) fn normalize_name(name: &str) -> String {
+    const KNOWN_NAMES: [&str; 3] = ["prefix_length", "source_port", "destination_port"];
+    let name = name.to_lowercase();
     let letters = name.chars().filter(|character| character.is_alphanumeric());
-    let field = Match::iter_field_names().find(|field| {
+    let field = Match::iter_field_names().chain(KNOWN_NAMES).find(|field| {
         field
             .chars()
             .filter(|character| *character != '_')

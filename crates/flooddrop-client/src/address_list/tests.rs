@@ -411,6 +411,7 @@ fn a_list_that_says_more_than_its_addresses_is_refused() {
     for (text, expected) in [
         ("# dst_addr\n203.0.113.7", "dst_addr=203.0.113.7"),
         ("network,owner,prefixLength\n192.0.2.0,a,24", "192.0.2.0/24"),
+        ("ip,banLength\n192.0.2.7,24", "192.0.2.7"),
         ("deny 192.0.2.1\ndeny 192.0.2.3", "192.0.2.1, 192.0.2.3"),
     ] {
         assert_eq!(parse_entries(text, &[]).expect(text), expected);

@@ -67,6 +67,12 @@ impl StateMachine {
             let mut withdrawn = self.state.rules().iter_overlapping(matcher);
             withdrawn.try_for_each(|rule| check_rule(rule.decode_id()))
         };
+        // From level 3 on, a rule with evidence ends the automatic rules that it overlaps.
+        let check_derived_rule = |id: &flooddrop_core::RuleId| {
+            let rule = self.state.rules().get(*id).map(EncodedRule::decode);
+            rule.filter(|rule| self.has_level_3() && rule.evidence.is_some())
+                .map_or(Ok(()), |rule| check_overlapping_rules(&rule.matcher))
+        };
         match operation {
             // Otherwise a token could outlive its expiry or its revocation under another name.
             Operation::CreateToken(_) => Err(RefusalKind::Unauthorized.with_message(format!(
@@ -75,9 +81,19 @@ impl StateMachine {
             _ if token.spec.prefixes.is_empty() => Ok(()),
             Operation::RevokeToken(revoked_name) if revoked_name == name => Ok(()),
             Operation::Create(spec) => check_spec(spec),
-            Operation::Update(id, spec) => check_rule(*id).and(check_spec(spec)),
+            Operation::Update(id, spec) => {
+                check_rule(*id).and(check_spec(spec))?;
+                let ends_copies = spec.mode == flooddrop_core::Mode::Observe
+                    || spec.action == flooddrop_core::Action::Allow;
+                if ends_copies {
+                    check_derived_rule(id)
+                } else {
+                    Ok(())
+                }
+            }
             Operation::Withdraw(id) => {
                 check_rule(*id)?;
+                check_derived_rule(id)?;
                 let rule = self.state.rules().get(*id);
                 rule.and_then(EncodedRule::decode_automatic_match)
                     .map_or(Ok(()), |matcher| check_overlapping_rules(&matcher))

@@ -133,14 +133,11 @@ impl StateMachine {
         Ok(self.commit_next_version(previous, spec, None, keeps_expiry, author))
     }
 
-    /// Suppresses the match of the derived rule `previous` if its update to `spec` may let some of
-    /// its packets pass. Otherwise the sites' own rules would go on dropping them.
+    /// Suppresses the match of the derived rule `previous` if `spec` lets its packets pass. Otherwise
+    /// the sites' own rules would go on dropping them. A narrowed rule gets no suppression, which
+    /// would outlast its expiry.
     fn end_stronger_copies(&mut self, previous: &Rule, spec: &RuleSpec, author: &Author) {
-        let is_kept = [Action::Drop, previous.action].contains(&spec.action)
-            && spec.matcher.covers(&previous.matcher)
-            && spec.mode == Mode::Enforce
-            && spec.sites.is_empty();
-        if !is_kept {
+        if spec.mode == Mode::Observe || spec.action == Action::Allow {
             let suppression = self.prepare_suppression(previous.id, &previous.matcher, author);
             self.commit_change(Change::Suppress(suppression));
             self.withdraw_overlapping_rules(previous.id, &previous.matcher, author);

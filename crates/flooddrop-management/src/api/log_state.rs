@@ -170,6 +170,7 @@ pub(super) async fn adopt_log(
         unix_ms: unix_ms.max(adopted_at_unix_ms.saturating_add(1)),
     };
     let reply = save_and_reply(&api, &operator, operation, "adopt the log".to_owned()).await?;
+    api.snapshots.invalidate_snapshot().await;
     // `diverged_from` is cleared only by the first tick after the adoption.
     let is_diverged = control.call_node(move |node, now| {
         node.get_status(now).log.diverged_from.is_some()
