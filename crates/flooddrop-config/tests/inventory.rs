@@ -314,8 +314,9 @@ fn a_bad_inventory_names_the_file_and_the_cause_and_writes_nothing() {
     }
 }
 
-#[test]
-fn a_renamed_site_with_an_id_keeps_its_number_after_a_restore() {
+/// Adds and renames a site, and restores the earlier files. Returns the directory, the current
+/// inventory, and the identity that the site's host has.
+fn restore_before_rename() -> (TempDir, String, PeerIdentity) {
     let directory = TempDir::new().unwrap();
     run_init(&directory, INVENTORY).unwrap();
     let paths = ["authority.json", "directory.json"].map(|name| directory.path().join(name));
@@ -328,7 +329,21 @@ fn a_renamed_site_with_an_id_keeps_its_number_after_a_restore() {
     for (content, path) in backup {
         fs::write(path, content).unwrap();
     }
-    let fleet = run_init(&directory, &format!("{renamed}{line}")).unwrap();
+    (directory, renamed, deployed)
+}
+
+#[test]
+#[should_panic(expected = "the site has another number")]
+fn known_bug_a_renamed_site_without_an_id_keeps_its_number_after_a_restore() {
+    let (directory, renamed, deployed) = restore_before_rename();
+    let identity = find_identity(&run_init(&directory, &renamed).unwrap(), "fra-1");
+    assert_eq!(identity, deployed, "the site has another number");
+}
+
+#[test]
+fn a_renamed_site_with_an_id_keeps_its_number_after_a_restore() {
+    let (directory, renamed, deployed) = restore_before_rename();
+    let fleet = run_init(&directory, &format!("{renamed}id = {}", deployed.site.0)).unwrap();
     assert_eq!(find_identity(&fleet, "fra-1"), deployed);
     let error = run_init(&directory, &format!("{renamed}id = 0"))
         .err()
