@@ -17,6 +17,7 @@ const MAX_PORT_GAP: u128 = 4;
 const MAX_RUN_WIDTH: u128 = 128;
 /// A wider range has scattered ports.
 const MAX_RANGE_WIDTH: u128 = 20_000;
+const FIRST_UNPRIVILEGED_PORT: u128 = 1024;
 const PORT: Dimension = Dimension::Field(Field::DstPort);
 
 /// Moves each short run of ports that `baseline` knows from `headers`, which are of one class, into a
@@ -70,6 +71,8 @@ fn select_known_range<'a>(
 ) -> Option<Vector<'a>> {
     let first = headers.first().filter(|_| !baseline.is_starting_up)?;
     let (low, high) = add_margin(bounds, sample_count, (bounds.1 - bounds.0) / 2);
+    // The margin must not take in the site's other services on reserved ports.
+    let low = low.max(bounds.0.min(FIRST_UNPRIVILEGED_PORT));
     let [low, high] = [low, high].map(|port| u16::try_from(port).unwrap_or(u16::MAX).into());
     let mut service = build_class_match(first);
     service.set_range(Field::DstPort, Some(ValueRange::new(low, high)));

@@ -5,14 +5,18 @@ use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use crate::dimension::Dimension;
-use crate::protocols::ESSENTIAL_ICMP;
-use crate::statistics::{Headers, count_values, get_percent};
+use crate::parameters::PARAMETERS;
+use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
+use crate::score::{has_random_payloads, has_random_windows};
+use crate::statistics::{Headers, count_values, find_mode, get_percent};
 
 /// One of 256 equally likely values may pass, if that saves rules.
 const MAX_VALUE_SHARE: f64 = 0.005;
 /// The ports below this hold 0.8% of a flood on random ports, so cuts among them add few rules.
 const FIRST_UNRESERVED_PORT: u16 = 512;
 
+/// The first payload byte of a protocol with message types has at most this many values.
+const MAX_MESSAGE_TYPE_COUNT: usize = 32;
 /// Pings are shorter than this.
 const MIN_LARGE_ICMP_LENGTH: u128 = 256;
 /// A flood over this many protocols has ICMP too.
@@ -59,6 +63,80 @@ pub(super) fn add_large_icmp(
     parts.retain(|part| !at_victim.iter().any(|header| part.may_match(header)));
     shapes.extend(parts);
     shapes
+}
+
+/// Removes the windows of common stacks from the `shapes` of a flood of SYNs with random windows, if
+/// `site` has too few SYNs to show its clients' windows. The flood would otherwise only be challenged.
+pub(super) fn exclude_client_windows(
+    shapes: Vec<Match>,
+    flood: &Headers,
+    site: &Headers,
+) -> Vec<Match> {
+    let matches = |header: &PacketHeader| shapes.iter().any(|shape| shape.may_match(header));
+    let matches_client = |header: &PacketHeader| {
+        CLIENT_SYN_WINDOWS.into_iter().any(|tcp_window| {
+            let similar = PacketHeader {
+                tcp_window,
+                ..*header
+            };
+            PacketKind::from_header(header) == PacketKind::Syn
+                && is_client_syn(&similar)
+                && matches(&similar)
+        })
+    };
+    let is_other_syn = |header: &&&PacketHeader| {
+        PacketKind::from_header(header) == PacketKind::Syn && !matches(header)
+    };
+    if get_percent(flood, matches_client) <= 20
+        || !has_random_windows(flood)
+        || site.iter().filter(is_other_syn).count() >= 2 * PARAMETERS.min_reference_count
+    {
+        return shapes;
+    }
+    let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
+    (CLIENT_SYN_WINDOWS.map(u128::from).into_iter()).fold(shapes, |shapes, window| {
+        windows.subtract_bounds(&shapes, (window, window))
+    })
+}
+
+/// Removes a rare message type of the victim's service from the one `shape` of a flood with random
+/// payloads, if it has been longer than the flood. A handshake that probes the path's MTU is sent at
+/// several lengths, of which the shorter ones are too rare to be sampled.
+pub(super) fn exclude_padded_message(
+    shape: Match,
+    flood: &Headers,
+    at_victim: &Headers,
+) -> Vec<Match> {
+    let mut service = at_victim.to_vec();
+    service.retain(|header| {
+        (header.protocol, header.dst_port) == (protocol::UDP, flood[0].dst_port)
+            && !shape.may_match(header)
+    });
+    let max_length = shape
+        .get_range(Field::Length)
+        .map_or(u32::MAX, |range| range.max);
+    let types = count_values(service.iter().map(|header| header.payload_prefix >> 24));
+    let is_rare = |header: &PacketHeader| {
+        (types.iter()).any(|(count, value)| {
+            *value == header.payload_prefix >> 24 && count * MAX_MESSAGE_TYPE_COUNT < service.len()
+        })
+    };
+    let padded =
+        (service.iter()).filter(|header| u32::from(header.length) > max_length && is_rare(header));
+    match find_mode(padded.map(|header| u128::from(header.payload_prefix))) {
+        Some((_, payload))
+            if flood[0].protocol == protocol::UDP
+                && types.len() <= MAX_MESSAGE_TYPE_COUNT
+                && has_random_payloads(flood) =>
+        {
+            Dimension::Field(Field::PayloadPrefix).subtract_bounds(
+                &shape,
+                flood[0].family(),
+                (payload, payload),
+            )
+        }
+        _ => vec![shape],
+    }
 }
 
 /// Removes the site's main service ports from the `shapes` of a flood on random ports, if they would

@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
-use super::essential::{add_large_icmp, exclude_essential_traffic, exclude_service_ports};
+use super::essential::{
+    add_large_icmp, exclude_client_windows, exclude_essential_traffic, exclude_padded_message,
+    exclude_service_ports,
+};
 use super::exclusion::exclude_services;
 use super::shape::{
     MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_partitions, restrict_initial_ttl,
@@ -96,7 +99,12 @@ impl Fitter<'_> {
             draft.shapes = exclude_service_ports(draft.shapes, self.flood, &site);
         }
         if !self.has_scattered_ports && selector.sources.is_empty() && draft.shapes.len() == 1 {
-            draft.shapes = vec![restrict_initial_ttl(draft.shapes.remove(0), self.flood)];
+            let shape = restrict_initial_ttl(draft.shapes.remove(0), self.flood);
+            draft.shapes = exclude_padded_message(shape, self.flood, &self.at_victim);
+        }
+        if selector.sources.is_empty() {
+            let site = [&self.elsewhere[..], &self.at_victim].concat();
+            draft.shapes = exclude_client_windows(draft.shapes, self.flood, &site);
         }
         let shapes = exclude_essential_traffic(draft.shapes, self.flood);
         selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));
@@ -378,6 +386,35 @@ mod tests {
             "src_addr = ['50.0.0.1', '100.0.0.1', '150.0.0.1']; ttl = 57",
         );
         assert_eq!(rules.matches("src_addr").count(), 4, "{rules}");
+    }
+
+    #[test]
+    fn named_network_keeps_the_cut_for_a_service() {
+        let draw_udp =
+            |count, fields: &str| draw_headers(count, &format!("protocol = 'udp'; {fields}"));
+        let (bots, relay) = ("src_addr = '96.0.0.0/3'", "dst_port = '52000-52199'");
+        let flood = [draw_udp(38, bots), draw_udp(2, &format!("{bots}; {relay}"))].concat();
+        let service = draw_udp(200, relay);
+        let victim = vec![flood[0].destination().into()].into();
+        let mut selector = Candidate::new(victim, Match::default()).selector;
+        let fitter = Fitter {
+            flood: &borrow_headers(&flood),
+            has_scattered_ports: true,
+            may_precede_baseline: true,
+            fields: ORDERED_FIELDS.to_vec(),
+            at_victim: borrow_headers(&service),
+            elsewhere: Vec::new(),
+            uniform: borrow_headers(&service),
+        };
+        fitter.fit_selector(&mut selector, "protocol=udp".parse().unwrap());
+        assert!(
+            !service.iter().any(|header| selector.matches(header)),
+            "{selector:?}"
+        );
+        assert!(
+            flood[..38].iter().all(|header| selector.matches(header)),
+            "{selector:?}"
+        );
     }
 
     #[test]

@@ -14,8 +14,11 @@ use crate::statistics::{Headers, count_headers, count_values, get_percent};
 /// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
 const MIN_AMPLIFIED_LENGTH: u16 = 300;
 
+/// A datagram of 9 kB has this many fragments after its first.
+const MAX_LATER_FRAGMENT_COUNT: usize = 6;
+
 /// Returns whether the first four bits of the payloads take more values than QUIC's 13.
-fn has_random_payloads(headers: &Headers) -> bool {
+pub(crate) fn has_random_payloads(headers: &Headers) -> bool {
     count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
 }
 
@@ -315,15 +318,24 @@ impl VectorSample<'_> {
         ])
     }
 
-    /// Later fragments, unless they come from servers that the victim is known to query.
+    /// Later fragments, unless they come from servers that the victim has queried, or queries now.
     pub(super) fn measure_orphan_fragments(&self) -> u64 {
         if self.first.fragment() != Fragment::Later {
             return 0;
         }
-        let servers = Senders::new(
-            &self.select_at_victim(protocols::is_ordinary_reply),
-            self.baseline,
-        );
+        let mut replies = self.select_at_victim(protocols::is_ordinary_reply);
+        let destinations = self.vector.cover_destinations();
+        let mut requested = self.shared.to_vec();
+        requested.retain(|header| {
+            header.fragment() == Fragment::First
+                && is_in_session(header)
+                && destinations.contains_destination(header)
+        });
+        // A few requested replies do not explain a flood of fragments.
+        if requested.len() * MAX_LATER_FRAGMENT_COUNT >= self.headers.len() {
+            replies.extend(requested);
+        }
+        let servers = Senders::new(&replies, self.baseline);
         let known_count = count_headers(self.headers, |header| servers.has_source(header));
         100 - PARAMETERS
             .repeated_source_share

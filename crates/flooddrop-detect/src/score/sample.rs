@@ -132,6 +132,7 @@ pub(super) struct VectorSample<'a> {
     pub(super) headers: &'a Headers<'a>,
     /// The oldest header. All have its address family, and its protocol if that has ports or types.
     pub(super) first: &'a PacketHeader,
+    pub(super) shared: &'a Headers<'a>,
     /// The other shared headers of the same service and destinations.
     pub(super) siblings: Vec<&'a PacketHeader>,
     pub(super) senders: Senders<'a>,
@@ -152,7 +153,7 @@ pub(super) struct VectorSample<'a> {
 impl<'a> VectorSample<'a> {
     pub(super) fn new(
         vector: &'a Vector<'a>,
-        shared: &Headers<'a>,
+        shared: &'a Headers<'a>,
         baseline: &'a Baseline<'a>,
     ) -> Self {
         let headers = &vector.headers[..];
@@ -170,6 +171,7 @@ impl<'a> VectorSample<'a> {
         let mut sample = Self {
             vector,
             headers,
+            shared,
             siblings: siblings.collect(),
             first: headers[0],
             baseline,

@@ -121,11 +121,17 @@ impl VectorSample<'_> {
         let clients = self.reference.get_clients();
         let percent = self.get_surplus_percent(clients, protocols::has_unroutable_source);
         let reserved_percent = self.get_surplus_percent(clients, protocols::has_reserved_source);
+        // A private network may have many clients, but not so many that none returns.
+        let impossible =
+            (PARAMETERS.dominant_share.scale_value(reserved_percent)).max(multiply_strengths([
+                PARAMETERS.dominant_share.scale_value(percent),
+                self.measure_unique_sources(),
+            ]));
         multiply_strengths([
             // An eighth of all addresses are unroutable, and such sources also count as unrepeated.
             (PARAMETERS.unroutable_share.scale_value(percent)
                 + PARAMETERS.packet_share.scale_value(percent)
-                + 2 * PARAMETERS.dominant_share.scale_value(reserved_percent))
+                + 2 * impossible)
                 / 4,
             PARAMETERS
                 .header_count

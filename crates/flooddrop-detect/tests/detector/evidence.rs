@@ -320,3 +320,51 @@ fn one_host_that_repeats_a_request_on_open_connections_gets_no_rule() {
         "dst_addr = '198.18.0.0'; src_addr = '9.9.9.9'; src_port = '40000-40019'; ttl = 64",
     );
 }
+
+#[test]
+fn flood_whose_length_rises_slowly_gets_a_rule_without_it() {
+    let fields = "dst_addr = '198.18.8.53'\nprotocol = 'udp'";
+    let mut site = start_site(6000, false);
+    site.add_flow(2e6, fields).modify = |header, time_ms| {
+        header.length = 200 + u16::try_from(time_ms / 50).unwrap();
+    };
+    site.run_for(3000);
+    site.assert_dropped(&override_fields(fields, "length = '400-1500'"));
+    assert!(site.list_drop_matches().len() <= 8);
+}
+
+#[test]
+fn different_small_floods_at_different_victims_are_not_summed() {
+    let mut site = start_site(6000, false);
+    let ports = [
+        123, 53, 389, 1900, 11211, 19, 161, 111, 137, 5353, 3702, 1434, 520, 69, 17, 3283,
+    ];
+    for (index, port) in ports.into_iter().enumerate() {
+        let (subnet, length) = (9 * index, 1200 + 17 * index);
+        let fields = format!(
+            "protocol = 'udp'; dst_addr = '198.19.{subnet}.5'; dst_port = '1024-65535'; src_port = {port}; length = {length}"
+        );
+        site.add_flow(4e5, &build_fields(&[BOTS, &fields]));
+    }
+    site.run_for(2000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn bare_acks_from_thousands_of_new_hosts_are_dropped() {
+    let flood = [VICTIM, SPOOFED, BOTS, "length = 60; payload_prefix = 0"];
+    assert_flood_is_dropped(&mut start_site(6000, false), 1000, &flood);
+}
+
+#[test]
+#[should_panic(expected = "is dropped by")]
+fn known_bug_syn_flood_like_an_earlier_one_in_the_baseline_is_dropped() {
+    let flood = format!("{SPOOFED}; tcp_flags = 'S'; length = 60; payload_prefix = 0");
+    let mut site = TestSite::new(4);
+    add_mix(&mut site, &[(3e6, ACK)], "");
+    add_mix(&mut site, &[(3e5, &flood)], "dst_addr = '198.18.3.3'");
+    site.run_for(6000);
+    add_mix(&mut site, &[(4e6, &flood)], VICTIM);
+    site.run_for(3000);
+    site.assert_dropped(&build_fields(&[VICTIM, &flood]));
+}

@@ -476,3 +476,62 @@ fn flood_of_random_protocols_is_dropped_with_its_large_icmp() {
     site.assert_passed(&override_fields(icmp, "length = 84"));
     site.assert_passed(&override_fields(icmp, "icmp_type = 3; icmp_code = 4"));
 }
+
+#[test]
+fn later_fragments_of_requested_replies_get_no_rule() {
+    let replies = "dst_addr = '198.18.9.9'\nprotocol = 'udp'\nsrc_addr = '9.9.9.9'\nlength = 1500";
+    let mut site = start_site(6000, true);
+    let first = "fragment = 'first'; src_port = 53; connection = 'established'";
+    site.add_flow(2e6, &override_fields(replies, first));
+    site.add_flow(
+        2e6,
+        &override_fields(replies, "fragment = 'later'; length = '140-1350'"),
+    );
+    site.run_for(3000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn queries_from_private_sources_that_never_repeat_are_dropped() {
+    let flood = [DNS, "src_addr = '10.0.0.0/8'"];
+    assert_flood_is_dropped(&mut start_site(6000, false), 1500, &flood);
+}
+
+#[test]
+fn syns_with_random_windows_are_dropped_at_a_site_without_sampled_syns() {
+    let mut site = TestSite::new(4);
+    add_mix(&mut site, &[(3e6, ACK)], "");
+    site.run_for(6000);
+    let flood = "src_addr = '0.0.0.0/0'; length = 60; tcp_window = '0-65535'";
+    site.add_flow(4e6, &build_fields(&[VICTIM, SPOOFED, SYN, flood]));
+    site.run_for(1500);
+    site.assert_dropped(&build_fields(&[VICTIM, SPOOFED, SYN, flood]));
+    site.assert_passed(&build_fields(&[VICTIM, SYN]));
+}
+
+#[test]
+fn rule_for_random_payloads_spares_a_handshake_that_is_sampled_only_at_other_lengths() {
+    let game = "protocol = 'udp'; dst_addr = '198.18.30.3'; dst_port = 19132; length = '45-400'; payload_prefix = '0x84000000-0x84ffffff'; src_addr = { over = '32.0.0.0/3', count = 2000 }";
+    let handshake = "length = 1492; payload_prefix = 0x0500ffff";
+    let mut site = start_site(0, false);
+    site.add_flow(6e5, &build_fields(&[game]));
+    site.add_flow(8e3, &build_fields(&[game, handshake]));
+    site.run_for(6000);
+    let flood = "length = '540-750'; payload_prefix = '0-0xffffffff'";
+    assert_flood_is_dropped(&mut site, 1000, &[game, BOTS, flood]);
+    site.assert_passed(&build_fields(&[game, handshake, "length = 576"]));
+}
+
+#[test]
+#[should_panic(expected = "is dropped by")]
+fn known_bug_long_queries_from_a_few_hosts_that_keep_their_ports_are_dropped() {
+    let flood =
+        "src_addr = { over = '64.0.0.0/3', count = 10 }; src_port = 40000; length = '200-280'";
+    assert_flood_is_dropped(&mut start_site(6000, false), 3000, &[DNS, flood]);
+}
+
+#[test]
+#[should_panic(expected = "src_addr")]
+fn known_bug_new_resolver_network_gets_no_rule() {
+    assert_surge_passes(&[(3e6, DNS)], "src_addr = '203.0.113.0/26'; ttl = '54-57'");
+}
