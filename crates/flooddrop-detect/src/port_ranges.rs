@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::is_reply;
-use crate::statistics::{Headers, add_margin, count_headers, count_values};
+use crate::statistics::{Headers, add_margin, count_values};
 use crate::vectors::{Baseline, Vector, build_class_match};
 
 /// A run has this many sampled ports, each at most [`MAX_PORT_GAP`] from the next.
@@ -81,8 +81,17 @@ fn select_known_range<'a>(
         header.family() == first.family() && PORT.is_within(header, bounds) && is_request(header)
     };
     let requests = (headers.iter().copied().filter(|header| is_request(header))).collect_vec();
-    let is_known =
-        count_headers(&baseline.headers, is_usual) >= PARAMETERS.min_reference_count as u64;
+    let usual = (baseline
+        .headers
+        .iter()
+        .copied()
+        .filter(|header| is_usual(header)))
+    .collect_vec();
+    // Services on single ports inside the range are not a service on that range.
+    let port_count = count_values(PORT.iter_values(&usual)).len();
+    let is_known = bounds.0 >= FIRST_UNPRIVILEGED_PORT
+        && usual.len() >= PARAMETERS.min_reference_count
+        && 2 * port_count as u128 > (bounds.1 - bounds.0).min(usual.len() as u128);
     (is_known && requests.len() >= PARAMETERS.min_sample_count).then_some(Vector {
         service,
         headers: requests,

@@ -375,6 +375,11 @@ pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
     header.is_opening_packet() && header.length > MIN_FULL_LENGTH
 }
 
+/// Returns whether the payload begins with an `IPsec` security parameter index, which is random.
+pub(crate) fn has_security_index(header: &PacketHeader) -> bool {
+    header.protocol == ESP || is_udp_to(header, &[NAT_TRAVERSAL_PORT])
+}
+
 pub(crate) fn has_invalid_gre_header(header: &PacketHeader) -> bool {
     header.protocol == GRE
         && !header.is_unknown(Field::PayloadPrefix)

@@ -63,7 +63,15 @@ impl VectorSample<'_> {
             .map(|headers| headers.iter().copied().filter(is_inside).collect_vec());
         let (low, high) =
             find_ttl_bounds(&usual).filter(|(low, high)| high - low <= MAX_HOP_SPREAD)?;
-        let (own_low, own_high) = find_ttl_bounds(&own)?;
+        // Other hosts of a network may have any TTL, so the known hosts themselves must be among the sources.
+        let hosts = count_values(usual.iter().map(|header| header.src_addr));
+        let known_count = count_headers(&own, |header| {
+            hosts
+                .binary_search_by_key(&header.src_addr, |host| host.1)
+                .is_ok()
+        });
+        let (own_low, own_high) =
+            find_ttl_bounds(&own).filter(|_| known_count >= 3 + own.len() as u64 / 40)?;
         let is_spread = own_high - own_low > high - low + MAX_HOP_SPREAD;
         let bands = count_values(usual.iter().map(|header| get_ttl_band(header)));
         Some(count_headers(&own, |header| {
@@ -76,8 +84,12 @@ impl VectorSample<'_> {
     /// client learns so many addresses, whereas replies go to as many subscribers.
     pub(super) fn measure_unused_destinations(&self) -> u64 {
         let population = estimate_block_count(self.headers);
-        let usual = self.reference.get_clients();
-        let has_few_addresses = !usual.is_empty() && estimate_block_count(usual) * 20 < population;
+        if PARAMETERS.unused_population.scale_value(population) == 0 {
+            return 0;
+        }
+        let usual = &self.select_at_victim(|header| self.vector.shares_service(header));
+        let has_few_addresses = usual.len() >= PARAMETERS.min_reference_count
+            && estimate_block_count(usual) * 20 < population;
         let is_request = self.first.has_field(Field::DstPort)
             && !self.vector.is_reply()
             && !self.vector.has_scattered_ports();

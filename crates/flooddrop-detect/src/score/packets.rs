@@ -12,7 +12,7 @@ use crate::protocols::{self, PacketKind, find_defect, is_in_session};
 use crate::statistics::{Headers, count_headers, count_values, get_percent};
 
 /// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
-const MIN_AMPLIFIED_LENGTH: u16 = 300;
+const MIN_AMPLIFIED_LENGTH: u16 = 480;
 
 /// A datagram of 9 kB has this many fragments after its first.
 const MAX_LATER_FRAGMENT_COUNT: usize = 6;
@@ -79,7 +79,9 @@ impl VectorSample<'_> {
     /// Returns whether dozens of senders have almost the same RTP sequence number. Each real one starts
     /// at a random number, so these bytes are a length or a type of another protocol.
     fn has_clustered_sequence_numbers(&self) -> bool {
-        let sources = self.senders.sources.iter().copied();
+        // Some endpoints start at a low number, but only a mixer lists contributing sources.
+        let sources = (self.senders.sources.iter().copied())
+            .filter(|header| header.payload_prefix & 0x0f00_0000 != 0);
         let numbers = sources.filter_map(protocols::get_rtp_sequence_number);
         let numbers = numbers.sorted_unstable().collect_vec();
         numbers.len() >= PARAMETERS.min_sample_count
@@ -107,10 +109,11 @@ impl VectorSample<'_> {
     }
 
     /// The payloads are random, at a victim whose service has always had a format. Many new clients
-    /// could have a new protocol, or their own security parameter indexes, but no other tunnel header.
+    /// could have a new protocol, but no other tunnel header.
     fn measure_random_payloads(&self) -> u64 {
         if self.vector.has_scattered_ports()
             || self.vector.is_reply()
+            || protocols::has_security_index(self.first)
             || !has_random_payloads(self.headers)
         {
             return 0;
@@ -119,7 +122,7 @@ impl VectorSample<'_> {
         let first_bytes = count_values(usual.iter().map(|header| header.payload_prefix >> 24));
         let has_format = usual.len() >= PARAMETERS.min_reference_count
             && first_bytes.len() <= usual.len().min(256) / 3;
-        let may_be_clients = matches!(self.first.protocol, protocol::UDP | protocol::ESP);
+        let may_be_clients = self.first.protocol == protocol::UDP;
         // A few tunnels have few values, however random each of them is.
         let values = count_values(self.headers.iter().map(|header| header.payload_prefix));
         let is_random = 10 * values.len() >= 9 * self.headers.len();
@@ -278,7 +281,8 @@ impl VectorSample<'_> {
             header.protocol == protocol::UDP
                 && header.src_port != header.dst_port
                 && header.length >= MIN_AMPLIFIED_LENGTH
-                && !is_in_session(header)
+                && header.connection() != Connection::Established
+                && !protocols::is_single_exchange(header)
         };
         multiply_strengths([
             measure_constancy(Field::SrcPort, 1, &self.senders.sources, &[]),

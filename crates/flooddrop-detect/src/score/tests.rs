@@ -88,12 +88,6 @@ fn signals_tell_floods_from_their_counterparts() {
         (
             Signal::UnroutableSources,
             "udp",
-            "src_addr = '240.0.0.0/4'",
-            "src_addr = '11.0.0.0/8'",
-        ),
-        (
-            Signal::UnroutableSources,
-            "udp",
             "src_addr = '10.0.0.0/8'",
             "src_addr = '11.0.0.0/8'",
         ),
@@ -134,6 +128,12 @@ fn signals_tell_floods_from_their_counterparts() {
 fn segments_of_new_hosts_without_handshakes_are_half_one_sided() {
     let segments = "protocol = 'tcp'; dst_port = 443; length = 52; src_addr = { over = '32.0.0.0/3', count = 3000 }";
     assert_eq!(measure_signal(Signal::OneSided, segments), 50);
+}
+
+#[test]
+fn reserved_sources_are_unroutable() {
+    let fields = "protocol = 'udp'; dst_port = 443; src_addr = '240.0.0.0/4'";
+    assert!(measure_signal(Signal::UnroutableSources, fields) >= 80);
 }
 
 #[test]

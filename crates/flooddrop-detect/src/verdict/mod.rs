@@ -244,6 +244,8 @@ impl CountedCandidate<'_> {
             (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)
                 && first.protocol == later.protocol
         }) && other.has_grown()
+            // The first fragments of any transfer have one length, which may score as a flood.
+            && [Signal::PortScatter, Signal::Reflection, Signal::NoConnection].into_iter().any(|signal| self.candidate.score.get_strength(signal) > 50)
     }
 
     /// Decides on this candidate, which is one of `all`.
