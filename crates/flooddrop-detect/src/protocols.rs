@@ -39,7 +39,7 @@ const TCP_ONLY_PORTS: [u16; 10] = [21, 22, 23, 25, 80, 110, 143, 445, 993, 3306]
 /// ICMP, IPIP, TCP, UDP, 6in4, GRE, ESP, AH, `ICMPv6`, L2TP and SCTP.
 const ASSIGNED_PROTOCOLS: [u8; 11] = [ICMP, 4, TCP, UDP, 41, GRE, ESP, 51, ICMPV6, 115, 132];
 /// The SYN windows of Linux, Windows, Apple and Android.
-pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
+const CLIENT_SYN_WINDOWS: [u16; 10] = [
     8192, 14600, 28800, 29200, 42340, 62727, 64240, 64800, 65495, 65535,
 ];
 /// The first TTL of each band. The odd bands are within 43 hops of an initial TTL.

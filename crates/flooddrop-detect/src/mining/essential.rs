@@ -5,9 +5,8 @@ use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use crate::dimension::Dimension;
-use crate::parameters::PARAMETERS;
-use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
-use crate::score::{has_random_payloads, has_random_windows};
+use crate::protocols::ESSENTIAL_ICMP;
+use crate::score::has_random_payloads;
 use crate::statistics::{Headers, count_values, find_mode, get_percent};
 
 /// One of 256 equally likely values may pass, if that saves rules.
@@ -63,40 +62,6 @@ pub(super) fn add_large_icmp(
     parts.retain(|part| !at_victim.iter().any(|header| part.may_match(header)));
     shapes.extend(parts);
     shapes
-}
-
-/// Removes the windows of common stacks from the `shapes` of a flood of SYNs with random windows, if
-/// `site` has too few SYNs to show its clients' windows. The flood would otherwise only be challenged.
-pub(super) fn exclude_client_windows(
-    shapes: Vec<Match>,
-    flood: &Headers,
-    site: &Headers,
-) -> Vec<Match> {
-    let matches = |header: &PacketHeader| shapes.iter().any(|shape| shape.may_match(header));
-    let matches_client = |header: &PacketHeader| {
-        CLIENT_SYN_WINDOWS.into_iter().any(|tcp_window| {
-            let similar = PacketHeader {
-                tcp_window,
-                ..*header
-            };
-            PacketKind::from_header(header) == PacketKind::Syn
-                && is_client_syn(&similar)
-                && matches(&similar)
-        })
-    };
-    let is_other_syn = |header: &&&PacketHeader| {
-        PacketKind::from_header(header) == PacketKind::Syn && !matches(header)
-    };
-    if get_percent(flood, matches_client) <= 20
-        || !has_random_windows(flood)
-        || site.iter().filter(is_other_syn).count() >= 2 * PARAMETERS.min_reference_count
-    {
-        return shapes;
-    }
-    let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
-    (CLIENT_SYN_WINDOWS.map(u128::from).into_iter()).fold(shapes, |shapes, window| {
-        windows.subtract_bounds(&shapes, (window, window))
-    })
 }
 
 /// Removes a rare message type of the victim's service from the one `shape` of a flood with random

@@ -9,8 +9,7 @@ use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use super::essential::{
-    add_large_icmp, exclude_client_windows, exclude_essential_traffic, exclude_padded_message,
-    exclude_service_ports,
+    add_large_icmp, exclude_essential_traffic, exclude_padded_message, exclude_service_ports,
 };
 use super::exclusion::exclude_services;
 use super::shape::{
@@ -101,10 +100,6 @@ impl Fitter<'_> {
         if !self.has_scattered_ports && selector.sources.is_empty() && draft.shapes.len() == 1 {
             let shape = restrict_initial_ttl(draft.shapes.remove(0), self.flood);
             draft.shapes = exclude_padded_message(shape, self.flood, &self.at_victim);
-        }
-        if selector.sources.is_empty() {
-            let site = [&self.elsewhere[..], &self.at_victim].concat();
-            draft.shapes = exclude_client_windows(draft.shapes, self.flood, &site);
         }
         let shapes = exclude_essential_traffic(draft.shapes, self.flood);
         selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));

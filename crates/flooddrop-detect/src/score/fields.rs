@@ -57,7 +57,7 @@ pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
 }
 
 /// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
-pub(crate) fn has_random_windows(syns: &Headers) -> bool {
+pub(super) fn has_random_windows(syns: &Headers) -> bool {
     3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
 }
 
