@@ -24,6 +24,14 @@ fn first_start_with_dozens_of_small_services_gets_no_rule() {
 }
 
 #[test]
+#[should_panic(expected = "NoFalseRule")]
+fn known_bug_first_start_with_scattered_udp_services_gets_no_rule() {
+    for seed in [700_138, 700_357] {
+        assert_case_passes(&format!("surges first-start --duration-s 8 --seed {seed}"));
+    }
+}
+
+#[test]
 fn busy_new_client_of_a_surge_gets_no_rule_during_a_flood() {
     assert_case_passes("floods --seed 3000752");
 }
