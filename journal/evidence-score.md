@@ -6,7 +6,7 @@ All cases are model-written and model-labelled, and ran in virtual time on the r
 
 f28fe41 called any separable new traffic a flood, and had an exemption for each kind of legitimate novelty that
 someone had found. On 164 tuning cases from an author who had not read the detector, it made a false rule in 41 and
-missed a flood in 12. A prototype that scored behavior alone had failed on other cases (issue 20).
+missed a flood in 12. A prototype that scored behavior alone had failed on other cases.
 
 ## Design
 

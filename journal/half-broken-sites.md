@@ -2,7 +2,7 @@
 
 ## Silently dropped large packets
 
-A site that dropped packets over 1,280 B lost every full datagram of 1,400 B (issue 23.2). Small ones still arrived, so every server looked healthy while no large summary got through.
+A site that dropped packets over 1,280 B lost every full datagram of 1,400 B. Small ones still arrived, so every server looked healthy while no large summary got through.
 
 | option | result |
 | --- | --- |

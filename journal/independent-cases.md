@@ -8,8 +8,8 @@ A prototype of the verdict fixed the known cases, yet did no better than the rel
 ## Method
 
 The cases are synthetic and model-labelled. They were written from the promises, the targets, the
-scenario format, the meanings of `connection`, the undecidable pairs and the text of issue 20, which
-lists kinds of known errors. The detector's code, documents and evaluation were not read, and no
+scenario format, the meanings of `connection`, the undecidable pairs and a list of the
+kinds of known errors. The detector's code, documents and evaluation were not read, and no
 detector ran on any case before the sets were frozen.
 
 Four searches of public incident reports gave excerpts that suggested some vectors. Most families,

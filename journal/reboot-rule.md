@@ -2,7 +2,7 @@
 
 ## Problem
 
-At f28fe41 a rebooted agent trusted only the log for drop rules, and any one enforcing peer for the allowlist. With the log down (issue 15.2):
+At f28fe41 a rebooted agent trusted only the log for drop rules, and any one enforcing peer for the allowlist. With the log down:
 
 - A rolling reboot left no server with a saved rule, and each reported ready after 5 s.
 - A site that lost power detected nothing, because no peer was enforcing.

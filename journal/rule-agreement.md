@@ -3,7 +3,7 @@
 ## Problem
 
 At f28fe41 each site fitted ranges to its own sample of a flood, and the union of all variants dropped 23 to 46% of a
-voice service at 20 sites, with over 120 global rules (issue 22).
+voice service at 20 sites, with over 120 global rules.
 
 ## What we built
 
