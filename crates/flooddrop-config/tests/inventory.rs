@@ -365,3 +365,15 @@ fn an_outdated_directory_does_not_take_an_unknown_name_for_a_number() {
     assert_eq!(resolve_names(hosts.version), [true; 3]);
     assert_eq!(resolve_names(hosts.version + 1), [true, false, true]);
 }
+
+#[test]
+fn an_unchanged_directory_of_the_first_release_gets_a_version() {
+    let directory = TempDir::new().unwrap();
+    run_init(&directory, INVENTORY).unwrap();
+    let path = directory.path().join("directory.json");
+    let mut content: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    content.as_object_mut().unwrap().remove("version").unwrap();
+    fs::write(&path, content.to_string()).unwrap();
+    run_init(&directory, INVENTORY).unwrap();
+    assert!(FleetDirectory::load(&path).unwrap().version > 0);
+}

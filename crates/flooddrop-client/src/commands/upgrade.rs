@@ -1,6 +1,7 @@
 //! `upgrade`: the feature level, which says what every node of the fleet can read.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use flooddrop_core::FeatureLevel;
 use serde_json::json;
 
 use super::Session;
@@ -31,12 +32,15 @@ pub(super) enum UpgradeCommand {
 impl UpgradeCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
         if let Self::Finish { force, write } = self {
-            return session.save_change(
-                PATH,
-                WriteMethod::Put(&json!({"force": force})),
-                &write,
-                "Raised the feature level",
+            let body = json!({"force": force});
+            let reply = session.send_write(PATH, WriteMethod::Put(&body), &write)?;
+            // An agent raises the log only to the level of its own release.
+            let (level, latest) = (&reply["level"], FeatureLevel::LATEST);
+            ensure!(
+                level.as_u64() >= Some(latest.0.into()),
+                "the log is at feature level {level}, not {latest}, because this agent runs an earlier release; upgrade every node first"
             );
+            return session.print_confirmation(&reply, "Raised the feature level");
         }
         session
             .output

@@ -276,8 +276,7 @@ async fn many_random_faults_on_starved_threads_lose_no_saved_rule() {
 
 /// Kills leaders in a row, each new one between its first append and that append's commit.
 ///
-/// A busy machine only lengthens an election, or lets a leader commit before it is killed. So the
-/// failures continue until one election is shorter than any that waits for a lease can be.
+/// A busy machine can let a leader commit before it is killed. That election is not measured.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_for_its_lease() {
     const MAX_FAILURE_COUNT: usize = 20;
@@ -291,8 +290,8 @@ async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_f
     cluster.save_rules(1).await;
     let ([mut leader], mut stopped) = (cluster.list_from_leader().await, None);
     let mut durations = Vec::new();
-    while durations.len() < 3 || durations.iter().all(|it| *it >= MAX_ELECTION_DURATION) {
-        assert!(durations.len() < MAX_FAILURE_COUNT, "{durations:?}");
+    for _ in 0..MAX_FAILURE_COUNT {
+        let has_committed = cluster.get_status(leader).await.ready;
         let failure_time = std::time::Instant::now();
         cluster.kill_replicas([leader]).await;
         cluster.start_replicas(stopped.replace(leader)).await;
@@ -304,8 +303,15 @@ async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_f
         };
         let find_winner = async || (0..5).filter(|index| *index != leader).find(has_won);
         leader = wait_until("an election is won", find_winner).await;
-        durations.push(failure_time.elapsed());
+        durations.extend((!has_committed).then(|| failure_time.elapsed()));
+        if durations.len() == 3 {
+            break;
+        }
         tokio::time::sleep(wan_rtt * 3 / 4).await;
     }
+    assert!(
+        durations.iter().any(|it| *it < MAX_ELECTION_DURATION),
+        "{durations:?}"
+    );
     cluster.check_replicas().await;
 }
