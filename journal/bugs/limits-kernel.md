@@ -17,7 +17,7 @@
   fragment, or at another server. Tracking first fragments would therefore drop parts of allowlisted datagrams. `fragment=none` removes the exemption.
 - **A packet with an incomplete transport header** does not match an entry with a port, because it has none.
 - **A spoofed allowlisted match passes.** Nothing in its headers differs from the traffic that must never be dropped.
-- **A batch of over 4,096 rules enters the filter in slices** only if it narrows no allowlist entry, and adds none after a rule that drops.
+- **A batch of over 4,096 rules enters the filter in slices** only if it just creates or just ends rules, narrows no allowlist entry, and adds none after a rule that drops.
 
 ## Credentials and numbers
 

@@ -114,11 +114,25 @@ impl Filter {
         retained_ids: impl IntoIterator<Item = RuleId>,
         changes: impl IntoIterator<Item = impl Borrow<FilterChange>>,
     ) -> Replacement {
-        let mut writer = self.0.writer.lock();
-        let mut replacement = writer.start_replacement(&self.0.published.load());
-        drop(writer);
-        replacement.apply_changes(retained_ids.into_iter(), changes.into_iter(), &self.0);
+        let mut replacement = self.start_replacement();
+        let removed_ids = replacement.list_other_ids(retained_ids.into_iter());
+        replacement.apply_changes(removed_ids, changes.into_iter(), &self.0);
         replacement
+    }
+
+    /// Like [`Self::prepare_replacement`], but retains every rule.
+    pub fn prepare_changes(
+        &self,
+        changes: impl IntoIterator<Item = impl Borrow<FilterChange>>,
+    ) -> Replacement {
+        let mut replacement = self.start_replacement();
+        replacement.apply_changes(Vec::new(), changes.into_iter(), &self.0);
+        replacement
+    }
+
+    fn start_replacement(&self) -> Replacement {
+        let mut writer = self.0.writer.lock();
+        writer.start_replacement(&self.0.published.load())
     }
 
     /// Atomically replaces all rules and modes with `replacement`, which this filter must have

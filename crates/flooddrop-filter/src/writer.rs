@@ -185,12 +185,8 @@ pub struct Replacement {
 }
 
 impl Replacement {
-    pub(crate) fn apply_changes(
-        &mut self,
-        retained_ids: impl Iterator<Item = RuleId>,
-        changes: impl Iterator<Item = impl Borrow<FilterChange>>,
-        shared: &Arc<SharedState>,
-    ) {
+    /// Returns the IDs of the rules that are not in `retained_ids`.
+    pub(crate) fn list_other_ids(&self, retained_ids: impl Iterator<Item = RuleId>) -> Vec<RuleId> {
         let mut is_retained = vec![false; self.writer.slots.highest_slot as usize + 1];
         let retained_slots =
             retained_ids.filter_map(|id| self.writer.find_slot(id, &self.snapshot));
@@ -198,11 +194,19 @@ impl Replacement {
             is_retained[slot as usize] = true;
         }
         let rules = &self.snapshot.rules;
-        let removed_ids: Vec<_> = rules
+        rules
             .iter_live_slots()
             .filter(|slot| !is_retained[*slot as usize])
             .map(|slot| rules.get_rule(slot).id)
-            .collect();
+            .collect()
+    }
+
+    pub(crate) fn apply_changes(
+        &mut self,
+        removed_ids: Vec<RuleId>,
+        changes: impl Iterator<Item = impl Borrow<FilterChange>>,
+        shared: &Arc<SharedState>,
+    ) {
         let mut transaction = Transaction::new(&mut self.writer, &mut self.snapshot, shared);
         transaction.apply_changes(removed_ids.into_iter().map(FilterChange::Remove));
         transaction.apply_changes(changes);

@@ -18,7 +18,7 @@ use flooddrop_filter::Filter;
 use flooddrop_node::{Event, EventKind};
 use parking_lot::{Condvar, Mutex};
 
-use self::snapshot::{apply_atomically, apply_snapshot};
+use self::snapshot::{apply_atomically, apply_snapshot, replace_in_background};
 use self::synchronizer::Synchronizer;
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
@@ -89,6 +89,16 @@ fn is_divisible(events: &[Event], filter: &Filter) -> bool {
         .iter()
         .all(|event| is_global_rule_change(event) && !may_narrow_allowlist(event, filter))
         && drop_flags.is_sorted()
+}
+
+/// Returns whether `events` only create rules, or only end them. Between the slices of any other
+/// batch, a packet that is dropped before and after it could pass.
+fn is_monotonic(events: &[Event]) -> bool {
+    let mut kinds = events.iter().map(|event| &event.kind);
+    kinds
+        .clone()
+        .all(|kind| matches!(kind, EventKind::Create(_)))
+        || !kinds.any(|kind| matches!(kind, EventKind::Create(_) | EventKind::Update(_)))
 }
 
 fn is_large_snapshot(events: &[Event]) -> bool {
@@ -294,6 +304,30 @@ impl Enforcer {
         (self.publish_events)(events);
     }
 
+    /// Applies a change of the local rules that may run before the earlier steps, and returns it.
+    fn apply_local_step(&self, context: &AgentContext) -> Option<Vec<Event>> {
+        let events = self.queue.lock().take_overtaking_events()?;
+        self.apply_events(context, events.clone());
+        Some(events)
+    }
+
+    /// Applies `events`, which must be divisible, so that no local rule waits for all of them.
+    fn apply_large_batch(&self, context: &AgentContext, events: Vec<Event>) {
+        if is_monotonic(&events) {
+            self.queue.lock().import = events.into_iter();
+            return;
+        }
+        let filter = &context.filter;
+        let prepare = || filter.prepare_changes(events.iter().flat_map(Event::iter_filter_changes));
+        replace_in_background(filter, prepare, || self.apply_local_step(context));
+        self.synchronizer.synchronize_rules(context);
+        let mut events = events.into_iter();
+        while events.len() > 0 {
+            (self.publish_events)(events.by_ref().take(IMPORT_SLICE_LENGTH).collect());
+            while self.apply_local_step(context).is_some() {}
+        }
+    }
+
     fn run_steps(&self, context: &AgentContext, mark_file: &mut MarkFile) {
         let counters = &context.counters;
         while let Some(step) = self.take_step() {
@@ -309,16 +343,14 @@ impl Enforcer {
                     if events.len() > IMPORT_SLICE_LENGTH
                         && is_divisible(&events, &context.filter) =>
                 {
-                    self.queue.lock().import = events.into_iter();
+                    self.apply_large_batch(context, events);
                 }
                 // The first event of a process is its snapshot, so nothing overtakes that one.
                 Step::Apply(mut events)
                     if is_large_snapshot(&events) && self.synchronizer.has_started() =>
                 {
                     apply_snapshot(&context.filter, &mut events[0], || {
-                        let events = self.queue.lock().take_overtaking_events()?;
-                        self.apply_events(context, events.clone());
-                        Some(events)
+                        self.apply_local_step(context)
                     });
                     self.synchronizer.synchronize_rules(context);
                     (self.publish_events)(events);

@@ -1,4 +1,4 @@
-//! Enforces a large snapshot atomically, without delaying the local rules that follow it.
+//! Enforces a large snapshot or batch atomically, without delaying the local rules that follow it.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -35,10 +35,7 @@ pub(super) fn apply_atomically(filter: &Filter, events: &[Event]) {
 }
 
 /// Replaces the content of `filter` with `snapshot`, which must be a snapshot event.
-///
-/// Another thread prepares the replacement. Meanwhile `apply_local_step` is called repeatedly; it
-/// applies a later change of the local rules, if there is one, and returns its events. `snapshot` is
-/// updated with those.
+/// `snapshot` is updated with the events of `apply_local_step`; see [`replace_in_background`].
 pub(super) fn apply_snapshot(
     filter: &Filter,
     snapshot: &mut Event,
@@ -48,15 +45,33 @@ pub(super) fn apply_snapshot(
         return;
     };
     let prepare = || prepare_replacement(filter, snapshot, rules);
+    let allows_local_rules = passes_protected_traffic(filter, rules, modes);
+    let local_events = replace_in_background(filter, prepare, || {
+        allows_local_rules.then(&mut apply_local_step).flatten()
+    });
+    if let EventKind::Snapshot { rules, .. } = &mut snapshot.kind
+        && !local_events.is_empty()
+    {
+        *rules = apply_to_list(rules, local_events).collect();
+    }
+}
+
+/// Commits the replacement that another thread gets from `prepare`. Meanwhile `apply_local_step` is
+/// called repeatedly; it applies a later change of the local rules, if there is one, and returns its
+/// events. Returns all of those.
+pub(super) fn replace_in_background(
+    filter: &Filter,
+    prepare: impl Fn() -> Replacement + Copy + Send,
+    mut apply_local_step: impl FnMut() -> Option<Vec<Event>>,
+) -> Vec<Event> {
     let mut local_events = Vec::new();
     let replacement = thread::scope(|scope| {
         let (sender, receiver) = mpsc::channel();
         let builder = thread::Builder::new().name("filter-snapshot".to_owned());
         // If the thread cannot start, the channel is closed, and this thread does its work.
         drop(builder.spawn_scoped(scope, move || drop(sender.send(prepare()))));
-        let allows_local_rules = passes_protected_traffic(filter, rules, modes);
         loop {
-            while allows_local_rules && let Some(events) = apply_local_step() {
+            while let Some(events) = apply_local_step() {
                 local_events.extend(events);
             }
             match receiver.recv_timeout(POLL_INTERVAL) {
@@ -69,11 +84,7 @@ pub(super) fn apply_snapshot(
         replacement,
         local_events.iter().flat_map(Event::iter_filter_changes),
     );
-    if let EventKind::Snapshot { rules, .. } = &mut snapshot.kind
-        && !local_events.is_empty()
-    {
-        *rules = apply_to_list(rules, local_events).collect();
-    }
+    local_events
 }
 
 /// Returns whether `filter` already passes whatever the allowlist in `rules`, or `modes`, would keep
