@@ -14,6 +14,20 @@ tests:
             exp_annotations: { summary: Site ams is or was just under attack }
       - { alertname: FlooddropAttack, eval_time: 5m, exp_alerts: [] }
 
+  - name: the allowlist does not count against rule_limit
+    interval: 1m
+    input_series:
+      - { series: 'flooddrop_rule_limit{instance="ams-1"}', values: 100x20 }
+      - { series: 'flooddrop_global_rules{instance="ams-1"}', values: 95x20 }
+      - { series: 'flooddrop_allowlist_entries{instance="ams-1"}', values: 50x9 1x10 }
+    alert_rule_test:
+      - { alertname: FlooddropRuleTableNearlyFull, eval_time: 8m, exp_alerts: [] }
+      - alertname: FlooddropRuleTableNearlyFull
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: The log's rules exceed 90% of rule_limit }
+
   - name: the log has no leader when no replica answers
     interval: 1m
     input_series:

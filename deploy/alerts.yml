@@ -31,11 +31,11 @@ groups:
         annotations:
           summary: "A rule limit refused automatic rules of site {{ $labels.site }}"
       - alert: FlooddropRuleTableNearlyFull
-        expr: max(flooddrop_global_rules / flooddrop_rule_limit) > 0.9
+        expr: max((flooddrop_global_rules - flooddrop_allowlist_entries) / flooddrop_rule_limit) > 0.9
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The log's rules, allowlist included, exceed 90% of rule_limit"
+          summary: "The log's rules exceed 90% of rule_limit"
 
   - name: flooddrop-agents
     rules:

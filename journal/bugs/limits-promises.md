@@ -96,6 +96,8 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | --- | --- |
 | No rule below the threshold, or one from 68% of it | The code is right: P4 must hold at exactly the threshold, and a rate is an estimate. `limits.md` now gives both figures |
 | P2 omitted a restore; P3 omitted divergence, held rules, slow disks and a fleet-wide reconnect | `guarantees.md` lists them. The reasons are above |
+| Batches are atomic, or take effect in parts | [Fixed in the code](blocklist-feed-gap.md): a replacement is atomic at any size |
+| An alert counted the allowlist against `rule_limit` | [Fixed in the code](rule-table-alert-counts-allowlist.md) |
 | A restart after a change of the inventory | Fixed in the code: none is needed |
 | The operator's limit is `rule_limit`, or 99% of it | Both apply, to different counts. `guarantees.md` names both |
 | A restore keeps revocations only with running agents | Otherwise no copy of them exists during the restore. `adopt-log` [revokes them again](restore-during-upgrade-reinstates-host.md) |

@@ -206,6 +206,13 @@ impl EncodedRule {
             .map(|(_, _, matcher): (Header, Action, Match)| matcher)
     }
 
+    pub(crate) fn is_allowlist_entry(&self) -> bool {
+        self.origin != Origin::Automatic
+            && self
+                .decode_leading_fields()
+                .is_some_and(|(_, action): (Header, Action)| action == Action::Allow)
+    }
+
     fn split_header(&self) -> (Header, &[u8]) {
         decode_prefix(self.bytes()).expect(HEADER_INVARIANT)
     }

@@ -29,6 +29,7 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 pub struct RuleTable {
     rules: PagedMap<EncodedRule>,
     automatic_index: PrefixMap<()>,
+    allowlist_entry_count: usize,
     /// The number of the ID at which the sweep continues.
     next_repacked_number: u64,
     /// The bytes of records for which the sweep has yet to advance.
@@ -51,6 +52,11 @@ impl Hash for RuleTable {
 }
 
 impl RuleTable {
+    /// Returns the number of rules that `rule_limit` does not cover.
+    pub const fn count_allowlist_entries(&self) -> usize {
+        self.allowlist_entry_count
+    }
+
     /// Returns the number of rules.
     pub fn len(&self) -> usize {
         self.rules.len()
@@ -167,6 +173,7 @@ impl RuleTable {
     pub(crate) fn clone_without_index(&self) -> Self {
         Self {
             rules: self.rules.clone(),
+            allowlist_entry_count: self.allowlist_entry_count,
             ..Self::default()
         }
     }
@@ -191,6 +198,7 @@ impl RuleTable {
     /// Adds a rule and returns its previous version.
     pub(crate) fn insert(&mut self, rule: EncodedRule) -> Option<EncodedRule> {
         let index_key = build_index_key(&rule);
+        self.allowlist_entry_count += usize::from(rule.is_allowlist_entry());
         let previous = self.rules.insert(rule.decode_id().number(), rule);
         self.remove_from_index(previous.as_ref());
         if let Some(key) = index_key {
@@ -218,6 +226,8 @@ impl RuleTable {
     }
 
     fn remove_from_index(&mut self, rule: Option<&EncodedRule>) {
+        self.allowlist_entry_count -=
+            usize::from(rule.is_some_and(EncodedRule::is_allowlist_entry));
         if let Some(key) = rule.and_then(build_index_key) {
             self.automatic_index.remove(&key);
         }

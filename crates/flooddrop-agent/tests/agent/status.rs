@@ -134,3 +134,27 @@ fn history_pages_of_another_site_come_from_one_server() {
         );
     }
 }
+
+#[test]
+fn allowlist_entries_are_counted_through_updates_and_a_restart() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let build_rule = |action| json!({"action": action, "match": {"src_addr": "192.0.2.7"}});
+    let [updated, withdrawn, ..] =
+        ["allow", "allow", "allow", "drop"].map(|action| client.create_rule(&build_rule(action)));
+    assert_eq!(client.read_metric("flooddrop_allowlist_entries"), 3);
+    client
+        .send_request("PUT", &updated, &build_rule("drop"))
+        .expect_status(200);
+    client
+        .send_request("DELETE", &withdrawn, "")
+        .expect_status(200);
+    assert_eq!(client.read_metric("flooddrop_allowlist_entries"), 1);
+    fleet.restart_agent(0);
+    assert_eq!(
+        fleet
+            .create_client(0)
+            .read_metric("flooddrop_allowlist_entries"),
+        1
+    );
+}

@@ -40,9 +40,10 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
             node.site_counters(),
             node.get_status(now).log,
             node.log_state().policy().rule_limit,
+            node.log_state().rules().count_allowlist_entries(),
         )
     });
-    let (node_counters, site_counters, log, rule_limit) = inspection.await?;
+    let (node_counters, site_counters, log, rule_limit, allowlist_entry_count) = inspection.await?;
     let status = api.responder.collect_status().await?;
     let mut attacks = api.responder.attacks.list_attacks().await?;
     attacks.retain(|record| {
@@ -58,7 +59,9 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
     add_metrics! {
         metrics.add_gauge;
         rule_limit = rule_limit.into(),
-            "The most drop and rate-limit rules in the log";
+            "The most rules in the log, other than allowlist entries";
+        allowlist_entries = allowlist_entry_count as u64,
+            "Live allowlist entries of the log";
         unmitigated_attacks = attacks.len() as u64,
             "Ongoing attacks at this site that pass, wholly or in part, in enforce mode";
     }
