@@ -1,10 +1,14 @@
 //! Agents and a replica on real sockets and disks, driven through the HTTP API.
 
+mod adoption;
 mod client;
 mod controls;
 mod data_planes;
 mod fleet;
 mod floods;
+mod history_faults;
+mod large_batches;
+mod other_sites;
 mod overload;
 mod partial_state;
 mod records;

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Digest, RuleId, ServerId, Signature, SimulatedStreamKey, StreamSigner};
+use flooddrop_core::{
+    Action, Digest, Mode, RuleId, ServerId, Signature, SimulatedStreamKey, StreamSigner,
+};
 use flooddrop_log::{
-    Command, MAX_TOKENS, Operation, RefusalKind, Reply, Request, TokenAccess, TokenSpec,
-    TokenVerifier,
+    Command, MAX_TOKENS, Operation, Proposal, RefusalKind, Reply, Request, RuleSpec, TokenAccess,
+    TokenSpec, TokenVerifier,
 };
 
 use crate::fixture::*;
@@ -265,4 +267,31 @@ fn an_expired_token_gives_way_in_a_full_table() {
     log.advance_time_ms(1000);
     log.execute_operation(&build_creation(MAX_TOKENS)).unwrap();
     assert_eq!(log.state().tokens().len(), MAX_TOKENS);
+}
+
+#[test]
+fn a_confined_token_ends_no_wider_rule_through_an_updated_automatic_rule() {
+    let mut fleet = start_fleet(TokenSpec {
+        prefixes: vec!["198.18.0.0/28".parse().unwrap()],
+        ..build_spec()
+    });
+    let spec = RuleSpec::new(Action::Drop, NARROW_MATCH.parse().unwrap());
+    let proposal = Proposal {
+        evidence: Some(std::sync::Arc::default()),
+        ..Proposal::new(spec.matcher.clone())
+    };
+    let id = get_rule_id(fleet.execute_operation(0, Operation::Propose(proposal)));
+    execute_with_token(&mut fleet, Operation::Update(id, spec.clone())).unwrap();
+    let wider_id = get_rule_id(fleet.execute_operation(0, build_proposal(WIDE_MATCH)));
+    let observed_spec = RuleSpec {
+        mode: Mode::Observe,
+        ..spec
+    };
+    for operation in [
+        Operation::Withdraw(id),
+        Operation::Update(id, observed_spec),
+    ] {
+        assert_unauthorized(&mut fleet, operation);
+    }
+    assert!(fleet.leader_state().rules().get(wider_id).is_some());
 }

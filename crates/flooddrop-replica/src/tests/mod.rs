@@ -10,4 +10,5 @@ mod interfaces;
 mod operator;
 #[path = "../../tests/support/mod.rs"]
 pub(crate) mod support;
+mod transfers;
 mod upgrade;

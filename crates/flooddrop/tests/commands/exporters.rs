@@ -81,14 +81,88 @@ fn check_commands_during_flood(fleet: &Fleet) {
 
 #[test]
 fn an_automatic_rule_is_explained_once_and_its_withdrawal_names_the_suppression() {
+    run_during_flood(&Fleet::start(), 1, check_commands_during_flood);
+}
+
+#[test]
+fn an_attack_whose_rule_is_only_local_is_withdrawn_through_another_site() {
     let fleet = Fleet::start();
+    fleet.get_text("policy set rule_limit=1");
+    fleet.get_text("rule add 192.0.2.1 --server site0-server0");
+    run_during_flood(&fleet, 1, |fleet| {
+        let list_rules = || {
+            fleet.get_json("rule list --origin automatic --server site0-server0")["rules"].take()
+        };
+        let get_attack = || fleet.get_json("attacks --server site1-server0")["attacks"][0].clone();
+        wait_until("the attack has a match", || {
+            get_attack()["matches"][0].is_object()
+        });
+        assert_eq!(list_rules()[0]["scope"], "local");
+        let id = get_attack()["id"].take();
+        fleet.get_text(&format!(
+            "rule withdraw {} --server site1-server0",
+            id.as_str().unwrap()
+        ));
+        wait_until("the rule has ended", || list_rules()[0].is_null());
+    });
+}
+
+#[test]
+fn the_withdrawal_of_an_attack_ends_more_rules_than_the_attack_lists() {
+    const NETWORK_COUNT: u32 = 40;
+    let fleet = Fleet::start();
+    let prefixes: Vec<_> = (0..NETWORK_COUNT)
+        .map(|index| format!("198.18.{}.0/24", 2 * index))
+        .collect();
+    fleet.get_text(&format!(
+        "policy set protected_prefixes={}",
+        prefixes.join(",")
+    ));
+    run_during_flood(&fleet, NETWORK_COUNT, |fleet| {
+        let get_json =
+            |arguments: &str| fleet.get_json(&format!("{arguments} --server site0-server0"));
+        let list_rules = || get_json("rule list --origin automatic")["rules"].take();
+        let mut attacks = Vec::new();
+        wait_until("every network has a rule, and an attack lists 16", || {
+            attacks = serde_json::from_value(get_json("attacks")["attacks"].take()).unwrap();
+            attacks.retain(|attack: &serde_json::Value| attack["active"] == true);
+            list_rules()[NETWORK_COUNT as usize - 1].is_object()
+                && attacks
+                    .iter()
+                    .any(|attack| attack["matches"][15].is_object())
+        });
+        let attack = attacks
+            .iter()
+            .find(|attack| attack["matches"][15].is_object())
+            .unwrap();
+        let [id, victim] = ["id", "victim"].map(|key| attack[key].as_str().unwrap());
+        let listing = format!("rule list --origin automatic --address {victim}");
+        assert!(get_json(&listing)["rules"][16].is_object());
+        fleet.get_text(&format!("rule withdraw {id} --server site0-server0"));
+        assert_eq!(get_json(&listing)["rules"], serde_json::json!([]));
+    });
+}
+
+/// Sends the first server samples of an NTP reflection until `run_commands` returns. It goes to one
+/// address, or to all addresses of `network_count` /24 networks if that is above 1.
+pub(crate) fn run_during_flood(
+    fleet: &Fleet,
+    network_count: u32,
+    run_commands: impl FnOnce(&Fleet) + Send,
+) {
     std::thread::scope(|scope| {
-        let commands = scope.spawn(|| check_commands_during_flood(&fleet));
+        let commands = scope.spawn(|| run_commands(fleet));
         for sequence in (1..100_000_u32).take_while(|_| !commands.is_finished()) {
             let terms = format!(
-                "src_addr={}.{}.0.1 dst_addr=198.18.0.1 protocol=udp src_port=123 dst_port={} length=468 ttl=50",
+                "src_addr={}.{}.0.1 dst_addr=198.18.{}.{} protocol=udp src_port=123 dst_port={} length=468 ttl=50",
                 11 + sequence % 89,
                 sequence % 251,
+                2 * (sequence % network_count),
+                if network_count > 1 {
+                    sequence * 37 % 257 % 256
+                } else {
+                    1
+                },
                 1024 + sequence * 7919 % 60_000
             );
             let header = PacketHeader::try_from(&terms.parse::<Match>().unwrap()).unwrap();

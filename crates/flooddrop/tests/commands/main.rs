@@ -5,11 +5,12 @@ mod files;
 mod imports;
 mod mistakes;
 mod overload;
+mod reconfigured_agents;
 mod teamwork;
 
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Output};
 
 use flooddrop_testbed::LocalFleet;
 use serde_json::{Value, json};
@@ -226,29 +227,6 @@ fn the_keys_of_a_host_give_read_only_access_to_its_agent() {
     );
     let refusal = run_on_host("override set all --agent-config").stderr;
     assert!(String::from_utf8_lossy(&refusal).contains("read-only"));
-}
-
-#[test]
-fn an_export_fails_on_a_server_that_holds_back_the_rules() {
-    let mut fleet = Fleet::start();
-    fleet.get_text("rule add 192.0.2.1");
-    fleet.0.launcher.0.kill().unwrap();
-    fleet.0.launcher.0.wait().unwrap();
-    let manifest = fleet.read_manifest();
-    let mut nodes = manifest["nodes"].as_array().unwrap().iter();
-    let node = nodes.find(|node| node["name"] == "site1-server0").unwrap();
-    let has_agent = |fleet: &Fleet| fleet.run_command("override list").status.success();
-    wait_until("the fleet has stopped", || !has_agent(&fleet));
-
-    // This is a reboot while the log is down.
-    fs::remove_dir_all(node["runtime_directory"].as_str().unwrap()).unwrap();
-    let arguments = "agent --config hosts/site1-server0/agent.toml";
-    fleet.0.launcher.0 = build_command(fleet.0.directory.path(), arguments)
-        .stderr(Stdio::null())
-        .spawn()
-        .unwrap();
-    wait_until("the agent answers", || has_agent(&fleet));
-    fleet.assert_error("rule export", "has not caught up");
 }
 
 #[test]

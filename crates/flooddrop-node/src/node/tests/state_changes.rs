@@ -196,3 +196,51 @@ fn stored_rule_can_be_disabled_before_it_is_enforced() {
     }
     assert!(node.get_rule(now, id).unwrap().is_observed);
 }
+
+#[test]
+fn attack_statuses_and_overrides_cost_less_than_loading_the_staged_rules() {
+    let mut node = create_node(0);
+    let mut machine = create_machine(1);
+    let level = flooddrop_core::FeatureLevel::V2;
+    submit_operation(&mut machine, &Operation::RaiseFeatureLevel(level));
+    let build_spec = |index| flooddrop_log::RuleSpec {
+        mode: flooddrop_core::Mode::Observe,
+        ..flooddrop_log::RuleSpec::new(Action::Drop, build_match(index, 128))
+    };
+    let start = std::time::Instant::now();
+    submit_operation(
+        &mut machine,
+        &Operation::Import((10_000..40_000).map(build_spec).collect()),
+    );
+    apply_snapshot(&mut node, machine.state());
+    let load_time = start.elapsed();
+    assert!(node.log_state().rules().len() >= 30_000);
+
+    let victim = build_match(1, 128).dst_addr.unwrap();
+    let measure_requests = |_| {
+        let start = std::time::Instant::now();
+        for _ in 0..5000 {
+            let mut attack = Attack::new(1, victim, AttackStatus::Mitigated);
+            node.enforcement
+                .correct_attack_status(node.log_state(), &mut attack);
+            assert_eq!(attack.status, AttackStatus::Mitigated);
+        }
+        let (now, scope, target) = (
+            node.clock.now,
+            OverrideScope::Server,
+            OverrideTarget::DisableAll,
+        );
+        for _ in 0..50 {
+            node.set_override(now, scope, target, Author::default())
+                .unwrap();
+            node.clear_override(now, scope, target).unwrap();
+        }
+        start.elapsed()
+    };
+    // The minimum leaves out the time for which the thread was not scheduled.
+    let request_time = (0..5).map(measure_requests).min().unwrap();
+    assert!(
+        request_time < load_time,
+        "{request_time:?} against {load_time:?}"
+    );
+}
