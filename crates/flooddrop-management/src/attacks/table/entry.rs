@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use flooddrop_core::{Match, Prefix, convert_to_millis};
-use flooddrop_detect::AttackEventKind;
+use flooddrop_detect::{AttackEventKind, AttackStatus};
 
 use crate::attack_record::AttackRecord;
 use crate::query::{Announcement, AttackKey, AttackState, Delivery};
@@ -62,7 +62,7 @@ pub(super) struct AttackDetection {
 #[derive(Clone)]
 pub(super) struct TrackedAttack {
     pub(super) record: AttackRecord,
-    /// `None` once the attack has ended, and for a stored one that has not been detected again.
+    /// `None` once the attack has ended, and while only its stored record or the peers have it.
     pub(super) detection: Option<AttackDetection>,
     /// The latest report of `detection`.
     pub(super) measurement: Option<AttackRecord>,
@@ -114,7 +114,15 @@ impl TrackedAttack {
             && self
                 .measurement
                 .as_ref()
-                .is_some_and(|measured| !measured.victim.covers(&self.record.victim))
+                .is_none_or(|measured| !measured.victim.covers(&self.record.victim))
+    }
+
+    /// Returns whether a detector that knew this attack's rules would count `report` as a part of it.
+    pub(super) fn includes_report(&self, report: &AttackRecord) -> bool {
+        AttackKey::new(report).matches_attack(&self.record)
+            || report.matches.is_empty()
+                && self.record.status != AttackStatus::RuleHeld
+                && self.record.victim.covers(&report.victim)
     }
 
     /// Returns whether this server only need not announce the attack, which its peers still may.
@@ -198,11 +206,12 @@ impl TrackedAttack {
                 .dropped_packets
                 .saturating_add(detection.missed_packets);
         }
-        if self.is_detected_late() && !measured.matches.is_empty() {
+        if self.is_detected_late() {
             let is_missed = |matcher: &&Match| {
-                matcher
-                    .dst_addr
-                    .is_some_and(|destination| !measured.victim.covers(&destination))
+                measured.matches.is_empty()
+                    || matcher
+                        .dst_addr
+                        .is_some_and(|destination| !measured.victim.covers(&destination))
             };
             let missed = self
                 .record
@@ -250,6 +259,13 @@ impl TrackedAttack {
                     }),
                     None,
                 );
+            }
+            // The flood may have moved to a part that only the peers measure, so a sync decides.
+            None if self.unconfirmed_since.is_none()
+                && self.is_detected_late()
+                && self.is_wider_than_detection() =>
+            {
+                self.detection = None;
             }
             None => self.end_attack(steps),
         }

@@ -64,9 +64,13 @@ impl AttackRecordTable {
         self.entries
             .iter()
             .filter(|entry| is_started || entry.start_time < self.process_start_time)
-            .filter(|entry| !entry.awaits_resumption())
+            .filter(|entry| !entry.awaits_resumption() || self.is_active_at_peer(now, entry))
             .map(|entry| entry.record.clone())
             .collect()
+    }
+
+    fn is_active_at_peer(&self, now: Instant, entry: &TrackedAttack) -> bool {
+        (self.peer_states.get(&entry.record.id)).is_some_and(|peer| peer.is_active(now))
     }
 
     /// Returns as ended every attack that the detector does not list, even one that it may find again.
@@ -142,15 +146,19 @@ impl AttackRecordTable {
             missed_packets: 0,
         };
         let key = AttackKey::new(report);
-        let is_resumed =
-            |entry: &TrackedAttack| entry.awaits_resumption() && key.matches_attack(&entry.record);
-        if let Some(entry) = self.entries.iter_mut().find(|entry| is_resumed(entry)) {
+        let is_resumed = |entry: &TrackedAttack| {
+            entry.awaits_resumption()
+                && (key.matches_attack(&entry.record)
+                    || self.is_active_at_peer(now, entry) && entry.includes_report(report))
+        };
+        if let Some(index) = self.entries.iter().position(is_resumed) {
+            let entry = &mut self.entries[index];
             detection.missed_packets = entry.record.get_dropped_packets();
             (entry.detection, entry.unconfirmed_since) = (Some(detection), Some(now));
             return;
         }
         let is_part = |entry: &&mut TrackedAttack| {
-            entry.is_wider_than_detection() && key.matches_attack(&entry.record)
+            entry.is_wider_than_detection() && entry.includes_report(report)
         };
         if let Some(entry) = self.entries.iter_mut().find(is_part) {
             entry.other_detections.push(detection);
@@ -355,6 +363,7 @@ impl AttackRecordTable {
             }
             let peer = self.peer_states.get(&entry.record.id);
             if entry.awaits_resumption()
+                && !peer.is_some_and(|peer| peer.is_active(now))
                 && (uptime >= RESUMPTION_TIMEOUT || peer.is_some_and(PeerState::has_final_end))
             {
                 entry.end_attack(&mut self.steps);

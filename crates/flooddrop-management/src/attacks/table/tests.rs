@@ -443,3 +443,72 @@ fn restarted_server_without_a_webhook_does_not_revive_an_ended_attack() {
         .collect();
     assert_eq!(states, [(5, false), (6, true)]);
 }
+
+/// Returns a site with attack 5 on a prefix. Server 1 has restarted, and detects one address of it as 6.
+fn build_site_with_partial_detection() -> Site {
+    let mut site = Site::new(2);
+    site.report_measurement(
+        &[0, 1],
+        Started,
+        &build_measurement(5, "192.0.2.0/24", 1, 0),
+    );
+    site.sync_tables(1, 0);
+    assert_eq!(site.deliver_notifications(1), [(Started, 5)]);
+    site.restart_server(1);
+    site.report_measurement(&[1], Started, &build_measurement(6, "192.0.2.1", 1, 0));
+    site.now += RESUMPTION_TIMEOUT;
+    site.sync_tables(1, 0);
+    site
+}
+
+#[track_caller]
+fn assert_prefix_attack_continues(site: &mut Site) {
+    site.sync_tables(1, 0);
+    let figures = site.list_figures(1, |record| {
+        (
+            record.id,
+            record.victim.length(),
+            record.is_active(),
+            record.matches.is_empty(),
+        )
+    });
+    assert_eq!(figures, [(5, 24, true, false)]);
+    assert!(site.take_steps(1).iter().all(|step| *step == (Updated, 5)));
+    assert_eq!(site.deliver_notifications(1), []);
+}
+
+#[test]
+fn end_of_a_partial_detection_does_not_end_the_attack_of_the_site() {
+    let mut site = build_site_with_partial_detection();
+    for (kind, id, victim) in [
+        (Ended, 6, "192.0.2.1"),
+        (Started, 7, "192.0.2.2"),
+        (Ended, 7, "192.0.2.2"),
+    ] {
+        site.report_measurement(&[1], kind, &build_measurement(id, victim, 1, 0));
+        assert_prefix_attack_continues(&mut site);
+    }
+    site.report_measurement(&[0], Ended, &build_measurement(5, "192.0.2.0/24", 1, 0));
+    site.sync_tables(1, 0);
+    assert_eq!(site.take_steps(1), [(Ended, 5)]);
+}
+
+#[test]
+fn alert_of_a_restarted_server_is_part_of_the_attack_on_its_prefix() {
+    for is_alert_first in [true, false] {
+        let mut site = build_site_with_partial_detection();
+        let mut alert = build_measurement(7, "192.0.2.2", 1, 0);
+        alert.matches.clear();
+        let mut reports = [
+            (Ended, build_measurement(6, "192.0.2.1", 1, 0)),
+            (Started, alert.clone()),
+            (Started, build_measurement(8, "192.0.2.3", 1, 0)),
+            (Updated, alert),
+        ];
+        reports.swap(0, usize::from(is_alert_first));
+        for (kind, report) in reports {
+            site.report_measurement(&[1], kind, &report);
+            assert_prefix_attack_continues(&mut site);
+        }
+    }
+}
