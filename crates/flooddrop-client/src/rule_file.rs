@@ -1,6 +1,6 @@
 //! A rule as requests and files have it, and the JSON file of `rule export` and `rule import`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Number;
 use serde_json::value::RawValue;
 
+use crate::address_list::is_address;
 use crate::format::{format_duration, get_remaining_time};
 
 const FORMAT_VERSION: u32 = 1;
@@ -185,6 +186,28 @@ struct RuleFile<'a> {
     rules: Vec<&'a RawValue>,
 }
 
+/// Refuses a key beside `rules` that sets a property of the rules, or that holds further entries.
+fn check_other_keys(text: &str) -> Result<()> {
+    const PROPERTY_WORDS: [&str; 7] = ["action", "match", "pps", "ttl", "mode", "site", "feed"];
+    let values: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
+    for (key, value) in &values {
+        let (name, value) = (key.to_lowercase(), value.get());
+        let is_property = PROPERTY_WORDS
+            .iter()
+            .any(|word| name.starts_with(word) || name.ends_with(word));
+        ensure!(
+            key == "rules"
+                || !(is_property
+                    || value.starts_with(['[', '{'])
+                        && value
+                            .split('"')
+                            .any(|text| text == "match" || is_address(text))),
+            "the key {key:?} beside \"rules\" would be ignored; move its content into the rules, or remove it"
+        );
+    }
+    Ok(())
+}
+
 /// Returns the requests in an export, in the output of `rule list --json`, or in a bare array.
 pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
     check_count_literals(text)?;
@@ -197,6 +220,7 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
             version == FORMAT_VERSION,
             "format_version is {version}, but this release reads {FORMAT_VERSION}"
         );
+        check_other_keys(text)?;
         (file.rules, file.confirm_broad)
     };
     let (mut specifications, mut listed_matches) =
@@ -254,6 +278,27 @@ mod tests {
             .map(|entry| entry.matcher.to_string())
             .collect();
         assert_eq!(matches, ["dst_addr=192.0.2.1", "dst_addr=192.0.2.3"]);
+    }
+
+    #[test]
+    fn a_key_beside_the_rules_is_refused_unless_it_is_a_note() {
+        let parse_with = |pair: &str| {
+            parse_rule_file(&format!(
+                r#"{{{pair}, "rules": [{{"match": {{"src_addr": "192.0.2.1"}}}}]}}"#
+            ))
+        };
+        for pair in [
+            r#""action": "allow""#,
+            r#""ttl_s": 60"#,
+            r#""except": ["192.0.2.1"]"#,
+        ] {
+            let error = parse_with(pair).err().expect(pair);
+            assert!(error.to_string().contains("would be ignored"), "{error}");
+        }
+        assert_eq!(
+            parse_with(r#""comment": "from 192.0.2.9""#).unwrap().len(),
+            1
+        );
     }
 
     #[test]

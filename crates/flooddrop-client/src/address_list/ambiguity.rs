@@ -6,77 +6,19 @@ use super::record::{
     ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field,
 };
 
-const ALLOW_WORDS: [&str; 6] = [
-    "allow",
-    "allowed",
-    "allowlist",
-    "whitelist",
-    "permit",
-    "accept",
-];
-const DENY_WORDS: [&str; 8] = [
-    "deny",
-    "denied",
-    "denylist",
-    "blocklist",
-    "blacklist",
-    "drop",
-    "block",
-    "reject",
-];
 const SOURCE_WORDS: [&str; 3] = ["source", "src", "attacker"];
 const DESTINATION_WORDS: [&str; 5] = ["destination", "dst", "dest", "victim", "target"];
 const PROTOCOL_WORDS: [&str; 3] = ["proto", "protocol", "protocols"];
 const PORT_WORDS: [&str; 4] = ["port", "ports", "sport", "dport"];
 
-/// Returns whether a JSON `key` says how the addresses under it are meant.
-pub(super) fn is_label(key: &str) -> bool {
-    let word_sets = [
-        &ALLOW_WORDS[..],
-        &DENY_WORDS,
-        &SOURCE_WORDS,
-        &DESTINATION_WORDS,
-    ];
-    word_sets.iter().any(|words| words.contains(&key))
-}
-
-/// Refuses entries that are marked with the opposite action, and sources mixed with destinations.
-pub(super) fn check_labels(table: &ListTable, is_allowlist: bool) -> Result<()> {
-    let opposite_words = if is_allowlist {
-        &DENY_WORDS[..]
-    } else {
-        &ALLOW_WORDS
-    };
-    // Further along a line without a header, the word may belong to a note.
-    let cells = table.records.iter().flat_map(|record| {
-        let cell_count = if record.cells.len() == 2 {
-            2
-        } else {
-            table.names.len().max(1)
-        };
-        record.cells.iter().take(cell_count).map(|cell| &**cell)
-    });
-    let is_opposite = |text: &&str| {
-        opposite_words
-            .iter()
-            .any(|word| text.eq_ignore_ascii_case(word))
-    };
-    if let Some(label) = table
-        .labels
-        .iter()
-        .map(String::as_str)
-        .chain(cells)
-        .find(is_opposite)
-    {
-        bail!(
-            "some entries are marked {label:?}, which is not the action of this import; import each action's entries by themselves"
-        );
-    }
+/// Refuses JSON that mixes sources with destinations.
+pub(super) fn check_directions(table: &ListTable) -> Result<()> {
     let has_label = |words: &[&str]| {
         table
-            .labels
+            .paths
             .iter()
-            .any(|label| words.contains(&label.as_str()))
+            .flatten()
+            .any(|key| words.contains(&key.as_str()))
     };
     ensure!(
         !(has_label(&SOURCE_WORDS) && has_label(&DESTINATION_WORDS)),

@@ -121,6 +121,15 @@ impl RowSplitter {
                     || text[start..end].starts_with(&format!("\"{}\"", cell.replace('"', "\"\""))),
                 "a quote is not closed"
             );
+            // Two ditto marks read as one quoted cell that holds the rows between them.
+            let separators = [DELIMITERS[reader_index], '\r', '\n'];
+            ensure!(
+                !(cell.contains(LINE_BREAKS)
+                    && cell.starts_with(separators)
+                    && cell.ends_with(separators)
+                    && cell.split(separators).any(is_address)),
+                "a lone quote would hide the following rows; replace each ditto mark with its value"
+            );
             cells.push(trim_cell(cell).to_owned().into());
             if result != (ReadFieldResult::Field { record_end: false }) {
                 return Ok((cells, text[..end].trim_end_matches(LINE_BREAKS).len()));

@@ -6,13 +6,15 @@ use std::fmt;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::ambiguity::is_label;
 use super::record::{
     ListRecord, ListTable, is_address, is_match_field, names_condition, normalize_name,
 };
 
 /// A list whose keys are its addresses would otherwise take quadratic memory.
 const MAX_KEY_COUNT: usize = 128;
+const MAX_PATH_COUNT: usize = 10_000;
+/// The part of a key that a path keeps.
+const MAX_PATH_KEY_BYTES: usize = 64;
 /// The keys by which an object with one address is taken for an error reply.
 const ERROR_KEYS: [&str; 8] = [
     "error", "message", "msg", "detail", "title", "status", "code", "success",
@@ -36,6 +38,7 @@ pub(super) fn read_records(text: &str) -> serde_json::Result<ListTable<'_>> {
         let mut root_indexes = Vec::new();
         ValueReader {
             table: &mut table,
+            path: &mut Vec::new(),
             root_indexes: Some(&mut root_indexes),
             is_element: false,
         }
@@ -55,15 +58,28 @@ pub(super) fn read_records(text: &str) -> serde_json::Result<ListTable<'_>> {
                 .filter(|record| has_address(record))
                 .count()
                 > 1);
+    let mut keys = table.paths.iter().flatten();
+    table.may_be_message |= keys.any(|key| key == "error" || key == "errors");
     Ok(table)
 }
 
-impl<'a> ListTable<'a> {
-    fn add_record(&mut self, cells: Vec<Cow<'a, str>>) {
-        self.records.push(ListRecord {
-            number: self.records.len() + 1,
+impl<'a> ValueReader<'_, 'a> {
+    fn add_record<E: Error>(&mut self, cells: Vec<Cow<'a, str>>) -> Result<(), E> {
+        let ListTable { records, paths, .. } = self.table;
+        let record = ListRecord {
+            number: records.len() + 1,
             cells,
-        });
+        };
+        if !paths.contains(self.path) && has_address(&record) {
+            if paths.len() == MAX_PATH_COUNT {
+                return Err(E::custom(format!(
+                    "the list has addresses under more than {MAX_PATH_COUNT} keys"
+                )));
+            }
+            paths.insert(self.path.clone());
+        }
+        records.push(record);
+        Ok(())
     }
 }
 
@@ -71,6 +87,8 @@ impl<'a> ListTable<'a> {
 /// becomes a record.
 struct ValueReader<'table, 'a> {
     table: &'table mut ListTable<'a>,
+    /// The keys from the root to this value.
+    path: &'table mut Vec<String>,
     /// The records of the objects that are in no array. `None` inside an array.
     root_indexes: Option<&'table mut Vec<usize>>,
     is_element: bool,
@@ -119,16 +137,17 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
         Ok(None)
     }
 
-    fn visit_seq<A: SeqAccess<'a>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
+    fn visit_seq<A: SeqAccess<'a>>(mut self, mut elements: A) -> Result<Self::Value, A::Error> {
         let mut address_count = 0;
         while let Some(element) = elements.next_element_seed(ValueReader {
             table: self.table,
+            path: self.path,
             root_indexes: None,
             is_element: true,
         })? {
             if let Some(text) = element.filter(|text| text != NESTED_VALUE) {
                 address_count += usize::from(self.is_element && is_address(&text));
-                self.table.add_record(vec![text]);
+                self.add_record(vec![text])?;
             }
         }
         if address_count == 2 {
@@ -143,15 +162,15 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
         let mut cells: Vec<Cow<str>> = Vec::new();
         while let Some(key) = entries.next_key::<String>()? {
             let key = normalize_name(&key);
-            let record_count = self.table.records.len();
+            self.path
+                .push(key[..key.floor_char_boundary(MAX_PATH_KEY_BYTES)].to_owned());
             let value = entries.next_value_seed(ValueReader {
                 table: self.table,
+                path: self.path,
                 root_indexes: self.root_indexes.as_deref_mut(),
                 is_element: false,
             })?;
-            if is_label(&key) && self.table.records[record_count..].iter().any(has_address) {
-                self.table.labels.insert(key.clone());
-            }
+            self.path.pop();
             let Some(text) = value.filter(|text| {
                 text != NESTED_VALUE || is_match_field(&key) || names_condition(&key)
             }) else {
@@ -175,10 +194,10 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
                 return Err(Error::custom(format!("duplicate key `{key:.64}`")));
             }
         }
-        if let Some(indexes) = self.root_indexes {
+        if let Some(indexes) = &mut self.root_indexes {
             indexes.push(self.table.records.len());
         }
-        self.table.add_record(cells);
+        self.add_record(cells)?;
         Ok(Some(NESTED_VALUE.into()))
     }
 }

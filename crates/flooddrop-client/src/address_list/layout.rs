@@ -9,7 +9,7 @@ use super::ambiguity::{
 };
 use super::record::{
     ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field, names_condition,
-    normalize_name, parse_addresses,
+    normalize_name, parse_addresses, split_words,
 };
 
 /// The field that a list's bare addresses match.
@@ -43,9 +43,9 @@ pub(crate) struct ListOptions {
     /// the range, or the prefix length [default: the only one that has addresses]
     #[arg(long = "column", value_name = "NAME[,NAME]", value_delimiter = ',')]
     pub(super) columns: Vec<String>,
-    /// Whether the entries become allowlist entries.
+    /// The action that the command asks for.
     #[arg(skip)]
-    pub(crate) is_allowlist: bool,
+    pub(crate) action_name: Option<&'static str>,
 }
 
 const RANGE_END_WORDS: [&str; 3] = ["end", "last", "to"];
@@ -57,6 +57,12 @@ const PREFIX_LENGTH_WORDS: [&str; 7] = [
     "netmask",
     "length",
     "bits",
+];
+
+/// The other words in the name of an extent, as in `last_ip` or `subnet_mask`.
+const EXTENT_QUALIFIERS: [&str; 16] = [
+    "ip", "v4", "v6", "addr", "address", "host", "range", "block", "network", "net", "subnet",
+    "len", "size", "suffix", "of", "src",
 ];
 
 pub(super) enum Layout {
@@ -90,6 +96,16 @@ impl Layout {
                     "the list has an `action` column; import one action at a time, with --action"
                 );
                 check_other_addresses(table)?;
+                let is_named = |field| {
+                    table
+                        .names
+                        .iter()
+                        .any(|name| clap::ValueEnum::from_str(name, false) == Ok(field))
+                };
+                ensure!(
+                    options.field.is_none_or(is_named),
+                    "--field contradicts the header; omit it, or select the addresses with --column"
+                );
                 return Ok(Self::Fields(
                     table
                         .names
@@ -205,7 +221,17 @@ impl Layout {
                     );
                 }
                 let extent = extent_column.map_or("", |column| record.get_cell(column));
-                Ok(field.build_match(parse_with_extent(record.get_cell(column), extent)?))
+                let address = record.get_cell(column);
+                let range = parse_with_extent(address, extent)?;
+                if let Some(extent_column) = extent_column.filter(|_| !is_explicit) {
+                    ensure!(
+                        range.bounds()[0] == parse_addresses(address)?.bounds()[0],
+                        "{address} with {extent} may be one host or all of {range}; give --column {},{} for the network, or --column {0} for the host",
+                        column + 1,
+                        extent_column + 1
+                    );
+                }
+                Ok(field.build_match(range))
             }
         }
     }
@@ -224,6 +250,13 @@ impl ListTable<'_> {
                 self.names
             )
         })
+    }
+
+    /// Returns whether the name of `column` is one of `words`, at most with qualifiers.
+    fn names_extent(&self, column: usize, words: &[&str]) -> bool {
+        let name = self.names.get(column);
+        name.and_then(|name| split_words(name, &[words, &EXTENT_QUALIFIERS]))
+            .is_some_and(|name_words| name_words.iter().any(|word| words.contains(word)))
     }
 
     fn has_word_in_name(&self, column: usize, words: &[&str]) -> bool {
@@ -282,7 +315,7 @@ fn infer_columns(table: &ListTable) -> Result<(usize, Option<usize>)> {
                 start.ends_with(start_suffix) && end.ends_with(end_suffix)
             });
         let is_range = is_aligned
-            || table.has_word_in_name(last, &RANGE_END_WORDS)
+            || table.names_extent(last, &RANGE_END_WORDS)
             || parse_with_extent(start, end).is_ok_and(|range| {
                 parse_with_extent(start, record.get_cell(last + 1))
                     .is_ok_and(|prefix| prefix == range)
@@ -294,8 +327,35 @@ fn infer_columns(table: &ListTable) -> Result<(usize, Option<usize>)> {
 
 /// A number after an address is a score in some lists and a prefix length in others.
 fn find_length_column(table: &ListTable, column: usize) -> Result<Option<usize>> {
+    let has_bare_addresses = table
+        .records
+        .iter()
+        .all(|record| !record.get_cell(column).contains(['/', '-']));
+    if has_bare_addresses && table.names_extent(column + 1, &PREFIX_LENGTH_WORDS) {
+        return Ok(Some(column + 1));
+    }
+    // Further from the address, `length` and `bits` may describe packets.
+    let words = &PREFIX_LENGTH_WORDS[..5];
+    let others = (0..table.names.len()).filter(|other| has_bare_addresses && *other != column);
+    if let Some(other) = others.clone().find(|other| {
+        table.names_extent(*other, &PREFIX_LENGTH_WORDS)
+            && !table.names_extent(*other, &PREFIX_LENGTH_WORDS[5..])
+    }) {
+        return Ok(Some(other));
+    }
+    for other in others
+        .filter(|other| table.has_word_in_name(*other, words))
+        .chain([column + 1])
+    {
+        refuse_possible_lengths(table, column, other)?;
+    }
+    Ok(None)
+}
+
+/// Refuses a list in which most addresses of `column` form a network with the number in `length_column`.
+fn refuse_possible_lengths(table: &ListTable, column: usize, length_column: usize) -> Result<()> {
     let is_network = |record: &&ListRecord| {
-        let [address, length] = [column, column + 1].map(|column| record.get_cell(column));
+        let [address, length] = [column, length_column].map(|column| record.get_cell(column));
         // An IPv4 network's address is even, which spares most records the parsing.
         !address.ends_with(['1', '3', '5', '7', '9'])
             && length.trim_start_matches('/').parse::<u8>().is_ok()
@@ -309,25 +369,8 @@ fn find_length_column(table: &ListTable, column: usize) -> Result<Option<usize>>
     let records = table
         .records
         .iter()
-        .filter(|record| !["", "32", "128"].contains(&record.get_cell(column + 1)));
+        .filter(|record| !["", "32", "128"].contains(&record.get_cell(length_column)));
     let networks: Vec<_> = records.clone().filter(is_network).collect();
-    let has_bare_addresses = table
-        .records
-        .iter()
-        .all(|record| !record.get_cell(column).contains(['/', '-']));
-    if has_bare_addresses && table.has_word_in_name(column + 1, &PREFIX_LENGTH_WORDS) {
-        return Ok(Some(column + 1));
-    }
-    // Further from the address, `length` and `bits` may describe packets.
-    let is_length_column = |other: &usize| {
-        *other != column && (table.has_word_in_name(*other, &PREFIX_LENGTH_WORDS[..5]))
-    };
-    if let Some(other) = (0..table.names.len())
-        .find(is_length_column)
-        .filter(|_| has_bare_addresses)
-    {
-        return Ok(Some(other));
-    }
     if let Some(record) = networks
         .first()
         .filter(|_| 2 * networks.len() >= records.count())
@@ -335,13 +378,13 @@ fn find_length_column(table: &ListTable, column: usize) -> Result<Option<usize>>
         bail!(
             "line {}: {} after {} may be a prefix length; give --column {},{} if it is, or --column {3} to ignore it",
             record.number,
-            record.get_cell(column + 1),
+            record.get_cell(length_column),
             record.get_cell(column),
             column + 1,
-            column + 2
+            length_column + 1
         );
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Formats a match as a line that `parse_address_list` reads back with the default options.

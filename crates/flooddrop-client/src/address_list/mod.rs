@@ -5,6 +5,7 @@
 mod ambiguity;
 mod cells;
 mod json;
+mod labels;
 mod layout;
 mod record;
 mod table;
@@ -16,8 +17,10 @@ use std::collections::HashSet;
 use anyhow::{Context, Result};
 use flooddrop_core::Match;
 
+use self::labels::LabelChecker;
 use self::layout::Layout;
 pub(crate) use self::layout::{ListOptions, format_list_entry};
+pub(crate) use self::record::is_address;
 
 /// Returns the distinct matches of a list, or an error that names the first bad entry.
 pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Vec<Match>> {
@@ -27,7 +30,13 @@ pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Ve
     } else {
         table::read_records(text)?
     };
-    ambiguity::check_labels(&table, options.is_allowlist)?;
+    let label_checker = LabelChecker {
+        table: &table,
+        action: options.action_name.unwrap_or("drop"),
+        is_explicit: !options.columns.is_empty(),
+    };
+    ambiguity::check_directions(&table)?;
+    label_checker.check_labels()?;
     let layout = Layout::choose(&table, options)?;
     let mut matches = Vec::with_capacity(table.records.len());
     for record in &table.records {

@@ -31,8 +31,10 @@ pub(super) struct ListTable<'a> {
     pub(super) records: Vec<ListRecord<'a>>,
     /// Whether an address stands among other text as in an error message, or in a list's metadata.
     pub(super) may_be_message: bool,
-    /// The JSON keys that say how the addresses under them are meant.
-    pub(super) labels: BTreeSet<String>,
+    /// For each JSON array or object with addresses, the keys that lead to it from the root.
+    pub(super) paths: BTreeSet<Vec<String>>,
+    /// The cells of the titles above a table.
+    pub(super) titles: Vec<String>,
 }
 
 pub(super) fn is_match_field(name: &str) -> bool {
@@ -67,15 +69,46 @@ pub(super) fn has_word(name: &str, words: &[&str]) -> bool {
         .any(|word| words.contains(&word))
 }
 
+/// Splits `text` into words of `vocabulary`, ignoring case and separators. `None` if it has others.
+pub(super) fn split_words<'a>(text: &str, vocabulary: &[&[&'a str]]) -> Option<Vec<&'a str>> {
+    /// Bounds the backtracking.
+    const MAX_TEXT_BYTES: usize = 32;
+    fn split_letters<'a>(letters: &str, vocabulary: &[&[&'a str]]) -> Option<Vec<&'a str>> {
+        if letters.is_empty() {
+            return Some(Vec::new());
+        }
+        vocabulary.iter().copied().flatten().find_map(|word| {
+            let mut words = split_letters(letters.strip_suffix(word)?, vocabulary)?;
+            words.push(word);
+            Some(words)
+        })
+    }
+    if text.len() > MAX_TEXT_BYTES || text.starts_with(|first: char| first.is_ascii_digit()) {
+        return None;
+    }
+    let mut letters = text.to_lowercase();
+    letters.retain(char::is_alphanumeric);
+    split_letters(&letters, vocabulary)
+}
+
 pub(super) fn is_address_field(name: &str) -> bool {
     ["src_addr", "dst_addr"].contains(&name)
 }
 
 /// Returns the match field or the known name that `name` spells, as `Src Port` does, or else `name`
-/// in lower case. Other names are not split into words: `banLength` is no prefix length.
+/// in lower case, with `_` between the words of camelCase.
 pub(super) fn normalize_name(name: &str) -> String {
     const KNOWN_NAMES: [&str; 3] = ["prefix_length", "source_port", "destination_port"];
-    let name = name.to_lowercase();
+    let mut separated = String::with_capacity(name.len());
+    for character in name.chars() {
+        if character.is_uppercase()
+            && separated.ends_with(|last: char| last.is_lowercase() || last.is_numeric())
+        {
+            separated.push('_');
+        }
+        separated.push(character);
+    }
+    let name = separated.to_lowercase();
     let letters = name.chars().filter(|character| character.is_alphanumeric());
     let field = Match::iter_field_names().chain(KNOWN_NAMES).find(|field| {
         field
@@ -113,7 +146,7 @@ pub(super) fn parse_addresses(text: &str) -> Result<AddressRange, flooddrop_core
     })
 }
 
-pub(super) fn is_address(cell: &str) -> bool {
+pub(crate) fn is_address(cell: &str) -> bool {
     let has_address_characters = |byte: u8| byte.is_ascii_hexdigit() || b".:/- ".contains(&byte);
     cell.contains(['.', ':'])
         && cell.bytes().all(has_address_characters)

@@ -218,6 +218,11 @@ impl<'a> TableReader<'a> {
         // Concatenated files repeat the header.
         let is_header = cells.len() == names.len()
             && (cells.iter().zip(names)).all(|(cell, name)| normalize_name(cell) == *name);
+        if is_title && !is_header && line.number != header_number {
+            self.table
+                .titles
+                .extend(cells.iter().map(|cell| normalize_name(cell)));
+        }
         if is_title
             || is_header
             || line.number == header_number

@@ -177,7 +177,7 @@ impl ImportCommand {
             parse_rule_file(text)?
         } else {
             let mut list = self.list.clone();
-            list.is_allowlist = action.get_name() == Some("allow");
+            list.action_name = action.get_name();
             parse_address_list(text, &list)?
                 .into_iter()
                 .map(RuleSpecification::from)
