@@ -5,9 +5,10 @@ use std::sync::Arc;
 use flooddrop_core::{Author, Digest, Match};
 
 use super::StateMachine;
+use super::derived_rules::DerivedRule;
 use crate::{
-    Change, EncodedRule, NamedToken, Operation, Refusal, RefusalKind, Reply, RuleSpec, Setting,
-    TokenAccess, TokenSpec,
+    Change, NamedToken, Operation, Refusal, RefusalKind, Reply, RuleSpec, Setting, TokenAccess,
+    TokenSpec,
 };
 
 /// The most named tokens, expired ones included.
@@ -67,11 +68,10 @@ impl StateMachine {
             let mut withdrawn = self.state.rules().iter_overlapping(matcher);
             withdrawn.try_for_each(|rule| check_rule(rule.decode_id()))
         };
-        // From level 3 on, a rule with evidence ends the automatic rules that it overlaps.
-        let check_derived_rule = |id: &flooddrop_core::RuleId| {
-            let rule = self.state.rules().get(*id).map(EncodedRule::decode);
-            rule.filter(|rule| self.has_level_3() && rule.evidence.is_some())
-                .map_or(Ok(()), |rule| check_overlapping_rules(&rule.matcher))
+        // The suppression of a derived match ends the automatic rules that overlap it.
+        let check_suppression = |derived: DerivedRule| {
+            token.check_destination(&derived.matcher)?;
+            check_overlapping_rules(&derived.matcher)
         };
         match operation {
             // Otherwise a token could outlive its expiry or its revocation under another name.
@@ -83,20 +83,14 @@ impl StateMachine {
             Operation::Create(spec) => check_spec(spec),
             Operation::Update(id, spec) => {
                 check_rule(*id).and(check_spec(spec))?;
-                let ends_copies = spec.mode == flooddrop_core::Mode::Observe
-                    || spec.action == flooddrop_core::Action::Allow;
-                if ends_copies {
-                    check_derived_rule(id)
-                } else {
-                    Ok(())
-                }
+                let derived = self.find_derived_rule(*id);
+                (derived.filter(|derived| self.has_level_3() && derived.is_weakened_by(spec)))
+                    .map_or(Ok(()), check_suppression)
             }
             Operation::Withdraw(id) => {
                 check_rule(*id)?;
-                check_derived_rule(id)?;
-                let rule = self.state.rules().get(*id);
-                rule.and_then(EncodedRule::decode_automatic_match)
-                    .map_or(Ok(()), |matcher| check_overlapping_rules(&matcher))
+                self.find_derived_rule(*id)
+                    .map_or(Ok(()), check_suppression)
             }
             Operation::Import(specs) => specs.iter().try_for_each(check_spec),
             // An entry in another's feed would keep that feed's token from replacing it.

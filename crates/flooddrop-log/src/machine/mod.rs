@@ -2,6 +2,7 @@
 
 mod authorization;
 mod capacity;
+mod derived_rules;
 mod feeds;
 mod idempotency;
 mod operator;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::authorization::MAX_TOKENS;
 pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
+use self::derived_rules::DerivedRules;
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
@@ -59,6 +61,8 @@ pub struct StateMachine {
     replies_by_idempotency_key: ReplyCache,
     /// The replies to the operations of batches, from feature level 3 on.
     batch_replies: ReplyCache,
+    /// The live rules that were automatic before an update, from feature level 3 on.
+    derived_rules: DerivedRules,
     /// Derived from the rules, as are `expiries`, `feeds` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
@@ -87,13 +91,16 @@ pub struct MachineSnapshot {
     /// Follows the other fields from feature level 3 on.
     #[serde(skip)]
     batch_replies: reply_cache::Entries,
+    /// Follows `batch_replies`.
+    #[serde(skip)]
+    derived_rules: DerivedRules,
 }
 
 impl MachineSnapshot {
     /// Encodes the input of [`StateMachine::decode`].
     pub fn encode(&self) -> Bytes {
         if self.state.feature_level() >= FeatureLevel::V3 {
-            encode(&(self, &self.batch_replies))
+            encode(&(self, &self.batch_replies, &self.derived_rules))
         } else {
             encode(self)
         }
@@ -119,6 +126,7 @@ impl StateMachine {
             replies_by_request_id: self.replies_by_request_id.entries().clone(),
             replies_by_idempotency_key: self.replies_by_idempotency_key.entries().clone(),
             batch_replies: self.batch_replies.entries().clone(),
+            derived_rules: self.derived_rules.clone(),
         }
     }
 
@@ -131,7 +139,8 @@ impl StateMachine {
             return Err(FormatError::UnsupportedLevel(level));
         }
         if level >= FeatureLevel::V3 {
-            (snapshot.batch_replies, remainder) = decode_prefix(remainder)?;
+            ((snapshot.batch_replies, snapshot.derived_rules), remainder) =
+                decode_prefix(remainder)?;
         }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
@@ -145,6 +154,7 @@ impl StateMachine {
             replies_by_request_id: snapshot.replies_by_request_id.into(),
             replies_by_idempotency_key: snapshot.replies_by_idempotency_key.into(),
             batch_replies: snapshot.batch_replies.into(),
+            derived_rules: snapshot.derived_rules,
             ..Self::index_state(snapshot.state)
         })
     }
@@ -488,6 +498,9 @@ impl StateMachine {
             let previous = encoded.decode();
             self.rule_bytes -= encoded.bytes().len();
             self.unindex_feed_rule(&previous);
+            if !matches!(applied.change, Change::Update(_)) {
+                self.derived_rules.remove(&previous.id);
+            }
             self.counts.remove_rule(&previous);
             if let Some(expiry_ms) = previous.expires_at_unix_ms {
                 self.expiries.remove(&(expiry_ms, previous.id));

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, Author, FeatureLevel, Match, Mode, Origin, Policy, Revision, Rule, RuleId,
-    covers_destinations,
+    Author, FeatureLevel, Match, Origin, Policy, Revision, Rule, RuleId, covers_destinations,
 };
 
 use super::StateMachine;
@@ -68,7 +67,8 @@ impl StateMachine {
         // Withdrawals come first, so that no revision exceeds the limit.
         self.withdraw_without_suppression(&difference.removed, author);
         for (id, spec) in &difference.updated {
-            self.commit_next_version(self.get_live_rule(*id)?, spec, Some(name), false, author);
+            let previous = self.get_live_rule(*id)?;
+            self.commit_rule(&self.build_next_version(&previous, spec, Some(name), author));
         }
         for spec in &difference.added {
             self.insert_operator_rule(spec, Some(name), author);
@@ -116,70 +116,62 @@ impl StateMachine {
         author: &Author,
     ) -> Reply {
         spec.validate()?;
-        let mut previous = self.get_live_rule(id)?;
+        let previous = self.get_live_rule(id)?;
         self.counts.check_operator_rules(
             self.state.policy(),
             [spec.action].into_iter(),
             [previous.clone()],
         )?;
         self.check_rule_bytes([spec], [id], author)?;
-        if self.has_level_3() && previous.evidence.is_some() {
-            self.end_stronger_copies(&previous, spec, author);
-            // The evidence marks a rule whose match detection has derived.
-            previous
-                .evidence
-                .take_if(|_| spec.matcher != previous.matcher);
-        }
-        Ok(self.commit_next_version(previous, spec, None, keeps_expiry, author))
-    }
-
-    /// Suppresses the match of the derived rule `previous` if `spec` lets its packets pass. Otherwise
-    /// the sites' own rules would go on dropping them. A narrowed rule gets no suppression, which
-    /// would outlast its expiry.
-    fn end_stronger_copies(&mut self, previous: &Rule, spec: &RuleSpec, author: &Author) {
-        if spec.mode == Mode::Observe || spec.action == Action::Allow {
-            let suppression = self.prepare_suppression(previous.id, &previous.matcher, author);
-            self.commit_change(Change::Suppress(suppression));
-            self.withdraw_overlapping_rules(previous.id, &previous.matcher, author);
-        }
-    }
-
-    fn commit_next_version(
-        &mut self,
-        previous: Rule,
-        spec: &RuleSpec,
-        feed: Option<&Arc<str>>,
-        keeps_expiry: bool,
-        author: &Author,
-    ) -> Outcome {
-        let mut rule = self.build_operator_rule(previous.id, spec, feed, author);
+        let mut rule = self.build_next_version(&previous, spec, None, author);
         if keeps_expiry {
             rule.expires_at_unix_ms = previous.expires_at_unix_ms;
         }
-        self.commit_rule(&Rule {
+        if self.has_level_3() {
+            // The sites would have renewed an automatic rule, so no operator chose its expiry.
+            let is_extensible = keeps_expiry && previous.origin == Origin::Automatic;
+            self.update_local_copies(&mut rule, spec, is_extensible, author);
+            rule.evidence.take_if(|_| spec.matcher != previous.matcher);
+        }
+        Ok(self.commit_rule(&rule))
+    }
+
+    fn build_next_version(
+        &self,
+        previous: &Rule,
+        spec: &RuleSpec,
+        feed: Option<&Arc<str>>,
+        author: &Author,
+    ) -> Rule {
+        Rule {
             version: previous.version.saturating_add(1),
             created_at_unix_ms: previous.created_at_unix_ms,
-            evidence: previous.evidence,
-            ..rule
-        })
+            evidence: previous.evidence.clone(),
+            ..self.build_operator_rule(previous.id, spec, feed, author)
+        }
     }
 
     pub(super) fn withdraw_rule(&mut self, id: RuleId, author: &Author) -> Reply {
         let rule = self.get_live_rule(id)?;
-        // An updated automatic rule is the operator's, but the sites still hold its local copies.
-        let is_automatic =
-            rule.origin == Origin::Automatic || self.has_level_3() && rule.evidence.is_some();
+        let derived_match = self.find_derived_rule(id).map(|derived| derived.matcher);
         // The named rule ends last, so that the outcome's revision includes every change.
-        if is_automatic && self.has_level_2() {
-            self.withdraw_overlapping_rules(id, &rule.matcher, author);
+        if let Some(matcher) = &derived_match
+            && self.has_level_2()
+        {
+            self.withdraw_overlapping_rules(id, matcher, author);
         }
-        self.commit_withdrawal(&rule, is_automatic, author);
+        self.commit_withdrawal(id, derived_match.as_ref(), author);
         Ok(self.build_outcome(Some((id, rule.version.saturating_add(1)))))
     }
 
     /// Withdraws the automatic rules other than `id` that overlap `matcher`. They get no
     /// suppression, so that the sites can propose them again for their other destinations.
-    fn withdraw_overlapping_rules(&mut self, id: RuleId, matcher: &Match, author: &Author) {
+    pub(super) fn withdraw_overlapping_rules(
+        &mut self,
+        id: RuleId,
+        matcher: &Match,
+        author: &Author,
+    ) {
         let rules = self.state.rules().iter_overlapping(matcher);
         let ids = rules
             .map(EncodedRule::decode_id)
@@ -197,11 +189,10 @@ impl StateMachine {
         }
     }
 
-    fn commit_withdrawal(&mut self, rule: &Rule, needs_suppression: bool, author: &Author) {
-        let suppression =
-            needs_suppression.then(|| self.prepare_suppression(rule.id, &rule.matcher, author));
+    fn commit_withdrawal(&mut self, id: RuleId, suppressed: Option<&Match>, author: &Author) {
+        let suppression = suppressed.map(|matcher| self.prepare_suppression(id, matcher, author));
         self.commit_change(Change::Withdraw {
-            id: rule.id,
+            id,
             author: author.clone(),
             suppression,
         });
@@ -240,13 +231,14 @@ impl StateMachine {
         for nested_id in nested_ids {
             // A rule with an equal match is listed twice.
             if let Ok(rule) = self.get_live_rule(nested_id) {
-                self.commit_withdrawal(&rule, !matcher.covers(&rule.matcher), author);
+                let suppressed = Some(&rule.matcher).filter(|other| !matcher.covers(other));
+                self.commit_withdrawal(rule.id, suppressed, author);
             }
         }
     }
 
     /// Builds a suppression, and frees an entry for it if the table is full.
-    fn prepare_suppression(
+    pub(super) fn prepare_suppression(
         &mut self,
         id: RuleId,
         matcher: &Match,

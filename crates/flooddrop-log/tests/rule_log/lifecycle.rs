@@ -205,7 +205,7 @@ fn withdrawing_a_local_rule_ends_only_its_automatic_copies() {
 
 #[test]
 fn an_updated_automatic_rule_belongs_to_the_operator() {
-    let mut log = TestLog::new(build_policy());
+    let mut log = TestLog::with_level(build_policy(), flooddrop_core::FeatureLevel::V2);
     let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
     log.execute_operation(&Operation::Update(
         id,

@@ -166,3 +166,20 @@ fn a_lower_rule_ttl_shortens_automatic_rules_from_level_3() {
         assert_eq!(log.state().rules().len(), expected_rule_count);
     }
 }
+
+#[test]
+fn a_narrowed_automatic_rule_without_a_new_ttl_lasts_as_long_as_its_suppression() {
+    let mut log = TestLog::new(build_policy());
+    let id = get_rule_id(log.execute_operation(&build_proposal(WIDE_MATCH)));
+    let mut fleet = Fleet::start_from(&log.machine);
+    let spec = RuleSpec::new(flooddrop_core::Action::Drop, NARROW_MATCH.parse().unwrap());
+    let mut request = Request::from(Operation::Update(id, spec));
+    (request.token, request.preconditions.keeps_expiry) = (Some(OPERATOR_TOKEN.into()), true);
+    let request_id = fleet.agents[0].client.submit(fleet.now, request);
+    fleet.wait_for_reply(0, request_id).unwrap();
+    let state = fleet.leader_state();
+    let expiry_ms = state.suppressions()[&id].expires_at_unix_ms;
+    let rule = state.rules().get(id).unwrap().decode();
+    assert_eq!(rule.expires_at_unix_ms, Some(expiry_ms));
+    assert!(Duration::from_millis(expiry_ms - START_UNIX_MS) >= state.policy().suppress_duration);
+}

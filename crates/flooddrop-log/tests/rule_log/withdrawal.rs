@@ -1,6 +1,8 @@
 //! Which rules a withdrawal ends, and which match it suppresses.
 
-use flooddrop_core::{Action, FeatureLevel, Mode, RuleId};
+use std::time::Duration;
+
+use flooddrop_core::{Action, FeatureLevel, Match, Mode, RuleId, SiteId};
 use flooddrop_log::{Operation, Proposal, RuleSpec};
 
 use crate::fixture::*;
@@ -57,4 +59,56 @@ fn an_updated_automatic_rule_is_suppressed_once_it_stops_dropping() {
         log.execute_operation(&Operation::Withdraw(id)).unwrap();
         assert!(log.state().suppressions().contains_key(&id));
     }
+}
+
+fn build_spec(match_text: &str) -> RuleSpec {
+    RuleSpec::new(Action::Drop, match_text.parse().unwrap())
+}
+
+fn list_suppressed_matches(log: &TestLog) -> Vec<Match> {
+    let suppressions = log.state().suppressions().values();
+    suppressions.map(|entry| entry.matcher.clone()).collect()
+}
+
+#[test]
+fn a_weakened_automatic_rule_is_suppressed_until_it_expires_or_is_restored() {
+    let derived = build_spec(NARROW_MATCH);
+    for mut spec in [
+        build_spec(&format!("{NARROW_MATCH} length=100-200")),
+        RuleSpec {
+            sites: [SiteId(1)].into(),
+            ..derived.clone()
+        },
+    ] {
+        let mut log = TestLog::new(build_policy());
+        let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
+        spec.ttl = Some(Duration::from_secs(5));
+        for (spec, expected_count) in [(&spec, 1), (&derived, 0), (&spec, 1)] {
+            log.execute_operation(&Operation::Update(id, spec.clone()))
+                .unwrap();
+            assert_eq!(
+                list_suppressed_matches(&log),
+                vec![derived.matcher.clone(); expected_count]
+            );
+        }
+        log.advance_time_ms(5000);
+        assert_eq!(log.state().rules().len(), 0);
+        assert_eq!(list_suppressed_matches(&log), []);
+    }
+}
+
+#[test]
+fn the_withdrawal_of_a_widened_rule_suppresses_only_its_derived_match() {
+    let mut log = TestLog::new(build_policy());
+    let [id, other_id] = [NARROW_MATCH, "dst_addr=198.18.0.2 protocol=udp"]
+        .map(|text| get_rule_id(log.execute_operation(&build_proposal(text))));
+    log.execute_operation(&Operation::Update(id, build_spec(WIDE_MATCH)))
+        .unwrap();
+    assert_eq!(list_suppressed_matches(&log), []);
+    log.execute_operation(&Operation::Withdraw(id)).unwrap();
+    assert_eq!(
+        list_suppressed_matches(&log),
+        [NARROW_MATCH.parse().unwrap()]
+    );
+    assert!(log.state().rules().get(other_id).is_some());
 }
