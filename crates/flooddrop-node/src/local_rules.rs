@@ -30,6 +30,8 @@ const MAX_TOMBSTONES: usize = 4 * MAX_LOCAL_RULES;
 const MAX_EXPIRY_SKEW: Duration = Duration::from_secs(1);
 /// A retained rule is examined again after at most this time.
 const MAX_RETENTION_INTERVAL: Duration = Duration::from_secs(3);
+/// A flood that the site has reported within this time is still running.
+pub(crate) const MAX_RUNNING_REPORT_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LocalRule {
@@ -440,6 +442,14 @@ impl LocalRules {
             }
             self.end_rules(EndCause::Expired, |entry| entry.deadline <= now);
             self.next_expiry = self.iter().map(|entry| entry.deadline).min();
+        }
+    }
+
+    /// Records `id` as expired, unless it is live or has ended here.
+    pub(crate) fn expire_unknown_id(&mut self, id: RuleId) {
+        let number = id.number();
+        if !self.rules.contains_key(&number) && !self.tombstones.contains_key(&number) {
+            self.insert_tombstone(number, EndCause::Expired);
         }
     }
 

@@ -18,6 +18,7 @@ impl LogServer {
         let cursor = self.state().cursor();
         if !cursor.is_empty() && cursor.epoch >= self.epoch {
             self.read_time = self.read_time.max(Some(read_time));
+            (self.first_read_time_ms).get_or_insert(self.machine.state().time_ms());
             self.answer_barriers(now);
         }
     }

@@ -116,6 +116,8 @@ pub struct LogServer {
     last_applied_at: Option<MonotonicTime>,
     /// A proposal whose author saw an earlier log time was made before an outage of the log.
     min_proposal_time_ms: u64,
+    /// The log time at this process's first confirmed read. An outage of any length may precede it.
+    first_read_time_ms: Option<u64>,
     next_tick_at: MonotonicTime,
     next_request_expiry_at: MonotonicTime,
     statistics: ServerStatistics,
@@ -148,6 +150,7 @@ impl LogServer {
             clock_anchor: (config.start_unix_ms, now),
             last_applied_at: None,
             min_proposal_time_ms: 0,
+            first_read_time_ms: None,
             next_tick_at: now,
             next_request_expiry_at: now,
             statistics: ServerStatistics::default(),

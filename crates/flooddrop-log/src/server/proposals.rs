@@ -92,6 +92,13 @@ impl LogServer {
         self.state().time_ms() + MAX_AGENT_LEAD_MS
     }
 
+    /// Returns whether this replica leads, and a proposal whose author had seen `seen_time_ms` may be
+    /// older than its process. After twice [`MIN_OUTAGE_DURATION`] as the leader, the other checks suffice.
+    fn may_precede_start(&self, now: MonotonicTime, seen_time_ms: u64) -> bool {
+        (self.leader_since).is_some_and(|time| now - time <= 2 * MIN_OUTAGE_DURATION)
+            && (self.first_read_time_ms).is_none_or(|time_ms| seen_time_ms <= time_ms)
+    }
+
     /// Decides whether `proposal` needs consensus, and if so reduces `submission` to what the state
     /// machine uses.
     pub(super) fn route_proposal(
@@ -100,7 +107,9 @@ impl LogServer {
         mut proposal: Proposal,
         submission: &mut Submission,
     ) -> Result<ProposalRoute, Refusal> {
-        if submission.seen_time_ms < self.get_min_proposal_time_ms(now) {
+        if submission.seen_time_ms < self.get_min_proposal_time_ms(now)
+            || self.may_precede_start(now, submission.seen_time_ms)
+        {
             return Err(RefusalKind::Stale
                 .with_message("the proposal was made before an outage of the rule log"));
         }

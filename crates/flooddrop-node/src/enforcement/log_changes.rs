@@ -6,13 +6,10 @@ use flooddrop_core::{MonotonicTime, Origin, RuleId};
 use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 
 use super::{Enforcement, EnforcementContext};
-use crate::local_rules::EndCause;
+use crate::local_rules::{EndCause, MAX_RUNNING_REPORT_AGE};
 use crate::summary::Position;
 use crate::suppressions::split_around;
 use crate::{EnforcementLevel, EventKind, PolicyChange};
-
-/// A flood that the site has reported within this time is still running.
-const MAX_RUNNING_REPORT_AGE: Duration = Duration::from_secs(2);
 
 impl Enforcement {
     /// Enforces the snapshot that has replaced `previous`.

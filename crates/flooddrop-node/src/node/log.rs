@@ -32,6 +32,7 @@ impl Node {
                         .then_some(StorageCommand::SyncRecords),
                 );
                 self.write_mark(cursor);
+                self.log_update_time = self.clock.now;
                 self.follow_log_id();
                 if changes
                     .iter()
@@ -50,6 +51,7 @@ impl Node {
                 self.queue_write(command);
                 self.queue_write(StorageCommand::SyncRecords);
                 self.write_mark(cursor);
+                self.log_update_time = self.clock.now;
                 self.follow_log_id();
                 self.update_revocations();
                 self.enforce(|enforcement, context| enforcement.apply_snapshot(context, &previous));
@@ -80,11 +82,13 @@ impl Node {
         }
     }
 
-    /// Returns the time since the log's last tick, or else since the start, unless this server is connected.
+    /// Returns the time since a tick or a record last set the state's time, or else since the start,
+    /// unless this server is connected.
     pub(super) fn measure_log_outage(&self, now: MonotonicTime) -> Option<Duration> {
         (!self.log.is_connected(now)).then(|| {
             let tick_age_ms = self.log.get_status(now).tick_age_ms;
-            tick_age_ms.map_or(now - self.startup.start_time, Duration::from_millis)
+            let tick_age = tick_age_ms.map_or(Duration::MAX, Duration::from_millis);
+            tick_age.min(now - self.log_update_time)
         })
     }
 

@@ -73,6 +73,8 @@ pub struct Node {
     log: LogClient,
     /// The last known lag of log time behind the wall clock.
     log_clock_offset_ms: u64,
+    /// When the last batch or snapshot arrived, or else the start.
+    log_update_time: MonotonicTime,
     fleet: FleetExchange,
     detection: Detection,
     startup: Startup,
@@ -171,6 +173,7 @@ impl Node {
             record_file: RecordFile::new(state.cursor().is_empty()),
             log: LogClient::new(client_config, state, now),
             log_clock_offset_ms: stored_offset.map_or(0, |(_, offset_ms)| offset_ms),
+            log_update_time: now,
             publisher: Publisher::default(),
             repair: Repair::default(),
             withdrawals: Withdrawals::default(),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Action, Admission, MonotonicTime, Origin, RuleId, ServerId};
+use flooddrop_core::{Action, Admission, MonotonicTime, Origin, Revision, RuleId, ServerId};
 use flooddrop_site::DatagramSize;
 
 use super::Node;
 use crate::format::{decode_value, encode_value};
-use crate::local_rules::{EndCause, LocalRule};
+use crate::local_rules::{EndCause, LocalRule, MAX_RUNNING_REPORT_AGE};
 use crate::message::{Message, RepairItem};
 use crate::repair::{build_replies, build_requests};
 use crate::{OverrideScope, OverrideTarget};
@@ -17,6 +17,8 @@ const ADMISSIONS_PER_MESSAGE: usize = 24;
 /// Bounds the messages of one batch to all peers, unless a site has more servers.
 const MAX_MESSAGES_PER_BATCH: usize = 120;
 const MAX_RECEIVED_ADMISSIONS: usize = 4096;
+/// How long a starting server waits for a peer to catch up before it replaces that peer's rules.
+const PEER_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Sends each peer the first of `admissions`: 48 at a site of 60 servers, and more at a smaller one.
@@ -92,6 +94,9 @@ impl Node {
                     items.retain(|item| !matches!(item, RepairItem::Ended(_, EndCause::Withdrawn)));
                 }
                 if let Some(delay) = self.repair.accept_reply(now, sender, nonce) {
+                    if self.may_lack_inherited_withdrawal(revision) {
+                        items.retain(|item| self.admit_outdated_item(item));
+                    }
                     self.apply_repair_items(items, delay);
                 }
             }
@@ -109,6 +114,34 @@ impl Node {
             Some(Message::Admissions(admissions)) => self.receive_admissions(admissions),
             None => self.counters.malformed_messages += 1,
         }
+    }
+
+    /// Returns whether a peer at `peer_revision` may hold a rule that an earlier process withdrew.
+    fn may_lack_inherited_withdrawal(&self, peer_revision: Revision) -> bool {
+        // The adoption of a restored log can lower this server's revision.
+        Some(peer_revision) < self.startup.inherited_revision
+            && (!self.enforcement.is_active() || peer_revision < self.log.state().revision())
+    }
+
+    /// Returns whether to apply `item` of a peer that may lack a withdrawal. Such a peer's rule is
+    /// never enforced under its ID. If its flood is still running, it gets a successor.
+    fn admit_outdated_item(&mut self, item: &RepairItem) -> bool {
+        let RepairItem::Live {
+            rule,
+            ttl,
+            remaining,
+            ..
+        } = item
+        else {
+            return true;
+        };
+        let needs_successor = self.enforcement.is_active()
+            && self.clock.now >= self.startup.start_time + PEER_CATCH_UP_TIMEOUT
+            && ttl.saturating_sub(*remaining) <= MAX_RUNNING_REPORT_AGE;
+        if needs_successor {
+            self.enforcement.local_rules.expire_unknown_id(rule.id);
+        }
+        needs_successor
     }
 
     /// Sends the site's latest registers of `target` to every member, so that the operator's next

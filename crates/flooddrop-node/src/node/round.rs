@@ -79,6 +79,7 @@ impl Node {
     /// Acts on the round that the site view has just recorded, with its merged `traffic`.
     pub(super) fn handle_merged_round(&mut self, round: u64, traffic: &Summary) {
         let now = self.clock.now;
+        (self.startup.inherited_revision).get_or_insert(self.site_view.status.max_revision);
         self.correct_lost_time();
         self.follow_log_holder();
         self.request_state_reports();

@@ -13,7 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{Endpoint, MonotonicTime, ServerId};
+use flooddrop_core::{Endpoint, MonotonicTime, Revision, ServerId};
 use flooddrop_log::Cursor;
 
 pub use self::rule::EnforcementLevel;
@@ -42,6 +42,9 @@ pub(crate) struct Startup {
     /// Whether the disk was empty, and nothing has confirmed the state that was fetched since. Such a
     /// copy is neither stored nor reported, or one stale disk could count as a quorum.
     pub(crate) is_unconfirmed_copy: bool,
+    /// The last revision that an earlier process can have applied. Without a mark, the site's newest
+    /// in the first round stands for it. The IDs of the local rules that it ended may be lost.
+    pub(crate) inherited_revision: Option<Revision>,
     pub(crate) start_time: MonotonicTime,
     pub(crate) barrier_deadline: MonotonicTime,
     peers: BTreeMap<ServerId, Peer>,
@@ -55,6 +58,7 @@ impl Startup {
         Self {
             mark,
             is_unconfirmed_copy: stored.is_empty(),
+            inherited_revision: mark.map(|mark| mark.cursor.revision.max(stored.revision)),
             start_time: now,
             barrier_deadline: now + BARRIER_TIMEOUT,
             ..Self::default()

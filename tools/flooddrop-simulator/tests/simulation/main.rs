@@ -1,6 +1,7 @@
 //! Scripted and seeded simulations of a fleet.
 
 mod catch_up;
+mod ended_rules;
 mod fixture;
 mod fleet_exchange;
 mod leader_failures;
