@@ -173,6 +173,8 @@ fn find_best_row(
         code.run_if(is_excluded, |code| {
             search_row(code);
         });
+        // Sparing a flow from an allowlist entry would expose it to the other rules.
+        code.jump_if(at!(packet.search.rank).equals(ALLOW_RANK), done);
         // A row that always spares the flow can precede one that does so only within the budget.
         // A second `spare_long_lived_flow` would exceed the stack limit of Linux 6.1.
         let is_spared = at!(row.excluded_states).has_any_bit(LONG_LIVED_BIT);
