@@ -10,6 +10,7 @@ use flooddrop_filter::export::ACK_PASS_INTERVAL;
 use super::accounting::NO_WAKEUP;
 use super::flow_table::{FingerprintBucket, hash_endpoints, mix_words};
 use super::ingress::locate_header;
+use super::next_hop::select_next_hop;
 use super::parse::{TCP_HEADER_BYTES, fold_checksum};
 use super::vlan::restore_vlan_tag;
 use super::wire::{
@@ -255,6 +256,7 @@ fn write_challenge(code: &mut Code, context: Context, packet: Memory<Packet>) ->
             );
             code.set(at!(ethernet.destination[index]), value);
         }
+        code.run_block(|code, done| select_next_hop(code, context, packet, value, done));
         code.run_block(|code, done| restore_vlan_tag(code, context, packet, value, done));
         code.run_if(packet.is_ipv6(), |code| {
             let reply = resize_frame::<15>(code, context, packet, ETHER_TYPE_IPV6, is_dropped);

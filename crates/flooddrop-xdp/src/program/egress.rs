@@ -6,6 +6,7 @@ use super::flow_table::{
     FingerprintBucket, Lookup, RETENTION_TICKS, hash_flow, locate_flow, locate_port,
     refresh_udp_flow,
 };
+use super::next_hop::record_router;
 use super::parse::parse_frame;
 use super::vlan::record_vlan_tag;
 use super::{Code, Context, Packet, read_ticks};
@@ -89,6 +90,7 @@ pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
         );
         FingerprintBucket::locate(code, set, packet, salt, value).insert_fingerprint(code);
         refresh_port(code, packet, now);
+        code.run_block(|code, done| record_router(code, context, packet, [value, now], done));
         record_vlan_tag(code, context, packet, value, done);
     });
     TC_ACT_UNSPEC.into()

@@ -10,6 +10,7 @@ mod connection;
 mod egress;
 mod flow_table;
 mod ingress;
+mod next_hop;
 mod parse;
 mod search;
 mod tunnel_fragments;

@@ -14,17 +14,33 @@ use crate::layout::{ConnectionMap, FLOW_SET_COUNT, FlowSet, VlanRecord};
 /// The positions of `vlan_present`, `vlan_tci` and `vlan_proto` in the egress program's context.
 const VLAN_FIELD_OFFSETS: [usize; 3] = [20, 24, 28];
 
-/// Points `register` to the record for the packet's local address and the frame's destination. It
-/// overwrites `packet.flow_hash` with the hash that the record should have.
-fn locate_record(
+/// What a [`VlanRecord`] holds. Each kind has the packet's local address in its key.
+#[derive(Clone, Copy)]
+pub(super) enum RecordKind {
+    /// The VLAN tag for the frame's destination.
+    VlanTag,
+    /// In `tag`, a hash of the last IP address that was reached through the frame's destination.
+    RemoteAddress,
+    /// The last router that the frame's source has used; see [`super::next_hop`].
+    Router,
+}
+
+/// Points `register` to the record of `kind`. It overwrites `packet.flow_hash` with the hash that
+/// the record should have.
+pub(super) fn locate_record(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
+    kind: RecordKind,
     register: Register,
     too_short: Label,
 ) -> Memory<VlanRecord> {
-    let frame_start = context.locate_in_frame::<u64>(code, 0, too_short);
-    code.set(register, frame_start << 16);
+    let key_offset = match kind {
+        RecordKind::Router => offset_of!(EthernetHeader, source),
+        _ => offset_of!(EthernetHeader, destination),
+    };
+    let mac_address = context.locate_in_frame::<u64>(code, key_offset, too_short);
+    code.set(register, mac_address << 16 | kind as u8);
     mix_words(code, register, split_address(at!(packet.header.dst_addr)));
     code.set(at!(packet.flow_hash), register >> 32);
     let offset = (register & (FLOW_SET_COUNT - 1)) * size_of::<FlowSet>();
@@ -41,7 +57,7 @@ pub(super) fn record_vlan_tag(
     scratch: Register,
     done: Label,
 ) {
-    let record = locate_record(code, context, packet, scratch, done);
+    let record = locate_record(code, context, packet, RecordKind::VlanTag, scratch, done);
     code.set(RESULT, 0);
     if code.options.needs_vlan_tags {
         let [is_present, control, ether_type] =
@@ -75,7 +91,7 @@ pub(super) fn restore_vlan_tag(
         at!(packet.link_bytes).is_above(size_of::<EthernetHeader>()),
         done,
     );
-    let record = locate_record(code, context, packet, scratch, done);
+    let record = locate_record(code, context, packet, RecordKind::VlanTag, scratch, done);
     code.jump_if(
         at!(record.tag)
             .is_zero()

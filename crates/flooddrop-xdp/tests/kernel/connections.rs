@@ -225,6 +225,39 @@ fn challenge_keeps_a_vlan_tag_that_the_driver_has_stripped() {
 
 #[test]
 #[ignore = "needs root"]
+fn challenge_goes_to_the_router_if_the_syn_came_from_a_load_balancer() {
+    const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
+    const BALANCER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 5];
+    let network = Network::create();
+    let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "dst_port=80")]);
+    let listener = TcpListener::bind((SERVER_ADDRESSES[0], 81)).unwrap();
+    let server = listener.local_addr().unwrap();
+    // A neighbor is a router only once the host has reached a second address through it.
+    for (client_number, expected_mac) in [(3, BALANCER_MAC), (4, ROUTER_MAC)] {
+        let client = format!("198.51.100.{client_number}");
+        let commands = format!(
+            "ip address add {client}/32 dev eth0
+             ip route replace 192.0.2.1 dev eth0 src {client}"
+        );
+        network.client.run_commands(&commands).unwrap();
+        let command = format!("ip route add {client} via 192.0.2.2");
+        network.server.run_command(&command).unwrap();
+        let connect_client = || TcpStream::connect_timeout(&server, TIMEOUT).unwrap();
+        network.client.run_inside(connect_client);
+        let mut frame = build_frame(&PacketHeader {
+            dst_addr: PacketHeader::new(server.ip(), protocol::TCP).dst_addr,
+            ..build_segment(client_number, tcp_flags::SYN)
+        });
+        frame[..12].copy_from_slice([[2, 0, 0, 0, 0, 1], BALANCER_MAC].as_flattened());
+        let XdpAction::Transmit(reply) = process_frame(&data_plane, &frame).unwrap() else {
+            panic!("the SYN was not challenged")
+        };
+        assert_eq!(reply[..6], expected_mac);
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
 fn unanswered_syn_passes_only_if_repeated_and_within_the_budget() {
     let _network = Network::create();
     let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "tcp_flags=S")]);
@@ -338,6 +371,23 @@ fn one_way_flow_is_spared_only_if_it_preceded_the_flood() {
     );
     set_automatic_rule(&data_plane, Action::Drop, "protocol=udp connection=new");
     assert_eq!(count_deliveries(&data_plane, &old_flow, 5), 0);
+    // Its samples say `new`, so an allowlist entry for that state still covers it.
+    apply_changes(
+        &data_plane,
+        [
+            parse_upsert(1, "protocol=udp", Action::Drop),
+            parse_upsert(2, "protocol=udp connection=new", Action::Allow),
+        ],
+    );
+    server
+        .set_read_timeout(Some(Duration::from_millis(100)))
+        .unwrap();
+    while server.recv(&mut [0; 20]).is_ok() {}
+    server
+        .set_read_timeout(Some(Duration::from_secs(10)))
+        .unwrap();
+    old_flow.send(b"allowed").unwrap();
+    assert_eq!(server.recv(&mut [0; 20]).ok(), Some(7));
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! Chooses the MAC address to which a challenge goes.
+//!
+//! A SYN can come from a neighbor that forwards no replies, such as a load balancer with direct
+//! server return. If the host sends its own SYN-ACKs elsewhere, the challenge follows them.
+
+use super::flow_table::mix_words;
+use super::vlan::{RecordKind, locate_record};
+use super::wire::EthernetHeader;
+use super::{Code, Context, Packet, split_address};
+use crate::assembler::{Expression, Label, Memory, Operand, Register, at};
+
+/// A record of [`RecordKind::Router`] is a MAC address above this many bits of its hash.
+const CHECK_BITS: u32 = 16;
+
+/// Returns the low bits of the router record that was just located. They are zero in an empty one.
+fn get_check_bits(packet: Memory<Packet>) -> Expression {
+    at!(packet.flow_hash) & u16::MAX | 1
+}
+
+/// Records the destination of a sent SYN-ACK, whose direction is reversed, if it is a router: a
+/// neighbor through which the host has reached two IP addresses.
+pub(super) fn record_router(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    [scratch, value]: [Register; 2],
+    done: Label,
+) {
+    let locate_router = |code: &mut Code| {
+        let record = locate_record(code, context, packet, RecordKind::Router, scratch, done);
+        let destination = context.locate_in_frame::<u64>(code, 0, done);
+        code.set(value, destination << CHECK_BITS);
+        code.set(value, value | get_check_bits(packet));
+        record.cast::<u64>()
+    };
+    // All processors share the cache line, so only a change is written.
+    let router = locate_router(code);
+    code.jump_if(router.equals(value), done);
+    let kind = RecordKind::RemoteAddress;
+    let remote = locate_record(code, context, packet, kind, scratch, done);
+    code.set(value, at!(packet.flow_hash));
+    mix_words(code, value, split_address(at!(packet.header.src_addr)));
+    code.set(value, value >> 32);
+    let is_new = !at!(remote.hash).equals(at!(packet.flow_hash));
+    code.run_if(is_new.or(at!(remote.tag).equals(value)), |code| {
+        code.set(at!(remote.tag), value);
+        code.set(at!(remote.hash), at!(packet.flow_hash));
+        code.jump(done);
+    });
+    let router = locate_router(code);
+    code.set(router, value);
+}
+
+/// Addresses a reply to the recorded router, unless the host sends SYN-ACKs to its destination.
+pub(super) fn select_next_hop(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    scratch: Register,
+    done: Label,
+) {
+    let neighbor = locate_record(code, context, packet, RecordKind::VlanTag, scratch, done);
+    code.jump_if(at!(neighbor.hash).equals(at!(packet.flow_hash)), done);
+    let router = locate_record(code, context, packet, RecordKind::Router, scratch, done);
+    code.set(scratch, router.cast::<u64>());
+    code.jump_if(!(scratch & u16::MAX).equals(get_check_bits(packet)), done);
+    let ethernet = context.locate_in_frame::<EthernetHeader>(code, 0, done);
+    for index in 0..3 {
+        code.set(scratch, scratch >> CHECK_BITS);
+        code.set(at!(ethernet.destination[index]), scratch);
+    }
+}
