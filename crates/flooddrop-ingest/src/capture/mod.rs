@@ -9,7 +9,7 @@ use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
-use flooddrop_core::frame::{ParsedPacket, parse_frame};
+use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
 use flooddrop_core::{PacketHeader, protocol};
 
 pub use self::frames::{CaptureError, Frame, visit_frames};
@@ -38,7 +38,7 @@ pub struct Capture {
     pub packets: Vec<CapturedPacket>,
     /// The number of frames in the file.
     pub frame_count: usize,
-    /// The frames that hold no IP packet.
+    /// The frames that hold no IP packet, or one that the capturing host sent.
     pub skipped_frame_count: usize,
     /// The frames that hold an sFlow version 5 datagram.
     pub sflow_datagram_count: usize,
@@ -119,9 +119,21 @@ impl Capture {
             for sample in datagram.samples {
                 add_packet(sample.header, sample.sampling_rate);
             }
+        } else if is_outbound(frame) {
+            self.skipped_frame_count += 1;
         } else {
             add_packet(get_header(&packet), 1);
         }
+    }
+}
+
+/// Returns whether the link header says that the capturing host sent `frame`. No rule applies to it.
+fn is_outbound(frame: &Frame) -> bool {
+    const PACKET_OUTGOING: u8 = 4;
+    match frame.link_type {
+        Some(LinkType::LinuxCookedV1) => frame.bytes.starts_with(&[0, PACKET_OUTGOING]),
+        Some(LinkType::LinuxCookedV2) => frame.bytes.get(10) == Some(&PACKET_OUTGOING),
+        _ => false,
     }
 }
 

@@ -70,6 +70,24 @@ fn written_pcap_reads_back() {
 }
 
 #[test]
+fn outbound_frames_of_a_cooked_capture_are_skipped() {
+    // The link type, the header's length, and the offsets of its EtherType and packet type.
+    for (link_type, header_bytes, ether_type_offset, packet_type_offset) in
+        [(113, 16, 14, 1), (276, 20, 0, 10)]
+    {
+        let mut file = encode_words(&[0xa1b2_c3d4, 0x0002_0004, 0, 0, 65_535, link_type]);
+        for packet_type in [0, 4] {
+            let mut frame = [vec![0; header_bytes], build_syn().1].concat();
+            (frame[ether_type_offset], frame[packet_type_offset]) = (0x08, packet_type);
+            let length = u32::try_from(frame.len()).unwrap();
+            file.extend([encode_words(&[0, 0, length, length]), frame].concat());
+        }
+        let capture = read_capture_from(&*file, "memory".as_ref()).unwrap();
+        assert_eq!((capture.frame_count, capture.packets.len()), (2, 1));
+    }
+}
+
+#[test]
 fn big_endian_pcapng_is_read() {
     let packet = read_capture_from(&*encode_pcapng(), "memory".as_ref())
         .unwrap()
