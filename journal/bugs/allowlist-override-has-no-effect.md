@@ -6,3 +6,5 @@ Found by an independent test of the operator's procedures and an independent che
 - Cause: Overrides exempt the allowlist, and the request was not checked.
 - Fix: It is refused.
 - Tests: `override_of_an_allowlist_entry_is_refused`.
+
+The same cause was reported as override-of-allowlist-entry-has-no-effect.

@@ -4,3 +4,5 @@
 - **Cause:** A replica read the wall clock only at its start.
 - **Fix:** It reads it before each command.
 - **Test:** `expiry_follows_a_corrected_wall_clock`.
+
+The same cause was reported as token-outlives-ttl-after-clock-step.

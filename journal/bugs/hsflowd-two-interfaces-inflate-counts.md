@@ -6,3 +6,5 @@
 - **Fix.** An increment that equals the previous one is not compared with other data sources.
 - **Cost and limits.** None measured.
 - **Tests.** `repeated_total_that_wraps_beside_another_data_source_adds_no_drops`.
+
+The same cause was reported as hsflowd-two-interfaces-false-attack.

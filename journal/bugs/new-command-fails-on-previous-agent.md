@@ -6,3 +6,5 @@ Found by an independent test of the commands and reports.
 - Cause: They sent `"prefixes": null` and `keep_expiry`, which 0.2.0 refuses.
 - Fix: The first is omitted, and the update falls back to the remaining lifetime.
 - Tests: None, since it needs the executable of 0.2.0.
+
+The same cause was reported as new-token-create-refused-by-old-agent.

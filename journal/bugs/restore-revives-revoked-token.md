@@ -1,7 +1,8 @@
-# A restore revived a token or chose too low an epoch, and a bootstrap reused rule IDs
+# A restore revived a revoked token
 
-- **Found by:** an independent test of the operator's tools.
-- **Cause:** A new epoch took only the revoked hosts from the agents.
-- **Fix:** Agents also report their tokens, and one that most newer agents lack is revoked. The epoch exceeds those of the agents. A log that replaces theirs skips rule IDs.
-- **Cost and limits:** Version 2 of the revocations service. All three need running agents, and the tokens need agents of this release.
-- **Test:** `restore_keeps_only_the_tokens_that_were_not_revoked_since` and `bootstrap_reuses_no_rule_id_of_the_lost_log`. Also `restored_epoch_exceeds_that_of_the_agents_whatever_the_clock_reads`.
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** It saved a rule, although a host that was revoked with it stayed revoked.
+- **Cause.** A new epoch took only the revoked hosts from the agents.
+- **Fix.** Agents also report their tokens, and one that most newer agents lack is revoked.
+- **Cost and limits.** Version 2 of the revocations service. It needs running agents of this release.
+- **Tests.** `restore_keeps_only_the_tokens_that_were_not_revoked_since`.

@@ -4,4 +4,4 @@
 - **Cause:** Only inbound queries checked revocations.
 - **Fix:** Polls and site queries leave out revoked agents.
 - **Cost and limits:** A revocation restarts the polls.
-- **Test:** None in the project yet.
+- **Test:** `revoked_host_does_not_answer_for_its_site`.

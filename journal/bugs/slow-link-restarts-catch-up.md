@@ -8,3 +8,5 @@
 - **Cost:** A replica that fails in the middle of a record is left after 1 s instead of 300 ms. A trial takes a share of a slow link for 1.5 s. A subscriber that sends keepalives but reads nothing is closed after 5 minutes instead of 20 s. Both relays of a site still fetch a copy.
 - **Result:** In one run each on a loaded machine, the site took 15.3 s and 12 MB, and the single server 4.4 s.
 - **Tests:** `slow_links.rs` of `flooddrop-log`, and `the_driver_reports_bytes_that_complete_no_frame`.
+
+The same cause was reported as slow-link-repeats-download.

@@ -7,3 +7,5 @@ Found by an independent check of recorded requests and an independent test of th
 - Fix: A site that does not answer gives 503, which never reaches the log. At feature level 1 the agent also searches the servers' histories.
 - Cost: While any site is down, an unknown local ID gets 503.
 - Tests: `local_rule_is_not_found_only_if_every_site_has_answered`. The search of histories needs the executable of 0.1.0, and has none.
+
+The same cause was reported as mixed-site-withdrawal-not-found.
