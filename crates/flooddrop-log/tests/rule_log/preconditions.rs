@@ -8,7 +8,7 @@ use flooddrop_log::{
 };
 
 use crate::fixture::*;
-use crate::fleet::{Fleet, OPERATOR_TOKEN};
+use crate::fleet::{Fleet, OPERATOR_TOKEN, get_agent_id};
 
 #[test]
 fn an_update_of_an_old_version_is_refused_at_every_level() {
@@ -52,34 +52,62 @@ fn an_update_of_an_old_version_is_refused_at_every_level() {
 
 #[test]
 fn a_leader_that_has_not_replayed_its_log_gives_no_definite_refusal() {
-    let mut fleet = Fleet::start(1, 1);
-    fleet.commit_time_per_byte = Duration::from_secs(1);
-    fleet.restart_replicas(&build_genesis(build_policy()), &StateMachine::default(), 0);
-    let feed = Operation::ReplaceFeed {
-        name: "bots".into(),
-        rules: vec![build_drop_spec(1)],
+    // An early request reaches the new process as a retransmission, and a later one does not.
+    let get_refusal_message = |delay_ms| {
+        let mut fleet = Fleet::start(1, 1);
+        fleet.commit_time_per_byte = Duration::from_secs(1);
+        fleet.restart_replicas(&build_genesis(build_policy()), &StateMachine::default(), 0);
+        fleet.run_for(Duration::from_millis(delay_ms));
+        let feed = Operation::ReplaceFeed {
+            name: "bots".into(),
+            rules: vec![build_drop_spec(1)],
+        };
+        let refusal = fleet.execute_operation(0, feed).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Unavailable, "{delay_ms} ms");
+        refusal.message
     };
-    let refusal = fleet.execute_operation(0, feed).unwrap_err();
-    assert!(refusal.message.contains("feature level"), "{refusal}");
-    assert_eq!(refusal.kind, RefusalKind::Unavailable);
+    let messages: Vec<_> = (0..1500).step_by(100).map(get_refusal_message).collect();
+    assert!(messages[0].contains("feature level"), "{messages:?}");
 }
 
 #[test]
 fn no_saved_write_is_refused_as_overload_after_a_change_of_leader() {
-    let mut fleet = Fleet::start(3, 1);
-    let ids: Vec<_> = (0..10)
-        .map(|index| fleet.submit_operation(0, build_create(index)))
-        .collect();
-    // The leader commits the requests, but has forgotten where their replies go.
-    fleet.run_for(Duration::from_millis(250));
-    for is_leader in [false, true] {
-        fleet.replicas[0].set_leader(fleet.now, is_leader);
-    }
-    for index in 10..30_000 {
-        fleet.submit_operation(1 + index as usize % 2, build_create(index));
-    }
-    for id in ids {
-        fleet.wait_for_reply(0, id).unwrap();
+    for is_committed in [true, false] {
+        let mut fleet = Fleet::start(2, 1);
+        let ids: Vec<_> = (0..2000)
+            .map(|index| fleet.submit_operation(0, build_create(index)))
+            .collect();
+        fleet.wait_until(Duration::from_secs(1), |fleet| {
+            fleet.replicas[0].get_statistics().pending_request_count == 2000
+        });
+        // The leader has the requests, but its replies are lost.
+        fleet.network.servers_without_wan.insert(get_agent_id(0));
+        if !is_committed {
+            fleet.elect_leader(0);
+        }
+        fleet.run_for(Duration::from_secs(2));
+        assert_eq!(
+            fleet.leader_state().rules().len() == ids.len(),
+            is_committed
+        );
+        fleet.elect_leader(0);
+        // 10,000 operations a second, of the 40,000 that the other site offers.
+        fleet.commit_time_per_byte = Duration::from_micros(2);
+        for step in 0..500 {
+            (0..400).for_each(|index| _ = fleet.submit_operation(1, build_create(index)));
+            if step == 250 {
+                fleet.network.servers_without_wan.clear();
+            }
+            fleet.run_for(Duration::from_millis(10));
+        }
+        let replies = ids.into_iter().map(|id| fleet.wait_for_reply(0, id));
+        let mut kinds: Vec<_> = replies
+            .filter_map(|reply| Some(reply.err()?.kind))
+            .collect();
+        kinds.dedup();
+        // Without a cached reply, the agent cannot tell whether its first transmission was saved.
+        let expected = (!is_committed).then_some(RefusalKind::Unavailable);
+        assert_eq!(kinds, expected.as_slice());
     }
 }
 

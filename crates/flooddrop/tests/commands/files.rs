@@ -134,3 +134,13 @@ fn a_failed_export_keeps_the_previous_file() {
         "previous"
     );
 }
+
+#[test]
+fn a_listed_rule_with_a_key_that_the_import_would_ignore_is_refused() {
+    let fleet = Fleet::start();
+    for key in [r#""ttl_s": 60"#, r#""mode": "observe""#] {
+        let rule = r#""id": "g1", "action": "drop", "match": {"src_addr": "192.0.2.1"}"#;
+        fleet.write_file("rules.json", &format!("[{{{rule}, {key}}}]"));
+        fleet.assert_error("rule import rules.json", "would be ignored");
+    }
+}
