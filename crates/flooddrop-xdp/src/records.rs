@@ -4,20 +4,16 @@ use std::array;
 
 use bytemuck::Zeroable;
 use flooddrop_core::{Connection, PacketHeader};
-use flooddrop_filter::export::{DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK, Row, Table};
+use flooddrop_filter::export::{Row, Table};
 
 use crate::layout::{
     AddressBounds, DigestWindow, Fields, KeyWord, RowRecord, TableRecord, convert_to_u32,
 };
 
-/// Returns whether `row` spares `established` packets, and is no automatic drop rule.
+/// Returns whether `row` spares `established` packets, and is no automatic rule.
 fn spares_long_lived_flows(row: &Row) -> bool {
-    let is_drop = matches!(
-        row.rank % (OBSERVED_RANK - DROP_RANK),
-        DROP_RANK | PARTIAL_DROP_RANK
-    );
     row.bounds.excluded_connections >> Connection::Established as u8 & 1 == 1
-        && !(is_drop && row.bounds.is_automatic)
+        && !row.bounds.is_automatic
 }
 
 /// Returns the record of `row`, followed by its [`AddressBounds`] if it needs them.

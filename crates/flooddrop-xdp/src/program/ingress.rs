@@ -198,8 +198,8 @@ fn is_long_lived(packet: Memory<Packet>) -> Condition {
 /// Changes the states of a packet of a long-lived UDP flow so that the row at the address in
 /// `scratch` spares it, or else jumps to `is_refused`.
 ///
-/// The flows of a flood that grows slowly are long-lived too, so an automatic drop rule spares them
-/// only within a budget. Its match already avoids the flows that are busy enough to be sampled.
+/// The flows of a flood that grows slowly are long-lived too, so an automatic rule spares them
+/// only within a budget. The detector has already weighed the flows that are busy enough to be sampled.
 fn spare_long_lived_flow(
     code: &mut Code,
     packet: Memory<Packet>,

@@ -340,7 +340,6 @@ fn one_way_flow_is_spared_only_if_it_preceded_the_flood() {
             "protocol=udp connection=unknown+new+closed",
             Action::Drop,
         ),
-        build_automatic_rule(Action::RateLimit { pps: 0 }, "protocol=udp connection=new"),
     ] {
         apply_changes(&data_plane, [FilterChange::Clear, change]);
         assert_eq!(
@@ -348,13 +347,18 @@ fn one_way_flow_is_spared_only_if_it_preceded_the_flood() {
             [50, 0]
         );
     }
+    apply_changes(&data_plane, [FilterChange::Clear]);
     // The old flow may belong to a flood that grew slowly, so it gets 1 in 256 of the matched packets.
-    for matcher in [
-        "protocol=udp connection=new",
-        "protocol=udp connection=unknown+new+closed",
+    let mut flood_packet_count = 25 * 256;
+    for (action, matcher) in [
+        (Action::RateLimit { pps: 0 }, "protocol=udp connection=new"),
+        (Action::Drop, "protocol=udp connection=new"),
+        (Action::Drop, "protocol=udp connection=unknown+new+closed"),
     ] {
-        set_automatic_rule(&data_plane, Action::Drop, matcher);
-        assert!((0..25 * 256).all(|_| is_dropped(&data_plane, &build_header(514))));
+        set_automatic_rule(&data_plane, action, matcher);
+        assert!((0..flood_packet_count).all(|_| is_dropped(&data_plane, &build_header(514))));
+        // The 100 packets below count toward the next budget.
+        flood_packet_count = 25 * 256 - 100;
         take_samples(&data_plane);
         assert_eq!(
             [&new_flow, &old_flow].map(|socket| count_deliveries(&data_plane, socket, 50)),
