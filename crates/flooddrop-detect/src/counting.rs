@@ -1,7 +1,7 @@
 //! One server's answer to a query, from its own samples.
 
 use flooddrop_core::tcp_flags::SYN;
-use flooddrop_core::{MonotonicTime, Prefix, convert_to_millis};
+use flooddrop_core::{Match, MonotonicTime, Prefix, convert_to_millis};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -254,6 +254,12 @@ impl Counter<'_> {
             .map(|total| total.to_rate(interval).packets);
         let normal =
             sum_normal(&probe.victim).subtract_baseline(excluded.iter().map(sum_normal).sum());
+        let measure_normal_pps = |class: &Match| {
+            let entries = self.history.select_destination(&probe.victim).iter();
+            let matched = entries.filter(|entry| class.matches(&entry.header));
+            self.sum_normal_samples(&matched.copied().collect_vec(), span_ms)
+                .packets
+        };
         ProbeTally {
             passed,
             observed,
@@ -262,6 +268,7 @@ impl Counter<'_> {
             limited,
             normal,
             max_server_normal_pps: normal.packets,
+            max_class_normal_rates: classes.iter().map(measure_normal_pps).collect(),
             shared_normal: self.shared_history.measure_rate(|header| {
                 probe.victim.contains(header.family(), header.dst_addr)
                     && !excluded.contains_destination(header)

@@ -251,7 +251,7 @@ pub(crate) fn measure_victim(
         if load.total_pps > limits.overload_pps && get_load_percent(unmatched) >= 100 {
             list_limits(
                 probe,
-                load,
+                counts,
                 normal_pps,
                 limits.overload_pps,
                 &thresholds.list_exceeded_ranges(unmatched, victim),

@@ -12,7 +12,7 @@ use crate::candidate::CHALLENGED_FLAGS;
 use crate::decision::Attack;
 use crate::dimension::Dimension;
 use crate::prefix_set::cover_addresses;
-use crate::query::{Probe, ServerLoad};
+use crate::query::{Probe, ProbeTally};
 use crate::statistics::{Headers, get_percent};
 
 pub(crate) const MAX_HEAVY_CLASS_COUNT: usize = 64;
@@ -83,16 +83,17 @@ fn compute_fair_share(rates: &[u64], mut total_pps: u64) -> Option<u64> {
     None
 }
 
-/// Returns the matches and per-server rates that bring `load` down to `overload_pps`. The victim of
-/// `probe` keeps twice `normal_pps`, which is its highest normal rate at one server. `destinations`
-/// are its parts that may be limited.
+/// Returns the matches and per-server rates that bring the busiest server of `counts` down to
+/// `overload_pps`. The victim of `probe` keeps twice `normal_pps`, which is its highest normal rate at
+/// one server, and each heavy class twice its own. `destinations` are the parts that may be limited.
 pub(crate) fn list_limits(
     probe: &Probe,
-    load: &ServerLoad,
+    counts: &ProbeTally,
     normal_pps: u64,
     overload_pps: u64,
     destinations: &[AddressRange],
 ) -> Vec<(Match, u64)> {
+    let load = &counts.busiest_server;
     let victim_limit_pps = overload_pps
         .saturating_sub(load.total_pps.saturating_sub(load.victim_pps))
         .max(normal_pps.saturating_mul(2))
@@ -112,12 +113,19 @@ pub(crate) fn list_limits(
         .map(build_limit)
         .collect_vec();
     if let Some(class_limit_pps) = compute_fair_share(rates, heavy_limit_pps) {
-        let pairs = itertools::iproduct!(limits.clone(), probe.heavy_classes.iter().flatten());
+        let classes = probe.heavy_classes.iter().flatten();
+        let pairs =
+            itertools::iproduct!(limits.clone(), classes.zip(&counts.max_class_normal_rates));
         let family = probe.victim.family();
-        for ((destination, _), class) in pairs.take(MAX_CLASS_LIMIT_COUNT) {
+        for ((destination, _), (class, normal_pps)) in pairs.take(MAX_CLASS_LIMIT_COUNT) {
+            // Above the victim's limit, the class would share that one with the light sources.
+            let pps = normal_pps
+                .saturating_mul(2)
+                .min(victim_limit_pps.saturating_sub(1))
+                .max(class_limit_pps);
             let bounds = Dimension::Destination.get_bounds(&destination, family);
             let matcher = Dimension::Destination.restrict_match(class, family, bounds);
-            limits.extend(matcher.map(|matcher| (matcher, class_limit_pps)));
+            limits.extend(matcher.map(|matcher| (matcher, pps)));
         }
     }
     limits

@@ -176,6 +176,8 @@ pub(crate) struct ProbeTally {
     pub(crate) normal: Volume,
     /// The largest of the servers' parts of `normal`.
     pub(crate) max_server_normal_pps: u64,
+    /// The same for each of the probe's heavy classes.
+    pub(crate) max_class_normal_rates: Vec<u64>,
     /// The highest rate that the destination has in any server's shared history.
     pub(crate) shared_normal: Volume,
     pub(crate) busiest_server: ServerLoad,
@@ -249,6 +251,11 @@ impl Tally {
             own.limited += other.limited;
             own.normal += other.normal;
             own.max_server_normal_pps = own.max_server_normal_pps.max(other.max_server_normal_pps);
+            merge_items(
+                &mut own.max_class_normal_rates,
+                &other.max_class_normal_rates,
+                |own, other| *own = *other.max(own),
+            );
             own.shared_normal =
                 std::cmp::max_by_key(own.shared_normal, other.shared_normal, |rate| {
                     (rate.packets, *rate)

@@ -231,6 +231,24 @@ fn overload_limit_is_twice_the_normal_rate_of_the_busiest_server() {
 }
 
 #[test]
+fn overload_limit_of_a_busy_client_is_above_its_normal_rate() {
+    let service = build_web_fields("198.18.8.53");
+    let client = override_fields(&service, "src_addr = '9.9.9.9'");
+    let mut site = TestSite::new(1);
+    site.add_flow(2e5, &service);
+    site.add_flow(1e5, &client);
+    site.run_for(10_000);
+    site.add_flow(2e6, &service);
+    site.add_flow(4e6, &client);
+    site.add_flow(6e6, &build_web_fields("203.0.113.7"));
+    site.run_for(2000);
+    let mut limits = list_limits(&site);
+    limits.retain(|(matcher, _)| matcher.contains("src_addr=9.9.9.9"));
+    let lowest_pps = limits.iter().map(|(_, pps)| *pps).min();
+    assert!(lowest_pps > Some(150_000), "{limits:?}");
+}
+
+#[test]
 fn inseparable_flood_is_reported_beside_a_crowd() {
     let service = build_web_fields("198.18.8.53");
     let crowd = "src_addr = { over = '2000::/3', count = 500000, zipf = 0.8 }; length = '72-1500'";
