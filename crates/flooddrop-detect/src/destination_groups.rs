@@ -2,12 +2,18 @@
 //!
 //! A flood's headers do not depend on their destination. Those of different services do.
 
-use flooddrop_core::{Field, PacketHeader};
+use flooddrop_core::{Field, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::statistics::Headers;
+use crate::statistics::{Headers, compute_surprise, get_percent};
+use crate::vectors::{Baseline, Vector};
+
+/// Two ports at most this far apart may be one service's. Random ports are so close once in 1,000 pairs.
+const MAX_SERVICE_PORT_DISTANCE: u16 = 32;
+/// A header is compared with this many headers of the next destinations, since a service may have several ports.
+const NEIGHBOR_COUNT: usize = 3;
 
 const SERVICE_FIELDS: [Field; 4] = [
     Field::DstPort,
@@ -39,13 +45,60 @@ pub(crate) fn group_destinations<'a>(headers: &Headers<'a>) -> Vec<Vec<&'a Packe
     groups
 }
 
-/// Returns whether headers with adjacent destinations have correlated ranks in some field.
+/// Returns whether the packets of `vector` to `prefix` are a flow of their own: they were there seconds
+/// ago, or have other lengths than those to its other destinations.
+pub(crate) fn is_unrelated_destination(
+    vector: &Vector,
+    prefix: Prefix,
+    baseline: &Baseline,
+) -> bool {
+    let is_inside = |header: &PacketHeader| prefix.contains(header.family(), header.dst_addr);
+    let (own, others): (Vec<_>, Vec<_>) =
+        (vector.headers.iter().copied()).partition(|header| is_inside(header));
+    let [smaller, larger] = if own.len() < others.len() {
+        [own, others]
+    } else {
+        [others, own]
+    };
+    let length = Dimension::Field(Field::Length);
+    let bounds = length.iter_values(&larger).minmax().into_option();
+    let is_outside =
+        |header: &PacketHeader| bounds.is_some_and(|bounds| !length.is_within(header, bounds));
+    get_percent(&smaller, is_outside) > 50
+        || baseline.steady_destinations.contains(&prefix)
+        || (baseline.recent_headers.iter())
+            .any(|header| is_inside(header) && vector.shares_service(header))
+}
+
+/// Returns whether many of `sorted`, which is ordered by destination, have almost the destination port
+/// of a neighbor. A few dozen headers show this, whereas their ranks need hundreds.
+fn has_clustered_ports(sorted: &Headers) -> bool {
+    let ports = sorted.iter().map(|header| header.dst_port).collect_vec();
+    let is_near = |left: u16, right: u16| left.abs_diff(right) <= MAX_SERVICE_PORT_DISTANCE;
+    let neighborhoods = ports.windows(NEIGHBOR_COUNT + 1);
+    let total = neighborhoods.len();
+    let count = neighborhoods
+        .filter(|ports| ports[1..].iter().any(|port| is_near(*port, ports[0])))
+        .count();
+    let ascending = ports.into_iter().sorted_unstable().collect_vec();
+    let pair_count: usize = (ascending.iter().enumerate())
+        .map(|(index, port)| ascending[index + 1..].partition_point(|next| is_near(*next, *port)))
+        .sum();
+    let expected_share = (2 * NEIGHBOR_COUNT * pair_count) as f64 / ascending.len().pow(2) as f64;
+    count as f64 > total as f64 * (expected_share + PARAMETERS.min_service_correlation)
+        && compute_surprise(count, total, expected_share) > PARAMETERS.min_contrast_nats / 2.0
+}
+
+/// Returns whether headers with adjacent destinations have similar values in some field.
 fn depends_on_destination(headers: &Headers) -> bool {
     // Reversed indexes keep the headers of one address from being ordered by time.
     let sorted = (headers.iter().enumerate())
         .sorted_unstable_by_key(|(index, header)| (header.dst_addr, index.reverse_bits()))
         .map(|(_, header)| *header)
         .collect_vec();
+    if has_clustered_ports(&sorted) {
+        return true;
+    }
     let min_correlation = (PARAMETERS.service_correlation_deviations
         / (headers.len() as f64).sqrt())
     .max(PARAMETERS.min_service_correlation);

@@ -25,6 +25,7 @@ mod analysis;
 mod anomaly;
 mod attacks;
 mod candidate;
+mod client_syns;
 mod contrast;
 mod counting;
 mod decision;

@@ -39,7 +39,7 @@ const TCP_ONLY_PORTS: [u16; 10] = [21, 22, 23, 25, 80, 110, 143, 445, 993, 3306]
 /// ICMP, IPIP, TCP, UDP, 6in4, GRE, ESP, AH, `ICMPv6`, L2TP and SCTP.
 const ASSIGNED_PROTOCOLS: [u8; 11] = [ICMP, 4, TCP, UDP, 41, GRE, ESP, 51, ICMPV6, 115, 132];
 /// The SYN windows of Linux, Windows, Apple and Android.
-const CLIENT_SYN_WINDOWS: [u16; 10] = [
+pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
     8192, 14600, 28800, 29200, 42340, 62727, 64240, 64800, 65495, 65535,
 ];
 /// The first TTL of each band. The odd bands are within 43 hops of an initial TTL.
@@ -402,9 +402,12 @@ pub(crate) fn has_filler(header: &PacketHeader) -> bool {
         && !header.is_unknown(Field::PayloadPrefix)
 }
 
-pub(crate) fn has_fixed_length(header: &PacketHeader) -> bool {
+pub(crate) fn has_fixed_length_port(header: &PacketHeader) -> bool {
     is_udp_to(header, &FIXED_LENGTH_PORTS)
-        || (header.src_port == 123 && !is_reflected(header))
+}
+
+pub(crate) fn has_fixed_length(header: &PacketHeader) -> bool {
+    (header.src_port == 123 && !is_reflected(header))
         || get_udp_payload_length(header)
             .is_some_and(|length| FIXED_MEDIA_LENGTHS.contains(&length))
 }
@@ -418,6 +421,11 @@ pub(crate) fn is_client_syn(header: &PacketHeader) -> bool {
     (28..=44).contains(&get_transport_length(header))
         && CLIENT_SYN_WINDOWS.contains(&header.tcp_window)
         && matches!(get_ttl_band(header), 1 | 3)
+}
+
+/// Returns whether `header` has both the initial TTL and an ephemeral port of Windows.
+pub(crate) fn has_windows_stack(header: &PacketHeader) -> bool {
+    get_ttl_band(header) == 3 && header.src_port >= 49_152
 }
 
 pub(crate) fn get_ttl_band(header: &PacketHeader) -> u8 {

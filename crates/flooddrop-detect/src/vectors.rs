@@ -1,10 +1,13 @@
 //! Divides a sample of excess traffic into vectors: groups of packets that one cause explains.
 
-use flooddrop_core::{Connection, Field, Fragment, Match, PacketHeader, ValueRange, protocol};
+use flooddrop_core::{
+    Connection, Field, Fragment, Match, PacketHeader, Prefix, ValueRange, protocol,
+};
 use itertools::Itertools;
 
+use crate::client_syns::{is_syn, remove_flood_syns};
 use crate::contrast::label_new_headers;
-use crate::destination_groups::group_destinations;
+use crate::destination_groups::{group_destinations, is_unrelated_destination};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::port_ranges::{add_port_range, extract_port_runs};
@@ -23,6 +26,8 @@ pub struct Baseline<'a> {
     pub(crate) headers: Vec<&'a PacketHeader>,
     /// Traffic that began recently and has no verdict against it, such as a flash crowd.
     pub(crate) recent_headers: Vec<&'a PacketHeader>,
+    /// The destinations of vectors that have been steady without a rule. Their samples may have been removed.
+    pub(crate) steady_destinations: Vec<Prefix>,
     /// Whether the samples may include the excess itself.
     pub(crate) is_starting_up: bool,
     /// Sorted.
@@ -85,6 +90,9 @@ impl<'a> Baseline<'a> {
         };
         let mut site = self.headers.clone();
         site.retain(|header| header.family() == family && !excluded.contains_destination(header));
+        if is_syn(vector.headers[0]) {
+            remove_flood_syns(&mut site);
+        }
         let service = site
             .iter()
             .copied()
@@ -192,8 +200,9 @@ impl<'a> Vector<'a> {
         }
     }
 
-    /// Gives each destination prefix with a fifth of the packets a vector of its own, if they suffice for one.
-    fn split_destinations(self) -> Vec<Self> {
+    /// Gives each destination prefix with a fifth of the packets a vector of its own, if they suffice
+    /// for one. Unrelated packets are separated however few they are, or they would share a flood's rate.
+    fn split_destinations(self, baseline: &Baseline) -> Vec<Self> {
         let destinations = self.cover_destinations();
         let few = destinations
             .iter()
@@ -204,6 +213,10 @@ impl<'a> Vector<'a> {
             parts
                 .into_iter()
                 .flat_map(|part| {
+                    if destinations.len() > 1 && is_unrelated_destination(&part, *prefix, baseline)
+                    {
+                        return part.split_by(0, is_inside);
+                    }
                     let min_percent =
                         (100 * PARAMETERS.min_sample_count).div_ceil(part.headers.len());
                     part.split_by(min_percent.max(20), is_inside)
@@ -401,7 +414,7 @@ pub fn find_vectors<'a>(headers: &[&'a PacketHeader], baseline: &Baseline) -> Ve
             if baseline.is_starting_up {
                 vec![vector]
             } else {
-                vector.split_destinations()
+                vector.split_destinations(baseline)
             }
         })
         .map(|vector| add_port_range(vector, baseline))

@@ -24,8 +24,7 @@ fn first_start_with_dozens_of_small_services_gets_no_rule() {
 }
 
 #[test]
-#[should_panic(expected = "NoFalseRule")]
-fn known_bug_first_start_with_scattered_udp_services_gets_no_rule() {
+fn first_start_with_scattered_udp_services_gets_no_rule() {
     for seed in [700_138, 700_357] {
         assert_case_passes(&format!("surges first-start --duration-s 8 --seed {seed}"));
     }
@@ -49,6 +48,17 @@ fn fragments_that_resemble_those_of_another_address_are_dropped() {
 #[test]
 fn syn_flood_at_start_up_spares_the_handshakes_of_clients() {
     assert_case_passes("floods --seed 2000059");
+}
+
+#[test]
+fn address_with_two_unrelated_headers_in_a_vector_gets_no_rule() {
+    assert_case_passes("floods --sites 1 --seed 500127");
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_copies_of_clients_at_an_unused_port_are_dropped_without_connection_state() {
+    assert_case_passes("floods one-field --sites 1 --without-connection --seed 9100009");
 }
 
 #[test]

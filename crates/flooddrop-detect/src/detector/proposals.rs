@@ -128,6 +128,7 @@ impl Detector {
         }
         let mut baseline = Baseline::new(normal, is_starting_up);
         baseline.recent_headers = recent;
+        baseline.steady_destinations = self.samples.vector_history.list_steady_victims(now);
         if !is_starting_up {
             baseline.set_known_sources(&baseline.headers.clone());
         }

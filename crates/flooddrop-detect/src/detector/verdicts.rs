@@ -70,7 +70,12 @@ impl Detector {
             let vectors = &mut self.samples.vector_history;
             match verdict {
                 Verdict::Mitigate(_) => vectors.remove_vector(candidate),
-                _ => vectors.record_count(round.now, candidate, counted.get_rates()),
+                _ => vectors.record_count(
+                    round.now,
+                    candidate,
+                    counted.get_rates(),
+                    counted.get_latest_baseline_pps(),
+                ),
             }
             self.report_vector(counted, candidates, &verdict, decision);
             if round.merged.miner.server == self.config.server {

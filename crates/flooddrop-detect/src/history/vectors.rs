@@ -52,6 +52,8 @@ struct VectorEntry {
     last_time: MonotonicTime,
     /// When the rate last doubled, and the rate then.
     plateau: (MonotonicTime, u64),
+    /// Whether the baseline already had that rate then. A flood verdict removes those samples.
+    was_steady: bool,
     /// Whether any of its packets is one that no service receives.
     has_unwanted_packets: bool,
     first_rates: Vec<(Vec<Match>, CountedRates)>,
@@ -60,6 +62,11 @@ struct VectorEntry {
 impl VectorEntry {
     fn describes(&self, candidate: &Candidate) -> bool {
         self.victim == candidate.get_victim() && self.signature == candidate.signature
+    }
+
+    fn is_steady(&self) -> bool {
+        !self.has_unwanted_packets
+            && (self.was_steady || self.last_time - self.plateau.0 >= MIN_STEADY_DURATION)
     }
 
     fn find_first_rates(&self, selector: &Selector) -> Option<CountedRates> {
@@ -77,12 +84,13 @@ pub(crate) struct VectorHistory {
 }
 
 impl VectorHistory {
-    /// Records the site's `rates` for `candidate`.
+    /// Records the site's `rates` for `candidate`, which had `baseline_pps` a few seconds ago.
     pub(crate) fn record_count(
         &mut self,
         now: MonotonicTime,
         candidate: &Candidate,
         rates: CountedRates,
+        baseline_pps: u64,
     ) {
         self.entries
             .retain(|entry| now - entry.last_time < RETENTION);
@@ -94,6 +102,7 @@ impl VectorHistory {
                 first_time: now,
                 last_time: now,
                 plateau: (now, 0),
+                was_steady: false,
                 has_unwanted_packets: false,
                 first_rates: Vec::new(),
             });
@@ -104,6 +113,7 @@ impl VectorHistory {
         entry.last_time = now;
         if rates.matched_pps / 2 > entry.plateau.1 {
             entry.plateau = (now, rates.matched_pps);
+            entry.was_steady = rates.matched_pps / 2 <= baseline_pps;
         }
         entry.has_unwanted_packets |= has_unwanted_packets(candidate);
         let selector = &candidate.selector;
@@ -121,14 +131,19 @@ impl VectorHistory {
         self.entries.retain(|entry| !entry.describes(candidate));
     }
 
+    pub(crate) fn list_steady_victims(&self, now: MonotonicTime) -> Vec<Prefix> {
+        (self.entries.iter())
+            .filter(|entry| entry.is_steady() && now - entry.last_time < RETENTION)
+            .map(|entry| entry.victim)
+            .collect()
+    }
+
     pub(crate) fn get_past(&self, now: MonotonicTime, candidate: &Candidate) -> Option<VectorPast> {
         let entry = (self.entries.iter())
             .find(|entry| entry.describes(candidate) && now - entry.last_time < RETENTION)?;
-        let is_steady =
-            !entry.has_unwanted_packets && entry.last_time - entry.plateau.0 >= MIN_STEADY_DURATION;
         Some(VectorPast {
             age_ms: convert_to_millis(now - entry.first_time),
-            steady_pps: entry.plateau.1 * u64::from(is_steady),
+            steady_pps: entry.plateau.1 * u64::from(entry.is_steady()),
             first_rates: entry.find_first_rates(&candidate.selector),
         })
     }

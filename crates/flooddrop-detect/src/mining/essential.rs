@@ -4,10 +4,13 @@ use flooddrop_core::{Family, Field, Match, PacketHeader, ValueRange, protocol};
 use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
+use super::fitting::Fitter;
+use crate::client_syns::select_client_syns;
 use crate::dimension::Dimension;
-use crate::protocols::ESSENTIAL_ICMP;
-use crate::score::has_random_payloads;
-use crate::statistics::{Headers, count_values, find_mode, get_percent};
+use crate::parameters::PARAMETERS;
+use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
+use crate::score::{has_random_payloads, has_random_windows};
+use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
 
 /// One of 256 equally likely values may pass, if that saves rules.
 const MAX_VALUE_SHARE: f64 = 0.005;
@@ -64,43 +67,86 @@ pub(super) fn add_large_icmp(
     shapes
 }
 
-/// Removes a rare message type of the victim's service from the one `shape` of a flood with random
+/// Removes the windows of common stacks from the `shapes` of a flood of SYNs with random windows, if
+/// `site` has too few SYNs to show its clients' windows. The flood would otherwise only be challenged.
+pub(super) fn exclude_client_windows(
+    shapes: Vec<Match>,
+    flood: &Headers,
+    site: &Headers,
+) -> Vec<Match> {
+    let matches = |header: &PacketHeader| shapes.iter().any(|shape| shape.may_match(header));
+    let matches_client = |header: &PacketHeader| {
+        CLIENT_SYN_WINDOWS.into_iter().any(|tcp_window| {
+            let similar = PacketHeader {
+                tcp_window,
+                ..*header
+            };
+            PacketKind::from_header(header) == PacketKind::Syn
+                && is_client_syn(&similar)
+                && matches(&similar)
+        })
+    };
+    if get_percent(flood, matches_client) <= 20
+        || !has_random_windows(flood)
+        || count_headers(&select_client_syns(site), |header| !matches(header))
+            >= 2 * PARAMETERS.min_reference_count as u64
+    {
+        return shapes;
+    }
+    let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
+    (CLIENT_SYN_WINDOWS.map(u128::from).into_iter()).fold(shapes, |shapes, window| {
+        windows.subtract_bounds(&shapes, (window, window))
+    })
+}
+
+/// Removes a rare message type of the victim's service from a `shape` of a flood with random
 /// payloads, if it has been longer than the flood. A handshake that probes the path's MTU is sent at
 /// several lengths, of which the shorter ones are too rare to be sampled.
-pub(super) fn exclude_padded_message(
-    shape: Match,
-    flood: &Headers,
-    at_victim: &Headers,
-) -> Vec<Match> {
-    let mut service = at_victim.to_vec();
-    service.retain(|header| {
+///
+/// Only other servers may have sampled that type. So if longer packets are rare, the first
+/// attempt includes them, and the count returns them as counterexamples.
+pub(super) fn exclude_padded_message(mut shape: Match, fitter: &Fitter) -> Vec<Match> {
+    let flood = fitter.flood;
+    if flood[0].protocol != protocol::UDP || !has_random_payloads(flood) {
+        return vec![shape];
+    }
+    let is_spared = |header: &&PacketHeader| {
         (header.protocol, header.dst_port) == (protocol::UDP, flood[0].dst_port)
             && !shape.may_match(header)
-    });
+    };
+    // Counterexamples would make a rare type look frequent.
+    let [service, examples] = [&fitter.uniform, &fitter.at_victim]
+        .map(|headers| headers.iter().copied().filter(is_spared).collect_vec());
     let max_length = shape
         .get_range(Field::Length)
         .map_or(u32::MAX, |range| range.max);
     let types = count_values(service.iter().map(|header| header.payload_prefix >> 24));
     let is_rare = |header: &PacketHeader| {
-        (types.iter()).any(|(count, value)| {
-            *value == header.payload_prefix >> 24 && count * MAX_MESSAGE_TYPE_COUNT < service.len()
+        (types.iter()).all(|(count, value)| {
+            *value != header.payload_prefix >> 24 || count * MAX_MESSAGE_TYPE_COUNT < service.len()
         })
     };
     let padded =
-        (service.iter()).filter(|header| u32::from(header.length) > max_length && is_rare(header));
+        (examples.iter()).filter(|header| u32::from(header.length) > max_length && is_rare(header));
+    let longer_count = count_headers(&service, |header| u32::from(header.length) > max_length);
+    if types.len() > MAX_MESSAGE_TYPE_COUNT || service.len() <= MAX_MESSAGE_TYPE_COUNT {
+        return vec![shape];
+    }
+    if fitter.is_first_attempt
+        && (longer_count + 1) * (MAX_MESSAGE_TYPE_COUNT as u64) < service.len() as u64
+        && let Some(range) = (shape.get_range(Field::Length)).filter(|range| !range.is_exact())
+    {
+        let max = Field::Length.max_value();
+        shape.set_range(Field::Length, Some(ValueRange::new(range.min, max)));
+        return vec![shape];
+    }
     match find_mode(padded.map(|header| u128::from(header.payload_prefix))) {
-        Some((_, payload))
-            if flood[0].protocol == protocol::UDP
-                && types.len() <= MAX_MESSAGE_TYPE_COUNT
-                && has_random_payloads(flood) =>
-        {
-            Dimension::Field(Field::PayloadPrefix).subtract_bounds(
-                &shape,
-                flood[0].family(),
-                (payload, payload),
-            )
-        }
-        _ => vec![shape],
+        Some((_, payload)) => Dimension::Field(Field::PayloadPrefix).subtract_bounds(
+            &shape,
+            flood[0].family(),
+            (payload, payload),
+        ),
+        None => vec![shape],
     }
 }
 

@@ -9,7 +9,8 @@ use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use super::essential::{
-    add_large_icmp, exclude_essential_traffic, exclude_padded_message, exclude_service_ports,
+    add_large_icmp, exclude_client_windows, exclude_essential_traffic, exclude_padded_message,
+    exclude_service_ports,
 };
 use super::exclusion::exclude_services;
 use super::shape::{
@@ -58,6 +59,8 @@ impl Draft {
 pub(super) struct Fitter<'a> {
     pub(super) flood: &'a Headers<'a>,
     pub(super) has_scattered_ports: bool,
+    /// Whether the site has yet to return counterexamples for this vector.
+    pub(super) is_first_attempt: bool,
     /// Whether the baseline may be taken for the flood's own beginning if the same hosts sent most of it.
     pub(super) may_precede_baseline: bool,
     /// The fields that may get a range.
@@ -97,9 +100,19 @@ impl Fitter<'_> {
             let site = [&self.elsewhere[..], &self.at_victim].concat();
             draft.shapes = exclude_service_ports(draft.shapes, self.flood, &site);
         }
-        if !self.has_scattered_ports && selector.sources.is_empty() && draft.shapes.len() == 1 {
-            let shape = restrict_initial_ttl(draft.shapes.remove(0), self.flood);
-            draft.shapes = exclude_padded_message(shape, self.flood, &self.at_victim);
+        if !self.has_scattered_ports
+            && selector.sources.is_empty()
+            && draft.shapes.len() < MAX_SIMPLE_RULE_COUNT
+        {
+            if let [shape] = &mut draft.shapes[..] {
+                *shape = restrict_initial_ttl(shape.clone(), self.flood);
+            }
+            let exclude = |shape| exclude_padded_message(shape, self);
+            draft.shapes = draft.shapes.into_iter().flat_map(exclude).collect();
+        }
+        if selector.sources.is_empty() {
+            let site = [&self.elsewhere[..], &self.at_victim].concat();
+            draft.shapes = exclude_client_windows(draft.shapes, self.flood, &site);
         }
         let shapes = exclude_essential_traffic(draft.shapes, self.flood);
         selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));
@@ -340,6 +353,7 @@ mod tests {
         let fitter = Fitter {
             flood: &borrow_headers(&flood),
             has_scattered_ports: false,
+            is_first_attempt: false,
             may_precede_baseline: true,
             fields: ORDERED_FIELDS.to_vec(),
             at_victim: borrow_headers(&legitimate),
@@ -395,6 +409,7 @@ mod tests {
         let fitter = Fitter {
             flood: &borrow_headers(&flood),
             has_scattered_ports: true,
+            is_first_attempt: false,
             may_precede_baseline: true,
             fields: ORDERED_FIELDS.to_vec(),
             at_victim: borrow_headers(&service),

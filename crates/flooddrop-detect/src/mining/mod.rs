@@ -19,11 +19,14 @@ use self::fitting::{
     Fitter, cover_sources, has_all_sources, remove_known_clients, remove_tolerated_overlap,
 };
 use self::shape::{ORDERED_FIELDS, build_signature, remove_state, restrict_length};
-use crate::candidate::{CHALLENGED_FLAGS, Candidate, MAX_RULES_PER_CANDIDATE, Mitigation};
+use crate::candidate::{
+    CHALLENGED_FLAGS, Candidate, MAX_RULES_PER_CANDIDATE, Mitigation, Selector,
+};
+use crate::client_syns::{is_syn, select_client_syns};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::{PrefixSet, join_prefixes};
-use crate::protocols::{PacketKind, has_unroutable_source, is_client_syn, is_in_session};
+use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
+use crate::protocols::{has_unroutable_source, is_client_syn, is_in_session};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
@@ -267,6 +270,7 @@ impl Miner<'_> {
         let fitter = Fitter {
             flood,
             has_scattered_ports: vector.has_scattered_ports(),
+            is_first_attempt: candidate.attempt_count == 0 && !candidate.continues_flood,
             // The count checks this against the vector's onset, unless the site is starting up.
             may_precede_baseline: is_lenient
                 && (!self.baseline.is_starting_up
@@ -280,6 +284,7 @@ impl Miner<'_> {
             elsewhere,
         };
         fitter.fit_selector(selector, signature);
+        remove_unmatched_destinations(selector, flood);
     }
 
     /// Returns the SYNs to other addresses than `victims`, readdressed like those of a SYN `flood`.
@@ -288,11 +293,9 @@ impl Miner<'_> {
         if get_percent(flood, is_syn) < 90 {
             return Vec::new();
         }
-        let mut syns = self.baseline.headers.clone();
+        let mut syns = select_client_syns(&self.baseline.headers);
         syns.retain(|header| {
-            is_syn(header)
-                && header.family() == flood[0].family()
-                && !victims.contains_destination(header)
+            header.family() == flood[0].family() && !victims.contains_destination(header)
         });
         std::iter::zip(thin_evenly(&syns, 512), flood.iter().cycle())
             .map(|(syn, target)| PacketHeader {
@@ -306,11 +309,10 @@ impl Miner<'_> {
     fn select_mitigation(&self, candidate: &mut Candidate, vector: &Vector) {
         let (flood, selector) = (&vector.headers[..], &mut candidate.selector);
         if get_percent(flood, is_syn) >= 90 {
-            let mut usual = self.baseline.headers.clone();
+            let mut usual = select_client_syns(&self.baseline.headers);
             usual.retain(|header| {
-                is_syn(header)
-                    && !(self.baseline.is_starting_up
-                        && selector.destinations.contains_destination(header))
+                !(self.baseline.is_starting_up
+                    && selector.destinations.contains_destination(header))
             });
             let resembles_clients = if usual.len() >= 2 * PARAMETERS.min_reference_count {
                 count_headers(&usual, |header| selector.matches_shape(header)) * PPM
@@ -423,8 +425,26 @@ fn limit_destinations(destinations: Vec<Prefix>, flood: &Headers) -> PrefixSet {
         .into()
 }
 
-fn is_syn(header: &PacketHeader) -> bool {
-    PacketKind::from_header(header) == PacketKind::Syn
+/// Removes the hosts whose headers in `flood` all lie outside the shapes, and so are unrelated to it.
+fn remove_unmatched_destinations(selector: &mut Selector, flood: &Headers) {
+    let matched: PrefixSet = (flood.iter())
+        .filter(|header| selector.matches_shape(header))
+        .map(|header| get_host_prefix(header))
+        .collect();
+    let flooded: PrefixSet = (selector.destinations.iter().copied())
+        .filter(|prefix| {
+            let mut headers = flood
+                .iter()
+                .filter(|header| header.dst_addr == prefix.bits());
+            prefix.length() < prefix.family().bit_count()
+                || headers
+                    .next()
+                    .is_none_or(|header| matched.contains_destination(header))
+        })
+        .collect();
+    if !flooded.is_empty() {
+        selector.destinations = flooded;
+    }
 }
 
 /// Returns whether several networks make up half of `prefix`, so that its gaps are only unsampled.

@@ -16,6 +16,8 @@ const MAX_COMPARED_NETWORK_COUNT: usize = 16;
 const MAX_HOP_SPREAD: u128 = 8;
 /// A service may use all addresses that differ only in this many bits.
 const BLOCK_BIT_COUNT: u32 = 16;
+/// Prefixes that differ only in this many last bits belong to one network.
+const ADJACENT_BIT_COUNT: u8 = 4;
 const TTL: Dimension = Dimension::Field(Field::Ttl);
 
 /// Returns the number of equally popular blocks of addresses that would repeat as often as the
@@ -37,6 +39,15 @@ fn find_ttl_bounds(headers: &Headers) -> Option<(u128, u128)> {
             values[values.len() - 1 - outlier_count],
         )
     })
+}
+
+/// Returns whether the sources of `headers` differ in their TTLs, and each that repeats keeps its own.
+/// Only real hosts do that.
+fn has_ttl_per_source(headers: &Headers) -> bool {
+    let source_count = count_values(headers.iter().map(|header| header.src_addr)).len();
+    count_values(TTL.iter_values(headers)).len() > 1
+        && count_values(headers.iter().map(|header| (header.src_addr, header.ttl))).len()
+            == source_count
 }
 
 impl VectorSample<'_> {
@@ -70,8 +81,8 @@ impl VectorSample<'_> {
                 .binary_search_by_key(&header.src_addr, |host| host.1)
                 .is_ok()
         });
-        let (own_low, own_high) =
-            find_ttl_bounds(&own).filter(|_| known_count >= 3 + own.len() as u64 / 40)?;
+        let (own_low, own_high) = find_ttl_bounds(&own)
+            .filter(|_| known_count >= 3 + own.len() as u64 / 40 && !has_ttl_per_source(&own))?;
         let is_spread = own_high - own_low > high - low + MAX_HOP_SPREAD;
         let bands = count_values(usual.iter().map(|header| get_ttl_band(header)));
         Some(count_headers(&own, |header| {
@@ -87,7 +98,12 @@ impl VectorSample<'_> {
         if PARAMETERS.unused_population.scale_value(population) == 0 {
             return 0;
         }
-        let usual = &self.select_at_victim(|header| self.vector.shares_service(header));
+        // The service's own packets divide a flooded prefix into vectors, of which most do not contain it.
+        let networks = (self.vector.cover_destinations().iter())
+            .map(|prefix| prefix.truncate(prefix.length().saturating_sub(ADJACENT_BIT_COUNT)))
+            .collect();
+        let usual =
+            &self.select_at_destinations(&networks, |header| self.vector.shares_service(header));
         let has_few_addresses = usual.len() >= PARAMETERS.min_reference_count
             && estimate_block_count(usual) * 20 < population;
         let is_request = self.first.has_field(Field::DstPort)

@@ -128,7 +128,7 @@ impl VectorSample<'_> {
             100 - self.stream_data / 2,
             self.measure_unknown_senders(),
             100 - usual,
-        ]);
+        ]) * u64::from(!self.has_download_windows());
         multiply_strengths([control, 100 - self.established])
             .max(opening)
             .max(segments)

@@ -5,11 +5,12 @@ use itertools::Itertools;
 
 use super::SHAPE_DIMENSIONS;
 use super::sample::{VectorSample, multiply_strengths};
+use super::senders::FIRST_EPHEMERAL_PORT;
 use crate::contrast::label_new_headers;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
-use crate::statistics::{Headers, count_values, get_percent, thin_evenly};
+use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 
 /// The points of one constant or random field, of evenly spread lengths from the least to the
 /// greatest, and the most that all fields get together.
@@ -57,19 +58,40 @@ pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
 }
 
 /// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
-pub(super) fn has_random_windows(syns: &Headers) -> bool {
+pub(crate) fn has_random_windows(syns: &Headers) -> bool {
     3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
 }
 
-impl VectorSample<'_> {
+impl<'a> VectorSample<'a> {
+    /// Returns whether the headers are bare ACKs from ephemeral ports, with the windows of one kind of
+    /// receiver: they vary as its buffer fills, within a factor of four.
+    pub(super) fn has_download_windows(&self) -> bool {
+        let is_client_ack = |header: &PacketHeader| {
+            PacketKind::from_header(header) == PacketKind::Ack
+                && header.payload_prefix == 0
+                && header.src_port >= FIRST_EPHEMERAL_PORT
+        };
+        if self.measure_dominance(is_client_ack) < 100 {
+            return false;
+        }
+        let windows = Dimension::Field(Field::TcpWindow).sort_values(self.headers);
+        let margin = windows.len() / 16;
+        matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * 3 / 2..low * 4).contains(&high))
+            && 2 * windows.iter().dedup().count() > windows.len().min(200)
+    }
+
     pub(super) fn measure_new_shape(&self) -> u64 {
         if self.vector.has_scattered_ports() {
             return 0;
         }
+        let mut dimensions = SHAPE_DIMENSIONS.to_vec();
+        if self.has_download_windows() {
+            dimensions.retain(|dimension| *dimension != Dimension::Field(Field::TcpWindow));
+        }
         let labels = label_new_headers(
             &thin_evenly(self.headers, 400),
             &self.reference.service,
-            &SHAPE_DIMENSIONS,
+            &dimensions,
         );
         let new_count = labels.iter().filter(|is_new| **is_new).count();
         // A burst of SYNs is one-sided, but those of common stacks are no new shape.
@@ -91,7 +113,22 @@ impl VectorSample<'_> {
     /// The lengths or payloads are outside the service's range. A crowd that repeats one
     /// request is a new shape too, but within that range.
     pub(super) fn measure_out_of_range(&self) -> u64 {
-        let (_, usual) = self.select_same_kind(&self.reference.service);
+        self.measure_outside_range(&self.reference.service)
+    }
+
+    /// The senders keep their ports, and their DNS queries are outside the range of the victim's.
+    pub(super) fn measure_unusual_queries(&self) -> u64 {
+        let is_query =
+            |header: &PacketHeader| (header.protocol, header.dst_port) == (protocol::UDP, 53);
+        if is_query(self.first) && self.senders.long_flows > 0 {
+            self.measure_outside_range(&self.select_at_victim(is_query))
+        } else {
+            0
+        }
+    }
+
+    fn measure_outside_range(&self, reference: &Headers<'a>) -> u64 {
+        let (_, usual) = self.select_same_kind(reference);
         let ranges = [Field::Length, Field::PayloadPrefix].map(|field| {
             let values = Dimension::Field(field).sort_values(&usual);
             // The ends may be the vector's own first packets.
@@ -145,6 +182,18 @@ impl VectorSample<'_> {
         .max(self.measure_shared_port(&usual))
     }
 
+    /// Returns whether the port explains one length. It does not if that length goes to other ports too.
+    fn is_fixed_length_service(&self) -> bool {
+        let get_key = |header: &PacketHeader| (header.dst_addr, header.protocol, header.length);
+        let is_at_other_port = |header: &PacketHeader| {
+            get_key(header) == get_key(self.first) && !protocols::has_fixed_length_port(header)
+        };
+        protocols::has_fixed_length_port(self.first)
+            && (self.large_crowd < 100
+                || count_headers(self.shared, is_at_other_port)
+                    < PARAMETERS.min_sample_count as u64)
+    }
+
     /// Returns the points of the lengths, in hundredths.
     fn rate_lengths(&self, usual: &Headers) -> u64 {
         let (headers, first) = (self.headers, self.first);
@@ -154,7 +203,10 @@ impl VectorSample<'_> {
         );
         let may_be_quic_transfer =
             is_starting_up && is_udp && first.dst_port == 443 && first.length > 1200;
-        if protocols::has_fixed_length(first) || may_be_quic_transfer {
+        if protocols::has_fixed_length(first)
+            || self.is_fixed_length_service()
+            || may_be_quic_transfer
+        {
             return 0;
         }
         if has_random_lengths(headers) {

@@ -7,7 +7,7 @@ mod packets;
 mod sample;
 mod senders;
 
-pub(crate) use fields::has_random_lengths;
+pub(crate) use fields::{has_random_lengths, has_random_windows};
 pub(crate) use packets::has_random_payloads;
 
 use flooddrop_core::{EvidenceFactor, Field, PacketHeader, protocol};
@@ -278,7 +278,7 @@ impl Score {
                 ]))
     }
 
-    fn has_any(&self, signals: &[Signal]) -> bool {
+    pub(crate) fn has_any(&self, signals: &[Signal]) -> bool {
         signals.iter().any(|signal| self.get_strength(*signal) > 50)
     }
 

@@ -6,7 +6,7 @@ use flooddrop_core::{Family, Field, PacketHeader, protocol};
 use itertools::Itertools;
 
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::get_host_prefix;
+use crate::prefix_set::{PrefixSet, get_host_prefix};
 use crate::protocols::{self, PacketKind};
 use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
 use crate::vectors::{Baseline, Reference, Vector};
@@ -261,7 +261,14 @@ impl<'a> VectorSample<'a> {
         &self,
         predicate: impl Fn(&PacketHeader) -> bool,
     ) -> Vec<&'a PacketHeader> {
-        let destinations = self.vector.cover_destinations();
+        self.select_at_destinations(&self.vector.cover_destinations(), predicate)
+    }
+
+    pub(super) fn select_at_destinations(
+        &self,
+        destinations: &PrefixSet,
+        predicate: impl Fn(&PacketHeader) -> bool,
+    ) -> Vec<&'a PacketHeader> {
         let headers = self.baseline.headers.iter().copied();
         headers
             .filter(|header| {

@@ -8,7 +8,7 @@ use crate::parameters::PARAMETERS;
 use crate::protocols::{self, HIGHEST_TTL_BAND, get_ttl_band};
 use crate::statistics::{Headers, count_headers, get_percent};
 
-const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+pub(super) const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 impl VectorSample<'_> {
     /// Returns the percentage of sources with `predicate`, less twice that of the `usual` headers.
@@ -32,8 +32,11 @@ impl VectorSample<'_> {
         let new_ports = if self.is_control() {
             100
         } else {
-            multiply_strengths([100 - self.senders.long_flows, self.measure_size()])
-                * u64::from(self.has_client_ports())
+            let strength = (100 - self.senders.long_flows) * u64::from(self.has_client_ports());
+            multiply_strengths([
+                strength.max(self.measure_unusual_queries()),
+                self.measure_size(),
+            ])
         };
         multiply_strengths([
             PARAMETERS
@@ -89,14 +92,19 @@ impl VectorSample<'_> {
     }
 
     pub(super) fn measure_long_flows(&self) -> u64 {
-        self.senders.long_flows
-            * u64::from(!self.is_control() && !self.first.has_field(Field::IcmpType))
+        // Resolvers change ports (RFC 5452), so a kept port does not excuse queries that are out of range.
+        multiply_strengths([
+            self.senders.long_flows,
+            100 - self.measure_unusual_queries(),
+        ]) * u64::from(!self.is_control() && !self.first.has_field(Field::IcmpType))
     }
 
     /// A million real clients do not repeat either, but they have several stacks.
     pub(super) fn measure_unrepeated_sources(&self) -> u64 {
+        // The clients of an update all have one stack, and then also its range of ports.
+        let is_windows = get_percent(self.headers, protocols::has_windows_stack) >= 95;
         self.measure_unique_sources()
-            * if self.has_one_stack(self.reference.get_clients()) {
+            * if self.has_one_stack(self.reference.get_clients()) && !is_windows {
                 3
             } else {
                 2

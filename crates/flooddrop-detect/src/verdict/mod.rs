@@ -240,12 +240,17 @@ impl CountedCandidate<'_> {
             &self.candidate.example_headers,
             &other.candidate.example_headers,
         );
+        // The first fragments of any transfer have one length, which may score as a flood.
+        let signals = [
+            Signal::PortScatter,
+            Signal::Reflection,
+            Signal::NoConnection,
+        ];
         itertools::iproduct!(own, later).any(|(first, later)| {
             (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)
                 && first.protocol == later.protocol
         }) && other.has_grown()
-            // The first fragments of any transfer have one length, which may score as a flood.
-            && [Signal::PortScatter, Signal::Reflection, Signal::NoConnection].into_iter().any(|signal| self.candidate.score.get_strength(signal) > 50)
+            && self.candidate.score.has_any(&signals)
     }
 
     /// Decides on this candidate, which is one of `all`.
@@ -271,7 +276,11 @@ impl CountedCandidate<'_> {
         let verdict = match candidate.mitigation {
             Mitigation::Challenge => Verdict::NoEvidence,
             _ if !score.is_flood() => Verdict::NoEvidence,
-            _ if !self.has_grown() || is_minor && self.is_remainder() => Verdict::NoExcess,
+            _ if !self.has_grown()
+                || is_minor && (self.is_remainder() || self.is_part_of_crowd()) =>
+            {
+                Verdict::NoExcess
+            }
             Mitigation::RateLimit => {
                 let normal_pps =
                     self.get_normal_pps(&self.counts.matched_baseline, self.baseline_end);

@@ -57,6 +57,10 @@ impl CountedCandidate<'_> {
 
     /// Returns whether the match is only what the margins of earlier rules let pass.
     pub(super) fn is_remainder(&self) -> bool {
+        // No flow limit protects the service inside those margins, so a count that is high by chance must not suffice.
+        let has_service_in_margin =
+            self.candidate.service.is_none() && self.count_certain_matches() > 1;
+        let max_ppm = PARAMETERS.min_remainder_ppm * if has_service_in_margin { 3 } else { 1 };
         (1..=SECOND_WINDOW + 1).all(|window| {
             let (own, dropped) = (
                 self.get_excess(window),
@@ -67,8 +71,22 @@ impl CountedCandidate<'_> {
                 own.sample_count,
             );
             own.sample_count < MIN_OWN_SAMPLE_COUNT
-                || certain.packets < scale_count(dropped.packets, PARAMETERS.min_remainder_ppm, PPM)
+                || certain.packets < scale_count(dropped.packets, max_ppm, PPM)
         })
+    }
+
+    /// Returns whether the match has only grown with the rest of its service. A few packets of a crowd
+    /// can be in the vector of a dropped flood, whose evidence says nothing about them.
+    pub(super) fn is_part_of_crowd(&self) -> bool {
+        let [matched_count, service_count] =
+            [&self.counts.matched_baseline, &self.counts.service_baseline]
+                .map(|counts| self.sum_baseline(counts));
+        let max_count = matched_count + matched_count.isqrt() + 1;
+        service_count >= PARAMETERS.min_reference_count as u64
+            && std::iter::zip(self.counts.matched.0, self.counts.service.0).all(|(own, service)| {
+                own.sample_count < MIN_OWN_SAMPLE_COUNT
+                    || own.packets / 3 <= scale_count(service.packets, max_count, service_count)
+            })
     }
 
     /// Returns rules for the destinations whose threshold this vector exceeds together with `related` ones.

@@ -357,8 +357,7 @@ fn bare_acks_from_thousands_of_new_hosts_are_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "is dropped by")]
-fn known_bug_syn_flood_like_an_earlier_one_in_the_baseline_is_dropped() {
+fn syn_flood_like_an_earlier_one_in_the_baseline_is_dropped() {
     let flood = format!("{SPOOFED}; tcp_flags = 'S'; length = 60; payload_prefix = 0");
     let mut site = TestSite::new(4);
     add_mix(&mut site, &[(3e6, ACK)], "");

@@ -1,12 +1,14 @@
 //! Tests of the detector's public interface, on one site in virtual time.
 
 mod alerts;
+mod bystanders;
 mod captures;
 mod estimates;
 mod evidence;
 mod floods;
 mod guard;
 mod lifecycle;
+mod new_services;
 mod recordings;
 mod scope;
 mod senders;

@@ -349,7 +349,7 @@ fn new_flows_are_not_limited_if_headers_separate_the_flood() {
 }
 
 /// Returns a site that has also had the `service` at 300,000 packets per second for 6 s.
-fn start_site_with_service(service: &[&str]) -> TestSite {
+pub(crate) fn start_site_with_service(service: &[&str]) -> TestSite {
     let mut site = start_site(0, false);
     site.add_flow(3e5, &build_fields(service));
     site.run_for(6000);
@@ -498,8 +498,7 @@ fn queries_from_private_sources_that_never_repeat_are_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "is dropped by")]
-fn known_bug_syns_with_random_windows_are_dropped_at_a_site_without_sampled_syns() {
+fn syns_with_random_windows_are_dropped_at_a_site_without_sampled_syns() {
     let mut site = TestSite::new(4);
     add_mix(&mut site, &[(3e6, ACK)], "");
     site.run_for(6000);
@@ -524,8 +523,7 @@ fn rule_for_random_payloads_spares_a_handshake_that_is_sampled_only_at_other_len
 }
 
 #[test]
-#[should_panic(expected = "is dropped by")]
-fn known_bug_long_queries_from_a_few_hosts_that_keep_their_ports_are_dropped() {
+fn long_queries_from_a_few_hosts_that_keep_their_ports_are_dropped() {
     let flood =
         "src_addr = { over = '64.0.0.0/3', count = 10 }; src_port = 40000; length = '200-280'";
     assert_flood_is_dropped(&mut start_site(6000, false), 3000, &[DNS, flood]);

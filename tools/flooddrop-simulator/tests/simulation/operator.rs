@@ -17,13 +17,27 @@ fn list_dropping_hosts(fleet: &Simulation, flood: usize) -> Vec<u16> {
         .collect()
 }
 
+/// Returns the rule that drops the most of a SYN flood, whose rules divide its windows among them.
+fn find_widest_syn_rule(fleet: &Simulation, is_local: bool) -> flooddrop_core::RuleId {
+    let rules = &fleet.find_filter(0).unwrap().rules;
+    let ids = fleet.list_automatic_ids(0, is_local).into_iter();
+    ids.max_by_key(|id| {
+        let windows = rules[id]
+            .0
+            .matcher
+            .get_range(flooddrop_core::Field::TcpWindow);
+        windows.map_or(u32::MAX, |range| range.max - range.min)
+    })
+    .unwrap()
+}
+
 #[test]
 fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cleared() {
     for is_local in [false, true] {
         let mut fleet = start_fleet();
         let flood = fleet.start_flood(Flood::new(0, Vector::Syn, [0, 1]));
         fleet.run_for(4 * SECOND);
-        let id = fleet.list_automatic_ids(0, is_local)[0];
+        let id = find_widest_syn_rule(&fleet, is_local);
         let outcome = fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
         assert_eq!(outcome.rule.unwrap().0, id);
         assert!(!fleet.enforces_rule(0, id));
@@ -63,7 +77,7 @@ fn check_suppression_ends_without_the_log(is_log_down: bool) {
     fleet.edit_policy(|policy| policy.suppress_duration = 10 * SECOND);
     let flood = fleet.start_syn_flood();
     fleet.run_for(4 * SECOND);
-    let id = fleet.list_automatic_ids(0, false)[0];
+    let id = find_widest_syn_rule(&fleet, false);
     fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
     fleet.run_for(SECOND);
     let cut = fleet.cut_off_site();
@@ -128,7 +142,7 @@ fn overrides_apply_to_a_server_or_a_site_without_the_log_and_survive_a_restart()
     let flood = fleet.start_syn_flood();
     fleet.run_for(4 * SECOND);
     fleet.cut_off_site();
-    let global_id = fleet.list_automatic_ids(0, false)[0];
+    let global_id = find_widest_syn_rule(&fleet, false);
     for target in [
         OverrideTarget::DisableAll,
         OverrideTarget::DisableRule(global_id),

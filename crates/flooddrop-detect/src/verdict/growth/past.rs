@@ -45,17 +45,22 @@ impl CountedCandidate<'_> {
         (first_rates.matched_pps < self.get_rates().matched_pps / 4).then_some(first_rates)
     }
 
-    /// Returns the rate that the vector has had for seconds, or 0. The baseline shows it only if the
-    /// vector has not scored as a flood meanwhile.
-    fn get_steady_pps(&self) -> u64 {
+    /// Returns the matching rate in the newest part of the baseline that is seconds old.
+    pub(crate) fn get_latest_baseline_pps(&self) -> u64 {
         let ages = list_segment_ages(self.query.span_ms);
         let end = ages.partition_point(|age_ms| *age_ms >= MIN_PLATEAU_MS);
         let latest = end.saturating_sub(2)..end;
-        let baseline_pps = scale_count(
+        scale_count(
             self.site_pps,
             self.counts.matched_baseline.sum_segments(latest.clone()),
             self.site_baseline.sum_segments(latest),
-        );
+        )
+    }
+
+    /// Returns the rate that the vector has had for seconds, or 0. The baseline shows it only if the
+    /// vector has not scored as a flood meanwhile.
+    fn get_steady_pps(&self) -> u64 {
+        let baseline_pps = self.get_latest_baseline_pps();
         let counted_pps = self.counts.past.map_or(0, |past| past.steady_pps);
         counted_pps.max(baseline_pps) * u64::from(!has_unwanted_packets(self.candidate))
     }

@@ -1,0 +1,144 @@
+//! New services that resemble a flood in one signal, and floods that resemble a service.
+
+use crate::evidence::{
+    BOTS, DNS, QUIC, VICTIM, assert_flood_is_dropped, assert_surge_passes, build_fields, start_site,
+};
+use crate::senders::start_site_with_service;
+use crate::site::{TestFlow, TestSite};
+
+/// Gives each source of `flow` one TTL from `FIRST` to `FIRST + COUNT - 1`.
+fn set_ttl_per_source<const FIRST: u8, const COUNT: u8>(flow: &mut TestFlow) {
+    flow.modify = |header, _| header.ttl = FIRST + header.src_addr.to_be_bytes()[3] % COUNT;
+}
+
+#[track_caller]
+fn assert_flow_passes(site: &mut TestSite, fields: &[&str]) {
+    site.add_flow(3e6, &build_fields(fields));
+    site.run_for(2000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn flood_over_the_reserved_ports_is_not_a_service_on_that_range() {
+    let flood = "protocol = 'udp'; dst_port = '1-1023'; length = '60-300'";
+    assert_flood_is_dropped(
+        &mut start_site(6000, false),
+        1500,
+        &["dst_addr = '198.19.0.1'", BOTS, flood],
+    );
+}
+
+#[test]
+fn new_port_range_is_not_compared_with_a_single_port_inside_it() {
+    let voice = "protocol = 'udp'; dst_addr = '198.19.0.1'; dst_port = 9987; length = '60-160'; src_addr = { over = '32.0.0.0/3', count = 500 }";
+    let media =
+        "protocol = 'udp'; dst_addr = '198.19.7.1'; dst_port = '7000-15000'; length = '300-700'";
+    assert_flow_passes(&mut start_site_with_service(&[voice]), &[BOTS, media]);
+}
+
+#[test]
+fn fragmented_transfer_gets_no_rule() {
+    let hosts = "dst_addr = '198.19.0.1'\nprotocol = 'udp'\nlength = 1500\nttl = '58-60'\nsrc_addr = { over = '45.128.0.0/16', count = 50 }";
+    let mut site = start_site(6000, false);
+    site.add_flow(
+        4e5,
+        &format!("{hosts}\nfragment = 'first'\ndst_port = 2049"),
+    );
+    site.add_flow(2e6, &format!("{hosts}\nfragment = 'later'"));
+    site.run_for(3000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn other_hosts_of_a_known_network_may_have_other_ttls() {
+    let resolvers = "src_addr = { over = '45.128.0.0/16', count = 40 }; ttl = '57-58'";
+    let hosts = "src_addr = { over = '45.128.0.0/16', count = 3000 }; ttl = '108-124'";
+    assert_flow_passes(
+        &mut start_site_with_service(&[DNS, resolvers]),
+        &[DNS, hosts],
+    );
+}
+
+#[test]
+fn known_addresses_that_each_keep_a_new_ttl_get_no_rule() {
+    let network = [DNS, "src_addr = '203.0.113.0/24'; ttl = '52-54'"];
+    let mut site = start_site_with_service(&network);
+    set_ttl_per_source::<116, 3>(site.add_flow(3e6, &build_fields(&network)));
+    site.run_for(2000);
+    site.assert_no_drop_rule();
+}
+
+#[test]
+fn new_service_with_an_ipv6_address_per_customer_gets_no_rule() {
+    let clients = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
+    let customers = "dst_addr = { over = '2001:db8:53::/48', count = 20000 }; length = '76-130'";
+    for service in [DNS, QUIC] {
+        assert_flow_passes(
+            &mut start_site_with_service(&[QUIC, clients]),
+            &[service, clients, customers],
+        );
+    }
+}
+
+#[test]
+fn flood_at_the_unused_half_of_a_services_network_is_dropped() {
+    let service = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
+    let flood = "dst_addr = '2001:db8:78::/45'; src_addr = ['3fff:5:6::/56', '3fff:900:1::/48']";
+    assert_flood_is_dropped(
+        &mut start_site_with_service(&[QUIC, service]),
+        1000,
+        &[QUIC, flood],
+    );
+}
+
+#[test]
+fn video_with_low_sequence_numbers_gets_no_rule() {
+    let video = "protocol = 'udp'; dst_port = 5004; length = 1228; payload_prefix = '0x80600000-0x80600fff'";
+    assert_flow_passes(&mut start_site(6000, false), &[VICTIM, BOTS, video]);
+}
+
+#[test]
+fn clients_with_one_source_port_are_not_reflectors() {
+    for service in [
+        "src_port = 1646; dst_port = 1813; length = '400-700'",
+        "src_port = 27005; dst_port = 27015; length = '280-460'",
+    ] {
+        let hosts = "protocol = 'udp'; src_addr = { over = '64.0.0.0/3', count = 600 }";
+        assert_flow_passes(&mut start_site(6000, false), &[VICTIM, hosts, service]);
+    }
+}
+
+#[test]
+fn new_ipsec_gateways_with_many_associations_get_no_rule() {
+    let tunnels = "protocol = 'udp'; dst_addr = '198.19.0.1'; src_port = 4500; dst_port = 4500; src_addr = '45.128.0.0/30'; payload_prefix = [0x1badcafe, 0x7e570001]";
+    let gateways = "src_addr = '91.203.7.0/30'; payload_prefix = '256-0xffffffff'";
+    assert_flow_passes(
+        &mut start_site_with_service(&[tunnels]),
+        &[tunnels, gateways],
+    );
+}
+
+#[test]
+fn flood_to_several_ports_is_dropped_at_the_port_of_iperf_too() {
+    let datagrams = "protocol = 'udp'; dst_port = 5001; length = 1000";
+    let ports = "dst_port = [5000, 5001, 5002, 6000, 7000, 8000]";
+    assert_flood_is_dropped(
+        &mut start_site(6000, false),
+        1000,
+        &[VICTIM, datagrams, ports],
+    );
+    assert_flow_passes(&mut start_site(6000, false), &[VICTIM, datagrams]);
+}
+
+#[test]
+fn download_by_one_kind_of_device_gets_no_rule() {
+    for devices in [
+        "dst_addr = '198.18.0.0'; ttl = '44-60'; length = 52; tcp_window = '1400-3100'",
+        "dst_addr = '198.19.0.1'; dst_port = 80; ttl = '108-124'; src_port = '49152-65535'; length = [40, 52]",
+    ] {
+        assert_surge_passes(
+            &[(3e6, devices)],
+            "src_addr = { over = '64.0.0.0/3', count = 300_000 }; payload_prefix = 0",
+        );
+    }
+}
