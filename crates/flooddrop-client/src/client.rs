@@ -120,7 +120,7 @@ impl Client {
     ) -> Result<Value> {
         let key = options.get_idempotency_key();
         let url = self.build_url(path);
-        let (request, body) = match write {
+        let (mut request, body) = match write {
             WriteMethod::Post(body) => (self.agent.post(url), body.to_string()),
             WriteMethod::PostEmpty => (self.agent.post(url), String::new()),
             WriteMethod::Put(body) => (self.agent.put(url), body.to_string()),
@@ -135,6 +135,9 @@ impl Client {
             .with_optional("user", options.get_user())
             .with_optional("reason", options.reason.as_ref())
             .with_optional("dry_run", options.is_dry_run.then_some(true));
+        if let Some(fingerprint) = &options.fingerprint {
+            request = request.header("Idempotency-Fingerprint", fingerprint);
+        }
         let result = self
             .prepare_request(request, &query)
             .header("Idempotency-Key", format!("{key}{}", options.part))

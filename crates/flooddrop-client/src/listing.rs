@@ -73,10 +73,16 @@ impl<T> Listing<T> {
         let items = page
             .remove(self.items_key)
             .with_context(|| format!("the reply has no `{}`", self.items_key))?;
+        // A page of revision 0 lacks the rules that a restarted server holds back, so the listing does.
+        let held_back_revision = self
+            .other_keys
+            .remove_entry("revision")
+            .filter(|(_, revision)| *revision == 0);
         self.other_keys = page
             .into_iter()
             .map(|(key, value)| Ok((key, serde_json::from_str(value.get())?)))
             .collect::<Result<_>>()?;
+        self.other_keys.extend(held_back_revision);
         Ok(items.get().to_owned())
     }
 
@@ -96,5 +102,25 @@ impl<T: Serialize> Serialize for Listing<T> {
         }
         map.serialize_entry(self.items_key, &self.items)?;
         map.end()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_is_held_back_if_any_page_is() {
+        let mut listing = Listing::<Value> {
+            items_key: "rules",
+            items: Vec::new(),
+            other_keys: BTreeMap::new(),
+        };
+        for revision in [0, 7] {
+            listing
+                .split_page(format!(r#"{{"revision": {revision}, "rules": []}}"#).as_bytes())
+                .unwrap();
+        }
+        assert_eq!(listing.other_keys["revision"], 0);
     }
 }

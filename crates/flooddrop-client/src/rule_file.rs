@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use flooddrop_core::number::{check_count_literals, deserialize_optional_count};
-use flooddrop_core::{Match, Mode, RuleId};
+use flooddrop_core::{Connection, Match, Mode, RuleId, protocol};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
@@ -17,6 +17,7 @@ use crate::format::{format_duration, get_remaining_time};
 const FORMAT_VERSION: u32 = 1;
 /// The inventory manages this feed, so files leave it out.
 const CONTROL_FEED: &str = "control";
+pub(crate) const ONE_WAY_FLOW_NOTE: &str = "The kernel filter spares each UDP flow that has passed for over 3 s, unless its port is closed. To match such a flow too, omit `connection`.";
 
 /// A site's name may consist of digits, so only the JSON type tells it from a number.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +101,9 @@ pub(crate) struct RuleSpecification {
     /// Only in an import.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) feed: Option<String>,
+    /// The time from which `ttl_s` was computed.
+    #[serde(skip)]
+    pub(crate) listed_expiry_unix_ms: Option<u64>,
 }
 
 impl From<Match> for RuleSpecification {
@@ -124,11 +128,31 @@ impl From<ListedRule> for RuleSpecification {
             mode: rule.rule_mode,
             sites: rule.sites,
             feed: rule.feed,
+            listed_expiry_unix_ms: rule.expires_at_unix_ms,
         }
     }
 }
 
 impl RuleSpecification {
+    pub(crate) fn has_expired(&self) -> bool {
+        get_remaining_time(&self.listed_expiry_unix_ms.into()) == Some(Duration::ZERO)
+    }
+
+    /// Returns whether [`ONE_WAY_FLOW_NOTE`] applies. Samples do not show the age of a flow.
+    pub(crate) fn spares_one_way_flows(&self) -> bool {
+        self.action.as_deref() != Some("allow")
+            && self
+                .matcher
+                .iter_protocols()
+                .any(|number| number == protocol::UDP)
+            && self.matcher.connection.is_some_and(|states| {
+                !states.contains(Connection::Established)
+                    && states
+                        .iter_states()
+                        .any(|state| state != Connection::Closed)
+            })
+    }
+
     /// Says in words how the rule was understood.
     pub(crate) fn format_summary(&self) -> String {
         let ttl = self
@@ -209,10 +233,11 @@ fn check_other_keys(text: &str) -> Result<()> {
 }
 
 /// Returns the requests in an export, in the output of `rule list --json`, or in a bare array.
+/// They include a listing's expired rules, so that their positions do not depend on the time.
 pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
     check_count_literals(text)?;
-    let (entries, confirm_broad) = if text.trim_start().starts_with('[') {
-        (serde_json::from_str(text)?, false)
+    let (entries, confirm_broad, is_export) = if text.trim_start().starts_with('[') {
+        (serde_json::from_str(text)?, false, false)
     } else {
         let file: RuleFile = serde_json::from_str(text)?;
         let version = file.format_version.unwrap_or(FORMAT_VERSION);
@@ -221,7 +246,11 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
             "format_version is {version}, but this release reads {FORMAT_VERSION}"
         );
         check_other_keys(text)?;
-        (file.rules, file.confirm_broad)
+        (
+            file.rules,
+            file.confirm_broad,
+            file.format_version.is_some(),
+        )
     };
     let (mut specifications, mut listed_matches) =
         (Vec::with_capacity(entries.len()), HashSet::new());
@@ -231,6 +260,11 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
         let specification = serde_json::from_str(entry);
         if specification.is_ok() || !entry.contains("\"id\"") {
             let mut specification: RuleSpecification = specification.with_context(locate_entry)?;
+            // Release 0.2.0 saved IPv4-mapped addresses, and its exports confirm nothing.
+            match specification.matcher.refuse_mapped_addresses() {
+                Err(_) if is_export => specification.confirm_broad = true,
+                result => result.with_context(locate_entry)?,
+            }
             specification.confirm_broad |= confirm_broad;
             specifications.push(specification);
             continue;
@@ -242,9 +276,7 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
         );
         // A listing has its global rules first. A local rule with the same match is the same rule.
         let is_local_copy = !listed_matches.insert(rule.matcher.clone()) && rule.id.is_local();
-        let has_expired =
-            get_remaining_time(&rule.expires_at_unix_ms.into()) == Some(Duration::ZERO);
-        if !is_local_copy && !has_expired && !rule.is_from_inventory() {
+        if !is_local_copy && !rule.is_from_inventory() {
             let was_saved = rule.version.is_some();
             let mut specification = RuleSpecification::from(rule);
             specification.confirm_broad |= was_saved;
@@ -275,6 +307,7 @@ mod tests {
         let specifications = parse_rule_file(&json!({"rules": rules}).to_string()).unwrap();
         let matches: Vec<_> = specifications
             .iter()
+            .filter(|entry| !entry.has_expired())
             .map(|entry| entry.matcher.to_string())
             .collect();
         assert_eq!(matches, ["dst_addr=192.0.2.1", "dst_addr=192.0.2.3"]);

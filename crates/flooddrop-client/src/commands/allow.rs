@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use flooddrop_core::RuleId;
+use serde_json::Value;
 
 use super::Session;
 use super::rule::AddCommand;
@@ -9,8 +10,9 @@ use super::rule_import::ImportCommand;
 use super::rule_list::{RuleFilter, RuleSearch, build_rule_path, list_rules};
 use super::rule_options::{ActionName, ActionOptions};
 use super::rule_withdrawal::withdraw_rules;
+use super::withdrawal_target::WithdrawalTarget;
 use crate::arguments::{WriteOptions, parse_match_terms};
-use crate::rule_file::ListedRule;
+use crate::query::QueryParameters;
 
 const ALLOW: ActionOptions = ActionOptions {
     action: Some(ActionName::Allow),
@@ -67,32 +69,39 @@ fn build_filter(search: RuleSearch) -> RuleFilter {
     }
 }
 
-fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<RuleId>> {
+fn find_entries(session: &Session, terms: &[String]) -> Result<Vec<WithdrawalTarget>> {
     if let Ok(ids) = terms
         .iter()
         .map(|term| term.parse())
         .collect::<Result<Vec<RuleId>, _>>()
     {
         for id in &ids {
-            let rule = session.client.get_json(&build_rule_path(*id))?;
             ensure!(
-                rule["action"] == "allow",
+                fetch_action(session, *id)? == "allow",
                 "{id} is not an allowlist entry; use `flooddrop rule withdraw`"
             );
         }
-        return Ok(ids);
+        return Ok(ids.into_iter().map(WithdrawalTarget::from).collect());
     }
     let matcher = parse_match_terms(terms)?;
-    let search = RuleSearch {
-        address: matcher.src_addr.or(matcher.dst_addr),
-        ..RuleSearch::default()
-    };
-    let mut rules: Vec<ListedRule> = build_filter(search).fetch_rules(session)?.items;
-    rules.retain(|rule| rule.matcher == matcher);
-    let ids: Vec<_> = rules.iter().map(|rule| rule.id).collect();
-    ensure!(
-        !ids.is_empty(),
-        "no allowlist entry has exactly the match {matcher}; see `flooddrop allow list`"
-    );
-    Ok(ids)
+    Ok(vec![WithdrawalTarget::fetch_allowlist_entry(
+        session, matcher,
+    )?])
+}
+
+/// Returns the action of a rule, which a repeated command may already have ended.
+fn fetch_action(session: &Session, id: RuleId) -> Result<Value> {
+    match session.client.get_json(&build_rule_path(id)) {
+        Ok(mut rule) => Ok(rule["action"].take()),
+        Err(error) => {
+            let query = QueryParameters::default()
+                .with("rule", id)
+                .with("category", "operator");
+            let page = session.client.query_json("/v1/history", &query)?;
+            let entry = &page["entries"][0];
+            (entry["type"] == "withdraw")
+                .then(|| entry["rule"]["action"].clone())
+                .ok_or(error)
+        }
+    }
 }

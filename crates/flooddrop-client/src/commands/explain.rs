@@ -10,6 +10,7 @@ use super::rule_list::{format_rule_details, format_rule_table};
 use crate::arguments::parse_match_terms;
 use crate::format::{format_fields, format_suppression, format_text, get_items};
 use crate::query::QueryParameters;
+use crate::rule_file::{ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification};
 
 /// The fields by which `spare=opening` recognizes a packet.
 const SPARE_FIELDS: [&str; 3] = ["payload_prefix", "dst_port", "length"];
@@ -65,6 +66,12 @@ fn format_explanation(session: &Session, reply: &Value) -> String {
         format_text(&reply["verdict"]),
         format_fields(&reply["packet"])
     )];
+    let spares_flow = rule["origin"] == "operator"
+        && reply["packet"]["protocol"] == "udp"
+        && reply["packet"]["connection"] != "closed"
+        && ListedRule::deserialize(rule)
+            .is_ok_and(|rule| RuleSpecification::from(rule).spares_one_way_flows());
+    sections.extend(spares_flow.then(|| ONE_WAY_FLOW_NOTE.to_owned()));
     sections.extend(
         get_items(&reply["suppressions"])
             .iter()

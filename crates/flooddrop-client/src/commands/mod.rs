@@ -23,6 +23,7 @@ mod suppression;
 mod token;
 mod upgrade;
 mod watch;
+mod withdrawal_target;
 
 use anyhow::Result;
 

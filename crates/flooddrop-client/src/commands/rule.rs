@@ -11,14 +11,15 @@ use super::rule_export::ExportCommand;
 use super::rule_import::ImportCommand;
 use super::rule_list::{RuleFilter, build_rule_path, list_rules, show_rule};
 use super::rule_options::{ActionOptions, RuleOptions};
-use super::rule_withdrawal::{resolve_rule_ids, withdraw_rules};
+use super::rule_withdrawal::withdraw_rules;
 use super::site_names::SiteNames;
+use super::withdrawal_target::WithdrawalTarget;
 use crate::arguments::{WriteOptions, parse_match_terms, parse_path_segment};
 use crate::client::WriteMethod;
 use crate::format::{format_duration, format_fields, format_quantity, join_items};
 use crate::output::{format_properties, print_text};
 use crate::query::QueryParameters;
-use crate::rule_file::{ListedRule, RuleSpecification, SiteReference};
+use crate::rule_file::{ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification, SiteReference};
 
 /// How long `rule update` retries while others change the rule.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,12 +67,10 @@ impl AddCommand {
                 .client
                 .post_query("/v1/rules/dry-run", &query, &body)?;
             return session.output.print_result(&estimate, |estimate| {
+                let text = format_estimate(estimate, specification.spares_one_way_flows());
                 match estimate["breadth"].as_str() {
-                    Some(cause) => format!(
-                        "{}\nSaving needs --confirm-broad: {cause}.",
-                        format_estimate(estimate)
-                    ),
-                    None => format_estimate(estimate),
+                    Some(cause) => format!("{text}\nSaving needs --confirm-broad: {cause}."),
+                    None => text,
                 }
             });
         }
@@ -85,6 +84,9 @@ fn print_saved_rule(session: &Session, specification: &RuleSpecification) -> Res
         return Ok(());
     }
     print_text(&specification.format_summary())?;
+    if specification.spares_one_way_flows() {
+        print_text(ONE_WAY_FLOW_NOTE)?;
+    }
     match specification.matcher.get_later_fragment_match() {
         Some(fragments) if specification.action.as_deref() == Some("allow") => print_text(
             &format!("So that its datagrams arrive whole, it also allows {fragments}."),
@@ -93,7 +95,7 @@ fn print_saved_rule(session: &Session, specification: &RuleSpecification) -> Res
     }
 }
 
-fn format_estimate(estimate: &Value) -> String {
+fn format_estimate(estimate: &Value, spares_one_way_flows: bool) -> String {
     let get_quantity = |key: &str| format_quantity(&estimate[key]);
     let servers = match estimate["server_count"].as_u64() {
         Some(count @ 2..) => format!("{count} servers"),
@@ -109,7 +111,11 @@ fn format_estimate(estimate: &Value) -> String {
     ));
     let properties = format_properties([
         (
-            "Would match",
+            if spares_one_way_flows {
+                "Would match at most"
+            } else {
+                "Would match"
+            },
             format!(
                 "{} of {} pps, {} bit/s",
                 get_quantity("matched_pps"),
@@ -133,7 +139,12 @@ fn format_estimate(estimate: &Value) -> String {
             join_items(&estimate["example_headers"], "\n", format_fields),
         ),
     ]);
-    format!("Nothing was saved. Estimated for {servers}:\n{properties}")
+    let text = format!("Nothing was saved. Estimated for {servers}:\n{properties}");
+    if spares_one_way_flows {
+        format!("{text}\n{ONE_WAY_FLOW_NOTE}")
+    } else {
+        text
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -288,7 +299,10 @@ impl RuleCommand {
             Self::Show { id } => show_rule(session, id),
             Self::Update(command) => command.execute(session),
             Self::Withdraw { ids, write } => {
-                withdraw_rules(session, &resolve_rule_ids(session, &ids)?, &write)
+                let targets = ids
+                    .iter()
+                    .map(|id| WithdrawalTarget::fetch_by_id(session, id));
+                withdraw_rules(session, &targets.collect::<Result<Vec<_>>>()?, &write)
             }
             Self::Import { action, command } => command.execute(session, action),
             Self::Export(command) => command.execute(session),

@@ -1,10 +1,11 @@
 //! `rule import` and `allow import`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_config::{read_text, read_text_file};
+use flooddrop_config::{compute_list_digest, read_text, read_text_file};
 use serde_json::{Value, json};
 
 use super::Session;
@@ -14,11 +15,13 @@ use crate::address_list::{ListOptions, parse_address_list};
 use crate::arguments::{WriteOptions, parse_path_segment};
 use crate::client::WriteMethod;
 use crate::format::get_count;
-use crate::rule_file::{RuleSpecification, is_rule_file, parse_rule_file};
+use crate::rule_file::{ListedRule, RuleSpecification, is_rule_file, parse_rule_file};
 
 const IMPORT_PATH: &str = "/v1/rules/import";
 /// Just below the API's limit on a request body.
 const MAX_PART_BYTES: usize = 31_900_000;
+/// The refusals of `feed` by a log below feature level 3, and by an agent of 0.2.0.
+const FEED_REFUSALS: [&str; 2] = ["an import into feeds needs", "unknown field `feed`"];
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ImportCommand {
@@ -55,35 +58,134 @@ impl ImportCommand {
     fn import_text(&self, session: &Session, text: &str, action: ActionOptions) -> Result<()> {
         let mut rules = self.parse_specifications(text, action)?;
         if let Some(name) = &self.feed {
-            for rule in &mut rules {
-                rule.feed = None;
-            }
-            return self.print_summary(session, &self.replace_feed(session, name, &rules)?);
+            rules.retain(|rule| !rule.has_expired());
+            return self.print_summary(
+                session,
+                &self.replace_feed(session, name, rules, self.dry_run)?,
+            );
         }
-        if self.skip_existing {
-            let mut existing = ExistingRules::fetch(session, |rule| {
-                rule.expires_at_unix_ms.is_none() && rule.feed.is_none()
-            })?;
-            // The log itself skips what a feed has.
-            rules.retain(|rule| rule.feed.is_some() || !existing.contains_rule(rule));
-        }
-        let parts = encode_parts(&rules)?;
-        match parts.len() {
-            0 => {
-                let message = |_: &_| "No entries to import.".to_owned();
-                return session
-                    .output
-                    .print_result(&json!({"rule_count": 0}), message);
+        let summary = match self.add_rules(session, &rules, "") {
+            Err(error)
+                if FEED_REFUSALS
+                    .iter()
+                    .any(|text| error.to_string().contains(text)) =>
+            {
+                self.add_feeds_separately(session, rules)?
             }
-            1 if !self.dry_run => {}
-            _ => self.check_parts(session, &parts)?,
+            result => result?,
+        };
+        match summary {
+            Some(summary) => self.print_summary(session, &summary),
+            None => session.output.print_result(&json!({"rule_count": 0}), |_| {
+                "No entries to import.".to_owned()
+            }),
+        }
+    }
+
+    /// Returns `None` if no rule needs saving. `key_suffix` extends the idempotency key.
+    fn add_rules(
+        &self,
+        session: &Session,
+        rules: &[RuleSpecification],
+        key_suffix: &str,
+    ) -> Result<Option<ImportSummary>> {
+        let is_permanent =
+            |rule: &ListedRule| rule.expires_at_unix_ms.is_none() && rule.feed.is_none();
+        let mut existing = self
+            .skip_existing
+            .then(|| ExistingRules::fetch(session, is_permanent))
+            .transpose()?;
+        // The log itself skips what a feed has.
+        let mut is_skipped = |rule: &RuleSpecification| {
+            rule.has_expired()
+                || rule.feed.is_none()
+                    && existing
+                        .as_mut()
+                        .is_some_and(|existing| existing.contains_rule(rule))
+        };
+        let mut parts = Vec::new();
+        for (index, (rules, content)) in split_rules(rules)?.into_iter().enumerate() {
+            let rules: Vec<_> = rules.iter().filter(|rule| !is_skipped(rule)).collect();
+            let mut write = self.write.for_part(format_args!("{index}{key_suffix}"));
+            write.fingerprint = Some(compute_list_digest(&json!([
+                content,
+                self.skip_existing,
+                self.options.ttl
+            ])));
+            parts.extend((!rules.is_empty()).then_some(ImportPart { rules, write }));
+        }
+        let Some(first) = parts.first() else {
+            return Ok(None);
+        };
+        if self.dry_run || parts.len() > 1 {
+            self.check_parts(session, &parts)?;
         }
         let reply = if self.dry_run {
-            json!({"rule_count": rules.len()})
+            json!({"rule_count": parts.iter().map(|part| part.rules.len()).sum::<usize>()})
         } else {
             self.save_parts(session, &parts)?
         };
-        self.print_summary(session, &ImportSummary::new(reply, &rules, String::new()))
+        Ok(Some(ImportSummary::new(
+            reply,
+            Some(first.rules[0]),
+            String::new(),
+        )))
+    }
+
+    /// Below feature level 3 the log can only replace a feed, so this refuses unless that ends no rule.
+    fn add_feeds_separately(
+        &self,
+        session: &Session,
+        rules: Vec<RuleSpecification>,
+    ) -> Result<Option<ImportSummary>> {
+        let (mut others, mut feeds) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for rule in rules {
+            match rule.feed.clone() {
+                Some(_) if rule.has_expired() => {}
+                Some(name) => feeds.entry(name).or_default().push(rule),
+                None => others.push(rule),
+            }
+        }
+        let mut changed_feeds = Vec::new();
+        for (name, rules) in feeds {
+            let changes = self
+                .replace_feed(session, &name, rules.clone(), true)?
+                .reply["changes"]
+                .take();
+            if changes["added"] != 0 {
+                ensure!(
+                    changes["removed"] == 0 && changes["updated"] == 0,
+                    "feed {name} has other rules than the file, and adding to it needs `flooddrop upgrade finish`; nothing was saved"
+                );
+                changed_feeds.push((name, rules));
+            }
+        }
+        let mut total = self.add_rules(session, &others, "/without-feeds")?;
+        for (name, rules) in changed_feeds {
+            let summary = self
+                .replace_feed(session, &name, rules, self.dry_run)
+                .with_context(|| {
+                    format!(
+                        "only the rules outside feeds, and the feeds before {name}, were saved; {}",
+                        self.format_resumption_hint()
+                    )
+                })?;
+            let changes = &summary.reply["changes"];
+            ensure!(
+                changes["removed"] == 0,
+                "feed {name} was refreshed during the import, which has undone that; refresh it again"
+            );
+            let rule_count =
+                get_count(&changes["added"]) + total.map_or(0, |total| total.rule_count);
+            let reply = json!({"rule_count": rule_count, "revision": summary.reply["revision"]});
+            total = Some(ImportSummary {
+                reply,
+                rule_count,
+                details: String::new(),
+                example: summary.example,
+            });
+        }
+        Ok(total)
     }
 
     fn format_resumption_hint(&self) -> String {
@@ -99,7 +201,7 @@ impl ImportCommand {
         let is_repeat = self.write.has_idempotency_key() && parts.len() > 1;
         let has_feeds = parts
             .iter()
-            .flat_map(|part| part.rules)
+            .flat_map(|part| &part.rules)
             .any(|rule| rule.feed.is_some());
         let mut existing = (is_repeat || has_feeds)
             .then(|| ExistingRules::fetch(session, |_| true))
@@ -110,18 +212,22 @@ impl ImportCommand {
                 .is_some_and(|existing| existing.contains_rule(rule))
         };
         let mut limited_count = 0;
-        for (index, part) in parts.iter().enumerate() {
-            if !(is_repeat && part.rules.iter().all(&mut is_saved)) {
+        for part in parts {
+            if !(is_repeat && part.rules.iter().all(|rule| is_saved(rule))) {
                 // An allowlist entry does not count, and a feed gets no second copy of an entry.
                 let limited = part.rules.iter().filter(|rule| {
                     rule.action.as_deref() != Some("allow")
                         && !(rule.feed.is_some() && is_saved(rule))
                 });
                 limited_count += limited.count() as u64;
-                self.send_part(session, index, &part.elements, true)?;
+                part.send_request(session, true)?;
             }
         }
-        let free_count = get_count(&self.send_part(session, 0, "", true)?["free_rule_count"]);
+        let empty_part = ImportPart {
+            rules: Vec::new(),
+            write: self.write.for_part("capacity"),
+        };
+        let free_count = get_count(&empty_part.send_request(session, true)?["free_rule_count"]);
         ensure!(
             limited_count <= free_count,
             "the list has {limited_count} rules, but the policy's rule_limit leaves room for {free_count}"
@@ -133,15 +239,15 @@ impl ImportCommand {
         &self,
         session: &Session,
         name: &str,
-        rules: &[RuleSpecification],
+        mut rules: Vec<RuleSpecification>,
+        dry_run: bool,
     ) -> Result<ImportSummary> {
-        let parts: Vec<_> = encode_parts(rules)?
-            .into_iter()
-            .map(|part| part.elements)
-            .collect();
-        let mut body = format_body(&parts.join(","), self.dry_run);
+        for rule in &mut rules {
+            rule.feed = None;
+        }
+        let mut body = format_body(&rules, dry_run)?;
         // An export confirms every rule. The largest feeds fit a request only as they were saved.
-        if parts.len() > 1 {
+        if body.len() > MAX_PART_BYTES {
             body = body.replace(",\"confirm_broad\":true", "");
         }
         let options = self.write.for_part(format_args!("feeds/{name}"));
@@ -154,18 +260,7 @@ impl ImportCommand {
             ["added", "updated", "removed"].map(|key| &reply["changes"][key]);
         let details =
             format!(" as feed {name}: {added} added, {updated} updated, {removed} removed");
-        Ok(ImportSummary::new(reply, rules, details))
-    }
-
-    fn send_part(
-        &self,
-        session: &Session,
-        index: usize,
-        elements: &str,
-        dry_run: bool,
-    ) -> Result<Value> {
-        let (body, options) = (format_body(elements, dry_run), self.write.for_part(index));
-        session.send_write(IMPORT_PATH, WriteMethod::Post(&body), &options)
+        Ok(ImportSummary::new(reply, rules.first(), details))
     }
 
     fn parse_specifications(
@@ -206,11 +301,11 @@ impl ImportCommand {
                 parts.len()
             );
         }
-        let mut total = self.send_part(session, 0, &parts[0].elements, false)?;
-        for (index, part) in parts.iter().enumerate().skip(1) {
+        let mut total = parts[0].send_request(session, false)?;
+        for part in &parts[1..] {
             let saved_count = get_count(&total["rule_count"]);
-            let mut reply = self
-                .send_part(session, index, &part.elements, false)
+            let mut reply = part
+                .send_request(session, false)
                 .with_context(|| format!("only {saved_count} entries were saved; {hint}"))?;
             total["rule_count"] = (saved_count + get_count(&reply["rule_count"])).into();
             total["revision"] = reply["revision"].take();
@@ -248,8 +343,8 @@ struct ImportSummary {
 }
 
 impl ImportSummary {
-    fn new(reply: Value, rules: &[RuleSpecification], details: String) -> Self {
-        let example = rules.first().map(RuleSpecification::format_summary);
+    fn new(reply: Value, first_rule: Option<&RuleSpecification>, details: String) -> Self {
+        let example = first_rule.map(RuleSpecification::format_summary);
         Self {
             rule_count: get_count(&reply["rule_count"]),
             reply,
@@ -261,30 +356,44 @@ impl ImportSummary {
 
 /// Rules that fit one request.
 struct ImportPart<'a> {
-    rules: &'a [RuleSpecification],
-    /// The content of their JSON array.
-    elements: String,
+    rules: Vec<&'a RuleSpecification>,
+    write: WriteOptions,
 }
 
-fn encode_parts(rules: &[RuleSpecification]) -> Result<Vec<ImportPart<'_>>> {
-    let mut parts: Vec<ImportPart> = Vec::new();
+impl ImportPart<'_> {
+    fn send_request(&self, session: &Session, dry_run: bool) -> Result<Value> {
+        let body = format_body(&self.rules, dry_run)?;
+        session.send_write(IMPORT_PATH, WriteMethod::Post(&body), &self.write)
+    }
+}
+
+/// Splits `rules` into slices that fit one request, each with its content. A repeated command must
+/// get the same result, so that has a listed rule's expiry in place of its remaining lifetime.
+fn split_rules(rules: &[RuleSpecification]) -> Result<Vec<(&[RuleSpecification], String)>> {
+    let mut parts: Vec<(&[_], String)> = Vec::new();
     for (index, rule) in rules.iter().enumerate() {
-        let elements = serde_json::to_string(rule)?;
-        match parts.last_mut() {
-            Some(part) if part.elements.len() + elements.len() < MAX_PART_BYTES => {
-                part.elements.extend([",", &elements]);
-                part.rules = &rules[index - part.rules.len()..=index];
-            }
-            _ => parts.push(ImportPart {
-                rules: &rules[index..=index],
-                elements,
+        let element = match rule.listed_expiry_unix_ms {
+            Some(expiry) => serde_json::to_string(&RuleSpecification {
+                ttl_s: Some(expiry.into()),
+                ..rule.clone()
             }),
+            None => serde_json::to_string(rule),
+        }?;
+        match parts.last_mut() {
+            Some((slice, content)) if content.len() + element.len() < MAX_PART_BYTES => {
+                content.extend([",", &element]);
+                *slice = &rules[index - slice.len()..=index];
+            }
+            _ => parts.push((&rules[index..=index], element)),
         }
     }
     Ok(parts)
 }
 
-fn format_body(elements: &str, dry_run: bool) -> String {
+fn format_body(rules: &impl serde::Serialize, dry_run: bool) -> Result<String> {
     let option = if dry_run { ",\"dry_run\":true" } else { "" };
-    format!("{{\"rules\":[{elements}]{option}}}")
+    Ok(format!(
+        "{{\"rules\":{}{option}}}",
+        serde_json::to_string(rules)?
+    ))
 }

@@ -2,98 +2,69 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail, ensure};
-use flooddrop_core::{Match, RuleId};
-use serde::Deserialize;
+use anyhow::{Result, bail, ensure};
+use flooddrop_core::RuleId;
 use serde_json::{Value, json};
 
 use super::Session;
 use super::rule_list::build_rule_path;
+use super::withdrawal_target::{WithdrawalTarget, list_past_selections, select_live_ids};
 use crate::arguments::WriteOptions;
 use crate::client::WriteMethod;
 use crate::format::{format_suppression, format_text, get_items};
-use crate::listing::ListRequest;
 use crate::output::print_text;
-use crate::query::QueryParameters;
-use crate::rule_file::ListedRule;
 
-/// An attack lists at most this many of its matches.
-const MAX_LISTED_MATCHES: usize = 16;
 const OVERRIDE_HINT: &str = "Without the log, `flooddrop override set ID --scope site` disables a drop rule at the site of the agent that you ask. Send it to each affected site with --api-url.";
 
-/// Replaces each attack's ID with the IDs of its rules.
-pub(super) fn resolve_rule_ids(session: &Session, names: &[String]) -> Result<Vec<RuleId>> {
-    let mut ids = Vec::new();
-    for name in names {
-        match name.parse() {
-            Ok(id) => ids.push(id),
-            Err(_) => ids.extend(find_attack_rules(session, name)?),
-        }
-    }
-    Ok(ids)
-}
-
-/// Returns the automatic rules at the attack's site that overlap its matches. Withdrawing one
-/// ends the others that it overlaps, so those are left out.
-fn find_attack_rules(session: &Session, id: &str) -> Result<Vec<RuleId>> {
-    let attack = (session.client.get_json(&format!("/v1/attacks/{id}"))).with_context(|| {
-        format!("{id} is not a rule's ID, such as g42, and cannot be read as an attack's")
-    })?;
-    let matches = Vec::<Match>::deserialize(&attack["matches"])?;
-    let query = QueryParameters::default()
-        .with("origin", "automatic")
-        .with("address", format_text(&attack["victim"]));
-    let request = ListRequest {
-        path: "/v1/rules",
-        query,
-        items_key: "rules",
-        limit: usize::MAX,
+/// Returns the IDs of the rules of `targets`, and the result for each.
+///
+/// The log knows an idempotency key by the IDs of the first attempt, whose rules have ended since.
+/// It refuses other IDs with no effect, so a repeat tries those of the past withdrawals.
+fn send_targets(
+    session: &Session,
+    targets: &[WithdrawalTarget],
+    write: &WriteOptions,
+) -> Result<(Vec<RuleId>, Vec<Result<Value>>)> {
+    let send_ids =
+        |ids: Vec<RuleId>| send_withdrawals(session, &ids, write).map(|results| (ids, results));
+    let has_conflict = |results: &[Result<Value>]| {
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        errors.any(|error| {
+            error
+                .to_string()
+                .contains("already used for a different request")
+        })
     };
-    let mut rules: Vec<ListedRule> = request.fetch_items(&session.client)?.items;
-    // A rule that the log has refused, or not yet received, exists only at its own site.
-    let is_listed = |matcher: &Match| rules.iter().any(|rule| rule.matcher.overlaps(matcher));
-    let is_truncated = matches.len() >= MAX_LISTED_MATCHES;
-    if is_truncated || !matches.iter().all(is_listed) {
-        let reply = session
-            .client
-            .query_json("/v1/fleet/rules", &request.query)?;
-        ensure!(
-            reply["is_truncated"] != true
-                && !get_items(&reply["unreachable_sites"]).contains(&attack["site_name"]),
-            "cannot list all local rules of attack {id}, so nothing was withdrawn; ask a server of {}",
-            format_text(&attack["site_name"])
-        );
-        rules.extend(Vec::<ListedRule>::deserialize(&reply["rules"])?);
-    }
-    let victim = Match::from_destination(Deserialize::deserialize(&attack["victim"])?);
-    rules.retain(|rule| {
-        (is_truncated && victim.covers(&rule.matcher))
-            || matches
-                .iter()
-                .any(|matcher| matcher.overlaps(&rule.matcher))
-    });
-    let mut selected: Vec<ListedRule> = Vec::new();
-    for rule in rules {
-        let is_ended_by = |earlier: &ListedRule| earlier.matcher.overlaps(&rule.matcher);
-        if !selected.iter().any(is_ended_by) {
-            selected.push(rule);
+    let outcome = match select_live_ids(targets) {
+        Ok(ids) => Ok(send_ids(ids)?),
+        Err(error) => Err(error),
+    };
+    if write.has_idempotency_key()
+        && outcome
+            .as_ref()
+            .map_or(true, |(_, results)| has_conflict(results))
+    {
+        for ids in list_past_selections(session, targets)? {
+            let (ids, results) = send_ids(ids)?;
+            if !has_conflict(&results) {
+                return Ok((ids, results));
+            }
         }
     }
-    let ids: Vec<_> = selected.iter().map(|rule| rule.id).collect();
-    ensure!(!ids.is_empty(), "attack {id} has no live automatic rule");
-    Ok(ids)
+    outcome
 }
 
 /// Tries every rule, so that one that has just ended does not leave the others in force.
 pub(super) fn withdraw_rules(
     session: &Session,
-    ids: &[RuleId],
+    targets: &[WithdrawalTarget],
     write: &WriteOptions,
 ) -> Result<()> {
+    let (ids, results) = send_targets(session, targets, write)?;
     let (mut withdrawn_ids, mut errors) = (HashSet::new(), Vec::new());
     // A closed standard output must not hide a failed withdrawal.
     let mut print_result = Ok(());
-    for (id, result) in ids.iter().zip(send_withdrawals(session, ids, write)?) {
+    for (id, result) in ids.iter().zip(results) {
         match result {
             Ok(reply) => {
                 print_result = print_result.and(session.print_confirmation(&reply, "Withdrew"));

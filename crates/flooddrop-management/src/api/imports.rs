@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use flooddrop_core::Action;
 use flooddrop_log::{
     CONTROL_FEED, Effect, FeedChangeCounts, Operation, Outcome, Refusal, RuleSpec,
-    merge_feed_entries, validate_name,
+    compute_fingerprint, merge_feed_entries, validate_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,7 +18,9 @@ use super::auth::OperatorRequest;
 use super::body::{JsonBody, ObjectList};
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments};
-use super::rule_body::{RuleBody, build_rule_request, check_breadth, resolve_rules, save_rules};
+use super::rule_body::{
+    RuleBody, build_rule_request, check_breadth, queue_rule_request, resolve_rules, save_rules,
+};
 use super::state::Api;
 
 /// More than fit in a request body.
@@ -68,6 +70,7 @@ fn build_import(
 pub(super) async fn import_rules(
     State(api): State<Arc<Api>>,
     operator: OperatorRequest,
+    headers: HeaderMap,
     JsonBody(list): JsonBody<RuleListBody>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
     let mut rules = list.rules.0;
@@ -96,7 +99,11 @@ pub(super) async fn import_rules(
         let body = json!({"rule_count": rule_count, "free_rule_count": free_rule_count});
         return Ok((StatusCode::OK, Json(body)));
     }
-    let outcome = save_rules(&api, &operator, operation).await?;
+    let mut request = build_rule_request(&operator, operation);
+    let fingerprint = headers.get("idempotency-fingerprint");
+    request.preconditions.fingerprint =
+        fingerprint.map(|value| compute_fingerprint(&("import", value.as_bytes())));
+    let outcome = queue_rule_request(&api, &operator, request).await?.await?;
     if let Effect::Imported(created_count) = outcome.effect {
         rule_count = created_count;
     }

@@ -68,7 +68,10 @@ impl TryFrom<ParsedRule> for RuleBody {
 
     fn try_from(rule: ParsedRule) -> Result<Self, Refusal> {
         rule.spec.validate()?;
-        rule.spec.matcher.refuse_mapped_addresses()?;
+        // Release 0.2.0 saved such rules, which an export or an update confirms.
+        if !rule.spec.confirm_broad {
+            rule.spec.matcher.refuse_mapped_addresses()?;
+        }
         let message = if rule.sites.as_ref().is_some_and(Vec::is_empty) {
             "sites is empty; omit it for a rule that applies at every site"
         } else if rule.keep_expiry && rule.spec.ttl.is_some() {

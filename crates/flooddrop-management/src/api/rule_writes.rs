@@ -53,6 +53,7 @@ async fn build_creation(
     operator: &OperatorRequest,
     rule: RuleBody,
 ) -> ApiResult<Request> {
+    rule.0.spec.matcher.refuse_mapped_addresses()?;
     let specs = resolve_rules(api, vec![rule]).await?;
     let operation = specs.map(|mut specs| Operation::Create(specs.remove(0)));
     Ok(build_rule_request(operator, operation))

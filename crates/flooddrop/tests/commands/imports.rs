@@ -186,11 +186,56 @@ fn explain_is_undecided_without_the_fields_of_spare_or_of_a_fragment() {
 }
 
 #[test]
-#[should_panic(expected = "no allowlist entry has exactly the match")]
-fn known_bug_repeated_removal_by_match_gets_its_first_outcome() {
+fn repeated_removal_gets_its_first_outcome() {
     let fleet = Fleet::start();
-    fleet.get_text("allow add 192.0.2.7");
-    for _ in 0..2 {
-        fleet.get_text("allow remove 192.0.2.7 --idempotency-key once");
+    let add_entry = || {
+        fleet.get_json("allow add 192.0.2.7")["id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let by_id = format!("allow remove {} --idempotency-key first", add_entry());
+    for command in [&by_id, "allow remove 192.0.2.7 --idempotency-key second"] {
+        let expected = fleet.get_text(command);
+        assert_eq!(fleet.get_text(command), expected);
+        add_entry();
+        add_entry();
+        assert_eq!(fleet.get_text(command), expected);
+        assert_eq!(count_rules(&fleet), 2);
+    }
+}
+
+#[test]
+fn repeated_import_of_a_listing_gets_its_first_outcome() {
+    let fleet = Fleet::start();
+    fleet.get_text("rule add 192.0.2.1 --ttl 1h");
+    fleet.write_file("listing", &fleet.get_json("rule list").to_string());
+    let command = "rule import listing --idempotency-key once";
+    let expected = fleet.get_json(command);
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    assert_eq!(fleet.get_json(command), expected);
+    fleet.assert_error(&format!("{command} --ttl 2h"), "different request");
+    assert_eq!(count_rules(&fleet), 2);
+}
+
+#[test]
+fn only_an_export_can_have_a_mapped_address() {
+    let fleet = Fleet::start();
+    let rules = r#"[{"action": "drop", "match": {"src_addr": "::ffff:192.0.2.9"}}]"#;
+    fleet.write_file("rules.json", rules);
+    fleet.assert_error("rule import rules.json --confirm-broad", "IPv4-mapped");
+    fleet.write_file(
+        "rules.json",
+        &format!(r#"{{"format_version": 1, "rules": {rules}}}"#),
+    );
+    assert_eq!(fleet.get_json("rule import rules.json")["rule_count"], 1);
+}
+
+#[test]
+fn a_rule_that_spares_one_way_flows_says_so() {
+    let fleet = Fleet::start();
+    let terms = "dst_addr=198.18.0.1 protocol=udp connection=new";
+    for command in ["rule add", "explain"] {
+        fleet.assert_output(&format!("{command} {terms}"), "spares each UDP flow");
     }
 }
