@@ -15,6 +15,10 @@ const AGE_TOLERANCE: Duration = Duration::from_millis(20);
 
 /// A detector that starts this much later than an attack may know only a part of it.
 const LATE_DETECTION_AGE: Duration = Duration::from_secs(2);
+/// A running detector ends an attack 3 s after it last observed it. A later end follows a pause.
+const MAX_END_DELAY: Duration = Duration::from_millis(3500);
+/// After a pause, the detector has this long to find the attack again.
+const REDETECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The detector's limit on the matches of an attack.
 const MAX_MATCHES: usize = 16;
 
@@ -73,6 +77,8 @@ pub(super) struct TrackedAttack {
     pub(super) start_time: Instant,
     /// Until a sync confirms its ID, an attack gets no history entry and no notification.
     pub(super) unconfirmed_since: Option<Instant>,
+    /// Set from the end of a detection by a pause until a sync has confirmed the next one.
+    pub(super) redetection_deadline: Option<Instant>,
     /// Whether the history has an entry with this ID.
     pub(super) is_recorded: bool,
     pub(super) delivery: Delivery,
@@ -96,6 +102,7 @@ impl TrackedAttack {
             member_count: 0,
             start_time,
             unconfirmed_since: None,
+            redetection_deadline: None,
             is_recorded: true,
             delivery,
             announcement: None,
@@ -248,6 +255,15 @@ impl TrackedAttack {
         }
     }
 
+    /// Takes the detector's last `report`, whose age shows whether the process was paused.
+    pub(super) fn record_pause(&mut self, now: Instant, report: &AttackRecord) {
+        let max_age = Duration::from_millis(report.duration_ms) + MAX_END_DELAY;
+        let was_paused = self
+            .detection
+            .is_some_and(|detection| now - detection.start_time > max_age);
+        self.redetection_deadline = was_paused.then_some(now + REDETECTION_TIMEOUT);
+    }
+
     pub(super) fn end_detection(&mut self, steps: &mut Vec<AttackStep>) {
         let missed_packets = self.record.get_dropped_packets();
         match self.other_detections.pop() {
@@ -260,10 +276,10 @@ impl TrackedAttack {
                     None,
                 );
             }
-            // The flood may have moved to a part that only the peers measure, so a sync decides.
+            // The detector may have missed the flood, or know only a part of it, so a sync decides.
             None if self.unconfirmed_since.is_none()
-                && self.is_detected_late()
-                && self.is_wider_than_detection() =>
+                && (self.redetection_deadline.is_some()
+                    || self.is_detected_late() && self.is_wider_than_detection()) =>
             {
                 self.detection = None;
             }

@@ -64,7 +64,11 @@ impl AttackRecordTable {
         self.entries
             .iter()
             .filter(|entry| is_started || entry.start_time < self.process_start_time)
-            .filter(|entry| !entry.awaits_resumption() || self.is_active_at_peer(now, entry))
+            .filter(|entry| {
+                !entry.awaits_resumption()
+                    || entry.redetection_deadline.is_some()
+                    || self.is_active_at_peer(now, entry)
+            })
             .map(|entry| entry.record.clone())
             .collect()
     }
@@ -127,6 +131,9 @@ impl AttackRecordTable {
             return;
         };
         let has_new_status = entry.record.status != report.status;
+        if is_ended {
+            entry.record_pause(now, &report);
+        }
         entry.measurement = Some(report);
         // Until a sync confirms that this is the stored attack, it may be the next one.
         if is_ended || !entry.is_recorded || entry.unconfirmed_since.is_none() {
@@ -339,7 +346,8 @@ impl AttackRecordTable {
             let entry = &mut self.entries[index];
             let peer = self.peer_states.get(&entry.record.id);
             if entry.detection.and(entry.unconfirmed_since).is_some()
-                && entry.start_time < self.process_start_time
+                && (entry.start_time < self.process_start_time
+                    || entry.redetection_deadline.is_some())
                 && peer.is_some_and(PeerState::has_final_end)
             {
                 let next = entry.split_off_detection();
@@ -350,6 +358,7 @@ impl AttackRecordTable {
         for entry in &mut self.entries {
             let is_due = |time: &mut Instant| *time <= start_time;
             if entry.unconfirmed_since.take_if(is_due).is_some() {
+                entry.redetection_deadline = None;
                 entry.merge_measurement(now);
                 let is_new = !entry.is_recorded && entry.start_time >= self.process_start_time;
                 if is_new {
@@ -362,9 +371,12 @@ impl AttackRecordTable {
                 }
             }
             let peer = self.peer_states.get(&entry.record.id);
+            let has_timed_out = entry
+                .redetection_deadline
+                .map_or(uptime >= RESUMPTION_TIMEOUT, |deadline| deadline <= now);
             if entry.awaits_resumption()
                 && !peer.is_some_and(|peer| peer.is_active(now))
-                && (uptime >= RESUMPTION_TIMEOUT || peer.is_some_and(PeerState::has_final_end))
+                && (has_timed_out || peer.is_some_and(PeerState::has_final_end))
             {
                 entry.end_attack(&mut self.steps);
             }

@@ -512,3 +512,33 @@ fn alert_of_a_restarted_server_is_part_of_the_attack_on_its_prefix() {
         }
     }
 }
+
+#[test]
+fn pause_of_the_whole_site_ends_an_attack_only_if_it_is_not_detected_again() {
+    for (is_detected_again, expected) in [(true, Updated), (false, Ended)] {
+        let mut site = build_attacked_site();
+        site.now += Duration::from_secs(20);
+        site.report_attack(&[0, 1], Ended, 5);
+        site.sync_tables(1, 0);
+        assert_eq!(site.list_figures(1, AttackRecord::is_active), [true]);
+        if is_detected_again {
+            site.report_attack(&[0, 1], Started, 6);
+        }
+        site.now += RESUMPTION_TIMEOUT;
+        site.sync_tables(1, 0);
+        assert_eq!(site.take_steps(1), [(expected, 5)]);
+    }
+}
+
+#[test]
+fn server_that_is_paused_across_two_pulses_lists_both() {
+    let mut site = build_attacked_site();
+    site.report_attack(&[0], Ended, 5);
+    site.now += Duration::from_secs(20);
+    site.report_attack(&[0], Started, 6);
+    site.sync_alone(0);
+    site.report_attack(&[1], Ended, 5);
+    site.report_attack(&[1], Started, 7);
+    site.sync_tables(1, 0);
+    assert_eq!(site.take_steps(1), [(Ended, 5), (Started, 6)]);
+}
