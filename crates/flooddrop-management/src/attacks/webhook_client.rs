@@ -75,10 +75,10 @@ impl WebhookMessage {
         let description = format!("HTTP status {status}");
         if status.is_success() {
             Ok(())
-        } else if let Some(delay) = retry_after.and_then(parse_retry_after) {
-            Err(DeliveryError::Throttled(delay))
         } else if PERMANENT_FAILURE_STATUSES.contains(&status.as_u16()) {
             Err(DeliveryError::Permanent(description))
+        } else if let Some(delay) = retry_after.and_then(parse_retry_after) {
+            Err(DeliveryError::Throttled(delay))
         } else {
             Err(DeliveryError::Transient(description))
         }
@@ -164,7 +164,7 @@ mod tests {
         let reply_with_status = async |uri: Uri| {
             let status: StatusCode = uri.path()[1..].parse().unwrap();
             let retry_after = match status.as_u16() {
-                429 => "7",
+                400 | 429 => "7",
                 503 => "Sun, 06 Nov 1994 08:49:37 GMT",
                 _ => "",
             };
