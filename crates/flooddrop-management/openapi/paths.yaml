@@ -107,6 +107,7 @@ paths:
       operationId: importRules
       summary: Create all of the rules, or none
       parameters:
+        - { name: Idempotency-Fingerprint, in: header, schema: { type: string }, description: "Compared in place of the body when a key is repeated" }
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
