@@ -35,9 +35,6 @@ pub(crate) struct WriteOptions {
     /// Extends the idempotency key, if the command sends several requests.
     #[arg(skip)]
     pub(crate) part: String,
-    /// Identifies a request whose body varies between repetitions.
-    #[arg(skip)]
-    pub(crate) fingerprint: Option<String>,
     /// Makes the agent only check the request.
     #[arg(skip)]
     pub(crate) is_dry_run: bool,

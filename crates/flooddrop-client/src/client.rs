@@ -26,6 +26,8 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Copy)]
 pub(crate) enum WriteMethod<'a> {
     Post(&'a dyn Display),
+    /// The text identifies a request whose body varies between repetitions.
+    PostWithFingerprint(&'a dyn Display, &'a str),
     PostEmpty,
     Put(&'a dyn Display),
     PutIfMatch(&'a dyn Display, &'a str),
@@ -120,8 +122,14 @@ impl Client {
     ) -> Result<Value> {
         let key = options.get_idempotency_key();
         let url = self.build_url(path);
-        let (mut request, body) = match write {
+        let (request, body) = match write {
             WriteMethod::Post(body) => (self.agent.post(url), body.to_string()),
+            WriteMethod::PostWithFingerprint(body, fingerprint) => (
+                self.agent
+                    .post(url)
+                    .header("Idempotency-Fingerprint", fingerprint),
+                body.to_string(),
+            ),
             WriteMethod::PostEmpty => (self.agent.post(url), String::new()),
             WriteMethod::Put(body) => (self.agent.put(url), body.to_string()),
             WriteMethod::PutIfMatch(body, tag) => (
@@ -135,9 +143,6 @@ impl Client {
             .with_optional("user", options.get_user())
             .with_optional("reason", options.reason.as_ref())
             .with_optional("dry_run", options.is_dry_run.then_some(true));
-        if let Some(fingerprint) = &options.fingerprint {
-            request = request.header("Idempotency-Fingerprint", fingerprint);
-        }
         let result = self
             .prepare_request(request, &query)
             .header("Idempotency-Key", format!("{key}{}", options.part))

@@ -106,13 +106,14 @@ impl ImportCommand {
         let mut parts = Vec::new();
         for (index, (rules, content)) in split_rules(rules)?.into_iter().enumerate() {
             let rules: Vec<_> = rules.iter().filter(|rule| !is_skipped(rule)).collect();
-            let mut write = self.write.for_part(format_args!("{index}{key_suffix}"));
-            write.fingerprint = Some(compute_list_digest(&json!([
-                content,
-                self.skip_existing,
-                self.options.ttl
-            ])));
-            parts.extend((!rules.is_empty()).then_some(ImportPart { rules, write }));
+            let write = self.write.for_part(format_args!("{index}{key_suffix}"));
+            let fingerprint =
+                compute_list_digest(&json!([content, self.skip_existing, self.options.ttl]));
+            parts.extend((!rules.is_empty()).then_some(ImportPart {
+                rules,
+                write,
+                fingerprint,
+            }));
         }
         let Some(first) = parts.first() else {
             return Ok(None);
@@ -226,6 +227,7 @@ impl ImportCommand {
         let empty_part = ImportPart {
             rules: Vec::new(),
             write: self.write.for_part("capacity"),
+            fingerprint: String::new(),
         };
         let free_count = get_count(&empty_part.send_request(session, true)?["free_rule_count"]);
         ensure!(
@@ -358,12 +360,17 @@ impl ImportSummary {
 struct ImportPart<'a> {
     rules: Vec<&'a RuleSpecification>,
     write: WriteOptions,
+    fingerprint: String,
 }
 
 impl ImportPart<'_> {
     fn send_request(&self, session: &Session, dry_run: bool) -> Result<Value> {
         let body = format_body(&self.rules, dry_run)?;
-        session.send_write(IMPORT_PATH, WriteMethod::Post(&body), &self.write)
+        session.send_write(
+            IMPORT_PATH,
+            WriteMethod::PostWithFingerprint(&body, &self.fingerprint),
+            &self.write,
+        )
     }
 }
 

@@ -96,7 +96,7 @@ fn print_suppressions(session: &Session, withdrawn_ids: &HashSet<Value>) -> Resu
 }
 
 /// Returns the result for each of `ids`. An overloaded agent refuses a batch, but keeps connections
-/// for single withdrawals. Only a single withdrawal searches the other sites for a local rule.
+/// for single withdrawals. An agent of 0.2.0 searches the other sites for a local rule only in those.
 fn send_withdrawals(
     session: &Session,
     ids: &[RuleId],

@@ -142,7 +142,7 @@ impl RuleSelector {
         match self {
             Self::Id(id) => return vec![*id],
             Self::AllowlistEntry(matcher) => {
-                rules.retain(|rule| rule.action == "allow" && rule.matcher == *matcher)
+                rules.retain(|rule| rule.action == "allow" && rule.matcher == *matcher);
             }
             Self::Attack { victim, matches } => {
                 let victim = Match::from_destination(*victim);
