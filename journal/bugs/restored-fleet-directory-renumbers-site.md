@@ -4,6 +4,7 @@ Found by an independent test of the operator's tools.
 
 - Symptom: A site that was added and renamed after a backup of `init`'s directory got another number after a restore. It then left its policy overrides, and dropped packets.
 - Cause: An added site is numbered by a hash of its first name, which only `authority.json` remembered.
-- Fix: The inventory can state a site's `id`, and `init` prints that line at a rename. `./install` refuses files that give its site the same name and another number, and prints the line too.
-- Limit: Without the `id`, neither the backup nor the inventory has the first name, so `init` cannot recover the number. Copying the files by hand bypasses the refusal. A hash of the hosts' names would instead fail after each replaced host. `known_bug_a_renamed_site_without_an_id_keeps_its_number_after_a_restore` shows what remains.
-- Test: `a_renamed_site_with_an_id_keeps_its_number_after_a_restore`, `install_refuses_another_number_for_the_same_site`.
+- Fix: At a rename, `init` records the number in `INVENTORY.lock`, beside the inventory, where a restore of its output directory does not reach. The inventory can also state a site's `id`. `./install` refuses files that give its site the same name and another number.
+- Failed attempt: Only printing the `id` to add. An operator who skipped that and copied the files by hand still renumbered the site. A hash of the hosts' names would instead fail after each replaced host.
+- Cost: One more file to keep, only after a rename.
+- Test: `a_renamed_site_without_an_id_keeps_its_number_after_a_restore`, `a_renamed_site_with_an_id_keeps_its_number_after_a_restore`, `install_refuses_another_number_for_the_same_site`.

@@ -27,7 +27,7 @@ pub use list_digest::compute_list_digest;
 pub use node::{Emulation, NodeConfig, derive_host_token};
 pub use provision::{
     FIRST_START_FILE, FleetPlan, HostPlan, InitOptions, ProvisionedFleet, ProvisionedHost,
-    RotationStep, SitePlan, provision, provision_inventory,
+    RotationStep, SiteLock, SitePlan, provision, provision_inventory,
 };
 pub use replica::*;
 pub use webhook_secret::WebhookSecret;

@@ -333,8 +333,7 @@ fn restore_before_rename() -> (TempDir, String, PeerIdentity) {
 }
 
 #[test]
-#[should_panic(expected = "the site has another number")]
-fn known_bug_a_renamed_site_without_an_id_keeps_its_number_after_a_restore() {
+fn a_renamed_site_without_an_id_keeps_its_number_after_a_restore() {
     let (directory, renamed, deployed) = restore_before_rename();
     let identity = find_identity(&run_init(&directory, &renamed).unwrap(), "fra-1");
     assert_eq!(identity, deployed, "the site has another number");
@@ -343,6 +342,7 @@ fn known_bug_a_renamed_site_without_an_id_keeps_its_number_after_a_restore() {
 #[test]
 fn a_renamed_site_with_an_id_keeps_its_number_after_a_restore() {
     let (directory, renamed, deployed) = restore_before_rename();
+    fs::remove_file(directory.path().join("inventory.toml.lock")).unwrap();
     let fleet = run_init(&directory, &format!("{renamed}id = {}", deployed.site.0)).unwrap();
     assert_eq!(find_identity(&fleet, "fra-1"), deployed);
     let error = run_init(&directory, &format!("{renamed}id = 0"))

@@ -17,7 +17,7 @@ pub(super) fn describe_changes(previous: &FleetDirectory, current: &FleetDirecto
     for site in &previous.sites {
         if let Some(name) = site_names.get(&site.id).filter(|name| ***name != site.name) {
             warnings.push(format!(
-                "site {} is now named {name}, and keeps its number and its policy overrides. Give it `id = {}` in the inventory, so that an older backup of this directory keeps them too",
+                "site {} is now named {name}, and keeps its number (`id = {}`) and its policy overrides",
                 site.name, site.id.0
             ));
         }

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::monitoring::write_monitoring_files;
 use super::service::write_service_files;
-use super::{FleetPlan, HostPlan, ProvisionedFleet, RotationStep, SitePlan, provision};
+use super::{FleetPlan, HostPlan, ProvisionedFleet, RotationStep, SiteLock, SitePlan, provision};
 use crate::{
     AgentSettings, ConfigError, ControlAllowlist, DIRECTORY_FILE, Emulation, FleetDirectory,
     read_toml_file, write_file_atomically,
@@ -38,7 +38,7 @@ struct Inventory {
 #[serde(deny_unknown_fields)]
 struct Site {
     name: String,
-    /// The number that the site must have. That of a renamed site is otherwise only in `authority.json`.
+    /// The number that the site must have.
     id: Option<SiteId>,
     /// Replaces the `interfaces` of the `[agent]` table.
     interfaces: Option<Vec<String>>,
@@ -78,10 +78,19 @@ pub fn provision_inventory(
     options: InitOptions,
 ) -> Result<ProvisionedFleet, ConfigError> {
     let inventory: Inventory = read_toml_file(inventory_file)?;
-    let plan = inventory
+    let mut plan = inventory
         .build_plan(options)
         .map_err(|cause| ConfigError::new(inventory_file, cause))?;
+    let lock_file = SiteLock::get_path(inventory_file);
+    plan.site_lock = SiteLock::load_if_present(&lock_file)?;
     let mut fleet = provision(&plan, output_directory)?;
+    if fleet.site_lock != plan.site_lock {
+        // The inventory may be a pipe, or in a read-only directory.
+        fleet.warnings.push(match fleet.site_lock.save(&lock_file) {
+            Ok(()) => format!("{} records the numbers of renamed sites; keep it with the inventory", lock_file.display()),
+            Err(error) => format!("cannot record the numbers of renamed sites, so give each its `id` in the inventory: {error}"),
+        });
+    }
     for (host, provisioned) in plan.iter_hosts().zip(&fleet.hosts) {
         write_service_files(host, &provisioned.config_file)?;
     }
@@ -137,6 +146,7 @@ impl Inventory {
             initial_mode: options.mode,
             allowlist: self.allow,
             sites,
+            site_lock: SiteLock::default(),
             site_ids: self
                 .site
                 .iter()

@@ -8,6 +8,7 @@ mod monitoring;
 mod numbering;
 mod plan;
 mod service;
+mod site_lock;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use self::authority::Authority;
 pub use self::authority::RotationStep;
 pub use self::inventory::{InitOptions, provision_inventory};
 pub use self::plan::{FleetPlan, HostPlan, SitePlan};
+pub use self::site_lock::SiteLock;
 use crate::{
     AgentConfig, ConfigError, Credentials, DIRECTORY_FILE, DirectorySite, Emulation,
     FleetDirectory, NodeConfig, ReplicaConfig, write_file_atomically, write_file_durably,
@@ -51,6 +53,8 @@ pub struct ProvisionedFleet {
     pub key_generation: u32,
     /// The changes since the last call that need the operator's attention.
     pub warnings: Vec<String>,
+    /// The next value of [`FleetPlan::site_lock`].
+    pub site_lock: SiteLock,
 }
 
 /// One provisioned node.
@@ -107,6 +111,9 @@ pub fn provision(
         read_token: authority.active.read_token,
         hosts,
         is_new,
+        site_lock: plan
+            .site_lock
+            .with_renames(authority.fleet_id, &previous, &directory),
         warnings: changes::describe_changes(&previous, &directory),
     })
 }
@@ -128,7 +135,10 @@ fn build_directory(
     authority: &mut Authority,
     previous: &FleetDirectory,
 ) -> Result<FleetDirectory, String> {
-    let mut directory = authority.numbering.build_directory(plan, previous)?;
+    let locked_ids = plan.site_lock.get_site_ids(authority.fleet_id);
+    let mut directory = authority
+        .numbering
+        .build_directory(plan, previous, &locked_ids)?;
     (directory.is_local, directory.version) = (plan.is_local, previous.version);
     // 0.1.0 wrote no version, so two directories of version 0 may differ.
     if directory != *previous || previous.version == 0 {

@@ -28,9 +28,16 @@ impl Numbering {
         &mut self,
         plan: &FleetPlan,
         previous: &FleetDirectory,
+        locked_ids: &BTreeMap<String, SiteId>,
     ) -> Result<FleetDirectory, String> {
         self.rename_sites(plan, previous);
         self.apply_site_ids(plan)?;
+        for (name, id) in locked_ids {
+            let id = u32::from(id.0);
+            if self.site_ids.values().all(|other| *other != id) {
+                self.site_ids.entry(name.clone()).or_insert(id);
+            }
+        }
         let site_names = plan.sites.iter().map(|site| &site.name);
         assign_numbers(&mut self.site_ids, site_names, &HASHED_SITE_NUMBERS)?;
         let host_names = plan.iter_hosts().map(|host| &host.name);

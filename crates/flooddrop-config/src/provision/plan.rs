@@ -23,6 +23,8 @@ pub struct FleetPlan {
     pub sites: Vec<SitePlan>,
     /// The numbers that these sites must have, by name.
     pub site_ids: BTreeMap<String, SiteId>,
+    /// The numbers of renamed sites, for those that the output directory does not know.
+    pub site_lock: super::SiteLock,
     /// Whether the replicas' data directories are on this machine. If so, those of a new fleet get
     /// the [`FIRST_START_FILE`].
     pub is_local: bool,
