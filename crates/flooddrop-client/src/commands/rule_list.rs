@@ -1,6 +1,7 @@
 //! `rule list` and `rule show`.
 
 use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use flooddrop_core::{Prefix, RuleId};
@@ -20,6 +21,9 @@ use crate::output::{format_properties, format_table, print_json, print_text, run
 use crate::query::QueryParameters;
 
 const RULE_COLUMNS: [&str; 6] = ["ID", "ORIGIN", "ACTION", "PACKETS HERE", "EXPIRES", "MATCH"];
+/// A restarted server is ready before it has reached the log.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const HELD_BACK_MESSAGE: &str = "this server has not caught up with the log since it started, so it may not list the log's current rules; ask another server";
 
 /// The criteria that rules and allowlist entries share.
@@ -97,10 +101,9 @@ impl RuleFilter {
         &self,
         session: &Session,
     ) -> Result<Vec<T>> {
-        let status = session.client.get_json("/v1/status")?;
-        let mut alerts = get_items(&status["alerts"]).iter();
+        let status = wait_for_catch_up(session)?;
         // The recovery exports a diverged server's rules, and such a server never catches up.
-        if alerts.any(|alert| alert["code"] == "log_diverged") {
+        if is_diverged(&status) {
             eprintln!("warning: this server has diverged from the log, and lists its own rules");
         } else if status["log_connected"] != true {
             ensure!(!status["log_age_ms"].is_null(), HELD_BACK_MESSAGE);
@@ -112,6 +115,23 @@ impl RuleFilter {
         let listing = self.fetch_rules(session)?;
         ensure!(!is_held_back(&listing), HELD_BACK_MESSAGE);
         Ok(listing.items)
+    }
+}
+
+fn is_diverged(status: &Value) -> bool {
+    let mut alerts = get_items(&status["alerts"]).iter();
+    alerts.any(|alert| alert["code"] == "log_diverged")
+}
+
+/// Returns the server's status once it has heard from the log, or after `CATCH_UP_TIMEOUT`.
+fn wait_for_catch_up(session: &Session) -> Result<Value> {
+    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    loop {
+        let status = session.client.get_json("/v1/status")?;
+        if !status["log_age_ms"].is_null() || is_diverged(&status) || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        std::thread::sleep(CATCH_UP_POLL_INTERVAL);
     }
 }
 
