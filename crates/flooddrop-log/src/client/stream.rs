@@ -56,6 +56,9 @@ impl LogClient {
                     }
                 } else if upstream.is_subscribed() {
                     self.fanout.publish_progress(now);
+                    if self.upstreams.is_transfer_source(connection) {
+                        self.fanout.announce_chunk(now);
+                    }
                 }
                 self.upstreams.record_progress(now, connection);
             }

@@ -51,6 +51,8 @@ pub(super) struct Upstream {
     pub(super) last_required_at: MonotonicTime,
     /// The bytes of records since the start of the current measurement of a transfer.
     pub(super) interval_byte_count: usize,
+    /// The chunks, or a peer's notices of chunks, since the start of the current transfer.
+    pub(super) transfer_chunk_count: usize,
     state: ConnectionState,
     subscription: SubscriptionState,
     /// Set while the upstream is left unused, because it was stale or a relay should use it first.
@@ -91,6 +93,7 @@ impl Upstream {
             last_notice_at: None,
             unsubscribed_data_times: None,
             interval_byte_count: 0,
+            transfer_chunk_count: 0,
         }
     }
 
@@ -129,6 +132,7 @@ impl Upstream {
     /// Notes a chunk. An empty one is a relay's notice of its own progress.
     pub(super) fn record_chunk(&mut self, now: MonotonicTime, byte_count: usize) {
         self.interval_byte_count += byte_count;
+        self.transfer_chunk_count += 1;
         self.last_notice_at = (byte_count == 0).then_some(now);
         self.record_data(now);
     }

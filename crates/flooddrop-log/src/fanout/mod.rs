@@ -276,13 +276,23 @@ impl Fanout {
             return;
         }
         self.next_progress_at = now + TICK_INTERVAL;
+        self.send_empty_chunk(now, true);
+    }
+
+    /// Tells the peers that do not subscribe that one chunk has arrived from a replica. One that
+    /// is fetching its own copy can then compare the two rates.
+    pub(crate) fn announce_chunk(&mut self, now: MonotonicTime) {
+        self.send_empty_chunk(now, false);
+    }
+
+    fn send_empty_chunk(&mut self, now: MonotonicTime, is_subscribed: bool) {
         let frame = encode(&UpstreamMessage::Chunk {
             is_first: false,
             is_last: false,
             bytes: &[],
         });
         for downstream in self.downstreams.values_mut() {
-            if downstream.subscription.is_some() && downstream.has_send_window() {
+            if downstream.subscription.is_some() == is_subscribed && downstream.has_send_window() {
                 downstream.send_frame(now, frame.clone(), &mut self.commands);
             }
         }

@@ -20,12 +20,13 @@ fn start_import(fleet: &mut Fleet, slow_replica_count: usize, bytes_per_ms: usiz
 }
 
 #[test]
-fn a_site_behind_a_slow_link_downloads_a_change_once_per_relay() {
+fn a_site_behind_a_slow_link_downloads_a_change_once() {
     for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
         let mut fleet = Fleet::start(1, server_count);
         let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
-        let relay_count = if server_count == 1 { 1 } else { 2 };
-        fleet.wait_until_current(copy_duration * relay_count * 5 / 4 + Duration::from_secs(2));
+        // Both relays fetch until they have compared their rates.
+        let delay = Duration::from_secs(if server_count == 1 { 2 } else { 3 });
+        fleet.wait_until_current(copy_duration * 5 / 4 + delay);
     }
 }
 

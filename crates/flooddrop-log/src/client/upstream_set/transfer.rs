@@ -2,7 +2,8 @@
 //!
 //! Another upstream would start it from the first byte, and usually over the same slow link. So the
 //! transfer continues while it makes progress. If it is slow or silent, one other upstream gets a
-//! trial beside it, and stays only if it is much faster.
+//! trial beside it, and stays only if it is much faster. Of several servers of a site that start
+//! such a transfer together, only the first in rank continues, and the others wait for it.
 
 use std::time::Duration;
 
@@ -21,9 +22,14 @@ const MIN_INTERVAL_BYTES: usize = 300_000;
 const MIN_TRIAL_SPEEDUP: usize = 4;
 /// The pause after a trial of a replica grows by this much each time.
 const TRIAL_BACKOFF: Duration = Duration::from_secs(6);
+/// A server leaves its transfer to a peer only in this many first intervals, when it loses little.
+const MAX_YIELD_INTERVALS: u32 = 3;
+/// It keeps a transfer that is more than this much faster than the peer's.
+const MAX_YIELD_SLOWDOWN: usize = 3;
 
 pub(super) struct Transfer {
     source: ConnectionId,
+    interval_count: u32,
     interval_end: MonotonicTime,
     /// What `source` delivered in the last interval without a trial.
     solo_byte_count: usize,
@@ -46,14 +52,15 @@ impl UpstreamSet {
         let previous = self.transfer.take();
         let mut transfer = previous
             .filter(|transfer| transfer.source == source)
-            .unwrap_or_else(|| Transfer {
-                source,
-                interval_end: self.start_interval(now),
-                solo_byte_count: 0,
-                trial: None,
-                trial_count: 0,
-                next_trial_at: now,
-            });
+            .unwrap_or_else(|| self.start_transfer(now, source));
+        if now >= transfer.interval_end {
+            transfer.interval_count += 1;
+            if transfer.interval_count <= MAX_YIELD_INTERVALS
+                && self.yield_transfer(now, state, source)
+            {
+                return false;
+            }
+        }
         let trial = transfer.trial.and_then(|trial| self.get_mut(trial));
         let trial = trial.filter(|trial| trial.is_subscribed() && trial.offers_stream());
         let trial = trial.map(|trial| (trial.interval_byte_count, trial.is_replica()));
@@ -77,6 +84,52 @@ impl UpstreamSet {
             self.start_trial(now, state, &mut transfer);
         }
         self.transfer = Some(transfer);
+        true
+    }
+
+    fn start_transfer(&mut self, now: MonotonicTime, source: ConnectionId) -> Transfer {
+        for upstream in &mut self.upstreams {
+            upstream.transfer_chunk_count = 0;
+        }
+        Transfer {
+            source,
+            interval_count: 0,
+            interval_end: self.start_interval(now),
+            solo_byte_count: 0,
+            trial: None,
+            trial_count: 0,
+            next_trial_at: now,
+        }
+    }
+
+    pub(crate) fn is_transfer_source(&self, connection: ConnectionId) -> bool {
+        self.transfer
+            .as_ref()
+            .is_some_and(|it| it.source == connection)
+    }
+
+    /// Selects a peer of an earlier rank that is fetching at a similar rate, and returns whether
+    /// there is one. Its first notice ends the subscription to `source`.
+    fn yield_transfer(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        source: ConnectionId,
+    ) -> bool {
+        let chunk_count = self.get_mut(source).map_or(0, |it| it.transfer_chunk_count);
+        let peers = self.upstreams.iter_mut().filter_map(|peer| {
+            let rank = self.topology.find_rank(peer.endpoint.identity)?;
+            let is_eligible = rank < self.topology.own_rank()
+                && peer.offers_stream()
+                && peer.is_fetching(now)
+                && peer.transfer_chunk_count * MAX_YIELD_SLOWDOWN >= chunk_count;
+            is_eligible.then_some((rank, peer))
+        });
+        let Some((_, peer)) = peers.min_by_key(|(rank, _)| *rank) else {
+            return false;
+        };
+        self.commands.extend(peer.subscribe(now, state));
+        self.selected = Some(peer.connection);
         true
     }
 
