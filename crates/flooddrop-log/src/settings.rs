@@ -9,7 +9,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::Lineage;
-use crate::{NamedToken, Suppression};
+use crate::{NamedToken, Suppression, TokenVerifier};
 
 /// The number of agents at each site, from the inventory. It sets the quorum after a reboot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl SiteSizes {
     }
 }
 
-/// A change to one of the settings that feature level 2 added.
+/// A change to one of the settings that feature levels 2 and 3 added.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Setting {
     /// The feature level was raised.
@@ -38,6 +38,8 @@ pub enum Setting {
     TokenCreated(Arc<NamedToken>),
     /// The token with this name was revoked.
     TokenRevoked(Arc<str>),
+    /// Log time is now this many milliseconds behind the wall clock. Needs feature level 3.
+    ClockOffset(u64),
 }
 
 /// The sentence that history shows.
@@ -58,6 +60,11 @@ impl fmt::Display for Setting {
             }
             Self::TokenCreated(token) => write!(formatter, "token {} was created", token.spec.name),
             Self::TokenRevoked(name) => write!(formatter, "token {name} was revoked"),
+            Self::ClockOffset(offset_ms) => write!(
+                formatter,
+                "expiry times moved, because log time is now {} s behind the wall clock",
+                offset_ms / 1000
+            ),
         }
     }
 }
@@ -77,13 +84,22 @@ pub(crate) struct Settings {
 }
 
 /// At feature level 1 only `policy_revision` is encoded. At level 2, [`LEVEL_2_MARKER`] takes its
-/// position, and the whole struct follows.
+/// position, and the struct follows. From level 3 on, `level_3` follows that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ExtendedSettings {
     pub(crate) policy_revision: Revision,
     pub(crate) feature_level: FeatureLevel,
     pub(crate) site_sizes: Arc<SiteSizes>,
     pub(crate) tokens: Arc<TokenTable>,
+    #[serde(skip)]
+    pub(crate) level_3: Level3Settings,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Level3Settings {
+    pub(crate) clock_offset_ms: u64,
+    /// The tokens that were valid before a restore, and that its backup lacked.
+    pub(crate) lost_tokens: Arc<[TokenVerifier]>,
 }
 
 /// The named tokens by name.
@@ -106,6 +122,7 @@ impl ExtendedSettings {
                 Arc::make_mut(&mut self.tokens)
                     .insert(Arc::clone(&token.spec.name), Arc::clone(token));
             }
+            Setting::ClockOffset(offset_ms) => self.level_3.clock_offset_ms = *offset_ms,
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);
             }
@@ -122,8 +139,10 @@ fn serialize_extended<S: Serializer>(
 ) -> Result<S::Ok, S::Error> {
     if settings.feature_level == FeatureLevel::V1 {
         settings.policy_revision.serialize(serializer)
-    } else {
+    } else if settings.feature_level == FeatureLevel::V2 {
         (LEVEL_2_MARKER, settings).serialize(serializer)
+    } else {
+        (LEVEL_2_MARKER, settings, &settings.level_3).serialize(serializer)
     }
 }
 
@@ -147,9 +166,14 @@ fn deserialize_extended<'de, D: Deserializer<'de>>(
                     ..ExtendedSettings::default()
                 }),
             };
-            settings.ok_or_else(|| Error::invalid_length(0, &self))
+            let mut settings = settings.ok_or_else(|| Error::invalid_length(0, &self))?;
+            if settings.feature_level >= FeatureLevel::V3 {
+                let level_3 = sequence.next_element()?;
+                settings.level_3 = level_3.ok_or_else(|| Error::invalid_length(2, &self))?;
+            }
+            Ok(settings)
         }
     }
 
-    deserializer.deserialize_tuple(2, SettingsVisitor)
+    deserializer.deserialize_tuple(3, SettingsVisitor)
 }

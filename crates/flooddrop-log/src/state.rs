@@ -16,6 +16,7 @@ use crate::format::append_value;
 use crate::settings::Settings;
 use crate::{
     AppliedChange, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression, TokenTable,
+    TokenVerifier,
 };
 
 /// Few enough that what they access stays in the level 1 cache.
@@ -100,6 +101,22 @@ impl LogState {
     /// Returns the named tokens. [`crate::find_token`] looks up a bearer token in them.
     pub const fn tokens(&self) -> &Arc<TokenTable> {
         &self.settings.extended.tokens
+    }
+
+    /// Returns the named tokens, and those that a restore has lost. Any other was revoked.
+    pub fn iter_unrevoked_tokens(&self) -> impl Iterator<Item = TokenVerifier> {
+        let live = self.tokens().values().map(|token| token.spec.verifier);
+        live.chain(self.settings.extended.level_3.lost_tokens.iter().copied())
+    }
+
+    pub(crate) fn set_lost_tokens(&mut self, tokens: Vec<TokenVerifier>) {
+        self.settings.extended.level_3.lost_tokens = tokens.into();
+    }
+
+    /// Returns how far log time is behind the leader's wall clock. It is 0 below feature level 3,
+    /// and is only kept current while a rule or suppression has an expiry.
+    pub const fn clock_offset_ms(&self) -> u64 {
+        self.settings.extended.level_3.clock_offset_ms
     }
 
     /// Returns a suppression whose match has the relation `is_related` to `matcher`.
@@ -262,6 +279,15 @@ impl LogState {
         }
     }
 
+    /// Returns a copy of the position and the settings.
+    pub fn clone_without_rules(&self) -> Self {
+        Self {
+            settings: self.settings.clone(),
+            rules: RuleTable::default(),
+            ..*self
+        }
+    }
+
     pub(crate) fn encode_settings(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         append_value(&mut bytes, &self.settings);
@@ -276,6 +302,21 @@ impl LogState {
     /// Returns the stamp of the last [`crate::Operation::AdoptLog`].
     pub const fn adopted_at_unix_ms(&self) -> u64 {
         self.settings.lineage.adopted_at_unix_ms
+    }
+
+    /// Returns whether this state has every change up to `cursor`.
+    pub fn includes_cursor(&self, cursor: &Cursor) -> bool {
+        matches!(
+            self.compare_cursor(cursor),
+            Relation::Equal | Relation::Behind
+        )
+    }
+
+    /// Returns the first epoch above `epoch` that this state has been in.
+    pub fn find_epoch_after(&self, epoch: u64) -> Option<u64> {
+        let ended = self.settings.lineage.ended_epochs.iter();
+        let mut epochs = ended.map(|(epoch, _)| *epoch).chain([self.cursor.epoch]);
+        epochs.find(|other| *other > epoch)
     }
 
     pub(crate) fn compare_cursor(&self, other: &Cursor) -> Relation {

@@ -1,9 +1,9 @@
 //! `adopt-log`: makes diverged agents take the log's state, without reviving revoked access.
 //!
-//! A restore keeps the revocations that running agents of this release report. Any other is known
-//! only to the diverged agents, and only until they adopt the log.
+//! The replicas repeat the revocations that enough agents report. Any other is known only to the
+//! diverged agents, and only until they adopt the log.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::Value;
 
 use super::Session;
@@ -93,9 +93,14 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
             for (description, path, write) in previous.list_missing_revocations(&adopted) {
                 let mut options = options.clone();
                 options.part.clone_from(&path);
-                session
-                    .send_write(&path, write, &options)
-                    .with_context(|| format!("cannot revoke {description}"))?;
+                if let Err(error) = session.send_write(&path, write, &options) {
+                    // The leader may have repeated the same revocation meanwhile.
+                    let current = AccessState::fetch(session, has_tokens)?;
+                    let missing = previous.list_missing_revocations(&current);
+                    if missing.iter().any(|(_, other, _)| *other == path) {
+                        return Err(error.context(format!("cannot revoke {description}")));
+                    }
+                }
                 eprintln!(
                     "Revoked {description}, which the restored log permitted and this agent did not."
                 );

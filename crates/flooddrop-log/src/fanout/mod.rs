@@ -326,6 +326,10 @@ impl Fanout {
             .map(|downstream| downstream.peer.server)
     }
 
+    pub(crate) fn has_diverged_subscriber(&self) -> bool {
+        self.downstreams.values().any(Downstream::is_diverged)
+    }
+
     pub(crate) fn iter_barriers(&self) -> impl Iterator<Item = Barrier> {
         let downstreams = self.downstreams.values();
         downstreams

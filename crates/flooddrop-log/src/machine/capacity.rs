@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use flooddrop_core::{Action, Author, Origin, Policy, Rule, RuleId, SiteId};
 
 use super::StateMachine;
-use crate::{Refusal, RefusalKind, RuleSpec};
+use crate::{MAX_TOKENS, Refusal, RefusalKind, RuleSpec, TokenVerifier};
 
 /// The most allowlist entries. They do not count toward the policy's `rule_limit`.
 pub const MAX_ALLOWLIST_ENTRIES: usize = 200_000;
@@ -15,6 +15,13 @@ const MAX_RULE_BYTES: usize = 768 << 20;
 const RULE_OVERHEAD_BYTES: usize = 112;
 
 impl StateMachine {
+    /// Replaces the tokens that a restore has lost, up to the limit of the token table. No batch
+    /// carries them, so this is only for the base of an epoch, which agents receive as a snapshot.
+    pub fn set_lost_tokens(&mut self, mut tokens: Vec<TokenVerifier>) {
+        tokens.truncate(MAX_TOKENS);
+        self.state.set_lost_tokens(tokens);
+    }
+
     /// Checks that the state can still be sent once `specs` have replaced the rules `replaced_ids`.
     pub(super) fn check_rule_bytes<'a>(
         &self,

@@ -50,6 +50,23 @@ impl LogServer {
         self.send_reply(now, &[address], request_id, &reply, None);
     }
 
+    /// Returns whether this replica leads, and a subscriber has changes that the log has lost.
+    pub fn leads_diverged_subscriber(&self) -> bool {
+        self.leader_since.is_some() && self.fanout.has_diverged_subscriber()
+    }
+
+    /// Queues an operation of this replica itself, if it leads. Only the state shows the outcome.
+    pub fn queue_own_submission(
+        &mut self,
+        now: MonotonicTime,
+        operation: Operation,
+        submission: &Submission,
+    ) {
+        if self.leader_since.is_some() {
+            drop(self.queue_submission(now, None, operation, submission));
+        }
+    }
+
     fn decode_authorized_operation(&self, request: &RequestMessage) -> Result<Operation, Refusal> {
         let submission = &request.submission;
         self.machine.check_author(&submission.author)?;

@@ -12,13 +12,13 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use flooddrop_config::{FleetDirectory, ReplicaConfig};
 use flooddrop_core::FeatureLevel;
-use flooddrop_log::StateMachine;
+use flooddrop_log::{Operation, StateMachine};
 use flooddrop_net::Network;
 
 use self::backup::{read_backup, write_backup};
 use crate::recovery::{
-    EpochSource, RecoveryReport, can_elect_leader, find_epoch_conflict, includes_all_voters,
-    start_epoch,
+    EpochSource, MissingRevocations, RecoveryReport, can_elect_leader, find_epoch_conflict,
+    includes_all_voters, start_epoch,
 };
 use crate::transport::{ExportedState, Peers};
 
@@ -198,7 +198,7 @@ async fn restart_log(
         "the log has voters that this replica's configuration does not list, and they may still \
          confirm writes; list them again, or stop them and pass --without-absent-replicas"
     );
-    let may_lack_revocations = without_absent_replicas || matches!(source, EpochSource::Backup(_));
+    let may_lack_revocations = without_absent_replicas || !matches!(source, EpochSource::Replicas);
     let started = start_epoch(peers, &reports, source).await?;
     let caveat = if may_lack_revocations && !started.has_agent_revocations {
         "\nNo agent of this release answered, so hosts and tokens that were revoked after this state \
@@ -206,10 +206,37 @@ async fn restart_log(
     } else {
         ""
     };
+    let directory = FleetDirectory::load(&peers.config().node.get_directory_file())?;
     Ok(format!(
-        "Started epoch {} on {} of {} replicas.{caveat}",
+        "Started epoch {} on {} of {} replicas.{}{caveat}",
         started.epoch,
         reports.len(),
-        peers.replica_count()
+        peers.replica_count(),
+        describe_revocations(&started.missing_revocations, &directory)
     ))
+}
+
+/// Returns one line for each revocation, each after a line break.
+fn describe_revocations(missing: &MissingRevocations, directory: &FleetDirectory) -> String {
+    let describe_subject = |operation: &Operation| match operation {
+        Operation::SetRevoked(server, _) => {
+            let host = directory
+                .iter_hosts()
+                .find(|(_, host)| host.server == *server);
+            let name = host.map_or_else(|| server.to_string(), |(_, host)| host.name.clone());
+            Some(format!("the host {name}"))
+        }
+        Operation::RevokeToken(name) => Some(format!("the token {name}")),
+        _ => None,
+    };
+    let confirmed = missing.confirmed.iter().filter_map(describe_subject);
+    let unconfirmed = missing.unconfirmed.iter().filter_map(describe_subject);
+    confirmed
+        .map(|subject| format!("\nKept the later revocation of {subject}."))
+        .chain(unconfirmed.map(|subject| {
+            format!(
+                "\nOnly one agent reports that {subject} was revoked. If it was, revoke it again."
+            )
+        }))
+        .collect()
 }

@@ -23,7 +23,7 @@ use self::state_machine::MachineAdapter;
 pub(crate) use self::state_machine::{decode_machine, replay_log};
 use crate::context::ReplicaContext;
 use crate::health::ReplicaAlert;
-use crate::recovery::{LogPosition, Phase, RecoveryReport};
+use crate::recovery::{LogPosition, Phase, RecoveryReport, monitor_diverged_agents};
 use crate::service::{ConsensusPort, LogService, ServiceHandle};
 use crate::storage::{Identity, Store};
 use crate::transport::{RaftRequest, Response};
@@ -230,6 +230,7 @@ impl Member {
             result = self.confirm_reads(&context.peers) => result,
             result = self.compact_log(context.min_compaction_bytes) => result,
             result = self.report_outdated_replicas(&context.peers) => result,
+            result = monitor_diverged_agents(&self.service, &context.peers) => result,
             () = self.step_down_when_unreachable(&context.peers) => Ok(()),
             () = self.log_disk_stalls() => Ok(()),
             () = self.promote_learners(&context.peers) => Ok(()),

@@ -4,13 +4,13 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use flooddrop_config::FleetDirectory;
 use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::{join_all, try_join_all};
 
 use super::decision::{Base, RecoveryReport, choose_base};
 use super::revocations::{
-    add_revocations, fetch_revocations, find_latest_epoch, has_complete_answer,
+    MissingRevocations, add_revocations, fetch_revocations, find_latest_epoch, has_complete_answer,
+    list_queried_agents,
 };
 use crate::storage::Identity;
 use crate::transport::{ExportedState, Peer, Peers, Request};
@@ -52,6 +52,7 @@ pub(crate) struct StartedEpoch {
     pub(crate) epoch: u64,
     /// Whether the state was compared with the revocations of at least one agent.
     pub(crate) has_agent_revocations: bool,
+    pub(crate) missing_revocations: MissingRevocations,
 }
 
 /// Starts an epoch on the replicas that sent `reports`.
@@ -71,11 +72,12 @@ pub(crate) async fn start_epoch(
         .iter()
         .map(|report| peers.get_peer(report.node_id.server))
         .collect::<Result<_, _>>()?;
-    let directory = FleetDirectory::load(&peers.config().node.get_directory_file())?;
-    let revocations = match choose_base(reports) {
+    let agents = list_queried_agents(peers.config())?;
+    let mut revocations = match choose_base(reports) {
         Some(Base::Empty) => Vec::new(),
-        _ => fetch_revocations(peers.network(), &directory).await,
+        _ => fetch_revocations(peers.network(), &agents).await,
     };
+    let has_agent_revocations = has_complete_answer(&revocations);
     let reports = suspend_replicas(&participants).await?;
     source.check_reports(&reports)?;
     let exported = match (source, choose_base(&reports)) {
@@ -99,7 +101,8 @@ pub(crate) async fn start_epoch(
             .unwrap_or(0),
     );
     let state = exported.map(|exported| exported.state).unwrap_or_default();
-    let state = add_revocations(state, epoch, &revocations, peers.config())?;
+    let (state, missing_revocations) =
+        add_revocations(state, epoch, &mut revocations, peers.config())?;
     let base = build_base(peers, &reports, state);
     let installs = participants.iter().zip(&reports).map(|(peer, report)| {
         let identity = Identity {
@@ -121,7 +124,8 @@ pub(crate) async fn start_epoch(
     }
     Ok(StartedEpoch {
         epoch,
-        has_agent_revocations: has_complete_answer(&revocations),
+        has_agent_revocations,
+        missing_revocations,
     })
 }
 

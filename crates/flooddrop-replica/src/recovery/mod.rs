@@ -2,6 +2,7 @@
 //!
 //! `journal/replica-recovery.md` has the safety argument.
 
+mod agent_history;
 mod decision;
 mod epoch;
 mod lifecycle;
@@ -20,3 +21,4 @@ pub(crate) use epoch::build_base;
 pub(crate) use epoch::{EpochSource, start_epoch};
 pub(crate) use lifecycle::{Lifecycle, Supervisor};
 pub(crate) use monitor::{monitor_admission, monitor_epochs, monitor_quorum};
+pub(crate) use revocations::{MissingRevocations, monitor_diverged_agents};

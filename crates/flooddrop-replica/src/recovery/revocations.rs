@@ -1,41 +1,80 @@
 //! Carries revocations into a new epoch that starts from an older state.
 //!
 //! A backup does not know the hosts and tokens that were revoked after it, but the agents do. They are asked
-//! before the epoch starts, so a revoked host is never served in between.
+//! before the epoch starts, so a revoked host is never served in between. The leader asks again while
+//! an agent is diverged, for those that were down at that time.
 
-use std::collections::BTreeSet;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_config::{FleetDirectory, ReplicaConfig};
 use flooddrop_core::{Author, Endpoint, FeatureLevel, ServerId};
-use flooddrop_log::{Command, Cursor, Operation, Submission, TokenVerifier};
+use flooddrop_log::{Command, Cursor, LogState, NamedToken, Operation, Submission, TokenVerifier};
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
 use serde::Deserialize;
+use tokio::time::{sleep, timeout};
 
+use super::agent_history::AgentHistory;
 use crate::consensus::decode_machine;
 use crate::inventory::build_genesis;
+use crate::service::ServiceHandle;
+use crate::transport::Peers;
 
 /// Covers the two handshakes and the answer at a round trip of 400 ms.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// No wall clock gives a greater epoch. A false answer must not exhaust the epochs or the rule IDs.
 const MAX_REPORTED_EPOCH: u64 = 1 << 43;
+/// One compromised agent must not be able to revoke others.
+const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
+const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
 /// An agent's frame. Version 1 lacks the tokens.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct RevocationsFrame(
     Cursor,
     BTreeSet<ServerId>,
-    #[serde(default)] Option<Vec<TokenVerifier>>,
+    #[serde(default)] Option<HashSet<TokenVerifier>>,
 );
 
 /// The revoked servers as of one agent's position in the log.
+#[derive(Default)]
 pub(super) struct AgentRevocations {
     agent: ServerId,
     cursor: Cursor,
     revoked_servers: BTreeSet<ServerId>,
-    tokens: Option<Vec<TokenVerifier>>,
+    /// See [`LogState::iter_unrevoked_tokens`].
+    tokens: Option<HashSet<TokenVerifier>>,
+    /// Replaces the fields that an earlier release does not report.
+    history: Option<AgentHistory>,
+}
+
+impl AgentRevocations {
+    fn apply_history(&mut self, base: &LogState) {
+        let Some(history) = self.history.take() else {
+            return;
+        };
+        let changes = history.collect_changes_after(base.cursor());
+        if self.cursor.is_empty() {
+            (self.cursor, self.revoked_servers) = (changes.cursor, changes.revoked_servers);
+        }
+        let specs = base.tokens().values().map(|token| &token.spec);
+        let unrevoked = specs.filter(|spec| !changes.revoked_tokens.contains(&*spec.name));
+        self.tokens = Some(unrevoked.map(|spec| spec.verifier).collect());
+    }
+}
+
+/// The revocations that agents hold and a state lacks.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct MissingRevocations {
+    pub(crate) confirmed: Vec<Operation>,
+    /// Those that too few agents report.
+    pub(crate) unconfirmed: Vec<Operation>,
 }
 
 /// Returns whether any agent has reported both its revoked hosts and its tokens.
@@ -49,87 +88,176 @@ pub(super) fn find_latest_epoch(answers: &[AgentRevocations]) -> Option<u64> {
     epochs.filter(|epoch| *epoch <= MAX_REPORTED_EPOCH).max()
 }
 
-/// Returns whether most of the agents that are ahead of `base` lack `token`.
-fn is_token_revoked(answers: &[AgentRevocations], base: Cursor, token: &TokenVerifier) -> bool {
-    let token_lists = answers
-        .iter()
-        .filter(|answer| answer.cursor.log_id == base.log_id && !base.has_reached(&answer.cursor))
-        .filter_map(|answer| answer.tokens.as_ref());
-    let confirmations = token_lists.clone().filter(|tokens| !tokens.contains(token));
-    confirmations.count() > token_lists.count() / 2
+/// Returns the aggregator candidates, which are spread over the sites and cannot be cut off by a rule.
+pub(super) fn list_queried_agents(config: &ReplicaConfig) -> anyhow::Result<BTreeSet<Endpoint>> {
+    let directory = FleetDirectory::load(&config.node.get_directory_file())?;
+    Ok(directory.list_aggregator_candidates().into_iter().collect())
 }
 
-/// Asks the aggregator candidates, which are spread over the sites and cannot be cut off by a rule.
 pub(super) async fn fetch_revocations(
     network: &Network,
-    directory: &FleetDirectory,
+    agents: &BTreeSet<Endpoint>,
 ) -> Vec<AgentRevocations> {
-    let query_agent = |endpoint: Endpoint| {
-        tokio::time::timeout(QUERY_TIMEOUT, async move {
-            let mut connection = network.connect(endpoint, Service::Revocations).await?;
-            let RevocationsFrame(cursor, revoked_servers, tokens) =
-                serde_json::from_slice(&connection.receiver.receive().await?)?;
-            anyhow::Ok(AgentRevocations {
-                agent: endpoint.identity.server,
-                cursor,
-                revoked_servers,
-                tokens,
-            })
-        })
-    };
-    let results = join_all(
-        directory
-            .list_aggregator_candidates()
-            .into_iter()
-            .map(query_agent),
-    )
-    .await;
-    let answers = results.into_iter().flatten().flatten();
-    answers.filter(|answer| !answer.cursor.is_empty()).collect()
+    let queries = agents.iter().map(|agent| query_agent(network, *agent));
+    join_all(queries).await.into_iter().flatten().collect()
 }
 
-/// Returns the servers that most of the other agents list as revoked, at a position after `base`.
-/// One compromised agent can therefore neither hide its own revocation nor revoke others.
-fn select_revocations(answers: &[AgentRevocations], base: Cursor) -> BTreeSet<ServerId> {
-    let is_confirmed = |server: &ServerId| {
-        let others = answers.iter().filter(|answer| answer.agent != *server);
-        let confirmations = others.clone().filter(|answer| {
-            !base.has_reached(&answer.cursor) && answer.revoked_servers.contains(server)
-        });
-        confirmations.count() > others.count() / 2
+async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevocations> {
+    let receive_frame = async {
+        let mut connection = network.connect(endpoint, Service::Revocations).await?;
+        anyhow::Ok(serde_json::from_slice(
+            &connection.receiver.receive().await?,
+        )?)
     };
+    // Release 0.1.0 refuses the service at once.
+    let result = timeout(QUERY_TIMEOUT, receive_frame).await.ok()?;
+    let RevocationsFrame(cursor, revoked_servers, tokens) = result.unwrap_or_default();
+    let history = match tokens {
+        Some(_) => None,
+        None => AgentHistory::fetch(network, endpoint).await,
+    };
+    (!cursor.is_empty() || history.is_some()).then_some(AgentRevocations {
+        agent: endpoint.identity.server,
+        cursor,
+        revoked_servers,
+        tokens,
+        history,
+    })
+}
+
+/// Returns whether the answers in `voters` confirm a revocation that `base` lacks, or `None` if
+/// nobody reports it, or a later position contradicts every report.
+///
+/// A majority confirms it. So do two agents that are ahead of all others, which may have been cut
+/// off. One compromised agent can therefore neither hide a revocation nor forge one.
+fn count_votes<'a>(
+    voters: impl Iterator<Item = &'a AgentRevocations>,
+    base: &LogState,
+    min_confirmations: usize,
+    is_revoked: impl Fn(&AgentRevocations) -> bool,
+) -> Option<bool> {
+    let (reports, others): (Vec<_>, Vec<_>) =
+        voters.partition(|answer| !base.includes_cursor(&answer.cursor) && is_revoked(answer));
+    let is_contradicted = |report: &AgentRevocations| {
+        let mut cursors = others.iter().map(|other| &other.cursor);
+        cursors.any(|cursor| !base.includes_cursor(cursor) && cursor.has_reached(&report.cursor))
+    };
+    if reports.len() > others.len() && reports.len() >= min_confirmations {
+        return Some(true);
+    }
+    let report_count = reports.iter().filter(|it| !is_contradicted(it)).count();
+    (report_count > 0).then_some(report_count >= MIN_INDEPENDENT_CONFIRMATIONS)
+}
+
+/// Returns the answers that list tokens, and have changes of `base`'s log that `base` lacks.
+fn iter_token_voters<'a>(
+    answers: &'a [AgentRevocations],
+    base: &LogState,
+) -> impl Iterator<Item = &'a AgentRevocations> {
+    answers.iter().filter(|answer| {
+        answer.tokens.is_some()
+            && answer.cursor.log_id == base.cursor().log_id
+            && !base.includes_cursor(&answer.cursor)
+    })
+}
+
+fn select_revocations(
+    answers: &mut [AgentRevocations],
+    base: &LogState,
+    min_confirmations: usize,
+) -> MissingRevocations {
+    for answer in &mut *answers {
+        answer.apply_history(base);
+    }
     let listed = answers.iter().flat_map(|answer| &answer.revoked_servers);
-    listed.copied().filter(is_confirmed).collect()
+    let servers = &listed.copied().collect::<BTreeSet<_>>() - base.revoked_servers();
+    let server_votes = servers.into_iter().map(|server| {
+        let voters = answers.iter().filter(|answer| answer.agent != server);
+        let result = count_votes(voters, base, min_confirmations, |answer| {
+            answer.revoked_servers.contains(&server)
+        });
+        (result, Operation::SetRevoked(server, true))
+    });
+    let token_votes = base.tokens().values().map(|token| {
+        let NamedToken {
+            spec,
+            created_at_unix_ms,
+            ..
+        } = &**token;
+        // An epoch is the Unix time of its start, and an agent cannot know a later epoch's tokens.
+        let voters = iter_token_voters(answers, base).filter(|answer| {
+            base.find_epoch_after(answer.cursor.epoch)
+                .is_none_or(|epoch| *created_at_unix_ms < epoch)
+        });
+        let result = count_votes(voters, base, min_confirmations, |answer| {
+            !answer
+                .tokens
+                .iter()
+                .any(|tokens| tokens.contains(&spec.verifier))
+        });
+        (result, Operation::RevokeToken(spec.name.clone()))
+    });
+    let mut missing = MissingRevocations::default();
+    for (result, operation) in server_votes.chain(token_votes) {
+        match result {
+            Some(true) => missing.confirmed.push(operation),
+            Some(false) => missing.unconfirmed.push(operation),
+            None => {}
+        }
+    }
+    missing
+}
+
+/// Returns the unrevoked tokens that `base` lacks, if any agent is ahead of it.
+fn select_lost_tokens(answers: &[AgentRevocations], base: &LogState) -> Option<Vec<TokenVerifier>> {
+    let voters: Vec<_> = iter_token_voters(answers, base).collect();
+    let mut report_counts = HashMap::<_, usize>::new();
+    for verifier in voters.iter().flat_map(|answer| &answer.tokens).flatten() {
+        *report_counts.entry(*verifier).or_default() += 1;
+    }
+    report_counts.retain(|_, count| *count == voters.len());
+    for token in base.tokens().values() {
+        report_counts.remove(&token.spec.verifier);
+    }
+    (!voters.is_empty()).then(|| report_counts.into_keys().collect())
+}
+
+fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operation) -> Submission {
+    let author = Author {
+        server: config.node.identity.server,
+        reason: Some("revoked before the log was restored".into()),
+        ..Author::default()
+    };
+    Submission::new(rand::random(), author, state, operation)
 }
 
 /// Returns `state` with the revocations of `answers` that it lacks, as the first changes of `epoch`.
 pub(super) fn add_revocations(
     state: Bytes,
     epoch: u64,
-    answers: &[AgentRevocations],
+    answers: &mut [AgentRevocations],
     config: &ReplicaConfig,
-) -> anyhow::Result<Bytes> {
+) -> anyhow::Result<(Bytes, MissingRevocations)> {
     let mut machine = decode_machine(&state)?;
-    let confirmed = select_revocations(answers, machine.state().cursor());
-    let servers = &confirmed - machine.state().revoked_servers();
-    let base = machine.state().cursor();
-    let tokens: Vec<_> = machine
-        .state()
-        .tokens()
-        .values()
-        .filter(|token| is_token_revoked(answers, base, &token.spec.verifier))
-        .map(|token| token.spec.name.clone())
-        .collect();
-    let is_replacement_log = base.is_empty() && !answers.is_empty();
-    if servers.is_empty() && tokens.is_empty() && !is_replacement_log {
-        return Ok(state);
+    let base = machine.state();
+    // With no answer, a token that `base` lists as lost may have been restored and revoked since.
+    let has_unverified_tokens =
+        !has_complete_answer(answers) && base.iter_unrevoked_tokens().count() > base.tokens().len();
+    let missing = select_revocations(answers, base, 1);
+    let lost_tokens = select_lost_tokens(answers, base)
+        .or(has_unverified_tokens.then(Vec::new))
+        .filter(|_| base.feature_level() >= FeatureLevel::V3);
+    let is_replacement_log = base.cursor().is_empty() && !answers.is_empty();
+    if missing != MissingRevocations::default() {
+        tracing::warn!(
+            ?missing,
+            "agents hold revocations that the recovered log lacks"
+        );
     }
-    tracing::warn!(
-        ?servers,
-        ?tokens,
-        "keeping revocations that agents hold and the recovered log lacks"
-    );
-    if base.is_empty() {
+    if missing.confirmed.is_empty() && lost_tokens.is_none() && !is_replacement_log {
+        return Ok((state, missing));
+    }
+    if is_replacement_log {
         // A change of epoch skips the rule IDs of the lost log, which overrides may still name.
         let unix_ms = config.node.emulation.read_unix_ms();
         let mut creation =
@@ -141,18 +269,8 @@ pub(super) fn add_revocations(
         epoch,
         ..Command::default()
     });
-    let author = Author {
-        server: config.node.identity.server,
-        reason: Some("revoked before the log was restored".into()),
-        ..Author::default()
-    };
-    let operations = servers
-        .into_iter()
-        .map(|server| Operation::SetRevoked(server, true))
-        .chain(tokens.into_iter().map(Operation::RevokeToken));
-    let submissions = operations.map(|operation| {
-        Submission::new(rand::random(), author.clone(), machine.state(), &operation)
-    });
+    let operations = missing.confirmed.iter();
+    let submissions = operations.map(|it| build_submission(config, machine.state(), it));
     let command = Command {
         submissions: submissions.collect(),
         ..Command::default()
@@ -160,5 +278,50 @@ pub(super) fn add_revocations(
     for reply in machine.apply(&command).replies {
         reply?;
     }
-    Ok(machine.build_snapshot().encode())
+    if let Some(lost_tokens) = lost_tokens {
+        machine.set_lost_tokens(lost_tokens);
+    }
+    Ok((machine.build_snapshot().encode(), missing))
+}
+
+/// On the leader, commits the revocations of diverged agents that the epoch's start did not reach.
+pub(crate) async fn monitor_diverged_agents(
+    service: &ServiceHandle,
+    peers: &Peers,
+) -> anyhow::Result<()> {
+    let config = peers.config();
+    let mut agents = BTreeSet::new();
+    loop {
+        sleep(DIVERGENCE_CHECK_INTERVAL).await;
+        let is_needed = service.run_job(|server, _| server.leads_diverged_subscriber());
+        if !is_needed.await? {
+            continue;
+        }
+        if agents.is_empty() {
+            match list_queried_agents(config) {
+                Ok(listed) => agents = listed,
+                Err(error) => tracing::warn!(%error, "cannot ask agents for their revocations"),
+            }
+        }
+        let mut answers = fetch_revocations(peers.network(), &agents).await;
+        let state = service.run_job(|server, _| server.state().clone_without_rules());
+        let state = state.await?;
+        for answer in &mut answers {
+            // Its revisions cannot be compared with those that this epoch has added.
+            answer.history = None;
+        }
+        let min_confirmations = MIN_INDEPENDENT_CONFIRMATIONS.min(agents.len().saturating_sub(1));
+        for operation in select_revocations(&mut answers, &state, min_confirmations).confirmed {
+            tracing::warn!(
+                ?operation,
+                "repeating a revocation that diverged agents hold"
+            );
+            let submission = build_submission(config, &state, &operation);
+            let queued = service.run_job(move |server, now| {
+                server.queue_own_submission(now, operation, &submission)
+            });
+            queued.await?;
+        }
+        sleep(REPEATED_QUERY_DELAY).await;
+    }
 }

@@ -1,5 +1,6 @@
 //! The procedures of `docs/replicas.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -324,22 +325,100 @@ async fn site_sizes_and_control_allowlist_follow_the_newest_directory() {
     }
 }
 
+async fn create_token(cluster: &Cluster, name: &str) {
+    let spec = TokenSpec {
+        name: name.into(),
+        verifier: TokenVerifier::from_secret(name),
+        access: TokenAccess::Operator,
+        prefixes: Vec::new(),
+        ttl: None,
+    };
+    let creation = cluster.agent.submit_operation(Operation::CreateToken(spec));
+    creation.await.unwrap();
+}
+
+/// Returns the backup's path.
+async fn write_backup(cluster: &Cluster, name: &str) -> String {
+    let path = cluster.fleet.directory.path().join(name);
+    let file = path.to_str().unwrap();
+    run_command(cluster, &["backup", file]).await.unwrap();
+    file.to_owned()
+}
+
+/// Returns the command's output.
+async fn restore_backup(cluster: &mut Cluster, file: &str) -> String {
+    cluster.wipe_disks([0]).await;
+    cluster.start_replicas([0]).await;
+    run_command(cluster, &["restore", file]).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_restore_keeps_the_unrevoked_tokens_that_the_first_one_lost() {
+    let mut cluster = Cluster::start(1).await;
+    let older = write_backup(&cluster, "older").await;
+    for name in ["kept", "revoked"] {
+        create_token(&cluster, name).await;
+    }
+    let newer = write_backup(&cluster, "newer").await;
+    let revocation = Operation::RevokeToken("revoked".into());
+    cluster.agent.submit_operation(revocation).await.unwrap();
+    restore_backup(&mut cluster, &older).await;
+    wait_until("the agent has adopted the log", async || {
+        let adoption = Operation::AdoptLog { unix_ms: 1 };
+        cluster.agent.submit_operation(adoption).await.ok()
+    })
+    .await;
+    let output = restore_backup(&mut cluster, &newer).await;
+    let state = cluster.fleet.fetch_state().await;
+    assert!(state.tokens().keys().map(|name| &**name).eq(["kept"]));
+    assert!(
+        output.contains("revocation of the token revoked"),
+        "{output}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_repeats_the_revocations_of_an_agent_that_the_restore_did_not_reach() {
+    let mut cluster = Cluster::start(1).await;
+    create_token(&cluster, "revoked").await;
+    let file = write_backup(&cluster, "backup").await;
+    for revocation in [
+        Operation::SetRevoked(ServerId(77), true),
+        Operation::RevokeToken("revoked".into()),
+    ] {
+        cluster.agent.submit_operation(revocation).await.unwrap();
+    }
+    let diverged_agent = cluster.agent.clone();
+    diverged_agent
+        .ignores_queries
+        .store(true, Ordering::Relaxed);
+    // Creation times follow the wall clock only once that is 2 s ahead of log time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let output = restore_backup(&mut cluster, &file).await;
+    assert!(
+        output.contains("No agent of this release answered"),
+        "{output}"
+    );
+    cluster.agent = cluster.fleet.start_agent();
+    cluster.save_rules(1).await;
+    create_token(&cluster, "new").await;
+    diverged_agent
+        .ignores_queries
+        .store(false, Ordering::Relaxed);
+    let state = wait_until("the leader has revoked the token", async || {
+        Some(cluster.fleet.fetch_state().await)
+            .filter(|state| !state.tokens().contains_key("revoked"))
+    })
+    .await;
+    assert!(state.revoked_servers().iter().eq([&ServerId(77)]));
+    assert!(state.tokens().contains_key("new"));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_keeps_only_the_tokens_that_were_not_revoked_since() {
     let mut cluster = Cluster::start(1).await;
     for name in ["kept", "revoked"] {
-        let spec = TokenSpec {
-            name: name.into(),
-            verifier: TokenVerifier::from_secret(name),
-            access: TokenAccess::Operator,
-            prefixes: Vec::new(),
-            ttl: None,
-        };
-        cluster
-            .agent
-            .submit_operation(Operation::CreateToken(spec))
-            .await
-            .unwrap();
+        create_token(&cluster, name).await;
     }
     let path = cluster.fleet.directory.path().join("backup");
     let file = path.to_str().unwrap();

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use flooddrop_config::NodeConfig;
 use flooddrop_core::MonotonicTime;
@@ -21,6 +22,8 @@ enum Input {
 pub(crate) struct Agent {
     inputs: mpsc::UnboundedSender<Input>,
     token: Arc<str>,
+    /// Whether the agent closes the replicas' connections without reporting its revocations.
+    pub(crate) ignores_queries: Arc<AtomicBool>,
 }
 
 impl Agent {
@@ -37,17 +40,20 @@ impl Agent {
         client.set_members(MonotonicTime::ZERO, [node.get_endpoint()]);
         let network = Network::new(node, &credentials).unwrap();
         let (inputs, receiver) = mpsc::unbounded_channel();
+        let agent = Self {
+            inputs,
+            token: token.into(),
+            ignores_queries: Arc::default(),
+        };
         tokio::spawn(run_client(
             client,
             // Only the first agent of a fleet gets the port.
             network.listen(node.peer_address).ok(),
             LinkDriver::new(network, Service::Log),
             receiver,
+            Arc::clone(&agent.ignores_queries),
         ));
-        Self {
-            inputs,
-            token: token.into(),
-        }
+        agent
     }
 
     /// Returns once the operation is refused, or saved and applied by this agent.
@@ -82,6 +88,7 @@ async fn run_client(
     mut listener: Option<Listener>,
     mut links: LinkDriver,
     mut inputs: mpsc::UnboundedReceiver<Input>,
+    ignores_queries: Arc<AtomicBool>,
 ) {
     let origin = Instant::now();
     let read_clock = || MonotonicTime::ZERO + origin.elapsed();
@@ -96,11 +103,11 @@ async fn run_client(
                 Some(Input::Inspect(inspect)) => inspect(&client, read_clock()),
                 None => return,
             },
-            Some(connection) = async { Some(listener.as_mut()?.accept().await) } => {
+            Some(connection) = async { Some(listener.as_mut()?.accept().await) } => if !ignores_queries.load(Ordering::Relaxed) {
                 let state = client.state();
-                let tokens: Vec<_> = state.tokens().values().map(|token| token.spec.verifier).collect();
+                let tokens: Vec<_> = state.iter_unrevoked_tokens().collect();
                 connection.send_json_and_close(&(state.cursor(), state.revoked_servers(), tokens));
-            }
+            },
             event = links.next_event() => client.handle_link_event(read_clock(), event),
             () = tokio::time::sleep_until(deadline) => client.handle_timeout(read_clock()),
         }

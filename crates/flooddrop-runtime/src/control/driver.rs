@@ -202,7 +202,7 @@ impl NodeDriver {
                 if connection.is_peer_outdated {
                     connection.send_json_and_close(&(cursor, servers));
                 } else {
-                    let tokens = state.tokens().values().map(|token| token.spec.verifier);
+                    let tokens = state.iter_unrevoked_tokens();
                     connection.send_json_and_close(&(cursor, servers, tokens.collect::<Vec<_>>()));
                 }
             }
