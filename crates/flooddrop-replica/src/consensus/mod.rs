@@ -168,6 +168,12 @@ impl Member {
                 .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
     }
 
+    /// Whether this node has yet to receive the log's snapshot. Its polls would then take a large
+    /// share of a slow link, and decide nothing.
+    pub(crate) fn is_awaiting_snapshot(&self) -> bool {
+        self.store.last_log_id().is_none()
+    }
+
     /// Whether this node's promotion is complete. Until then its predecessor counts as a failure.
     pub(crate) fn is_voter(&self) -> bool {
         let metrics = self.metrics();

@@ -18,6 +18,8 @@ use crate::transport::Peers;
 use crate::types::NodeId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Still short enough to see that another replica's log grows.
+const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than a follower takes to apply what the others hold.
 const REPORT_RETENTION: Duration = Duration::from_secs(5);
 
@@ -35,6 +37,9 @@ impl Member {
         loop {
             tokio::select! {
                 _ = interval.tick() => {
+                    if self.is_awaiting_snapshot() {
+                        interval.reset_after(SNAPSHOT_POLL_INTERVAL);
+                    }
                     let now = Instant::now();
                     reports.retain(|(time, _)| now - *time < REPORT_RETENTION);
                     reports.push((now, self.build_report()));

@@ -15,6 +15,8 @@ use crate::storage::{Identity, LogImage};
 use crate::transport::{Peer, Peers, Request, Response};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval of join requests from a learner that is receiving its snapshot.
+const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an epoch that only a minority has may still be on its way from an operator's command.
 const EPOCH_INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after a request for another leader, so that conflicting requests cannot stop the log.
@@ -95,11 +97,19 @@ async fn replace_unlisted_leaders(lifecycle: &Lifecycle, peers: &Peers) {
 
 /// Asks every replica for admission, since the leader is unknown, until this replica is a voter.
 pub(crate) async fn monitor_admission(lifecycle: Lifecycle, peers: Peers) {
+    let mut last_request_time = Instant::now();
     loop {
-        if !lifecycle.state().is_ready()
-            && let Err(error) = request_admission(&lifecycle, &peers).await
-        {
-            tracing::debug!("not admitted: {error:#}");
+        let is_awaiting_snapshot = lifecycle
+            .state()
+            .get_member()
+            .is_ok_and(|member| member.is_awaiting_snapshot());
+        let is_due =
+            !is_awaiting_snapshot || last_request_time.elapsed() >= SNAPSHOT_RETRY_INTERVAL;
+        if is_due && !lifecycle.state().is_ready() {
+            if let Err(error) = request_admission(&lifecycle, &peers).await {
+                tracing::debug!("not admitted: {error:#}");
+            }
+            last_request_time = Instant::now();
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
