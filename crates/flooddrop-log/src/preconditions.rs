@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use flooddrop_core::{Digest, Mode, Policy, Revision, SiteId};
+use flooddrop_core::{Digest, Mode, Policy, Revision, ServerId, SiteId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,8 +32,8 @@ pub struct Preconditions {
     /// Returned as [`crate::Effect::TokenCreated`] by an [`Operation::CreateToken`].
     pub token_nonce: Option<[u8; 16]>,
     /// The servers of each site that were asked before an [`Operation::RaiseFeatureLevel`]. A replica
-    /// whose inventory has more refuses it at admission.
-    pub confirmed_server_counts: Option<BTreeMap<SiteId, u32>>,
+    /// whose inventory has others refuses it at admission.
+    pub confirmed_servers: Option<BTreeMap<SiteId, Vec<ServerId>>>,
     /// The hash of the named token's secret. The [`crate::LogClient`] sets it.
     pub secret_hash: Option<Digest>,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flooddrop_config::{ControlAllowlist, FleetDirectory, ReplicaConfig};
-use flooddrop_core::{Action, Match, Role};
+use flooddrop_core::{Action, Match, Role, ServerId};
 use flooddrop_log::{Genesis, RuleSpec, SiteSizes};
 
 /// Returns the content of a new log.
@@ -22,6 +22,7 @@ pub(crate) fn build_genesis(config: &ReplicaConfig) -> Genesis {
 /// What a leader commits from its `directory.json`, unless the log has that of a later version.
 pub(crate) struct InventoryState {
     pub(crate) site_sizes: SiteSizes,
+    pub(crate) agents: Vec<ServerId>,
     pub(crate) control_allowlist: Vec<Match>,
 }
 
@@ -42,8 +43,10 @@ impl InventoryState {
         } else {
             ControlAllowlist::new(directory).entries
         };
+        let agents = directory.iter_endpoints(Role::Agent);
         Self {
             site_sizes,
+            agents: agents.map(|agent| agent.identity.server).collect(),
             control_allowlist,
         }
     }

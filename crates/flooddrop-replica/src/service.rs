@@ -112,6 +112,7 @@ impl LogService {
         server.set_epoch(epoch);
         server.set_replicas(context.config.node.replicas.clone());
         server.set_site_sizes(context.inventory.site_sizes.clone());
+        server.set_agents(context.inventory.agents.clone());
         server.set_control_allowlist(context.inventory.control_allowlist.clone());
         server.set_serving(now, false);
         let (job_sender, jobs) = mpsc::channel(MAX_QUEUED_JOBS);

@@ -2,6 +2,7 @@
 
 mod authorization;
 mod capacity;
+mod clock_offset;
 mod derived_rules;
 mod feeds;
 mod idempotency;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::authorization::MAX_TOKENS;
 pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
+pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
@@ -75,6 +77,8 @@ pub struct StateMachine {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct OpenBatch {
     clock_offset_ms: u64,
+    /// False for the commands of a restore, and of a leader that is still replaying its log.
+    has_clock_reading: bool,
     entries: Vec<BatchEntry>,
     /// What `entries` did.
     changes: Vec<Change>,
@@ -203,6 +207,11 @@ impl StateMachine {
             && !self.state.cursor().is_empty()
         {
             self.commit_change(Change::Replicas(replicas.clone()));
+        }
+        self.batch.has_clock_reading =
+            command.required_level >= FeatureLevel::V3 && command.time_ms == self.state.time_ms();
+        if !self.expiries.is_empty() || !self.state.suppressions().is_empty() {
+            self.update_clock_offset();
         }
         self.expire_rules();
         self.expire_suppressions();
@@ -455,6 +464,9 @@ impl StateMachine {
 
     /// Commits the first or the next version of a rule.
     fn commit_rule(&mut self, rule: &Rule) -> Outcome {
+        if rule.expires_at_unix_ms.is_some() {
+            self.update_clock_offset();
+        }
         let build_change = if rule.version == 1 {
             Change::Create
         } else {

@@ -244,6 +244,7 @@ impl StateMachine {
         matcher: &Match,
         author: &Author,
     ) -> Box<Suppression> {
+        self.update_clock_offset();
         let suppressions = self.state.suppressions();
         if suppressions.len() >= MAX_SUPPRESSIONS
             && let Some(first) = suppressions

@@ -1,11 +1,12 @@
 //! Commits the leader's inventory: the site sizes and the control allowlist.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use flooddrop_core::{FeatureLevel, MonotonicTime};
+use flooddrop_core::{FeatureLevel, MonotonicTime, ServerId, SiteId};
 
 use super::LogServer;
-use crate::Operation;
+use crate::{Operation, Refusal, RefusalKind};
 
 /// The operation can be megabytes, so one that is uncommitted or refused is not in every entry.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,6 +29,44 @@ impl LogServer {
             site_sizes: self.site_sizes.clone(),
             control_allowlist: self.control_allowlist.clone(),
         })
+    }
+
+    /// Checks that `confirmed` has every agent of the latest inventory that this replica knows.
+    pub(super) fn check_confirmed_servers(
+        &self,
+        confirmed: &BTreeMap<SiteId, Vec<ServerId>>,
+    ) -> Result<(), Refusal> {
+        let build_refusal = |cause| {
+            RefusalKind::PreconditionFailed.with_message(format!(
+                "{cause}; install its current files, or force the change"
+            ))
+        };
+        let committed = self.state().site_sizes();
+        let sizes = if self.site_sizes.replaces(committed) {
+            &self.site_sizes
+        } else {
+            committed
+        };
+        for (site, count) in &sizes.server_counts {
+            let confirmed_count = confirmed.get(site).map_or(0, Vec::len);
+            if confirmed_count < *count as usize {
+                return Err(build_refusal(format!(
+                    "site {site} has {count} servers, but this agent's directory.json lists {confirmed_count}, so their release is unknown"
+                )));
+            }
+        }
+        // A replaced server changes no count, and the directories of 0.1.0 have no version.
+        let known: BTreeSet<_> = confirmed
+            .values()
+            .flatten()
+            .chain(self.state().revoked_servers())
+            .collect();
+        match self.agents.iter().find(|agent| !known.contains(agent)) {
+            Some(agent) if *sizes == self.site_sizes => Err(build_refusal(format!(
+                "server {agent} is not in this agent's directory.json, so its release is unknown"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Below feature level 3, an operator could end entries. A leader compares until they match once.

@@ -27,6 +27,7 @@ use crate::attestation::Attestation;
 use crate::digest_tree::DigestTree;
 use crate::fanout::Fanout;
 use crate::format::append_value;
+use crate::machine::MIN_CLOCK_OFFSET_MS;
 use crate::message::{Advertisement, LogReachability, encode_tick};
 use crate::timing::{STALL_TIMEOUT, TICK_INTERVAL};
 use crate::{
@@ -38,8 +39,6 @@ use crate::{
 /// than a follower, or slow commits would send agents to a follower and back.
 const LEADER_STALL_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A smaller lead of the wall clock over log time is clock skew, and not an outage of the log.
-const MIN_CLOCK_OFFSET_MS: u64 = 2000;
 
 /// The settings of a [`LogServer`].
 #[derive(Clone)]
@@ -96,6 +95,8 @@ pub struct LogServer {
     pending_rules: PendingRules,
     outdated_replicas: Vec<ServerId>,
     site_sizes: SiteSizes,
+    /// The agents in this replica's directory.
+    agents: Vec<ServerId>,
     control_allowlist: Vec<Match>,
     next_inventory_at: MonotonicTime,
     is_control_feed_verified: bool,
@@ -135,6 +136,7 @@ impl LogServer {
             pending_rules: PendingRules::default(),
             outdated_replicas: Vec::new(),
             site_sizes: SiteSizes::default(),
+            agents: Vec::new(),
             control_allowlist: Vec::new(),
             next_inventory_at: now,
             is_control_feed_verified: false,
@@ -205,6 +207,11 @@ impl LogServer {
     /// generation or a later one.
     pub fn set_site_sizes(&mut self, site_sizes: SiteSizes) {
         self.site_sizes = site_sizes;
+    }
+
+    /// Sets the agents of the same inventory, which must be asked before the feature level rises.
+    pub fn set_agents(&mut self, agents: Vec<ServerId>) {
+        self.agents = agents;
     }
 
     /// Sets the entries of [`crate::CONTROL_FEED`], which are committed with the site sizes.

@@ -164,21 +164,8 @@ impl LogServer {
         if submission.seen_time_ms <= self.state().time_ms() {
             self.machine.check_submission_age(submission)?;
         }
-        if let Some(confirmed) = submission.decode_operation()?.0.confirmed_server_counts {
-            let committed = self.state().site_sizes();
-            let sizes = if self.site_sizes.replaces(committed) {
-                &self.site_sizes
-            } else {
-                committed
-            };
-            for (site, count) in &sizes.server_counts {
-                let confirmed_count = confirmed.get(site).unwrap_or(&0);
-                if confirmed_count < count {
-                    return Err(RefusalKind::PreconditionFailed.with_message(format!(
-                        "site {site} has {count} servers, but this agent's directory.json lists {confirmed_count}, so their release is unknown; install its current files, or force the change"
-                    )));
-                }
-            }
+        if let Some(confirmed) = submission.decode_operation()?.0.confirmed_servers {
+            self.check_confirmed_servers(&confirmed)?;
         }
         if self.leader_since.is_some()
             && let Some(replica) = self.outdated_replicas.first()

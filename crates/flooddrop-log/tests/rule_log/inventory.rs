@@ -82,15 +82,20 @@ fn a_control_entry_cannot_be_changed_and_one_that_was_withdrawn_returns() {
 }
 
 #[test]
-fn the_level_is_not_raised_by_an_agent_that_asked_too_few_servers() {
+fn the_level_is_not_raised_by_an_agent_that_asked_too_few_or_other_servers() {
     let mut fleet =
         Fleet::start_from(&TestLog::with_level(build_policy(), FeatureLevel::V1).machine);
     fleet.replicas[0].set_site_sizes(build_site_sizes());
-    for (confirmed_count, expected) in [(0, FeatureLevel::V1), (1, FeatureLevel::V3)] {
+    for (listed, confirmed, expected) in [
+        (vec![], vec![], FeatureLevel::V1),
+        (vec![ServerId(4)], vec![ServerId(3)], FeatureLevel::V1),
+        (vec![ServerId(4)], vec![ServerId(4)], FeatureLevel::V3),
+    ] {
+        fleet.replicas[0].set_agents(listed);
         let request = Request {
             token: Some(OPERATOR_TOKEN.into()),
             preconditions: Preconditions {
-                confirmed_server_counts: Some([(SiteId(0), confirmed_count)].into()),
+                confirmed_servers: Some([(SiteId(0), confirmed)].into()),
                 ..Preconditions::default()
             },
             ..Operation::RaiseFeatureLevel(FeatureLevel::V3).into()

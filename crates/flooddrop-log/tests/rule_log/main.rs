@@ -2,6 +2,7 @@
 
 mod agreement;
 mod capacity;
+mod clock_offset;
 mod failover;
 mod feature_level;
 mod feeds;

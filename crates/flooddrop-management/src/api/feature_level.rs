@@ -119,11 +119,12 @@ pub(super) async fn raise_feature_level(
     }
     let mut request = operator.build_request(Operation::RaiseFeatureLevel(FeatureLevel::LATEST));
     if !force {
-        let mut counts = BTreeMap::new();
+        let mut servers = BTreeMap::<_, Vec<_>>::new();
         for agent in api.fleet.get_directory().await?.iter_endpoints(Role::Agent) {
-            *counts.entry(agent.identity.site).or_default() += 1;
+            let site_servers = servers.entry(agent.identity.site).or_default();
+            site_servers.push(agent.identity.server);
         }
-        request.preconditions.confirmed_server_counts = Some(counts);
+        request.preconditions.confirmed_servers = Some(servers);
     }
     let mut reply = operator.queue_request(request).await.await;
     if let Err(refusal) = &mut reply
