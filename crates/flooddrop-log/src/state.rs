@@ -280,6 +280,7 @@ impl LogState {
     }
 
     /// Returns a copy of the position and the settings.
+    #[must_use]
     pub fn clone_without_rules(&self) -> Self {
         Self {
             settings: self.settings.clone(),

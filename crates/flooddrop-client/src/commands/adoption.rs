@@ -31,6 +31,13 @@ impl AccessState {
         })
     }
 
+    /// Leaves out the tokens `names`, which the agent lacked only because of an earlier restore.
+    fn remove_tokens(&mut self, names: &Value) {
+        if let Some(tokens) = self.tokens.as_array_mut() {
+            tokens.retain(|token| !get_items(names).contains(&token["name"]));
+        }
+    }
+
     /// Returns the description, path and method of each write that revokes what `adopted` permits
     /// and this state does not.
     fn list_missing_revocations(
@@ -89,7 +96,8 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
     let adopt_and_revoke = || {
         let reply = session.send_write("/v1/log/adopt", WriteMethod::PostEmpty, options)?;
         if let Some(previous) = &previous {
-            let adopted = AccessState::fetch(session, has_tokens)?;
+            let mut adopted = AccessState::fetch(session, has_tokens)?;
+            adopted.remove_tokens(&reply["restored_tokens"]);
             for (description, path, write) in previous.list_missing_revocations(&adopted) {
                 let mut options = options.clone();
                 options.part.clone_from(&path);
@@ -133,14 +141,16 @@ mod tests {
                 build_token("lost", 6)
             ]),
         };
-        let adopted = AccessState {
+        let mut adopted = AccessState {
             revocations: json!([{"server": 1, "name": "ams-1"}, {"server": 3, "name": "ams-3"}]),
             tokens: json!([
                 build_token("kept", 1),
                 build_token("replaced", 2),
-                build_token("revoked", 3)
+                build_token("revoked", 3),
+                build_token("restored", 4)
             ]),
         };
+        adopted.remove_tokens(&json!(["restored"]));
         let writes = previous.list_missing_revocations(&adopted);
         assert_eq!(
             writes.iter().map(|(_, path, _)| path).collect::<Vec<_>>(),

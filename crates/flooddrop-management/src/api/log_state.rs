@@ -1,5 +1,6 @@
 //! The log's state besides rules and policy: suppressions, revocations and adoption.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -164,12 +165,13 @@ pub(super) async fn adopt_log(
     let unix_ms = api.context.config.node.emulation.read_unix_ms();
     // A diverged agent adopts only a higher stamp than its own, which a fast clock may have set.
     let control = &api.context.control;
-    let adopted_at_unix_ms = control.call_node(|node, _| node.log_state().adopted_at_unix_ms());
-    let adopted_at_unix_ms = adopted_at_unix_ms.await?;
+    let read_state = || control.call_node(|node, _| node.log_state().clone_without_rules());
+    let previous = read_state().await?;
+    let adopted_at_unix_ms = previous.adopted_at_unix_ms();
     let operation = Operation::AdoptLog {
         unix_ms: unix_ms.max(adopted_at_unix_ms.saturating_add(1)),
     };
-    let reply = save_and_reply(&api, &operator, operation, "adopt the log".to_owned()).await?;
+    let mut reply = save_and_reply(&api, &operator, operation, "adopt the log".to_owned()).await?;
     api.snapshots.invalidate_snapshot().await;
     // `diverged_from` is cleared only by the first tick after the adoption.
     let is_diverged = control.call_node(move |node, now| {
@@ -181,5 +183,18 @@ pub(super) async fn adopt_log(
             "the adoption was saved, but this server does not follow the log yet; if it stays diverged, adopt the log again with a new Idempotency-Key",
         ));
     }
+    let unrevoked: HashSet<_> = previous.iter_unrevoked_tokens().collect();
+    let adopted = read_state().await?;
+    let specs = adopted.tokens().values().map(|token| &token.spec);
+    reply["restored_tokens"] = specs
+        .filter(|spec| unrevoked.contains(&spec.verifier))
+        .filter(|spec| {
+            previous
+                .tokens()
+                .get(&spec.name)
+                .is_none_or(|token| token.spec != **spec)
+        })
+        .map(|spec| &*spec.name)
+        .collect();
     Ok(reply)
 }

@@ -34,12 +34,13 @@ const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
 const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
-/// An agent's frame. Version 1 lacks the tokens.
+/// An agent's frame. Version 1 lacks the tokens and the log time.
 #[derive(Default, Deserialize)]
 struct RevocationsFrame(
     Cursor,
     BTreeSet<ServerId>,
     #[serde(default)] Option<HashSet<TokenVerifier>>,
+    #[serde(default)] u64,
 );
 
 /// The revoked servers as of one agent's position in the log.
@@ -47,6 +48,7 @@ struct RevocationsFrame(
 pub(super) struct AgentRevocations {
     agent: ServerId,
     cursor: Cursor,
+    time_ms: u64,
     revoked_servers: BTreeSet<ServerId>,
     /// See [`LogState::iter_unrevoked_tokens`].
     tokens: Option<HashSet<TokenVerifier>>,
@@ -55,6 +57,14 @@ pub(super) struct AgentRevocations {
 }
 
 impl AgentRevocations {
+    /// Returns the feature level of the agent's release, until the history has been applied.
+    const fn get_supported_level(&self) -> FeatureLevel {
+        match self.tokens {
+            Some(_) => FeatureLevel::LATEST,
+            None => FeatureLevel::select_v2_if(!self.cursor.is_empty()),
+        }
+    }
+
     fn apply_history(&mut self, base: &LogState) {
         let Some(history) = self.history.take() else {
             return;
@@ -111,7 +121,7 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
     };
     // Release 0.1.0 refuses the service at once.
     let result = timeout(QUERY_TIMEOUT, receive_frame).await.ok()?;
-    let RevocationsFrame(cursor, revoked_servers, tokens) = result.unwrap_or_default();
+    let RevocationsFrame(cursor, revoked_servers, tokens, time_ms) = result.unwrap_or_default();
     let history = match tokens {
         Some(_) => None,
         None => AgentHistory::fetch(network, endpoint).await,
@@ -119,6 +129,7 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
     (!cursor.is_empty() || history.is_some()).then_some(AgentRevocations {
         agent: endpoint.identity.server,
         cursor,
+        time_ms,
         revoked_servers,
         tokens,
         history,
@@ -222,6 +233,25 @@ fn select_lost_tokens(answers: &[AgentRevocations], base: &LogState) -> Option<V
     (!voters.is_empty()).then(|| report_counts.into_keys().collect())
 }
 
+/// Returns a later log time than that of `base`, if two agents or the only one have reached it.
+/// The rules that have expired by then must not return.
+fn select_later_time_ms(answers: &[AgentRevocations], base: &LogState) -> Option<u64> {
+    let Cursor { log_id, epoch, .. } = base.cursor();
+    let mut times_ms: Vec<_> = answers
+        .iter()
+        .filter(|answer| answer.cursor.log_id == log_id && answer.cursor.epoch >= epoch)
+        .map(|answer| answer.time_ms)
+        .collect();
+    times_ms.sort_unstable();
+    let index = times_ms
+        .len()
+        .checked_sub(MIN_INDEPENDENT_CONFIRMATIONS.min(answers.len()))?;
+    times_ms
+        .get(index)
+        .copied()
+        .filter(|time_ms| *time_ms > base.time_ms())
+}
+
 fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operation) -> Submission {
     let author = Author {
         server: config.node.identity.server,
@@ -243,6 +273,10 @@ pub(super) fn add_revocations(
     // With no answer, a token that `base` lists as lost may have been restored and revoked since.
     let has_unverified_tokens =
         !has_complete_answer(answers) && base.iter_unrevoked_tokens().count() > base.tokens().len();
+    let levels = answers.iter().map(AgentRevocations::get_supported_level);
+    let agent_level = levels.min().unwrap_or(FeatureLevel::LATEST);
+    let unix_ms = config.node.emulation.read_unix_ms();
+    let time_ms = select_later_time_ms(answers, base).map_or(0, |time_ms| time_ms.min(unix_ms));
     let missing = select_revocations(answers, base, 1);
     let lost_tokens = select_lost_tokens(answers, base)
         .or(has_unverified_tokens.then(Vec::new))
@@ -254,19 +288,20 @@ pub(super) fn add_revocations(
             "agents hold revocations that the recovered log lacks"
         );
     }
-    if missing.confirmed.is_empty() && lost_tokens.is_none() && !is_replacement_log {
+    if missing.confirmed.is_empty() && lost_tokens.is_none() && time_ms == 0 && !is_replacement_log
+    {
         return Ok((state, missing));
     }
     if is_replacement_log {
         // A change of epoch skips the rule IDs of the lost log, which overrides may still name.
-        let unix_ms = config.node.emulation.read_unix_ms();
-        let mut creation =
-            Command::create_log(build_genesis(config), unix_ms, FeatureLevel::LATEST);
+        let level = agent_level.max(config.initial_policy.get_required_level());
+        let mut creation = Command::create_log(build_genesis(config), unix_ms, level);
         creation.epoch = epoch - 1;
         machine.apply(&creation);
     }
     machine.apply(&Command {
         epoch,
+        time_ms,
         ..Command::default()
     });
     let operations = missing.confirmed.iter();
@@ -318,7 +353,7 @@ pub(crate) async fn monitor_diverged_agents(
             );
             let submission = build_submission(config, &state, &operation);
             let queued = service.run_job(move |server, now| {
-                server.queue_own_submission(now, operation, &submission)
+                server.queue_own_submission(now, operation, &submission);
             });
             queued.await?;
         }

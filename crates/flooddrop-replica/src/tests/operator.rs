@@ -507,8 +507,10 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
         (get_size().snapshot_bytes > 500_000).then_some(())
     })
     .await;
-    import_rules(30_000..50_000).await;
-    assert!(get_size().bytes_after_snapshot > 256 << 10);
+    // After an election on a busy machine an import is appended twice, which compacts the log.
+    while get_size().bytes_after_snapshot <= 256 << 10 {
+        import_rules(30_000..50_000).await;
+    }
     cluster.wipe_disks([follower]).await;
     cluster.start_replicas([follower]).await;
     cluster.check_replicas().await;

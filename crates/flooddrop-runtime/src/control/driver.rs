@@ -203,7 +203,12 @@ impl NodeDriver {
                     connection.send_json_and_close(&(cursor, servers));
                 } else {
                     let tokens = state.iter_unrevoked_tokens();
-                    connection.send_json_and_close(&(cursor, servers, tokens.collect::<Vec<_>>()));
+                    connection.send_json_and_close(&(
+                        cursor,
+                        servers,
+                        tokens.collect::<Vec<_>>(),
+                        state.time_ms(),
+                    ));
                 }
             }
             Service::Raft => {}

@@ -1,18 +1,29 @@
-use flooddrop_core::Revision;
-use flooddrop_log::{Genesis, StateMachine, TokenAccess, TokenSpec};
+use flooddrop_core::{Action, Revision};
+use flooddrop_log::{Genesis, RuleSpec, StateMachine, TokenAccess, TokenSpec};
+use flooddrop_net::Conditions;
 
 use super::*;
+use crate::tests::support::Fleet;
 
 const REVOKED_SERVER: ServerId = ServerId(77);
 
-/// Returns a state with the token `alice`.
-fn build_base() -> LogState {
+fn build_machine(operation: &Operation) -> StateMachine {
     let mut machine = StateMachine::default();
     machine.apply(&Command::create_log(
         Genesis::default(),
         1,
         FeatureLevel::V2,
     ));
+    let submission = Submission::new(9, Author::default(), machine.state(), operation);
+    machine.apply(&Command {
+        submissions: vec![submission],
+        ..Command::default()
+    });
+    machine
+}
+
+/// Returns a state with the token `alice`.
+fn build_base() -> LogState {
     let creation = Operation::CreateToken(TokenSpec {
         name: "alice".into(),
         verifier: TokenVerifier::from_secret("alice"),
@@ -20,12 +31,7 @@ fn build_base() -> LogState {
         prefixes: Vec::new(),
         ttl: None,
     });
-    let submission = Submission::new(9, Author::default(), machine.state(), &creation);
-    machine.apply(&Command {
-        submissions: vec![submission],
-        ..Command::default()
-    });
-    machine.state().clone()
+    build_machine(&creation).state().clone()
 }
 
 #[test]
@@ -102,6 +108,57 @@ fn history_of_an_earlier_release_gives_the_revocations_after_the_backup() {
         assert_eq!(
             select_revocations(&mut [answer], &base, 1).confirmed,
             expected
+        );
+    }
+}
+
+/// Returns the first state of an epoch that starts from `machine`.
+fn recover_state(machine: &StateMachine, answers: &mut [AgentRevocations]) -> LogState {
+    let fleet = Fleet::new(1, &Conditions::default());
+    let config = ReplicaConfig::load(&fleet.get_config_file(0)).unwrap();
+    let (state, _) =
+        add_revocations(machine.build_snapshot().encode(), 9, answers, &config).unwrap();
+    StateMachine::decode(&state).unwrap().state().clone()
+}
+
+#[test]
+fn replacement_log_has_the_level_of_the_oldest_agent() {
+    let cursor = build_base().cursor();
+    let build_answer = |cursor, tokens| AgentRevocations {
+        cursor,
+        tokens,
+        ..AgentRevocations::default()
+    };
+    for (oldest, expected) in [
+        (build_answer(Cursor::default(), None), FeatureLevel::V1),
+        (build_answer(cursor, None), FeatureLevel::V2),
+        (build_answer(cursor, Some([].into())), FeatureLevel::V3),
+    ] {
+        let answers = &mut [oldest, build_answer(cursor, Some([].into()))];
+        assert_eq!(
+            recover_state(&StateMachine::default(), answers).feature_level(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn rule_that_has_expired_at_two_agents_is_not_restored() {
+    let machine = build_machine(&Operation::Create(RuleSpec {
+        ttl: Some(Duration::from_secs(20)),
+        ..RuleSpec::new(Action::Drop, "src_addr=192.0.2.1".parse().unwrap())
+    }));
+    for (times_ms, expected_rule_count) in
+        [([9000, 9000, u64::MAX], 1), ([9000, 30_000, 30_000], 0)]
+    {
+        let mut answers = times_ms.map(|time_ms| AgentRevocations {
+            cursor: machine.state().cursor(),
+            time_ms,
+            ..AgentRevocations::default()
+        });
+        assert_eq!(
+            recover_state(&machine, &mut answers).rules().len(),
+            expected_rule_count
         );
     }
 }
