@@ -239,7 +239,7 @@ pub(super) fn challenge_syn(
 /// Turns the frame into a SYN-ACK with `packet.acknowledgment`, and returns the action. The reply to
 /// a tunneled SYN goes directly to the client, as the host's own replies do.
 fn write_challenge(code: &mut Code, context: Context, packet: Memory<Packet>) -> Expression {
-    let [value] = code.allocate_registers();
+    let [value, scratch] = code.allocate_registers();
     code.run_block(|code, is_dropped| {
         code.jump_if(
             at!(packet.offsets.payload).is_above(at!(packet.offsets.end)),
@@ -256,7 +256,7 @@ fn write_challenge(code: &mut Code, context: Context, packet: Memory<Packet>) ->
             );
             code.set(at!(ethernet.destination[index]), value);
         }
-        code.run_block(|code, done| select_next_hop(code, context, packet, value, done));
+        code.run_block(|code, done| select_next_hop(code, context, packet, [scratch, value], done));
         code.run_block(|code, done| restore_vlan_tag(code, context, packet, value, done));
         code.run_if(packet.is_ipv6(), |code| {
             let reply = resize_frame::<15>(code, context, packet, ETHER_TYPE_IPV6, is_dropped);

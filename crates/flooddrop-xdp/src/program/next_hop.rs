@@ -11,6 +11,15 @@ use crate::assembler::{Expression, Label, Memory, Operand, Register, at};
 
 /// A record of [`RecordKind::Router`] is a MAC address above this many bits of its hash.
 const CHECK_BITS: u32 = 16;
+/// The `tag` of a [`RecordKind::RemoteAddress`] record whose neighbor is a router.
+const ANY_ADDRESS: u32 = 0;
+
+/// Sets `register` to the packet's `tag` for the remote address record that was just located.
+fn hash_remote_address(code: &mut Code, packet: Memory<Packet>, register: Register) {
+    code.set(register, at!(packet.flow_hash));
+    mix_words(code, register, split_address(at!(packet.header.src_addr)));
+    code.set(register, register >> 32 | 1);
+}
 
 /// Returns the low bits of the router record that was just located. They are zero in an empty one.
 fn get_check_bits(packet: Memory<Packet>) -> Expression {
@@ -38,29 +47,49 @@ pub(super) fn record_router(
     code.jump_if(router.equals(value), done);
     let kind = RecordKind::RemoteAddress;
     let remote = locate_record(code, context, packet, kind, scratch, done);
-    code.set(value, at!(packet.flow_hash));
-    mix_words(code, value, split_address(at!(packet.header.src_addr)));
-    code.set(value, value >> 32);
+    hash_remote_address(code, packet, value);
     let is_new = !at!(remote.hash).equals(at!(packet.flow_hash));
     code.run_if(is_new.or(at!(remote.tag).equals(value)), |code| {
         code.set(at!(remote.tag), value);
         code.set(at!(remote.hash), at!(packet.flow_hash));
         code.jump(done);
     });
+    code.set(at!(remote.tag), ANY_ADDRESS);
     let router = locate_router(code);
     code.set(router, value);
 }
 
-/// Addresses a reply to the recorded router, unless the host sends SYN-ACKs to its destination.
+/// Addresses a reply to the recorded router, unless its destination is a router or the client.
 pub(super) fn select_next_hop(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    scratch: Register,
+    [scratch, value]: [Register; 2],
     done: Label,
 ) {
-    let neighbor = locate_record(code, context, packet, RecordKind::VlanTag, scratch, done);
-    code.jump_if(at!(neighbor.hash).equals(at!(packet.flow_hash)), done);
+    // The reply keeps the tags of its frame, and the router may be on another VLAN.
+    code.jump_if(
+        at!(packet.link_bytes).is_above(size_of::<EthernetHeader>()),
+        done,
+    );
+    let remote = locate_record(
+        code,
+        context,
+        packet,
+        RecordKind::RemoteAddress,
+        scratch,
+        done,
+    );
+    hash_remote_address(code, packet, value);
+    let reaches_client = at!(remote.tag)
+        .equals(ANY_ADDRESS)
+        .or(at!(remote.tag).equals(value));
+    code.jump_if(
+        at!(remote.hash)
+            .equals(at!(packet.flow_hash))
+            .and(reaches_client),
+        done,
+    );
     let router = locate_record(code, context, packet, RecordKind::Router, scratch, done);
     code.set(scratch, router.cast::<u64>());
     code.jump_if(!(scratch & u16::MAX).equals(get_check_bits(packet)), done);
