@@ -1,8 +1,7 @@
-# A restore revived rules that had expired since the backup
+# A restore revives rules that have expired since the backup (open)
 
 - **Found by:** an independent check of clients' records.
 - **Symptom:** An expired drop rule and an expired allowlist entry were in force again after `adopt-log`.
 - **Cause:** The new epoch resumed at the backup's log time.
-- **Fix:** Agents report their log time. The epoch starts at the latest that two of them, or the only one, have reached, and never after the wall clock.
-- **Cost and limits:** With no answer from an agent of this release, the rules get the lifetime that they had at the backup.
-- **Test:** `rule_that_has_expired_at_two_agents_is_not_restored`.
+- **Failed attempt:** Starting the epoch at the agents' log time. An independent review showed that this ends every rule that was renewed after the backup, such as a feed's allowlist entries. That is worse, so it was undone. A fix needs each rule's expiry from the agents, which can be megabytes.
+- **Test:** `known_bug_rule_that_has_expired_since_the_backup_is_not_restored`.

@@ -86,6 +86,8 @@ pub(crate) struct Member {
     pub(crate) raft: Raft,
     store: Store,
     service: ServiceHandle,
+    /// The tokens at the start of the epoch. Empty if this member started from a later snapshot.
+    base_tokens: Arc<flooddrop_log::TokenTable>,
 }
 
 impl Member {
@@ -107,6 +109,10 @@ impl Member {
                     .health
                     .report_fatal_error(format!("cannot decode the log's snapshot: {error}"));
             })?;
+        let base_tokens = match applied.last_log_id {
+            Some(log_id) if log_id.index == 0 => Arc::clone(machine.state().tokens()),
+            _ => Arc::default(),
+        };
         let (log_service, service, port) = LogService::new(context, identity.epoch, machine);
         let raft = Box::pin(Raft::new(
             identity.node_id,
@@ -129,6 +135,7 @@ impl Member {
             raft,
             store,
             service,
+            base_tokens,
         });
         tasks.spawn(Arc::clone(&member).run_maintenance(Arc::clone(context), port));
         Ok(member)
@@ -236,7 +243,7 @@ impl Member {
             result = self.confirm_reads(&context.peers) => result,
             result = self.compact_log(context.min_compaction_bytes) => result,
             result = self.report_outdated_replicas(&context.peers) => result,
-            result = monitor_diverged_agents(&self.service, &context.peers) => result,
+            result = monitor_diverged_agents(&self.service, &context.peers, &self.base_tokens) => result,
             () = self.step_down_when_unreachable(&context.peers) => Ok(()),
             () = self.log_disk_stalls() => Ok(()),
             () = self.promote_learners(&context.peers) => Ok(()),

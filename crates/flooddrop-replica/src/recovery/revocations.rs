@@ -13,7 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use flooddrop_config::{FleetDirectory, ReplicaConfig};
 use flooddrop_core::{Author, Endpoint, FeatureLevel, ServerId};
-use flooddrop_log::{Command, Cursor, LogState, NamedToken, Operation, Submission, TokenVerifier};
+use flooddrop_log::{
+    Command, Cursor, LogState, NamedToken, Operation, Submission, TokenTable, TokenVerifier,
+};
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -34,13 +36,12 @@ const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
 const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
-/// An agent's frame. Version 1 lacks the tokens and the log time.
+/// An agent's frame. Version 1 lacks the tokens.
 #[derive(Default, Deserialize)]
 struct RevocationsFrame(
     Cursor,
     BTreeSet<ServerId>,
     #[serde(default)] Option<HashSet<TokenVerifier>>,
-    #[serde(default)] u64,
 );
 
 /// The revoked servers as of one agent's position in the log.
@@ -48,7 +49,6 @@ struct RevocationsFrame(
 pub(super) struct AgentRevocations {
     agent: ServerId,
     cursor: Cursor,
-    time_ms: u64,
     revoked_servers: BTreeSet<ServerId>,
     /// See [`LogState::iter_unrevoked_tokens`].
     tokens: Option<HashSet<TokenVerifier>>,
@@ -121,7 +121,7 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
     };
     // Release 0.1.0 refuses the service at once.
     let result = timeout(QUERY_TIMEOUT, receive_frame).await.ok()?;
-    let RevocationsFrame(cursor, revoked_servers, tokens, time_ms) = result.unwrap_or_default();
+    let RevocationsFrame(cursor, revoked_servers, tokens) = result.unwrap_or_default();
     let history = match tokens {
         Some(_) => None,
         None => AgentHistory::fetch(network, endpoint).await,
@@ -129,7 +129,6 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
     (!cursor.is_empty() || history.is_some()).then_some(AgentRevocations {
         agent: endpoint.identity.server,
         cursor,
-        time_ms,
         revoked_servers,
         tokens,
         history,
@@ -233,25 +232,6 @@ fn select_lost_tokens(answers: &[AgentRevocations], base: &LogState) -> Option<V
     (!voters.is_empty()).then(|| report_counts.into_keys().collect())
 }
 
-/// Returns a later log time than that of `base`, if two agents or the only one have reached it.
-/// The rules that have expired by then must not return.
-fn select_later_time_ms(answers: &[AgentRevocations], base: &LogState) -> Option<u64> {
-    let Cursor { log_id, epoch, .. } = base.cursor();
-    let mut times_ms: Vec<_> = answers
-        .iter()
-        .filter(|answer| answer.cursor.log_id == log_id && answer.cursor.epoch >= epoch)
-        .map(|answer| answer.time_ms)
-        .collect();
-    times_ms.sort_unstable();
-    let index = times_ms
-        .len()
-        .checked_sub(MIN_INDEPENDENT_CONFIRMATIONS.min(answers.len()))?;
-    times_ms
-        .get(index)
-        .copied()
-        .filter(|time_ms| *time_ms > base.time_ms())
-}
-
 fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operation) -> Submission {
     let author = Author {
         server: config.node.identity.server,
@@ -275,8 +255,6 @@ pub(super) fn add_revocations(
         !has_complete_answer(answers) && base.iter_unrevoked_tokens().count() > base.tokens().len();
     let levels = answers.iter().map(AgentRevocations::get_supported_level);
     let agent_level = levels.min().unwrap_or(FeatureLevel::LATEST);
-    let unix_ms = config.node.emulation.read_unix_ms();
-    let time_ms = select_later_time_ms(answers, base).map_or(0, |time_ms| time_ms.min(unix_ms));
     let missing = select_revocations(answers, base, 1);
     let lost_tokens = select_lost_tokens(answers, base)
         .or(has_unverified_tokens.then(Vec::new))
@@ -288,12 +266,12 @@ pub(super) fn add_revocations(
             "agents hold revocations that the recovered log lacks"
         );
     }
-    if missing.confirmed.is_empty() && lost_tokens.is_none() && time_ms == 0 && !is_replacement_log
-    {
+    if missing.confirmed.is_empty() && lost_tokens.is_none() && !is_replacement_log {
         return Ok((state, missing));
     }
     if is_replacement_log {
         // A change of epoch skips the rule IDs of the lost log, which overrides may still name.
+        let unix_ms = config.node.emulation.read_unix_ms();
         let level = agent_level.max(config.initial_policy.get_required_level());
         let mut creation = Command::create_log(build_genesis(config), unix_ms, level);
         creation.epoch = epoch - 1;
@@ -301,7 +279,6 @@ pub(super) fn add_revocations(
     }
     machine.apply(&Command {
         epoch,
-        time_ms,
         ..Command::default()
     });
     let operations = missing.confirmed.iter();
@@ -320,9 +297,11 @@ pub(super) fn add_revocations(
 }
 
 /// On the leader, commits the revocations of diverged agents that the epoch's start did not reach.
+/// A token that `base_tokens` lacks is newer than their state, whatever the clocks read.
 pub(crate) async fn monitor_diverged_agents(
     service: &ServiceHandle,
     peers: &Peers,
+    base_tokens: &TokenTable,
 ) -> anyhow::Result<()> {
     let config = peers.config();
     let mut agents = BTreeSet::new();
@@ -347,6 +326,10 @@ pub(crate) async fn monitor_diverged_agents(
         }
         let min_confirmations = MIN_INDEPENDENT_CONFIRMATIONS.min(agents.len().saturating_sub(1));
         for operation in select_revocations(&mut answers, &state, min_confirmations).confirmed {
+            if matches!(&operation, Operation::RevokeToken(name) if base_tokens.get(name) != state.tokens().get(name))
+            {
+                continue;
+            }
             tracing::warn!(
                 ?operation,
                 "repeating a revocation that diverged agents hold"

@@ -392,8 +392,6 @@ async fn leader_repeats_the_revocations_of_an_agent_that_the_restore_did_not_rea
     diverged_agent
         .ignores_queries
         .store(true, Ordering::Relaxed);
-    // Creation times follow the wall clock only once that is 2 s ahead of log time.
-    tokio::time::sleep(Duration::from_secs(2)).await;
     let output = restore_backup(&mut cluster, &file).await;
     assert!(
         output.contains("No agent of this release answered"),

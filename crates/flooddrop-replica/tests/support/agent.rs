@@ -106,7 +106,7 @@ async fn run_client(
             Some(connection) = async { Some(listener.as_mut()?.accept().await) } => if !ignores_queries.load(Ordering::Relaxed) {
                 let state = client.state();
                 let tokens: Vec<_> = state.iter_unrevoked_tokens().collect();
-                connection.send_json_and_close(&(state.cursor(), state.revoked_servers(), tokens, state.time_ms()));
+                connection.send_json_and_close(&(state.cursor(), state.revoked_servers(), tokens));
             },
             event = links.next_event() => client.handle_link_event(read_clock(), event),
             () = tokio::time::sleep_until(deadline) => client.handle_timeout(read_clock()),

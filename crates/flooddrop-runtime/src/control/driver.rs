@@ -203,12 +203,7 @@ impl NodeDriver {
                     connection.send_json_and_close(&(cursor, servers));
                 } else {
                     let tokens = state.iter_unrevoked_tokens();
-                    connection.send_json_and_close(&(
-                        cursor,
-                        servers,
-                        tokens.collect::<Vec<_>>(),
-                        state.time_ms(),
-                    ));
+                    connection.send_json_and_close(&(cursor, servers, tokens.collect::<Vec<_>>()));
                 }
             }
             Service::Raft => {}

@@ -143,22 +143,22 @@ fn replacement_log_has_the_level_of_the_oldest_agent() {
 }
 
 #[test]
-fn rule_that_has_expired_at_two_agents_is_not_restored() {
+#[should_panic(expected = "the expired rule was restored")]
+fn known_bug_rule_that_has_expired_since_the_backup_is_not_restored() {
     let machine = build_machine(&Operation::Create(RuleSpec {
         ttl: Some(Duration::from_secs(20)),
         ..RuleSpec::new(Action::Drop, "src_addr=192.0.2.1".parse().unwrap())
     }));
-    for (times_ms, expected_rule_count) in
-        [([9000, 9000, u64::MAX], 1), ([9000, 30_000, 30_000], 0)]
-    {
-        let mut answers = times_ms.map(|time_ms| AgentRevocations {
-            cursor: machine.state().cursor(),
-            time_ms,
-            ..AgentRevocations::default()
-        });
-        assert_eq!(
-            recover_state(&machine, &mut answers).rules().len(),
-            expected_rule_count
-        );
-    }
+    let mut later = machine.clone();
+    later.apply(&Command {
+        time_ms: 30_000,
+        ..Command::default()
+    });
+    assert!(later.state().rules().is_empty());
+    let answer = AgentRevocations {
+        cursor: later.state().cursor(),
+        ..AgentRevocations::default()
+    };
+    let state = recover_state(&machine, &mut [answer]);
+    assert!(state.rules().is_empty(), "the expired rule was restored");
 }
