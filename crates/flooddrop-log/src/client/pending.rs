@@ -111,7 +111,15 @@ impl PendingRequest {
             return Ok(());
         }
         let mut operation = decode(&self.submission.operation)?;
-        preconditions.check_state(state, &operation)?;
+        preconditions.check_state(state, &operation).map_err(|refusal| {
+            if self.may_be_saved_update(state, &operation, preconditions.rule_version) {
+                RefusalKind::Unavailable.with_message(format!(
+                    "the rule already has this update, which an earlier request with this Idempotency-Key may have saved; {refusal}"
+                ))
+            } else {
+                refusal
+            }
+        })?;
         if preconditions.keeps_expiry
             && let Operation::Update(id, spec) = &mut operation
         {
@@ -125,6 +133,29 @@ impl PendingRequest {
             self.submission.operation = encode(&operation);
         }
         Ok(())
+    }
+
+    /// Returns whether an earlier request with the same key can have written the rule's current
+    /// version. Only replicas know the keys.
+    fn may_be_saved_update(
+        &self,
+        state: &LogState,
+        operation: &Operation,
+        expected_version: Option<u32>,
+    ) -> bool {
+        let (Operation::Update(id, spec), Some(_)) = (operation, self.submission.idempotency_key)
+        else {
+            return false;
+        };
+        let author = &self.submission.author;
+        state.rules().get(*id).is_some_and(|encoded| {
+            let rule = encoded.decode();
+            rule.version.checked_sub(1) == expected_version
+                && (rule.action, &rule.matcher, rule.mode)
+                    == (spec.action, &spec.matcher, spec.mode)
+                && (&rule.author.user, &rule.author.token, &rule.author.reason)
+                    == (&author.user, &author.token, &author.reason)
+        })
     }
 
     /// Returns the outcome of a proposal that a rule has come to cover while it was waiting.

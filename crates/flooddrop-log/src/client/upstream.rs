@@ -124,6 +124,14 @@ impl Upstream {
             .is_some_and(|time| now - time < PROGRESS_TIMEOUT)
     }
 
+    /// Returns whether the upstream is current, and is not receiving a record.
+    pub(super) fn has_caught_up(&self, now: MonotonicTime) -> bool {
+        self.advertisement.is_current
+            && self
+                .last_notice_at
+                .is_none_or(|time| now - time >= STALL_TIMEOUT)
+    }
+
     pub(super) fn record_partial_frame(&mut self, now: MonotonicTime) {
         self.has_partial_frame = true;
         self.record_data(now);

@@ -211,3 +211,34 @@ fn a_narrowed_automatic_rule_without_a_new_ttl_lasts_as_long_as_its_suppression(
     assert_eq!(rule.expires_at_unix_ms, Some(expiry_ms));
     assert!(Duration::from_millis(expiry_ms - START_UNIX_MS) >= state.policy().suppress_duration);
 }
+
+#[test]
+fn a_repeated_conditional_update_is_not_refused_below_level_3() {
+    let mut fleet =
+        Fleet::start_from(&TestLog::with_level(build_policy(), FeatureLevel::V2).machine);
+    let id = get_rule_id(fleet.execute_operation(0, build_create(1)));
+    let refusals = [("first", 2), ("first", 2), ("second", 3)].map(|(key, address_index)| {
+        let request = Request {
+            token: Some(OPERATOR_TOKEN.into()),
+            idempotency_key: Some(key.into()),
+            preconditions: Preconditions {
+                rule_version: Some(1),
+                ..Preconditions::default()
+            },
+            ..Operation::Update(id, build_drop_spec(address_index)).into()
+        };
+        let request_id = fleet.agents[0].client.submit(fleet.now, request);
+        fleet
+            .wait_for_reply(0, request_id)
+            .err()
+            .map(|refusal| refusal.kind)
+    });
+    assert_eq!(
+        refusals,
+        [
+            None,
+            Some(RefusalKind::Unavailable),
+            Some(RefusalKind::PreconditionFailed)
+        ]
+    );
+}

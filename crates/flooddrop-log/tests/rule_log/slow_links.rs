@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::fixture::*;
-use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
+use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
 
 /// Starts an import while the first `slow_replica_count` replicas share one slow link to the site.
 /// Returns the time that one copy of it takes on that link.
@@ -56,4 +56,26 @@ fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_record() {
         }
         fleet.wait_until_current(Duration::from_millis(4500));
     }
+}
+
+#[test]
+fn a_relay_that_started_late_takes_the_record_from_the_one_that_has_it() {
+    let mut fleet = Fleet::start(1, 2);
+    let late_relay = get_agent_id(fleet.rank_agents(0)[0]);
+    fleet.network.servers_without_wan.insert(late_relay);
+    fleet.run_for(Duration::from_secs(5));
+    fleet.network.paused_servers.insert(late_relay);
+    let replicas = (0..REPLICA_COUNT).map(build_replica_endpoint);
+    fleet.network.slow_senders = replicas.map(|it| it.identity.server).collect();
+    // Half of this rate is still too fast for a trial of another upstream.
+    fleet.network.slow_bytes_per_ms = 500;
+    let writer_index = fleet.rank_agents(0)[1];
+    fleet.submit_operation(writer_index, build_import(98_000));
+    fleet.run_for(Duration::from_secs(4));
+    fleet.network.servers_without_wan.clear();
+    fleet.network.paused_servers.clear();
+    fleet.wait_until(Duration::from_secs(20), |fleet| {
+        !fleet.agents[writer_index].client.state().rules().is_empty()
+    });
+    fleet.wait_until_current(Duration::from_millis(1500));
 }

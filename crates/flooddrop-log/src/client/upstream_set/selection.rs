@@ -93,7 +93,7 @@ impl UpstreamSet {
         demand: StreamDemand,
     ) {
         self.update_isolated_subscriptions(now, state);
-        if !self.update_transfer(now, state)
+        if !self.update_transfer(now, state, demand.is_current)
             && let Some(connection) = self.find_best_upstream(now, demand)
         {
             self.selected = Some(connection);

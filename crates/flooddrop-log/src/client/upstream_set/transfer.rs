@@ -40,7 +40,12 @@ pub(super) struct Transfer {
 
 impl UpstreamSet {
     /// Starts and ends trials. Returns whether the selected replica is in the middle of a record.
-    pub(super) fn update_transfer(&mut self, now: MonotonicTime, state: &LogState) -> bool {
+    pub(super) fn update_transfer(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        is_current: bool,
+    ) -> bool {
         let source = self
             .get_selected()
             .filter(|upstream| upstream.is_replica() && upstream.is_transferring());
@@ -80,8 +85,23 @@ impl UpstreamSet {
             }
             transfer.interval_end = self.start_interval(now);
         }
-        if needs_trial {
-            self.start_trial(now, state, &mut transfer);
+        // A peer that is current, while this server no longer is, has the whole record.
+        let peer = self.upstreams.iter().position(|peer| {
+            !is_current && !peer.is_replica() && peer.offers_stream() && peer.has_caught_up(now)
+        });
+        let trial_index = match peer {
+            Some(index) => Some(index).filter(|_| !self.upstreams[index].is_subscribed()),
+            None => self.choose_trial(&transfer).filter(|_| needs_trial),
+        };
+        if needs_trial && peer.is_none() || trial_index.is_some() {
+            self.end_trial(&mut transfer);
+        }
+        if let Some(index) = trial_index {
+            self.commands
+                .extend(self.upstreams[index].subscribe(now, state));
+            transfer.trial = Some(self.upstreams[index].connection);
+            transfer.trial_count += 1;
+            transfer.interval_end = self.start_interval(now);
         }
         self.transfer = Some(transfer);
         true
@@ -141,24 +161,22 @@ impl UpstreamSet {
         now + MEASUREMENT_INTERVAL
     }
 
-    fn start_trial(&mut self, now: MonotonicTime, state: &LogState, transfer: &mut Transfer) {
-        self.end_trial(transfer);
-        let is_candidate = |upstream: &&mut Upstream| {
+    /// Returns the index of the upstream whose turn it is.
+    fn choose_trial(&self, transfer: &Transfer) -> Option<usize> {
+        let is_candidate = |(_, upstream): &(usize, &Upstream)| {
             upstream.connection != transfer.source
                 && upstream.offers_stream()
                 && (upstream.is_replica() || upstream.advertisement.is_current)
         };
-        let mut candidates: Vec<_> = self.upstreams.iter_mut().filter(is_candidate).collect();
+        let mut candidates: Vec<_> = self
+            .upstreams
+            .iter()
+            .enumerate()
+            .filter(is_candidate)
+            .collect();
         // A peer that is current spares the WAN.
-        candidates.sort_by_key(|upstream| upstream.is_replica());
-        let Some(index) = (transfer.trial_count as usize).checked_rem(candidates.len()) else {
-            return;
-        };
-        self.commands
-            .extend(candidates[index].subscribe(now, state));
-        transfer.trial = Some(candidates[index].connection);
-        transfer.trial_count += 1;
-        transfer.interval_end = self.start_interval(now);
+        candidates.sort_by_key(|(_, upstream)| upstream.is_replica());
+        Some(candidates[(transfer.trial_count as usize).checked_rem(candidates.len())?].0)
     }
 
     fn end_trial(&mut self, transfer: &mut Transfer) {
