@@ -97,6 +97,8 @@ pub enum EventKind {
         rules: Arc<[EnforcedRule]>,
         /// The mode of every destination.
         modes: Box<DestinationModes>,
+        /// What was added to the log time of each expiry. A later setting event can replace it.
+        clock_offset_ms: u64,
     },
 }
 
@@ -129,7 +131,7 @@ impl Event {
                 PolicyChange::RuleMode(rule) => upserts = std::slice::from_ref(rule),
                 _ => {}
             },
-            EventKind::Snapshot { rules, modes } => {
+            EventKind::Snapshot { rules, modes, .. } => {
                 (removal, new_modes, upserts) =
                     (Some(FilterChange::Clear), Some(&**modes), &**rules);
             }

@@ -86,6 +86,7 @@ impl History {
             let batches = self.batches[host]
                 .iter()
                 .filter(|batch| batch.start_count == start_count);
+            let mut clock_offset_ms = 0;
             for (index, batch) in batches.enumerate() {
                 let has_changed = |count: &mut u32, new_count| {
                     index == 0 && std::mem::replace(count, new_count) != new_count
@@ -106,7 +107,7 @@ impl History {
                         .flatten()
                         .chain(
                             batch
-                                .iter_records()
+                                .iter_records(&mut clock_offset_ms)
                                 .filter_map(|record| batch.remove_exempt_rules(record)),
                         )
                         .map(|record| (convert_time(batch.time), record)),
@@ -136,11 +137,11 @@ impl AppliedBatch {
         Some(record)
     }
 
-    /// Returns a record for each event.
-    pub fn iter_records(&self) -> impl Iterator<Item = AgentRecord> {
+    /// Returns a record for each event. See [`convert_event`] for `clock_offset_ms`.
+    pub fn iter_records(&self, clock_offset_ms: &mut u64) -> impl Iterator<Item = AgentRecord> {
         self.events.iter().map(|event| AgentRecord::Event {
             revision: event.revision,
-            change: convert_event(&event.kind),
+            change: convert_event(&event.kind, clock_offset_ms),
         })
     }
 }

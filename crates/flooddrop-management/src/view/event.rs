@@ -99,7 +99,7 @@ impl Serialize for Event {
         } else if let EventKind::Policy(change) = &self.kind {
             map.serialize_entry("type", "policy")?;
             serialize_policy_change(change, &mut map)?;
-        } else if let EventKind::Snapshot { rules, modes } = &self.kind {
+        } else if let EventKind::Snapshot { rules, modes, .. } = &self.kind {
             map.serialize_entry("type", "snapshot")?;
             map.serialize_entry("mode", &modes.default)?;
             map.serialize_entry("rules", &RuleList(rules))?;

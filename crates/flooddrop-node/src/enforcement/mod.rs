@@ -211,6 +211,7 @@ impl Enforcement {
         let snapshot = EventKind::Snapshot {
             rules: rules.map(|rule| self.modes.attach_mode(rule)).collect(),
             modes: Box::new(self.modes.destinations().clone()),
+            clock_offset_ms: state.clock_offset_ms(),
         };
         self.push_event(is_full.then(|| state.revision()), snapshot);
     }

@@ -1,9 +1,12 @@
 //! Converts expiries from log time, which omits outages of the whole log, to the wall clock.
 
+use std::sync::Arc;
+
 use flooddrop_core::MonotonicTime;
 use flooddrop_log::EncodedRule;
 
 use super::Node;
+use crate::{Event, EventKind, PolicyChange};
 
 /// Offsets are multiples of this, so that servers list equal rules despite delay and clock skew.
 const RESOLUTION_MS: u64 = 5000;
@@ -13,9 +16,10 @@ const HYSTERESIS_MS: u64 = 2750;
 const MAX_TICK_AGE_MS: u64 = 1500;
 
 impl Node {
-    /// Returns how far log time is behind the wall clock. Without a recent tick, that is the last
-    /// known offset.
+    /// Returns how far log time is behind this server's wall clock: the log's own offset, unless
+    /// the clocks disagree. Without a recent tick, that is the last known offset.
     pub(super) fn compute_log_clock_offset_ms(&self, now: MonotonicTime) -> u64 {
+        let replicated_ms = self.log.state().clock_offset_ms();
         let Some(tick_age_ms @ ..=MAX_TICK_AGE_MS) = self.log.get_status(now).tick_age_ms else {
             return self.log_clock_offset_ms;
         };
@@ -25,6 +29,9 @@ impl Node {
             .convert_to_unix_ms(now)
             .saturating_sub(log_time_ms)
         {
+            offset_ms if replicated_ms > 0 && offset_ms.abs_diff(replicated_ms) < RESOLUTION_MS => {
+                replicated_ms
+            }
             offset_ms if offset_ms.abs_diff(self.log_clock_offset_ms) < HYSTERESIS_MS => {
                 self.log_clock_offset_ms
             }
@@ -37,6 +44,37 @@ impl Node {
         let offset_ms = self.compute_log_clock_offset_ms(self.clock.now);
         if std::mem::replace(&mut self.log_clock_offset_ms, offset_ms) != offset_ms {
             self.store_peer_addresses();
+        }
+    }
+}
+
+/// Converts the expiries of the global rules and the suppressions in `events`.
+pub(super) fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
+    let shift_rule = |rule: &mut EncodedRule| {
+        if !rule.decode_id().is_local() {
+            *rule = shift_expiry(rule, offset_ms);
+        }
+    };
+    for event in events.iter_mut().filter(|_| offset_ms > 0) {
+        match &mut event.kind {
+            EventKind::Create(entry) | EventKind::Update(entry) => shift_rule(&mut entry.rule),
+            EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
+                shift_rule(rule)
+            }
+            EventKind::Snapshot { rules, .. } => {
+                for entry in Arc::make_mut(rules) {
+                    shift_rule(&mut entry.rule);
+                }
+            }
+            EventKind::Policy(change) => match &mut **change {
+                PolicyChange::RuleMode(entry) => shift_rule(&mut entry.rule),
+                PolicyChange::SuppressionStarted(suppression) => {
+                    suppression.expires_at_unix_ms =
+                        suppression.expires_at_unix_ms.saturating_add(offset_ms);
+                }
+                _ => {}
+            },
+            EventKind::Refuse { .. } => {}
         }
     }
 }

@@ -379,7 +379,8 @@ impl Node {
     }
 
     fn flush_events(&mut self) {
-        let events = self.enforce(Enforcement::take_events);
+        let mut events = self.enforce(Enforcement::take_events);
+        log_clock::shift_event_expiries(&mut events, self.log.state().clock_offset_ms());
         if let Some(tombstones) = self.enforcement.local_rules.take_unstored_tombstones() {
             let bytes = encode_value(&tombstones).into();
             self.queue_write(StorageCommand::WriteTombstones(bytes));

@@ -41,7 +41,7 @@ pub(super) fn apply_snapshot(
     snapshot: &mut Event,
     mut apply_local_step: impl FnMut() -> Option<Vec<Event>>,
 ) {
-    let EventKind::Snapshot { rules, modes } = &snapshot.kind else {
+    let EventKind::Snapshot { rules, modes, .. } = &snapshot.kind else {
         return;
     };
     let prepare = || prepare_replacement(filter, snapshot, rules);
@@ -159,6 +159,7 @@ mod tests {
         let mut snapshot = Event {
             revision: Some(Revision(1)),
             kind: EventKind::Snapshot {
+                clock_offset_ms: 0,
                 rules: rules.into(),
                 modes,
             },
@@ -190,6 +191,7 @@ mod tests {
         let events = [Event {
             revision: Some(Revision(1)),
             kind: EventKind::Snapshot {
+                clock_offset_ms: 0,
                 rules: [build_entry(id, Action::Drop)].into(),
                 modes: Box::new(DestinationModes {
                     tunnel_sources: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use flooddrop_log::Change as LogChange;
+use flooddrop_log::{Change as LogChange, Setting};
 use flooddrop_node::{EnforcedRule, EventKind, PolicyChange};
 
 use super::{Change, EndReason, RuleDefinition, RuleRecord, RuleSetDigest, compute_digest};
@@ -15,8 +15,13 @@ fn convert_setting(setting: &impl Hash, rule_limit: Option<u32>) -> Change {
     }
 }
 
-fn convert_rule(enforced: &EnforcedRule) -> RuleRecord {
-    let rule = enforced.rule.decode_enforced();
+fn convert_rule(enforced: &EnforcedRule, clock_offset_ms: u64) -> RuleRecord {
+    let mut rule = enforced.rule.decode_enforced();
+    if let Some(expiry_ms) = &mut rule.expires_at_unix_ms
+        && !rule.id.is_local()
+    {
+        *expiry_ms = expiry_ms.saturating_sub(clock_offset_ms);
+    }
     let content_digest = compute_digest(&rule);
     let is_churn = is_churn_rule(&rule);
     let definition = RuleDefinition {
@@ -36,7 +41,21 @@ fn convert_rule(enforced: &EnforcedRule) -> RuleRecord {
     }
 }
 
-pub fn convert_event(kind: &EventKind) -> Change {
+/// Converts a server's next event, with its expiries in log time. `clock_offset_ms` carries the
+/// log's offset from one call to the next.
+pub fn convert_event(kind: &EventKind, clock_offset_ms: &mut u64) -> Change {
+    if let EventKind::Snapshot {
+        clock_offset_ms: offset_ms,
+        ..
+    } = kind
+    {
+        *clock_offset_ms = *offset_ms;
+    } else if let EventKind::Policy(change) = kind
+        && let PolicyChange::Setting(Setting::ClockOffset(offset_ms), _) = **change
+    {
+        *clock_offset_ms = offset_ms;
+    }
+    let convert_rule = |rule| convert_rule(rule, *clock_offset_ms);
     match kind {
         EventKind::Create(rule) => Change::Upsert(convert_rule(rule)),
         EventKind::Update(rule) => Change::Upsert(RuleRecord {
@@ -61,7 +80,12 @@ pub fn convert_event(kind: &EventKind) -> Change {
             PolicyChange::Replaced { policy, .. } => {
                 convert_setting(policy, Some(policy.rule_limit))
             }
-            PolicyChange::SuppressionStarted(suppression) => convert_setting(suppression, None),
+            PolicyChange::SuppressionStarted(suppression) => {
+                let mut logged = suppression.clone();
+                logged.expires_at_unix_ms =
+                    logged.expires_at_unix_ms.saturating_sub(*clock_offset_ms);
+                convert_setting(&logged, None)
+            }
             PolicyChange::SuppressionEnded(id, ..) => convert_setting(id, None),
             _ => Change::Other,
         },
@@ -93,7 +117,7 @@ pub fn convert_log_change(change: &LogChange) -> Change {
             };
             return Change::Upsert(RuleRecord {
                 is_update: matches!(change, LogChange::Update(_)),
-                ..convert_rule(&rule)
+                ..convert_rule(&rule, 0)
             });
         }
         LogChange::Withdraw { id, .. } => (*id, EndReason::Withdraw),

@@ -12,6 +12,8 @@ pub(super) struct EventRecorder {
     pub(super) writer: RecordWriter<AgentRecord>,
     /// Receives each event in full, as a line of JSON.
     pub(super) json_file: Option<File>,
+    /// The state of [`convert_event`].
+    pub(super) clock_offset_ms: u64,
 }
 
 impl EventRecorder {
@@ -21,7 +23,7 @@ impl EventRecorder {
         for event in &events {
             let record = AgentRecord::Event {
                 revision: event.revision,
-                change: convert_event(&event.kind),
+                change: convert_event(&event.kind, &mut self.clock_offset_ms),
             };
             self.writer
                 .append_record(event.time_unix_ms as f64 / 1e3, &record)?;

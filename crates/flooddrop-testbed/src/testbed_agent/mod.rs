@@ -61,6 +61,7 @@ impl TestbedAgentArguments {
 
         let (agent, mut classify) = start_agent(config, data_plane, scenario.thinning)?;
         let mut recorder = EventRecorder {
+            clock_offset_ms: 0,
             subscription: agent.subscribe_events(),
             writer,
             json_file,

@@ -87,6 +87,8 @@ pub(super) struct Server<'a> {
     classifier: Classifier,
     /// The agent's process that `classifier` belongs to.
     start_count: u32,
+    /// The offset in the expiries of the agent's events.
+    clock_offset_ms: u64,
     subsampler: Subsampler,
     /// Time 0 on the subsampler's clock.
     origin: Instant,
@@ -106,6 +108,7 @@ impl<'a> Server<'a> {
             source: PacketSource::new(scenario, node, 0.0, scenario.sample_rate),
             classifier: Classifier::default(),
             start_count: 0,
+            clock_offset_ms: 0,
             subsampler: Subsampler::new(
                 origin,
                 SUBSAMPLING_BURST,
@@ -159,8 +162,11 @@ impl<'a> Server<'a> {
         for batch in fleet.simulation.take_batches(get_host(self.node)) {
             self.classifier.apply_events(&batch.events);
             let time_s = fleet.convert_time(batch.time);
-            self.records
-                .extend(batch.iter_records().map(|record| (time_s, record)));
+            self.records.extend(
+                batch
+                    .iter_records(&mut self.clock_offset_ms)
+                    .map(|record| (time_s, record)),
+            );
         }
     }
 

@@ -349,7 +349,14 @@ fn plant_event_bug(bug: Option<PlantedBug>, mut events: Vec<Event>) -> Vec<Vec<E
             events.retain(|event| event.revision.is_none_or(|revision| revision.0 % 20 != 0));
         }
         (Some(PlantedBug::IgnoredLocalRules), _) => events.retain(|event| event.revision.is_some()),
-        (Some(PlantedBug::LateAllowlist), EventKind::Snapshot { rules, modes }) => {
+        (
+            Some(PlantedBug::LateAllowlist),
+            EventKind::Snapshot {
+                rules,
+                modes,
+                clock_offset_ms,
+            },
+        ) => {
             let rules = rules
                 .iter()
                 .filter(|entry| entry.rule.decode().action != Action::Allow)
@@ -360,6 +367,7 @@ fn plant_event_bug(bug: Option<PlantedBug>, mut events: Vec<Event>) -> Vec<Vec<E
                 kind: EventKind::Snapshot {
                     rules,
                     modes: modes.clone(),
+                    clock_offset_ms: *clock_offset_ms,
                 },
             }]);
         }

@@ -15,7 +15,7 @@ fn assert_lifetime_of_a_minute(rule: &Rule) {
         .unwrap()
         .saturating_sub(rule.created_at_unix_ms);
     assert!(
-        lifetime_ms.abs_diff(60_000) < 5000,
+        lifetime_ms.abs_diff(60_000) < 1000,
         "the lifetime is {lifetime_ms} ms"
     );
 }
@@ -50,8 +50,7 @@ fn expiry_is_on_the_wall_clock_after_an_outage_of_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "the lifetime is")]
-fn known_bug_event_has_its_expiry_on_the_wall_clock_after_an_outage_of_the_log() {
+fn event_has_its_expiry_on_the_wall_clock_after_an_outage_of_the_log() {
     let (fleet, id) = create_rule_after_an_outage();
     let history = fleet.into_history();
     let events = history.batches[0].iter().flat_map(|batch| &batch.events);
