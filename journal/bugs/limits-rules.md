@@ -16,3 +16,12 @@ Two failures of the promise check were never reproduced, and so have no test of 
 
 Of the eight simulator seeds that failed at 975fb72 (`../simulator.md`), only 10057534 still failed, and was traced: it is `split-rule-published-without-flood.md`.
 The other seven had stopped failing with earlier changes, and their causes are unknown. All eight are in `fixed_seeds_keep_every_promise`.
+
+## Limits of the checks that stay
+
+| subject | why it stays |
+| --- | --- |
+| The simulator ends its 12 s limit on stale rules at the append | The commit has no bound (`proposal-survives-restart-of-replicas.md`) |
+| The promise check withdraws no rule that has a prefix or a range | That would suppress its other victims, and exempt them from P4. The simulator's `withdrawal` tests cover such rules. The check also omits the kernel filter, staged rules and named tokens |
+| The site tests' smaller summaries, 77 results under loss, the held service at 2% of the threshold, and two detector inputs | Not restored. Each old value contradicts a later design decision, as the reviews in `../promise-check.md` record |
+| Three simultaneous promise checks once answered no write for 20 s | Not reproduced or explained. `check_availability` fails any run in which it recurs |

@@ -191,6 +191,21 @@ impl EncodedRule {
         rule
     }
 
+    /// Returns whether an operator has updated this rule, and it still covers what detection derived.
+    pub fn is_updated_automatic_rule(&self) -> bool {
+        let ((_, version, origin), _) = self.split_header();
+        // Below feature level 3, a rule keeps its evidence whatever its new match.
+        let matches_examples = |rule: Rule| {
+            (rule.evidence).is_some_and(|evidence| {
+                evidence
+                    .example_headers
+                    .iter()
+                    .all(|header| rule.matcher.matches(header))
+            })
+        };
+        origin == Origin::Operator && version > 1 && matches_examples(self.decode())
+    }
+
     /// Decodes only the ID.
     #[expect(clippy::missing_panics_doc, reason = "see HEADER_INVARIANT")]
     pub fn decode_id(&self) -> RuleId {

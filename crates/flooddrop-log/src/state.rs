@@ -320,6 +320,11 @@ impl LogState {
         epochs.find(|other| *other > epoch)
     }
 
+    /// Returns whether `other` has changes that this log will never have.
+    pub fn has_diverged_from(&self, other: &Cursor) -> bool {
+        self.compare_cursor(other) == Relation::Diverged
+    }
+
     pub(crate) fn compare_cursor(&self, other: &Cursor) -> Relation {
         self.settings.lineage.compare_cursors(&self.cursor, other)
     }

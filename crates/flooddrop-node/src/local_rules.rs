@@ -453,6 +453,16 @@ impl LocalRules {
         }
     }
 
+    /// Stores, as a tombstone, that the suppression `id` with `expiry_ms` has run out.
+    pub(crate) fn insert_suppression_tombstone(&mut self, id: RuleId, expiry_ms: u64) {
+        self.insert_tombstone(hash_value(&(id, expiry_ms)), EndCause::Expired);
+        self.has_unstored_tombstones = true;
+    }
+
+    pub(crate) fn has_suppression_tombstone(&self, id: RuleId, expiry_ms: u64) -> bool {
+        self.tombstones.contains_key(&hash_value(&(id, expiry_ms)))
+    }
+
     pub(crate) fn insert_tombstone(&mut self, number: u64, cause: EndCause) {
         if self.tombstones.insert(number, cause).is_none() {
             self.tombstone_order.push_back(number);

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use flooddrop_core::{Admission, Revision, Rule};
+use flooddrop_core::{Admission, Revision, Rule, RuleId};
 use flooddrop_site::DatagramSize;
 use serde::{Deserialize, Serialize};
 
@@ -54,4 +54,6 @@ pub(crate) enum RepairItem {
     Ended(u64, EndCause),
     /// With the time since the write, for a `trust-disk` register whose age the sender knows.
     Override(VersionedRegister, Option<Duration>),
+    /// The ID and expiry of a suppression that has run out at the sender during an outage of the log.
+    ExpiredSuppression(RuleId, u64),
 }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use flooddrop_core::{Author, Match, MonotonicTime, Origin, RuleId, ServerId, SiteId};
+use flooddrop_core::{Author, Match, MonotonicTime, Origin, Rule, RuleId, ServerId, SiteId};
 use flooddrop_log::EncodedRule;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,28 @@ pub struct Override {
     pub author: Author,
     /// When it was set.
     pub created_at_unix_ms: u64,
+}
+
+/// Returns [`Override::matcher`] for `rule`. A widened rule has local copies only for its victim.
+pub(crate) fn find_derived_match(rule: &EncodedRule) -> Option<Match> {
+    let Rule {
+        mut matcher,
+        evidence,
+        origin,
+        ..
+    } = rule.decode();
+    if origin == Origin::Operator
+        && let Some(victim) = evidence
+            .filter(|_| rule.is_updated_automatic_rule())?
+            .victim
+        && matcher
+            .dst_addr
+            .is_none_or(|prefix| prefix != victim && prefix.covers(&victim))
+    {
+        let [_, source] = matcher.get_address_ranges();
+        matcher.set_address_ranges([Some(victim.into()), source]);
+    }
+    Some(matcher)
 }
 
 /// An override was not set or cleared.
@@ -270,7 +292,7 @@ impl Overrides {
         self.iter_set().any(|entry| {
             entry.target == OverrideTarget::DisableRule(id)
                 || entry.matcher.as_ref().is_some_and(|matcher| {
-                    rule.decode_origin() == Origin::Automatic
+                    (rule.decode_origin() == Origin::Automatic || rule.is_updated_automatic_rule())
                         && matcher.overlaps(&rule.decode_match().1)
                 })
         })

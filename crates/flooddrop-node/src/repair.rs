@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, Revision, ServerId};
+use flooddrop_core::{MonotonicTime, ServerId};
+use flooddrop_log::LogState;
 use flooddrop_site::{DATAGRAM_PAYLOAD_BYTES, DatagramSize};
 
 use crate::enforcement::Enforcement;
+use crate::local_rules::LocalRule;
 use crate::message::{Message, RepairItem, RepairRequest};
 use crate::summary::{ControlSummary, Digest, DigestHolder};
 
@@ -133,7 +135,7 @@ pub(crate) fn build_requests(
 pub(crate) fn build_replies(
     now: MonotonicTime,
     request: &RepairRequest,
-    revision: Revision,
+    state: &LogState,
     enforcement: &Enforcement,
 ) -> Vec<Message> {
     let (rules, overrides) = (&enforcement.local_rules, &enforcement.modes.overrides);
@@ -144,14 +146,21 @@ pub(crate) fn build_replies(
         .iter_site_registers()
         .filter(|_| overrides_differ)
         .map(|entry| RepairItem::Override(entry.clone(), overrides.get_trust_age(now, entry)));
+    let is_missing = |entry: &LocalRule| {
+        request
+            .numbers
+            .binary_search(&entry.rule.id.number())
+            .is_err()
+    };
+    let expired_suppressions = (enforcement.expired_suppressions().iter())
+        .filter(|(id, _)| {
+            let suppression = state.suppressions().get(id);
+            suppression.is_some_and(|entry| rules.iter_overlapping(&entry.matcher).any(is_missing))
+        })
+        .map(|(id, time_ms)| RepairItem::ExpiredSuppression(*id, *time_ms));
     let live = rules
         .iter_range(request.range.clone())
-        .filter(|entry| {
-            request
-                .numbers
-                .binary_search(&entry.rule.id.number())
-                .is_err()
-        })
+        .filter(|entry| is_missing(entry))
         .map(|entry| RepairItem::Live {
             rule: entry.rule.clone(),
             round: entry.round,
@@ -167,7 +176,11 @@ pub(crate) fn build_replies(
 
     let mut datagrams = vec![Vec::new()];
     let mut size_bytes = 0;
-    for item in registers.chain(live).chain(ended) {
+    for item in registers
+        .chain(expired_suppressions)
+        .chain(live)
+        .chain(ended)
+    {
         let item_bytes =
             postcard::serialized_size(&item).expect("every sequence has a known length");
         size_bytes += item_bytes;
@@ -187,7 +200,7 @@ pub(crate) fn build_replies(
         .into_iter()
         .map(|items| Message::RepairReply {
             nonce: request.nonce,
-            revision,
+            revision: state.revision(),
             items,
         })
         .collect()

@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::{AddressRange, Field, Match, PacketHeader, RuleId, ValueRange};
-use flooddrop_log::{LogState, Suppression};
+use flooddrop_log::{LogState, MAX_SUPPRESSIONS, Suppression};
 
 use crate::match_index::MatchIndex;
 
 /// The most rules that one rule is split into.
 const MAX_SPLIT_RULES: usize = 64;
+
+/// Expiries in log time, by the ID of the withdrawn rule.
+pub(crate) type ExpiredSuppressions = BTreeMap<RuleId, u64>;
 
 #[derive(Debug, Default)]
 pub(crate) struct SuppressionIndex {
@@ -19,7 +22,8 @@ pub(crate) struct SuppressionIndex {
     reference_counts: MatchIndex<usize>,
     /// The expiry of each of the log's suppressions that has run out during an outage. Log time
     /// omits an outage of the whole log, so the log can still hold such a suppression afterwards.
-    expired_times_ms: BTreeMap<RuleId, u64>,
+    expired_times_ms: ExpiredSuppressions,
+    has_unstored_expiry: bool,
 }
 
 impl SuppressionIndex {
@@ -49,10 +53,31 @@ impl SuppressionIndex {
             if self.contains(id)
                 && outage >= Duration::from_millis(time_ms.saturating_sub(state.time_ms()))
             {
-                self.remove(id);
-                self.expired_times_ms.insert(id, time_ms);
+                self.record_expiry(state, id, time_ms);
             }
         }
+    }
+
+    /// Ends the suppression `id` that expires at `time_ms`, unless `state` has another with that ID.
+    pub(crate) fn record_expiry(&mut self, state: &LogState, id: RuleId, time_ms: u64) {
+        let is_applicable = state.suppressions().get(&id).map_or(
+            self.expired_times_ms.len() < MAX_SUPPRESSIONS,
+            |suppression| suppression.expires_at_unix_ms == time_ms,
+        );
+        if is_applicable && self.expired_times_ms.get(&id) != Some(&time_ms) {
+            self.remove(id);
+            self.expired_times_ms.insert(id, time_ms);
+            self.has_unstored_expiry = true;
+        }
+    }
+
+    pub(crate) const fn expired_times_ms(&self) -> &ExpiredSuppressions {
+        &self.expired_times_ms
+    }
+
+    /// Returns whether a suppression has run out since the last call.
+    pub(crate) fn take_unstored_expiry(&mut self) -> bool {
+        std::mem::take(&mut self.has_unstored_expiry)
     }
 
     pub(crate) fn contains(&self, id: RuleId) -> bool {

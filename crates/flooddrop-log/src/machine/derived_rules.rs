@@ -47,6 +47,30 @@ impl StateMachine {
         self.derived_rules.get(&id).cloned()
     }
 
+    /// Records the automatic rules that were updated below feature level 3, and still stop their
+    /// flood at only its victim. Their current match stands for the derived one.
+    pub(super) fn record_earlier_updates(&mut self) {
+        let rules = self.state.rules().iter();
+        for encoded in rules.filter(|rule| rule.is_updated_automatic_rule()) {
+            let Rule {
+                id,
+                action,
+                matcher,
+                evidence,
+                ..
+            } = encoded.decode();
+            let prefixes = evidence
+                .and_then(|evidence| evidence.victim)
+                .zip(matcher.dst_addr);
+            if action != Action::Allow
+                && prefixes.is_some_and(|(victim, destination)| victim.covers(&destination))
+            {
+                self.derived_rules
+                    .insert(id, DerivedRule { action, matcher });
+            }
+        }
+    }
+
     /// Suppresses the derived match of `rule` while `spec`, its next version, weakens it. Otherwise
     /// the local copies would go on dropping what the operator lets pass.
     ///

@@ -506,6 +506,10 @@ impl StateMachine {
         if let Change::Create(rule) | Change::Update(rule) = &applied.change {
             self.rule_bytes += rule.bytes().len();
         }
+        // The suppression has ended the local copies, and any later ones belong to another rule.
+        if let Change::EndSuppression(id) = &applied.change {
+            self.derived_rules.remove(id);
+        }
         if let Some(encoded) = applied.previous {
             let previous = encoded.decode();
             self.rule_bytes -= encoded.bytes().len();

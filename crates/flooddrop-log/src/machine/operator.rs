@@ -131,7 +131,8 @@ impl StateMachine {
             // The sites would have renewed an automatic rule, so no operator chose its expiry.
             let is_extensible = keeps_expiry && previous.origin == Origin::Automatic;
             self.update_local_copies(&mut rule, spec, is_extensible, author);
-            rule.evidence.take_if(|_| spec.matcher != previous.matcher);
+            rule.evidence
+                .take_if(|_| !spec.matcher.covers(&previous.matcher));
         }
         Ok(self.commit_rule(&rule))
     }
@@ -153,6 +154,10 @@ impl StateMachine {
 
     pub(super) fn withdraw_rule(&mut self, id: RuleId, author: &Author) -> Reply {
         let rule = self.get_live_rule(id)?;
+        // The removal of an allowlist entry returns its traffic to detection.
+        if rule.action == flooddrop_core::Action::Allow && self.derived_rules.contains_key(&id) {
+            self.commit_attributed_change(Change::EndSuppression(id), author);
+        }
         let derived_match = self.find_derived_rule(id).map(|derived| derived.matcher);
         // The named rule ends last, so that the outcome's revision includes every change.
         if let Some(matcher) = &derived_match
@@ -326,6 +331,9 @@ impl StateMachine {
         }
         if level > current {
             self.commit_attributed_change(Change::Setting(Setting::FeatureLevel(level)), author);
+            if current < FeatureLevel::V3 && self.has_level_3() {
+                self.record_earlier_updates();
+            }
         }
         Ok(self.build_outcome(None))
     }

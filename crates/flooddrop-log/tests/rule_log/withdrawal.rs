@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Action, FeatureLevel, Match, Mode, RuleId, SiteId};
+use flooddrop_core::{Action, Evidence, FeatureLevel, Match, Mode, PacketHeader, RuleId, SiteId};
 use flooddrop_log::{Operation, Proposal, RuleSpec};
 
 use crate::fixture::*;
@@ -111,4 +111,59 @@ fn the_withdrawal_of_a_widened_rule_suppresses_only_its_derived_match() {
         [NARROW_MATCH.parse().unwrap()]
     );
     assert!(log.state().rules().get(other_id).is_some());
+}
+
+#[test]
+fn a_rule_whose_local_copies_have_ended_is_withdrawn_without_a_suppression() {
+    for (action, mode, is_cleared) in [
+        (Action::Allow, Mode::Enforce, false),
+        (Action::Allow, Mode::Enforce, true),
+        (Action::Drop, Mode::Observe, true),
+    ] {
+        let mut log = TestLog::new(build_policy());
+        let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
+        let spec = RuleSpec {
+            action,
+            mode,
+            ..build_spec(NARROW_MATCH)
+        };
+        log.execute_operation(&Operation::Update(id, spec)).unwrap();
+        if is_cleared {
+            log.execute_operation(&Operation::ClearSuppression(None))
+                .unwrap();
+        }
+        log.execute_operation(&Operation::Withdraw(id)).unwrap();
+        assert_eq!(list_suppressed_matches(&log), []);
+    }
+}
+
+#[test]
+fn a_rule_that_was_updated_at_level_2_is_suppressed_only_if_it_matches_its_flood() {
+    for (match_text, expected_count) in [
+        ("dst_addr=198.18.0.1 protocol=udp", 1),
+        ("dst_addr=198.18.0.1 src_addr=192.0.2.0/24", 0),
+        (WIDE_MATCH, 0),
+    ] {
+        let mut log = TestLog::with_level(build_policy(), FeatureLevel::V2);
+        let mut proposal = Proposal::new("dst_addr=198.18.0.1 protocol=udp".parse().unwrap());
+        let evidence = Evidence {
+            victim: proposal.matcher.dst_addr,
+            example_headers: vec![PacketHeader::new([198, 18, 0, 1].into(), 17)],
+            ..Evidence::default()
+        };
+        proposal.evidence = Some(evidence.into());
+        let id = get_rule_id(log.execute_operation(&Operation::Propose(proposal)));
+        for operation in [
+            Operation::Update(id, build_spec(match_text)),
+            Operation::RaiseFeatureLevel(FeatureLevel::V3),
+            Operation::Withdraw(id),
+        ] {
+            log.execute_operation(&operation).unwrap();
+        }
+        assert_eq!(
+            log.state().suppressions().len(),
+            expected_count,
+            "{match_text}"
+        );
+    }
 }

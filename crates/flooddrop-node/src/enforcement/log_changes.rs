@@ -8,7 +8,7 @@ use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 use super::{Enforcement, EnforcementContext};
 use crate::local_rules::{EndCause, MAX_RUNNING_REPORT_AGE};
 use crate::summary::Position;
-use crate::suppressions::split_around;
+use crate::suppressions::{ExpiredSuppressions, split_around};
 use crate::{EnforcementLevel, EventKind, PolicyChange};
 
 impl Enforcement {
@@ -26,8 +26,8 @@ impl Enforcement {
     /// Ends the local rules that overlap an automatic rule which ended between `previous` and the
     /// snapshot `state`. Its suppression may have ended too, so the snapshot shows no withdrawal.
     ///
-    /// If that rule can have expired instead, a local rule whose flood is running stays: without a
-    /// suppression, the site would derive it again.
+    /// If that rule can have expired or been lost in a restore, a local rule whose flood is running
+    /// stays: without a suppression, the site would derive it again.
     fn apply_unseen_withdrawals(
         &mut self,
         now: MonotonicTime,
@@ -52,7 +52,8 @@ impl Enforcement {
         for rule in ended_rules {
             let can_have_expired = rule
                 .expires_at_unix_ms
-                .is_some_and(|expiry_ms| expiry_ms <= state.time_ms());
+                .is_some_and(|expiry_ms| expiry_ms <= state.time_ms())
+                || state.has_diverged_from(&previous.cursor());
             // A live suppression ends and splits the rules that it overlaps by itself.
             let copies: Vec<_> = self
                 .local_rules
@@ -106,6 +107,37 @@ impl Enforcement {
     /// Ends the suppressions that run out during `outage`, the time since the log's last tick.
     pub(crate) fn apply_outage(&mut self, state: &LogState, outage: Duration) {
         self.suppressions.apply_outage(state, outage);
+        self.store_expired_suppressions();
+    }
+
+    /// Ends the suppression `id` with `expiry_ms`, which has run out at a peer.
+    pub(crate) fn expire_suppression(&mut self, state: &LogState, id: RuleId, expiry_ms: u64) {
+        self.suppressions.record_expiry(state, id, expiry_ms);
+        if self.suppressions.take_unstored_expiry() {
+            self.local_rules.insert_suppression_tombstone(id, expiry_ms);
+        }
+    }
+
+    pub(crate) const fn expired_suppressions(&self) -> &ExpiredSuppressions {
+        self.suppressions.expired_times_ms()
+    }
+
+    fn store_expired_suppressions(&mut self) {
+        if self.suppressions.take_unstored_expiry() {
+            for (&id, &expiry_ms) in self.suppressions.expired_times_ms() {
+                self.local_rules.insert_suppression_tombstone(id, expiry_ms);
+            }
+        }
+    }
+
+    /// Ends the suppressions of `state` that ran out in an earlier process.
+    pub(crate) fn restore_expired_suppressions(&mut self, state: &LogState) {
+        for suppression in state.suppressions().values() {
+            let (id, expiry_ms) = (suppression.id, suppression.expires_at_unix_ms);
+            if self.local_rules.has_suppression_tombstone(id, expiry_ms) {
+                self.suppressions.record_expiry(state, id, expiry_ms);
+            }
+        }
     }
 
     /// Returns whether the suppression `id` applies at this server.

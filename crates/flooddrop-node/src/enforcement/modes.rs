@@ -117,6 +117,14 @@ impl RuleModes {
                 ids.extend(rules.local_rules.iter().map(|entry| entry.rule.id));
             }
         }
+        if self
+            .overrides
+            .iter_set()
+            .any(|entry| entry.matcher.is_some())
+        {
+            let updated = table.iter().filter(|rule| rule.is_updated_automatic_rule());
+            ids.extend(updated.map(EncodedRule::decode_id));
+        }
         self.update_rules(rules, ids)
     }
 

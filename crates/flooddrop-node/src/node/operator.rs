@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Author, MonotonicTime, Origin, ServerId};
+use flooddrop_core::{Author, MonotonicTime, ServerId};
 use flooddrop_log::{Request, RequestId};
 
 use super::Node;
 use crate::enforcement::Enforcement;
+use crate::overrides::find_derived_match;
 use crate::{
     EnforcementLevel, Override, OverrideError, OverrideScope, OverrideTarget, StorageCommand,
 };
@@ -47,9 +48,8 @@ impl Node {
                 .find_rule(id)
                 // A stored rule can be disabled before the server enforces it.
                 .or_else(|| self.log.state().rules().get(id).cloned())
-                .ok_or(OverrideError::UnknownRule(id))?
-                .decode();
-            matcher = (rule.origin == Origin::Automatic).then_some(rule.matcher);
+                .ok_or(OverrideError::UnknownRule(id))?;
+            matcher = find_derived_match(&rule);
         }
         let trusts_own_disk = (scope, target) == (OverrideScope::Server, OverrideTarget::TrustDisk);
         if trusts_own_disk && self.log.state().cursor().is_empty() {

@@ -81,7 +81,7 @@ impl Node {
         let (now, cursor) = (self.clock.now, self.log.state().cursor());
         match decode_value(payload) {
             Some(Message::RepairRequest(request)) => {
-                let replies = build_replies(now, &request, cursor.revision, &self.enforcement);
+                let replies = build_replies(now, &request, self.log.state(), &self.enforcement);
                 self.send_messages(sender, request.size, &replies);
             }
             Some(Message::RepairReply {
@@ -206,6 +206,10 @@ impl Node {
                 local_rules.merge_rule(RuleId::Local(number), RuleId::Local(result));
             }
             RepairItem::Ended(number, cause) => local_rules.end_rule(RuleId::Local(number), cause),
+            RepairItem::ExpiredSuppression(id, time_ms) => {
+                self.enforcement
+                    .expire_suppression(self.log.state(), id, time_ms);
+            }
             RepairItem::Override(entry, trust_age) => {
                 let overrides = &mut self.enforcement.modes.overrides;
                 if entry.1.value.scope == OverrideScope::Site

@@ -52,6 +52,8 @@ impl Node {
             }
             // An earlier process may have been killed between a write and its sync.
             self.queue_write(StorageCommand::SyncRecords);
+            self.enforcement
+                .restore_expired_suppressions(self.log.state());
             self.enforce(|enforcement, context| enforcement.raise_level(context, level));
             self.write_mark(self.log.state().cursor());
         }

@@ -141,12 +141,9 @@ fn decide_rules(node: &mut Node, round: u64, matches: impl IntoIterator<Item = M
 fn exchange_messages(node: &Node, peer: &Node) -> [Vec<Vec<u8>>; 2] {
     let requests = build_requests(node.clock.now, DatagramSize::Full, &node.enforcement);
     let replies = requests.iter().flat_map(|message| match message {
-        Message::RepairRequest(request) => build_replies(
-            peer.clock.now,
-            request,
-            peer.log_state().revision(),
-            &peer.enforcement,
-        ),
+        Message::RepairRequest(request) => {
+            build_replies(peer.clock.now, request, peer.log_state(), &peer.enforcement)
+        }
         _ => Vec::new(),
     });
     let replies: Vec<_> = replies.collect();

@@ -63,7 +63,6 @@ impl Simulation {
     /// Injects `fault` now.
     pub fn inject_fault(&mut self, fault: Fault) {
         self.write_trace(format_args!("fault: {fault:?}"));
-        self.clear_reachable_revisions();
         match fault {
             Fault::Kill(host) => self.stop_process(host, false),
             Fault::KillAfterWrites(host, count) => {
@@ -105,6 +104,7 @@ impl Simulation {
             Fault::Heal(cut) => self.network.cuts.retain(|other| *other != cut),
             Fault::SetDatagramFaults(faults) => self.network.datagram_faults = faults,
         }
+        self.lower_reachable_revisions();
     }
 
     /// Cuts each of `groups` off from all other hosts, in a fleet of any size, until the next call.

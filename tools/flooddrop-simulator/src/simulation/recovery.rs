@@ -16,7 +16,7 @@ pub(super) struct RecoveryFacts {
     enforced_revision: Revision,
     /// The revision of the mark at the last start, or 0 without one. `None` with a confirmed mark.
     unconfirmed_revision: Option<Revision>,
-    /// The newest revision of a peer that must have answered since the last start. Any fault clears it.
+    /// The newest revision of a peer that must have answered since the last start. A fault can lower it.
     reachable_revision: Revision,
     /// The lowest revision that each server of the site has had since this host's last start, and
     /// the lowest while it had a mark.
@@ -48,9 +48,11 @@ impl Simulation {
         }
     }
 
-    pub(super) fn clear_reachable_revisions(&mut self) {
+    pub(super) fn lower_reachable_revisions(&mut self) {
         for host in self.config.agents() {
-            self.get_host_mut(host).recovery.reachable_revision = Revision(0);
+            let revision = self.find_reachable_revision(host);
+            let facts = &mut self.get_host_mut(host).recovery;
+            facts.reachable_revision = facts.reachable_revision.min(revision);
         }
     }
 
@@ -61,6 +63,7 @@ impl Simulation {
         peers
             .filter(|&peer| {
                 peer != host
+                    && self.is_running(host)
                     && network.datagram_faults == DatagramFaults::default()
                     && network.are_connected(host, peer)
                     && !network.blocked_ports.contains(&peer)

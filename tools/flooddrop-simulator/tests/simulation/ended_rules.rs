@@ -21,29 +21,6 @@ fn has_global_rule(fleet: &Simulation) -> bool {
     !fleet.list_automatic_ids(17, false).is_empty()
 }
 
-#[test]
-fn outage_before_a_withdrawal_does_not_count_toward_its_suppression() {
-    let mut fleet = start_fleet();
-    fleet.edit_policy(|policy| policy.suppress_duration = 8 * SECOND);
-    let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
-    fleet.run_for(2 * SECOND);
-    let cut = Cut::around([5]);
-    fleet.inject_fault(Fault::Partition(cut));
-    fleet.run_for(9 * SECOND);
-    let id = fleet.list_automatic_ids(0, false)[0];
-    fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
-    // Host 5 gets the withdrawal from a peer, and no tick.
-    fleet.cut_off_site();
-    fleet.run_for(SECOND);
-    fleet.inject_fault(Fault::Heal(cut));
-    fleet.run_for(4 * SECOND);
-    let suppression_count = fleet.call_node(5, |node, now| node.list_suppressions(now).count());
-    assert_eq!(suppression_count, Some(1));
-    let is_dropped = |fleet: &Simulation| fleet.drops_flood(5, flood);
-    assert_eq!(fleet.run_until(2 * SECOND, is_dropped), None);
-    fleet.wait_until_dropped(0..6, flood, 7 * SECOND);
-}
-
 /// Only host 0 applies the withdrawal. It then loses the IDs of its ended rules, and restarts.
 #[test]
 fn server_that_lost_its_ended_ids_fetches_no_withdrawn_rule_from_a_lagging_peer() {
@@ -119,4 +96,26 @@ fn known_bug_proposal_that_was_appended_before_an_outage_is_committed_after_it()
     inject_replica_faults(&mut fleet, Fault::Resume);
     let delay = fleet.run_until(5 * SECOND, has_global_rule);
     assert_eq!(delay, None, "no rule is published 30 s after its proposal");
+}
+
+#[test]
+fn suppression_that_ran_out_during_an_outage_stays_ended_after_a_restart() {
+    let wipe_disk: fn(_) -> _ = |host| Fault::DamageDisk(host, DiskFault::Wipe);
+    for (build_fault, hosts) in [(wipe_disk, 0..1), (Fault::Kill, 0..6)] {
+        let mut fleet = start_fleet();
+        fleet.edit_policy(|policy| policy.suppress_duration = 12 * SECOND);
+        let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
+        fleet.run_for(2 * SECOND);
+        let id = fleet.list_automatic_ids(0, false)[0];
+        fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
+        inject_replica_faults(&mut fleet, Fault::Kill);
+        fleet.run_for(14 * SECOND);
+        inject_replica_faults(&mut fleet, Fault::Restart);
+        for host in hosts {
+            fleet.inject_fault(build_fault(host));
+            fleet.inject_fault(Fault::Restart(host));
+        }
+        fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+        fleet.assert_promises();
+    }
 }

@@ -80,13 +80,27 @@ fn withdrawal_ends_a_wider_rule_that_only_overlaps_it() {
 
 #[test]
 fn wider_local_rule_is_split_without_a_gap() {
-    let mut fleet = start_fleet_at_level(FeatureLevel::V2);
+    check_split_without_a_gap(FeatureLevel::V2);
+}
+
+#[test]
+#[should_panic(expected = "the other flood stays dropped")]
+fn known_bug_withdrawal_at_level_1_ends_a_wider_rule() {
+    check_split_without_a_gap(FeatureLevel::V1);
+}
+
+fn check_split_without_a_gap(level: FeatureLevel) {
+    let mut fleet = start_fleet_at_level(level);
     let [named_flood, other_flood] = start_floods_under_wide_rule(&mut fleet, true);
     fleet.run_for(4 * SECOND);
     let matcher = Match::from_destination(build_victim(0));
     fleet.submit_operation(0, Operation::Suppress(RuleId::Local(1), matcher));
     let has_gap = |fleet: &Simulation| (6..12).any(|host| !fleet.drops_flood(host, other_flood));
-    assert_eq!(fleet.run_until(3 * SECOND, has_gap), None);
+    assert_eq!(
+        fleet.run_until(3 * SECOND, has_gap),
+        None,
+        "the other flood stays dropped"
+    );
     let ids = fleet.list_automatic_ids(6, true);
     assert_eq!(ids.len(), 2);
     assert!((7..12).all(|host| fleet.list_automatic_ids(host, true) == ids));

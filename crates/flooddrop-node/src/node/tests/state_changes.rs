@@ -244,3 +244,90 @@ fn attack_statuses_and_overrides_cost_less_than_loading_the_staged_rules() {
         "{request_time:?} against {load_time:?}"
     );
 }
+
+#[test]
+fn adoption_of_a_restored_log_keeps_the_local_rule_of_a_running_flood() {
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    let mut restored = machine.clone();
+    submit_operation(
+        &mut machine,
+        &Operation::Propose(Proposal::new(build_match(1, 128))),
+    );
+    decide_rules(&mut node, 1, [build_match(1, 128)]);
+    apply_snapshot(&mut node, machine.state());
+    restored.apply(&Command {
+        epoch: 5,
+        ..Command::default()
+    });
+    apply_snapshot(&mut node, restored.state());
+    assert_eq!(node.enforcement.local_rules.len(), 1);
+}
+
+#[test]
+fn override_disables_an_updated_automatic_rule_together_with_its_local_copy() {
+    for (prefix_length, is_local_target) in [(128, false), (128, true), (112, false), (112, true)] {
+        let (mut node, mut machine) = (create_node(0), create_machine(1));
+        let (id, matcher) = (RuleId::Global(2), build_match(1, 128));
+        let mut proposal = Proposal::new(matcher.clone());
+        proposal.evidence = Some(Arc::new(Evidence {
+            victim: matcher.dst_addr,
+            ..Evidence::default()
+        }));
+        submit_operation(&mut machine, &Operation::Propose(proposal));
+        let spec = flooddrop_log::RuleSpec::new(Action::Drop, build_match(1, prefix_length));
+        submit_operation(&mut machine, &Operation::Update(id, spec));
+        apply_snapshot(&mut node, machine.state());
+        decide_rules(&mut node, 1, [matcher]);
+        let local_id = node.enforcement.local_rules.iter().next().unwrap().rule.id;
+        let target = OverrideTarget::DisableRule(if is_local_target { local_id } else { id });
+        node.set_override(
+            node.clock.now,
+            OverrideScope::Server,
+            target,
+            Author::default(),
+        )
+        .unwrap();
+        let observed = node
+            .list_rules(node.clock.now, None)
+            .filter(|entry| entry.is_observed);
+        let observed_ids: Vec<_> = observed.map(|entry| entry.rule.decode_id()).collect();
+        assert_eq!(observed_ids, [id, local_id]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cleared override stays cleared")]
+fn known_bug_cleared_override_returns_with_an_upgraded_server() {
+    let upgraded = restore_node(SiteId(0), 1, Some(encode_released_override(true, 7)));
+    let mut nodes = [create_node(0), upgraded];
+    let (scope, target) = (OverrideScope::Site, OverrideTarget::DisableAll);
+    let now = MonotonicTime::from_millis(60_000);
+    nodes[0]
+        .set_override(now, scope, target, Author::default())
+        .unwrap();
+    nodes[0].clear_override(now, scope, target).unwrap();
+    repair_node(&mut nodes, 0, 1, || true);
+    assert_eq!(
+        nodes[0].iter_overrides().count(),
+        0,
+        "the cleared override stays cleared"
+    );
+}
+
+#[test]
+fn outage_before_a_withdrawal_does_not_count_toward_its_suppression() {
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    submit_operation(&mut machine, &Operation::Withdraw(RuleId::Global(1)));
+    let arrival_time = MonotonicTime::from_millis(3_600_000);
+    node.begin_input(arrival_time);
+    apply_snapshot(&mut node, machine.state());
+    let duration = machine.state().policy().suppress_duration;
+    for (round, elapsed, expected_count) in [(1, duration / 2, 1), (2, duration, 0)] {
+        node.begin_input(arrival_time + elapsed);
+        node.handle_merged_round(round, &flooddrop_detect::Summary::default());
+        assert_eq!(
+            node.list_suppressions(node.clock.now).count(),
+            expected_count
+        );
+    }
+}
