@@ -139,7 +139,7 @@ impl Counter<'_> {
                         (counts.dropped_at_victim).add_sample(age_ms, sample.get_volume());
                     }
                 }
-            } else if !is_to_victim || sample.outcome == SampleOutcome::Suppressed {
+            } else if !is_to_victim || matches!(sample.outcome, SampleOutcome::Suppressed { .. }) {
             } else if candidate.selector.matches_shape(header) {
                 counts.matched.add_sample(age_ms, sample.get_volume());
                 counts.max_age_ms = counts.max_age_ms.max(age_ms);
@@ -220,6 +220,7 @@ impl Counter<'_> {
             mut dropped,
             mut server,
         ] = [Volume::default(); 6];
+        let mut suppressed = [Volume::default(); 2];
         let classes = probe.heavy_classes.as_deref().unwrap_or_default();
         let mut class_totals = vec![Volume::default(); classes.len()];
         for sample in self.recent.iter_window(self.now, window_ms) {
@@ -238,7 +239,10 @@ impl Counter<'_> {
                 SampleOutcome::Covered => &mut covered,
                 SampleOutcome::Observed => &mut observed,
                 SampleOutcome::Dropped => &mut dropped,
-                SampleOutcome::Suppressed => continue,
+                SampleOutcome::Suppressed { is_dropped } => {
+                    suppressed[usize::from(is_dropped)] += volume;
+                    continue;
+                }
             } += volume;
             if !sample.outcome.has_drop_rule()
                 && let Some(index) = classes.iter().position(|class| class.matches(header))
@@ -260,7 +264,11 @@ impl Counter<'_> {
             self.sum_normal_samples(&matched.copied().collect_vec(), span_ms)
                 .packets
         };
+        let [suppressed_passed_pps, suppressed_dropped_pps] =
+            suppressed.map(|total| total.to_rate(interval).packets);
         ProbeTally {
+            suppressed_passed_pps,
+            suppressed_dropped_pps,
             passed,
             observed,
             covered,

@@ -267,11 +267,13 @@ pub(crate) fn measure_victim(
         dropped_pps: counts
             .dropped
             .packets
-            .saturating_add(counts.limited.packets),
+            .saturating_add(counts.limited.packets)
+            .saturating_add(counts.suppressed_dropped_pps),
         passed_pps: counts
             .passed
             .packets
-            .saturating_add(counts.observed.packets),
+            .saturating_add(counts.observed.packets)
+            .saturating_add(counts.suppressed_passed_pps),
         evidence,
         overload_limits,
     }

@@ -172,6 +172,9 @@ pub(crate) struct ProbeTally {
     pub(crate) dropped: Volume,
     /// The rate that challenges and rate limits drop.
     pub(crate) limited: Volume,
+    /// The rates that a suppression hides from detection. They are only reported.
+    pub(crate) suppressed_passed_pps: u64,
+    pub(crate) suppressed_dropped_pps: u64,
     /// The destination's part of `Tally::normal_total`.
     pub(crate) normal: Volume,
     /// The largest of the servers' parts of `normal`.
@@ -249,6 +252,12 @@ impl Tally {
             own.covered += other.covered;
             own.dropped += other.dropped;
             own.limited += other.limited;
+            own.suppressed_passed_pps = own
+                .suppressed_passed_pps
+                .saturating_add(other.suppressed_passed_pps);
+            own.suppressed_dropped_pps = own
+                .suppressed_dropped_pps
+                .saturating_add(other.suppressed_dropped_pps);
             own.normal += other.normal;
             own.max_server_normal_pps = own.max_server_normal_pps.max(other.max_server_normal_pps);
             merge_items(

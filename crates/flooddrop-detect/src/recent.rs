@@ -66,7 +66,9 @@ pub(crate) enum SampleOutcome {
     Observed,
     Dropped,
     /// A suppression hides it from detection.
-    Suppressed,
+    Suppressed {
+        is_dropped: bool,
+    },
 }
 
 impl SampleOutcome {
@@ -191,7 +193,10 @@ impl RecentSamples {
                 matching += sample.get_volume();
                 if !matches!(
                     sample.outcome,
-                    SampleOutcome::Covered | SampleOutcome::Limited | SampleOutcome::Dropped
+                    SampleOutcome::Covered
+                        | SampleOutcome::Limited
+                        | SampleOutcome::Dropped
+                        | SampleOutcome::Suppressed { is_dropped: true }
                 ) {
                     newly_matched += sample.get_volume();
                 }

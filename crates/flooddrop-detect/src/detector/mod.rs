@@ -419,13 +419,15 @@ impl Detector {
         self.samples.recent.estimate_match(now, matcher)
     }
 
-    /// Adds a sample that detection ignores, and that only [`Self::estimate_match`] counts.
+    /// Adds a sample that detection ignores, and that only estimates and reported rates count.
     pub fn add_suppressed_sample(&mut self, now: MonotonicTime, sample: &Sample) {
         self.samples.recent.add_sample(
             now,
             &sample.header,
             sample.weight,
-            SampleOutcome::Suppressed,
+            SampleOutcome::Suppressed {
+                is_dropped: sample.verdict == Verdict::Drop,
+            },
         );
     }
 

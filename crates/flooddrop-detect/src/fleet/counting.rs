@@ -122,7 +122,7 @@ impl Counter<'_> {
         let victims = PrefixSet::from(query.keys.iter().map(|state| state.victim).collect_vec());
         let mut by_destination = recent.clone();
         by_destination.retain(|sample| {
-            sample.outcome != SampleOutcome::Suppressed
+            !matches!(sample.outcome, SampleOutcome::Suppressed { .. })
                 && victims.contains_destination(&sample.header)
         });
         by_destination.sort_by_key(|sample| (sample.header.family(), sample.header.dst_addr));

@@ -44,8 +44,7 @@ fn analysis_of_a_syn_flood_with_ordinary_headers_gives_a_challenge() {
 }
 
 #[test]
-#[should_panic(expected = "passed_pps omits the suppressed flood")]
-fn known_bug_suppressed_vector_counts_as_passed_beside_a_dropped_one() {
+fn suppressed_vector_counts_as_passed_beside_a_dropped_one() {
     let mut site = TestSite::with_web_baseline(1, Policy::default());
     site.add_flow(4e6, SYN_FLOOD);
     site.run_for(3000);
