@@ -68,6 +68,7 @@ const ACTION_COLUMN_SUFFIXES: [&str; 8] = [
     "effect",
 ];
 const FALSE_VALUES: [&str; 6] = ["false", "f", "no", "n", "0", "off"];
+const TRUE_VALUES: [&str; 7] = ["true", "t", "yes", "y", "1", "on", "x"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Label {
@@ -130,28 +131,21 @@ impl LabelChecker<'_> {
             .iter()
             .map(|record| record.cells.len())
             .max();
-        let mut has_actions = vec![false; column_count.unwrap_or_default()];
-        for record in &self.table.records {
-            for (cell, has_actions) in record.cells.iter().zip(&mut has_actions) {
-                let label = parse_label(cell);
-                self.check_label(label, cell)?;
-                *has_actions |= label.is_some();
-            }
+        let mut records: Vec<_> = self.table.records.iter().collect();
+        for column in 0..column_count.unwrap_or_default() {
+            // Only the rows that reach `column` remain, so one long row does not take quadratic time.
+            records.retain(|record| column < record.cells.len());
+            let cells = records.iter().map(|record| record.get_cell(column));
+            let cells: Vec<_> = cells.filter(|cell| !cell.is_empty()).collect();
+            let name = self.table.names.get(column).map_or("", String::as_str);
+            self.check_column_name(name, &cells)?;
+            self.check_column_cells(name, &cells)?;
         }
-        for (column, (name, has_actions)) in
-            self.table.names.iter().zip(&mut has_actions).enumerate()
-        {
-            self.check_named_column(column, name)?;
-            *has_actions |= !name.ends_with("transaction")
-                && ACTION_COLUMN_SUFFIXES
-                    .iter()
-                    .any(|suffix| name.ends_with(suffix));
+        if self.is_explicit {
+            Ok(())
+        } else {
+            self.check_paths()
         }
-        if !self.is_explicit {
-            self.check_action_columns(&has_actions)?;
-            self.check_paths()?;
-        }
-        Ok(())
     }
 
     fn get_expected_label(&self) -> Label {
@@ -171,47 +165,69 @@ impl LabelChecker<'_> {
         Ok(())
     }
 
-    /// Checks a column whose name is a label. It holds the addresses with that label, or a flag.
-    fn check_named_column(&self, column: usize, name: &str) -> Result<()> {
-        let is_enabled_flag = split_words(name, &[&["is", "enabled"]])
-            .is_some_and(|words| words.contains(&"enabled"));
-        let expected = self.get_expected_label();
-        let Some(label) = parse_name_label(name).or(is_enabled_flag.then_some(expected)) else {
-            return Ok(());
-        };
-        let cells = self
-            .table
-            .records
-            .iter()
-            .map(|record| record.get_cell(column));
-        for cell in cells.filter(|cell| !cell.is_empty()) {
-            let is_false = FALSE_VALUES
-                .iter()
-                .any(|value| cell.eq_ignore_ascii_case(value));
-            if is_false == (label == expected) && !(self.is_explicit && is_address(cell)) {
-                self.check_label(Some(Label::Exclude), &format!("{name}: {cell:.64}"))?;
-            }
-        }
+    /// Refuses `text`, which may or may not be a label, unless the user has selected the addresses.
+    fn check_unknown_label(&self, text: &str) -> Result<()> {
+        ensure!(
+            self.is_explicit,
+            "some entries are marked {:?}, which may be another action than {}; remove them, or select the addresses with --column to import them too",
+            format!("{text:.128}"),
+            self.action
+        );
         Ok(())
     }
 
-    fn check_action_columns(&self, has_actions: &[bool]) -> Result<()> {
-        for record in &self.table.records {
-            for (cell, _) in record
-                .cells
-                .iter()
-                .zip(has_actions)
-                .filter(|(_, has_actions)| **has_actions)
+    /// Checks a column whose name has a label. It may hold the addresses with that label, or a flag.
+    fn check_column_name(&self, name: &str, cells: &[&str]) -> Result<()> {
+        let expected = self.get_expected_label();
+        let is_enabled_flag = ["enabled", "is_enabled"].contains(&name);
+        let Some(label) = parse_name_label(name).or(is_enabled_flag.then_some(expected)) else {
+            return Ok(());
+        };
+        let is_one_of = |cell: &str, values: &[&str]| {
+            values.iter().any(|value| cell.eq_ignore_ascii_case(value))
+        };
+        let Some(cell) = cells
+            .iter()
+            .find(|cell| is_one_of(cell, &FALSE_VALUES) == (label == expected))
+        else {
+            return Ok(());
+        };
+        let text = format!("{name}: {cell:.64}");
+        let has_flags = cells
+            .iter()
+            .all(|cell| is_one_of(cell, &FALSE_VALUES) || is_one_of(cell, &TRUE_VALUES));
+        // A name with further words, such as `unban_at` or `ban_count`, seldom heads a flag.
+        let is_whole_name = is_enabled_flag || parse_label(name).is_some();
+        if has_flags && is_whole_name {
+            self.check_label(Some(Label::Exclude), &text)
+        } else if has_flags || is_whole_name || is_address(cell) {
+            self.check_unknown_label(&text)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_column_cells(&self, name: &str, cells: &[&str]) -> Result<()> {
+        let labels: Vec<_> = cells.iter().map(|cell| parse_label(cell)).collect();
+        let expected = Some(self.get_expected_label());
+        let has_actions = 2 * labels.iter().flatten().count() > self.table.records.len().max(2)
+            || !name.ends_with("transaction")
+                && ACTION_COLUMN_SUFFIXES
+                    .iter()
+                    .any(|suffix| name.ends_with(suffix));
+        let may_have_actions = has_actions || labels.contains(&expected);
+        for (cell, &label) in cells
+            .iter()
+            .zip(&labels)
+            .filter(|(_, label)| **label != expected)
+        {
+            if has_actions {
+                self.check_label(label, cell)?;
+            }
+            if label.is_some()
+                || may_have_actions && !cell.eq_ignore_ascii_case(self.action) && !is_address(cell)
             {
-                ensure!(
-                    cell.is_empty()
-                        || cell.eq_ignore_ascii_case(self.action)
-                        || parse_label(cell).is_some()
-                        || is_address(cell),
-                    "some entries are marked {:?}, which may be another action than {}; remove them, or select the addresses with --column to import them too",
-                    format!("{cell:.64}"),
-                    self.action
-                );
+                self.check_unknown_label(cell)?;
             }
         }
         Ok(())

@@ -469,6 +469,7 @@ fn labels_that_agree_with_the_import_are_accepted() {
         r#"{"blocked_hosts":["192.0.2.7"],"blocked_networks":["198.51.100.0/24"],"allowed":[]}"#,
         r#"[{"ip":"192.0.2.7","isWhitelisted":false}]"#,
         "ip,action\n192.0.2.7,DROP\n192.0.2.9,blocked\n192.0.2.11,",
+        "ip,unban_at,trust_score,ban_count\n192.0.2.7,2027-01-01,12,0\n192.0.2.9,,0,3",
         "ip,owner,blocked_at\n192.0.2.7,Trusted Hosting Ltd,2027-01-01",
     ];
     assert_eq!(list_accepted("drop", &drop_lists), drop_lists);
@@ -480,8 +481,19 @@ fn labels_that_agree_with_the_import_are_accepted() {
     assert_eq!(list_accepted("allow", &allowlists), allowlists);
     let challenges = ["ip,action\n192.0.2.7,challenge"];
     assert_eq!(list_accepted("challenge", &challenges), challenges);
-    let entries = parse_entries("ip,action\n192.0.2.7,login", &["ip"]);
-    assert_eq!(entries.unwrap(), "192.0.2.7");
+    for text in [
+        "ip,action\n192.0.2.7,login",
+        "ip,user,pass\n192.0.2.7,root,pass",
+        "192.0.2.7 tried auth bypass",
+    ] {
+        assert_eq!(parse_entries(text, &["1"]).expect(text), "192.0.2.7");
+    }
+    for text in [
+        "ip,action\n192.0.2.7,pass",
+        "192.0.2.7,allow\n192.0.2.9,deny",
+    ] {
+        parse_entries(text, &["1"]).expect_err(text);
+    }
 }
 
 #[test]
