@@ -64,7 +64,7 @@ impl ImportCommand {
                 &self.replace_feed(session, name, rules, self.dry_run)?,
             );
         }
-        let summary = match self.add_rules(session, &rules, "") {
+        let summary = match self.add_parts(session, &self.build_parts(session, &rules, "")?) {
             Err(error)
                 if FEED_REFUSALS
                     .iter()
@@ -82,13 +82,13 @@ impl ImportCommand {
         }
     }
 
-    /// Returns `None` if no rule needs saving. `key_suffix` extends the idempotency key.
-    fn add_rules(
+    /// Returns the parts that have rules to save. `key_suffix` extends the idempotency key.
+    fn build_parts<'a>(
         &self,
         session: &Session,
-        rules: &[RuleSpecification],
+        rules: &'a [RuleSpecification],
         key_suffix: &str,
-    ) -> Result<Option<ImportSummary>> {
+    ) -> Result<Vec<ImportPart<'a>>> {
         let is_permanent =
             |rule: &ListedRule| rule.expires_at_unix_ms.is_none() && rule.feed.is_none();
         let mut existing = self
@@ -115,16 +115,20 @@ impl ImportCommand {
                 fingerprint,
             }));
         }
+        Ok(parts)
+    }
+
+    fn add_parts(&self, session: &Session, parts: &[ImportPart]) -> Result<Option<ImportSummary>> {
         let Some(first) = parts.first() else {
             return Ok(None);
         };
         if self.dry_run || parts.len() > 1 {
-            self.check_parts(session, &parts)?;
+            self.check_parts(session, parts, 0)?;
         }
         let reply = if self.dry_run {
             json!({"rule_count": parts.iter().map(|part| part.rules.len()).sum::<usize>()})
         } else {
-            self.save_parts(session, &parts)?
+            self.save_parts(session, parts)?
         };
         Ok(Some(ImportSummary::new(
             reply,
@@ -147,7 +151,10 @@ impl ImportCommand {
                 None => others.push(rule),
             }
         }
-        let mut changed_feeds = Vec::new();
+        let is_limited = |rule: &RuleSpecification| rule.action.as_deref() != Some("allow");
+        let (parts, mut limited_count) = (self.build_parts(session, &others, "/without-feeds")?, 0);
+        // Each step has a feed and its rules, except that of the rules outside feeds.
+        let mut steps = vec![(None, others.clone())];
         for (name, rules) in feeds {
             let changes = self
                 .replace_feed(session, &name, rules.clone(), true)?
@@ -158,35 +165,52 @@ impl ImportCommand {
                     changes["removed"] == 0 && changes["updated"] == 0,
                     "feed {name} has other rules than the file, and adding to it needs `flooddrop upgrade finish`; nothing was saved"
                 );
-                changed_feeds.push((name, rules));
+                limited_count += get_count(&changes["added"])
+                    .min(rules.iter().filter(|rule| is_limited(rule)).count() as u64);
+                steps.push((Some(name), rules));
             }
         }
-        let mut total = self.add_rules(session, &others, "/without-feeds")?;
-        for (name, rules) in changed_feeds {
-            let summary = self
-                .replace_feed(session, &name, rules, self.dry_run)
-                .with_context(|| {
-                    format!(
-                        "only the rules outside feeds, and the feeds before {name}, were saved; {}",
-                        self.format_resumption_hint()
-                    )
-                })?;
-            let changes = &summary.reply["changes"];
-            ensure!(
-                changes["removed"] == 0,
-                "feed {name} was refreshed during the import, which has undone that; refresh it again"
-            );
-            let rule_count =
-                get_count(&changes["added"]) + total.map_or(0, |total| total.rule_count);
-            let reply = json!({"rule_count": rule_count, "revision": summary.reply["revision"]});
-            total = Some(ImportSummary {
-                reply,
-                rule_count,
-                details: String::new(),
-                example: summary.example,
-            });
+        self.check_parts(session, &parts, limited_count)?;
+        // No drop rule may take effect before the allowlist entries that exempt traffic from it.
+        steps
+            .sort_by_key(|(_, rules)| (rules.iter().any(is_limited), rules.iter().all(is_limited)));
+        let mut total: Option<ImportSummary> = None;
+        for (name, rules) in steps {
+            let saved_count = total.as_ref().map_or(0, |total| total.rule_count);
+            let result = match name {
+                Some(name) => self.extend_feed(session, &name, rules).map(Some),
+                None => self.add_parts(session, &parts),
+            };
+            let hint = self.format_resumption_hint();
+            if let Some(mut summary) =
+                result.with_context(|| format!("only {saved_count} entries were saved; {hint}"))?
+            {
+                summary.rule_count += saved_count;
+                summary.reply = json!({"rule_count": summary.rule_count, "revision": summary.reply["revision"]});
+                total = Some(summary);
+            }
         }
         Ok(total)
+    }
+
+    /// Replaces a feed that had only some of `rules`, and counts the added ones.
+    fn extend_feed(
+        &self,
+        session: &Session,
+        name: &str,
+        rules: Vec<RuleSpecification>,
+    ) -> Result<ImportSummary> {
+        let summary = self.replace_feed(session, name, rules, self.dry_run)?;
+        let changes = &summary.reply["changes"];
+        ensure!(
+            changes["removed"] == 0,
+            "feed {name} was refreshed during the import, which has undone that; refresh it again"
+        );
+        Ok(ImportSummary {
+            rule_count: get_count(&changes["added"]),
+            details: String::new(),
+            ..summary
+        })
     }
 
     fn format_resumption_hint(&self) -> String {
@@ -197,7 +221,13 @@ impl ImportCommand {
     }
 
     /// Sends each part as a dry run. Only one request is atomic, so several are checked first.
-    fn check_parts(&self, session: &Session, parts: &[ImportPart]) -> Result<()> {
+    /// `limited_count` further rules must fit under `rule_limit`.
+    fn check_parts(
+        &self,
+        session: &Session,
+        parts: &[ImportPart],
+        mut limited_count: u64,
+    ) -> Result<()> {
         // A repeat with the same key does not save again the parts that the first attempt saved.
         let is_repeat = self.write.has_idempotency_key() && parts.len() > 1;
         let has_feeds = parts
@@ -212,7 +242,6 @@ impl ImportCommand {
                 .as_mut()
                 .is_some_and(|existing| existing.contains_rule(rule))
         };
-        let mut limited_count = 0;
         for part in parts {
             if !(is_repeat && part.rules.iter().all(|rule| is_saved(rule))) {
                 // An allowlist entry does not count, and a feed gets no second copy of an entry.

@@ -35,7 +35,7 @@ fn answer_request(mut stream: &TcpStream, saved_paths: &mpsc::Sender<String>) {
             json!({"added": 1, "updated": 0, "removed": u8::from(path.ends_with("edited"))});
         (
             200,
-            json!({"rule_count": 1, "revision": 1, "changes": changes}),
+            json!({"rule_count": 1, "free_rule_count": 2, "revision": 1, "changes": changes}),
         )
     };
     write!(
@@ -57,11 +57,21 @@ fn an_export_restores_a_feed_at_level_2_unless_that_would_withdraw_a_rule() {
     });
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("token"), "token").unwrap();
-    for (feed, expected) in [
-        ("bots", &["/v1/rules/import", "/v1/feeds/bots"][..]),
-        ("edited", &[]),
+    for (feeds, expected) in [
+        (
+            &["bots", "partners"][..],
+            &["/v1/feeds/partners", "/v1/rules/import", "/v1/feeds/bots"][..],
+        ),
+        (&["bots", "scanners"], &[]),
+        (&["edited"], &[]),
     ] {
-        let rules = json!([{"match": {"src_addr": "192.0.2.1"}, "feed": feed}, {"match": {"src_addr": "192.0.2.2"}}]);
+        let rules = feeds.iter().map(|&feed| {
+            let action = if feed == "partners" { "allow" } else { "drop" };
+            json!({"action": action, "match": {"src_addr": "192.0.2.1"}, "feed": feed})
+        });
+        let rules: Value = rules
+            .chain([json!({"match": {"src_addr": "192.0.2.2"}})])
+            .collect();
         std::fs::write(directory.path().join("export"), rules.to_string()).unwrap();
         let arguments = format!("rule import export --api-url {url} --token-file token");
         let output = build_command(directory.path(), &arguments)
