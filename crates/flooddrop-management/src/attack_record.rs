@@ -97,7 +97,7 @@ impl AttackRecord {
             _ => false,
         };
         let lacks_data_plane = is_drop_intended && !site_flags.has_data_plane();
-        // The detector gets no samples of suppressed traffic, so its last measured excess passes.
+        // Just after a withdrawal, the detector's window still has samples that the rule covered.
         let passed_pps = match attack.status {
             AttackStatus::Suppressed => {
                 (attack.passed_pps).max(attack.excess_pps.saturating_sub(attack.dropped_pps))

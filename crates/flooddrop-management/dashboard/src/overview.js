@@ -53,6 +53,8 @@ function assessFleet(fleet, victims) {
     sentences.push(
       `A flood of ${formatQuantity(fleet.traffic.suppressed_pps, "pps")} passes, because its rule was withdrawn.`,
     );
+  if ("allowlisted_flood" in fleet.alerts)
+    sentences.push("The allowlist has let a flood pass within the last minute.");
   const isCritical = sentences.length > 0;
   if (!isCritical)
     sentences.push(

@@ -80,7 +80,7 @@ impl AllowlistMonitor {
                 >= compute_threshold_pps(resolve_entry(policy, site_id, entry), own_rate)
         {
             let message = format!(
-                "{} pps at this site pass unchecked because of the allowlist, against a usual {} pps; the busiest entry is {} ({})",
+                "within the last minute, {} pps at this site passed unchecked because of the allowlist, against a usual {} pps; the busiest entry is {} ({})",
                 format_count(site_pps),
                 format_count(baseline_pps),
                 entry.id,
