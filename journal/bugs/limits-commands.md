@@ -13,3 +13,8 @@ These stay, for the reasons given.
 | An import of over 32 MB is saved in parts | One request, and one entry of the log, must be bounded. It is checked whole first; an interruption fails, says what was saved, and can resume |
 | An export fails on an agent that has restarted without the log | It cannot tell whether it has missed a withdrawal. A diverged agent is the exception, since the recovery needs its rules |
 | The dashboard asks for a name that a named token replaces | The history records the token's name, which is the verified one |
+| A rate just after a withdrawal is too low | It is the mean of a window that still spans the withdrawal. A shorter window would have too few samples |
+| An export of over 10,000 rules is not one revision | An agent keeps no snapshot for a slow reader. Every rule that is live throughout is listed exactly once |
+| Idempotency keys are shared by all tokens | A retry must work after a token's rotation. Another request with that key is refused with no effect, and the commands' keys are random |
+| An attack's pcap has only the example headers once every server of its site is reimaged | Servers copy the records, which hold the evidence. The further 256 headers for each match would multiply that transfer |
+| `payload_prefix=0x1703` is 0x00001703 | The field is documented as one integer, and the command prints the whole value |

@@ -107,3 +107,30 @@ fn lower_ttl_applies_to_live_local_rules() {
         (rule_ttl, node.clock.now + rule_ttl)
     );
 }
+
+#[test]
+fn unmitigated_attack_is_suppressed_only_once_it_has_ended_with_no_other_match() {
+    use flooddrop_detect::AttackStatus::{Mitigated, Suppressed, Unmitigated};
+
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    let matches = [build_match(5, 128), build_match(6, 128)];
+    submit_operation(
+        &mut machine,
+        &Operation::Suppress(RuleId::Local(1), matches[0].clone()),
+    );
+    apply_snapshot(&mut node, machine.state());
+    for (measured, match_count, expected) in [
+        (Mitigated, 2, [Suppressed, Suppressed]),
+        (Unmitigated, 1, [Unmitigated, Suppressed]),
+        (Unmitigated, 2, [Unmitigated, Unmitigated]),
+    ] {
+        let mut attack =
+            flooddrop_detect::Attack::new(1, build_match(0, 120).dst_addr.unwrap(), measured);
+        attack.matches = matches[..match_count].to_vec();
+        node.enforcement
+            .correct_attack_status(machine.state(), &mut attack);
+        let ongoing_status = attack.status;
+        node.enforcement.correct_final_status(&mut attack);
+        assert_eq!([ongoing_status, attack.status], expected);
+    }
+}
