@@ -68,6 +68,7 @@ const ACTION_COLUMN_SUFFIXES: [&str; 8] = [
     "effect",
 ];
 const FALSE_VALUES: [&str; 6] = ["false", "f", "no", "n", "0", "off"];
+const MISSING_VALUES: [&str; 5] = ["null", "none", "n/a", "nan", "-"];
 const TRUE_VALUES: [&str; 7] = ["true", "t", "yes", "y", "1", "on", "x"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,8 +102,9 @@ fn parse_label(text: &str) -> Option<Label> {
 fn parse_name_label(name: &str) -> Option<Label> {
     // As in `cidr_block`, this is a range of addresses.
     let is_address_block = name != "block" && name.trim_end_matches('s').ends_with("block");
-    let mut words = name.split(|character: char| !character.is_alphanumeric());
-    let label = parse_label(name).or_else(|| words.find_map(parse_label));
+    let words = name.split(|character: char| !character.is_alphanumeric());
+    let label =
+        parse_label(name).or_else(|| words.filter(|word| *word != "block").find_map(parse_label));
     label.filter(|label| !(is_address_block && *label == Label::Drop))
 }
 
@@ -186,6 +188,8 @@ impl LabelChecker<'_> {
         let is_one_of = |cell: &str, values: &[&str]| {
             values.iter().any(|value| cell.eq_ignore_ascii_case(value))
         };
+        let mut cells = cells.to_vec();
+        cells.retain(|cell| !is_one_of(cell, &MISSING_VALUES));
         let Some(cell) = cells
             .iter()
             .find(|cell| is_one_of(cell, &FALSE_VALUES) == (label == expected))

@@ -470,12 +470,13 @@ fn labels_that_agree_with_the_import_are_accepted() {
         r#"[{"ip":"192.0.2.7","isWhitelisted":false}]"#,
         "ip,action\n192.0.2.7,DROP\n192.0.2.9,blocked\n192.0.2.11,",
         "ip,unban_at,trust_score,ban_count\n192.0.2.7,2027-01-01,12,0\n192.0.2.9,,0,3",
+        "ip,whitelisted\n192.0.2.7,None",
         "ip,owner,blocked_at\n192.0.2.7,Trusted Hosting Ltd,2027-01-01",
     ];
     assert_eq!(list_accepted("drop", &drop_lists), drop_lists);
     let allowlists = [
         r#"{"addresses":["192.0.2.0/24"],"ipv6_addresses":["2001:db8::/32"]}"#,
-        r#"{"Vpcs":[{"CidrBlock":"192.0.2.0/24"}]}"#,
+        r#"{"CidrBlockSet":[{"CidrBlock":"192.0.2.0/24"}]}"#,
         "Office IP block,action\n192.0.2.0/24,pass",
     ];
     assert_eq!(list_accepted("allow", &allowlists), allowlists);
