@@ -542,3 +542,18 @@ fn server_that_is_paused_across_two_pulses_lists_both() {
     site.sync_tables(1, 0);
     assert_eq!(site.take_steps(1), [(Ended, 5), (Started, 6)]);
 }
+
+#[test]
+#[should_panic(expected = "a pause split the attack")]
+fn known_bug_pause_of_three_seconds_keeps_the_id() {
+    let mut site = build_attacked_site();
+    site.now += Duration::from_secs(3);
+    site.report_attack(&[0, 1], Ended, 5);
+    site.report_attack(&[0, 1], Started, 6);
+    site.sync_tables(1, 0);
+    assert_eq!(
+        site.take_steps(1),
+        [(Updated, 5)],
+        "a pause split the attack"
+    );
+}
