@@ -14,7 +14,7 @@ use crate::fragment::FragmentMask;
 /// With 10% random loss, this many consecutive rounds need the fallback once in 400,000.
 const FALLBACK_ROUND_COUNT: u32 = 4;
 /// The whole site tries full datagrams again at each multiple of this round number.
-const RETRY_PERIOD_ROUNDS: u64 = 512;
+pub(crate) const RETRY_PERIOD_ROUNDS: u64 = 512;
 
 /// How much of a payload one datagram carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

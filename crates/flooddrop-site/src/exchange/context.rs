@@ -62,7 +62,17 @@ impl<S: MergeableSummary> Context<S> {
         recipient: ServerId,
         request: FragmentRequest,
     ) -> bool {
-        let size = request.size.min(self.get_datagram_size());
+        self.send_limited_contribution(recipient, request, self.get_datagram_size())
+    }
+
+    /// Like [`Self::send_contribution`], and tells `recipient` that the path carries only `max_size`.
+    pub(crate) fn send_limited_contribution(
+        &mut self,
+        recipient: ServerId,
+        request: FragmentRequest,
+        max_size: DatagramSize,
+    ) -> bool {
+        let size = request.size.min(max_size);
         let round = self.clock.round();
         let Some(payload) = self
             .inbox
@@ -72,7 +82,7 @@ impl<S: MergeableSummary> Context<S> {
         };
         if let Some(contact) = self.membership.find_contact(recipient) {
             for fragment in split_payload(payload, !request.received, size) {
-                let body = RoundMessage::Contribution(fragment, self.black_hole.get_size(round));
+                let body = RoundMessage::Contribution(fragment, max_size);
                 self.clock.count_datagram();
                 self.transport
                     .send_message(contact, &Message::Round { round, body });

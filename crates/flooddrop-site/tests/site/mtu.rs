@@ -62,3 +62,31 @@ fn chatter_stays_within_its_limits_at_any_mtu() {
         }
     }
 }
+
+#[test]
+fn mesh_has_a_complete_round_in_every_second_at_any_mtu() {
+    for (seed, (mtu, affected_count)) in (0..).zip([(1000, 6), (576, 1), (576, 6)]) {
+        let mut simulation = Simulation::start(ExchangeKind::Mesh, 6, seed);
+        simulation.sizes = SummarySizes {
+            contribution_bytes: 1500,
+            merged_bytes: 7000,
+        };
+        for server in &mut simulation.servers[..affected_count] {
+            server.mtu = Some(mtu);
+        }
+        // This includes a return to full datagrams.
+        for second in 0..60 {
+            for server in &mut simulation.servers {
+                server.deliveries.clear();
+            }
+            simulation.run_for(1000);
+            for server in &simulation.servers {
+                let mut deliveries = server.deliveries.iter();
+                assert!(
+                    deliveries.any(|delivery| delivery.contributor_count == 6),
+                    "MTU {mtu} at {affected_count} servers, second {second}"
+                );
+            }
+        }
+    }
+}
