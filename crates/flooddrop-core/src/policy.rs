@@ -162,6 +162,23 @@ pub struct EffectivePolicy {
 }
 
 impl Policy {
+    /// Removes `mode=enforce` from every site and prefix, where it would precede the fleet's mode.
+    pub fn remove_enforce_overrides(&mut self) {
+        let remove_mode =
+            |mode: &mut Option<Mode>| mode.take_if(|mode| *mode == Mode::Enforce).is_some();
+        self.site_overrides.retain_mut(|entry| {
+            !remove_mode(&mut entry.mode)
+                || entry
+                    .threshold_pps
+                    .or(entry.threshold_bps)
+                    .or(entry.overload_pps)
+                    .is_some()
+        });
+        self.prefix_overrides.retain_mut(|entry| {
+            !remove_mode(&mut entry.mode) || entry.threshold_pps.or(entry.threshold_bps).is_some()
+        });
+    }
+
     /// The most entries in each of the policy's lists.
     pub const MAX_LIST_LENGTH: usize = 10_000;
     /// The largest `rule_limit`.

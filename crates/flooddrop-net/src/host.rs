@@ -1,6 +1,9 @@
-//! The operating system's clock, boot ID and termination signals.
+//! The operating system's clock, boot ID, file versions and termination signals.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
 
 use flooddrop_config::Emulation;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,6 +21,15 @@ pub fn read_system_unix_ms() -> u64 {
 /// mark, so each mark stores this ID. Without procfs, the directory must be cleared at boot.
 pub fn read_boot_id() -> String {
     std::fs::read_to_string(BOOT_ID_PATH).unwrap_or_default()
+}
+
+/// A file's inode, size and modification time.
+pub type FileVersion = (u64, u64, SystemTime);
+
+/// Returns a value that changes when the file at `path` is written or replaced.
+pub fn read_file_version(path: &Path) -> Option<FileVersion> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.ino(), metadata.len(), metadata.modified().ok()?))
 }
 
 /// Installs handlers for SIGINT and SIGTERM at once, and returns a future that completes on either

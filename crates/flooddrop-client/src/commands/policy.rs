@@ -174,7 +174,7 @@ impl SetCommand {
             self.apply_settings(&mut policy)?;
             match policy.get("mode") {
                 Some(Value::Null) => policy["mode"] = previous_mode,
-                Some(mode) if mode == "observe" => remove_enforce_overrides(&mut policy),
+                Some(mode) if mode == "observe" => apply_observe_mode(&mut policy),
                 _ => {}
             }
             return Ok(policy);
@@ -200,17 +200,12 @@ impl SetCommand {
     }
 }
 
-/// A fleet-wide `mode=observe` must stop all dropping, but a site's or prefix's mode takes precedence.
-fn remove_enforce_overrides(policy: &mut Value) {
-    for key in ["site", "prefix"] {
-        if let Some(Value::Array(entries)) = policy.get_mut(format!("{key}_overrides")) {
-            entries.retain_mut(|entry| {
-                if entry["mode"] == "enforce" {
-                    entry["mode"] = Value::Null;
-                }
-                remove_nulls(entry) != json!({key: entry[key]})
-            });
-        }
+/// A fleet-wide `mode=observe` must stop all dropping. The caller reports an invalid `document`.
+fn apply_observe_mode(document: &mut Value) {
+    if let Ok(mut policy) = serde_json::from_value::<Policy>(document.clone()) {
+        policy.remove_enforce_overrides();
+        document["site_overrides"] = json!(policy.site_overrides);
+        document["prefix_overrides"] = json!(policy.prefix_overrides);
     }
 }
 

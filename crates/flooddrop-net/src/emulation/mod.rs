@@ -6,10 +6,9 @@ mod conditions;
 mod link;
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use flooddrop_config::read_json_file;
 use flooddrop_core::{PeerIdentity, ServerId};
@@ -17,20 +16,13 @@ use parking_lot::Mutex;
 
 pub use self::conditions::{Conditions, Cut, Direction, Selector};
 pub(crate) use self::link::EmulatedLink;
+use crate::host::{FileVersion, read_file_version};
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(10);
 const HEAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The nodes of one process read each file together.
 static SOURCES: Mutex<BTreeMap<PathBuf, Weak<Mutex<Source>>>> = Mutex::new(BTreeMap::new());
-
-/// A file's inode, size and modification time.
-type FileVersion = (u64, u64, SystemTime);
-
-fn read_file_version(path: &Path) -> Option<FileVersion> {
-    let metadata = path.metadata().ok()?;
-    Some((metadata.ino(), metadata.len(), metadata.modified().ok()?))
-}
 
 struct Source {
     path: PathBuf,

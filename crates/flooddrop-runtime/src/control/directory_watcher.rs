@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
-use std::time::SystemTime;
 
 use flooddrop_config::FleetDirectory;
+use flooddrop_net::host::read_file_version;
 use flooddrop_node::FleetLayout;
 
 /// A thread of its own reads the file: a disk can stall, and 18,000 hosts take long to parse. The
@@ -39,11 +39,6 @@ impl DirectoryWatcher {
     pub(super) fn poll_layout(&self) -> Option<FleetLayout> {
         self.0.try_recv().ok()?
     }
-}
-
-fn read_file_version(path: &Path) -> Option<(SystemTime, u64)> {
-    let metadata = path.metadata().ok()?;
-    Some((metadata.modified().ok()?, metadata.len()))
 }
 
 fn load_layout(path: &Path) -> Option<FleetLayout> {

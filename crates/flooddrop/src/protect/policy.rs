@@ -79,7 +79,7 @@ impl HostSettings {
         if self.mode != previous.mode {
             policy.mode = self.mode;
             if self.mode == Mode::Observe {
-                remove_enforce_overrides(policy);
+                policy.remove_enforce_overrides();
             }
         }
         let prefixes = &mut policy.protected_prefixes;
@@ -110,23 +110,6 @@ fn cover_addresses(
     }
     cover.extend(prefixes);
     cover
-}
-
-/// Makes `--mode observe` apply to every destination, as `policy set mode=observe` does.
-fn remove_enforce_overrides(policy: &mut Policy) {
-    let remove_mode =
-        |mode: &mut Option<Mode>| mode.take_if(|mode| *mode == Mode::Enforce).is_some();
-    policy.site_overrides.retain_mut(|entry| {
-        !remove_mode(&mut entry.mode)
-            || entry
-                .threshold_pps
-                .or(entry.threshold_bps)
-                .or(entry.overload_pps)
-                .is_some()
-    });
-    policy.prefix_overrides.retain_mut(|entry| {
-        !remove_mode(&mut entry.mode) || entry.threshold_pps.or(entry.threshold_bps).is_some()
-    });
 }
 
 fn get_routable_address(entry: &InterfaceAddress) -> Option<IpAddr> {
