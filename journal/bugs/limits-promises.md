@@ -10,7 +10,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | A read barrier can lack a change if a majority of replicas was suspended | A replica answers no barrier while it holds an unapplied change |
 | The kernel passes a frame with over 16 tags or labels | [The bound is 384](stacked-tags-hide-packet.md) |
 | Agents find a new site's aggregators only after a restart | [They reload the directory](second-site-gets-no-fleet-detection.md) |
-| Bots that query longer DNS names are missed | They are dropped, unless a few hosts keep their ports |
+| Bots that query longer DNS names are missed | They are dropped, [also from a few hosts](flood-dns-dnsperf-like.md) |
 | A flood passed for over 3 s in 2 of 58,000 simulator seeds | Both are in `fixed_seeds_keep_every_promise` |
 | A challenge that the in-memory filter passes counts as dropping in `run` | [It fails the run](flood-syn-challenge-in-memory.md) |
 
@@ -98,6 +98,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | P2 omitted a restore; P3 omitted divergence, held rules, slow disks and a fleet-wide reconnect | `guarantees.md` lists them. The reasons are above |
 | Batches are atomic, or take effect in parts | [Fixed in the code](blocklist-feed-gap.md): a replacement is atomic at any size |
 | An alert counted the allowlist against `rule_limit` | [Fixed in the code](rule-table-alert-counts-allowlist.md) |
+| P4 holds from an MTU of 576 bytes, but `mesh` needed 1,280 | [Fixed in the code](mesh-needs-large-mtu.md) |
 | A restart after a change of the inventory | Fixed in the code: none is needed |
 | The operator's limit is `rule_limit`, or 99% of it | Both apply, to different counts. `guarantees.md` names both |
 | A restore keeps revocations only with running agents | Otherwise no copy of them exists during the restore. `adopt-log` [revokes them again](restore-during-upgrade-reinstates-host.md) |

@@ -113,6 +113,7 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
   const withdrawButton = details.getByRole("button", { name: "Withdraw" }).first();
   assert(await withdrawButton.evaluate((button) => button.getBoundingClientRect().right < 390));
   await withdrawButton.click();
+  await page.getByText("Every automatic rule that overlaps this match ends too").waitFor();
   await page.getByLabel("Your name").fill("alice");
   await page.getByLabel("Reason").fill("<b>load test</b>");
   await page.getByRole("button", { name: "Withdraw on every server" }).click();
@@ -188,6 +189,41 @@ test("a rule in observe mode is shown as only counting", async (context) => {
   const page = await openPage(context);
   await page.getByRole("link", { name: "Rules" }).click();
   await page.getByRole("row", { name: /drop, only counting .*100.67.0.1/ }).waitFor();
+});
+
+test("a history search includes its last minute, and shows the policy", async (context) => {
+  const policyUrl = `${fleet.apiUrl}/v1/policy`;
+  const headers = { Authorization: `Bearer ${fleet.token}` };
+  const policy = await (await fetch(policyUrl, { headers })).json();
+  const body = JSON.stringify({ ...policy, suppress_s: 601 });
+  assert.equal((await fetch(policyUrl, { method: "PUT", headers, body })).status, 200);
+  const minute = new Date().toISOString().slice(0, 16);
+  const page = await openPage(context);
+  await page.getByRole("link", { name: "History" }).click();
+  await page.getByText("suppress_s=601").waitFor();
+  const [request] = await Promise.all([
+    page.waitForRequest(/v1\/history.*until_unix_ms=\d/),
+    page.getByLabel("To", { exact: true }).fill(minute),
+  ]);
+  const untilUnixMs = Number(new URL(request.url()).searchParams.get("until_unix_ms"));
+  assert.equal(new Date(untilUnixMs).toISOString(), `${minute}:59.999Z`);
+});
+
+test("a panel warns during one slow reply, and then refreshes as before", async (context) => {
+  const page = await openPage(context);
+  const release = new EventTarget();
+  await page.route(
+    (url) => url.pathname === "/v1/rules",
+    (route) => once(release, "release").then(() => route.continue()),
+    { times: 1 },
+  );
+  await page.getByRole("link", { name: "Rules" }).click();
+  await page.getByText("This is out of date").first().waitFor();
+  release.dispatchEvent(new Event("release"));
+  await page.locator("#rule-list:not([aria-busy])").waitFor();
+  await createRule("100.67.0.2");
+  // A backoff for that reply would be 30 s.
+  await page.getByRole("row", { name: "100.67.0.2" }).waitFor({ timeout: 25_000 });
 });
 
 test("a full rule table is paginated and searched by the agent", async (context) => {
