@@ -2,11 +2,12 @@
 //! wire counts once, and at the time scale at which it arrived.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use flooddrop_core::{MonotonicTime, PacketHeader, Prefix};
 
+use super::backlog::BacklogDetector;
 use super::datagram::{
     Datagram, FlowSample, INTERFACE_INTERNAL, INTERFACE_UNKNOWN, SampleDetails, SampleDirection,
 };
@@ -27,8 +28,9 @@ const INGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The datagram's IP source and agent address.
 type DeviceKey = (IpAddr, Option<IpAddr>);
-/// The device and the sub-agent ID.
-type ExporterKey = (DeviceKey, u32);
+/// The device, the sub-agent ID and the source port, which alone tells apart processes that have
+/// the same configuration.
+type ExporterKey = (DeviceKey, u32, u16);
 
 /// When the interfaces of one device, in any of its sub-agents, last sampled on ingress.
 #[derive(Default)]
@@ -39,6 +41,7 @@ struct IngressTimes {
 
 #[derive(Default)]
 struct Exporter {
+    backlog: BacklogDetector,
     pacer: SamplePacer,
     data_sources: BTreeMap<[u32; 2], DropEstimator>,
     loss: LossEstimator,
@@ -106,6 +109,9 @@ pub struct DatagramReport {
     /// The outer source and the inner header of each IPIP or GUE packet that was not opened,
     /// because it is not from one of the tunnel sources.
     pub unopened_tunnels: Vec<(IpAddr, PacketHeader)>,
+    /// The samples that follow a pause of the exporter. They belong in totals, but show no rate, so
+    /// they are never released.
+    pub backlog: Vec<FlowSample>,
 }
 
 /// The state of every exporter that sends to one socket.
@@ -120,17 +126,18 @@ pub struct Collector {
 }
 
 impl Collector {
-    /// Takes a datagram from the IP address `source`. For a tunnel packet from one of
+    /// Takes a datagram from `source`. For a tunnel packet from one of
     /// `tunnel_sources`, the inner header counts.
     pub fn add_datagram(
         &mut self,
         now: MonotonicTime,
-        source: IpAddr,
+        source: SocketAddr,
         datagram: &Datagram,
         tunnel_sources: &[Prefix],
     ) -> DatagramReport {
-        let device = (source, datagram.agent_address);
-        let key = (device, datagram.sub_agent_id);
+        let device = (source.ip(), datagram.agent_address);
+        let key = (device, datagram.sub_agent_id, source.port());
+        self.follow_port_change(key, datagram.sequence_number);
         let is_tracked =
             self.exporters.len() < MAX_EXPORTER_COUNT || self.exporters.contains_key(&key);
         let (exporter, ingress_times) = if is_tracked {
@@ -167,7 +174,9 @@ impl Collector {
                 None => {}
             }
             let sample = sample.split_merged_packet();
-            if is_tracked && self.queued_count < MAX_QUEUED_SAMPLES {
+            if exporter.backlog.record_sample(self.poll_time, now) {
+                report.backlog.push(sample);
+            } else if is_tracked && self.queued_count < MAX_QUEUED_SAMPLES {
                 exporter.pacer.add_sample(self.poll_time, now, sample);
                 self.queued_count += 1;
             } else {
@@ -178,6 +187,22 @@ impl Collector {
             exporter.loss.update_estimate(has_sample_gap);
         }
         report
+    }
+
+    /// Gives an unknown `key` the state of the exporter whose stream it continues from another port.
+    fn follow_port_change(&mut self, key: ExporterKey, sequence_number: u32) {
+        if self.exporters.contains_key(&key) {
+            return;
+        }
+        let (device, sub_agent_id, _) = key;
+        let ports = (device, sub_agent_id, 0)..=(device, sub_agent_id, u16::MAX);
+        let previous = (self.exporters)
+            .extract_if(ports, |_, exporter| {
+                exporter.loss.is_continued_by(sequence_number)
+            })
+            .next();
+        self.exporters
+            .extend(previous.map(|(_, exporter)| (key, exporter)));
     }
 
     /// Returns whether any exporter has sent a datagram within the last minute.

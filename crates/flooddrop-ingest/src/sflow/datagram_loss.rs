@@ -16,6 +16,13 @@ pub(super) struct LossEstimator {
 }
 
 impl LossEstimator {
+    /// Returns whether `sequence_number` continues this stream, perhaps after lost datagrams.
+    pub(super) fn is_continued_by(&self, sequence_number: u32) -> bool {
+        self.latest_sequence_number.is_some_and(|latest| {
+            (1..=MAX_GAP).contains(&sequence_number.wrapping_sub(latest).cast_signed())
+        })
+    }
+
     /// Takes the sequence number of the next datagram, before its samples.
     pub(super) fn add_datagram(&mut self, sequence_number: u32) {
         let latest = self.latest_sequence_number.unwrap_or(sequence_number);

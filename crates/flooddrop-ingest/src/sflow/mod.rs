@@ -1,5 +1,6 @@
 //! sFlow version 5 datagrams, as specified at <https://sflow.org/sflow_version_5.txt>.
 
+mod backlog;
 mod collector;
 mod datagram;
 mod datagram_loss;

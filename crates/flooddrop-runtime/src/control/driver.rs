@@ -165,7 +165,7 @@ impl NodeDriver {
         sflow_socket.read_datagrams(|payload, source| {
             let policy = self.node.log_state().policy();
             self.sflow
-                .add_datagram(context, policy, now, payload, source.ip());
+                .add_datagram(context, policy, now, payload, source);
         });
         samples.append(&mut self.sflow.release_samples(context, now));
         context.counters.samples_received.add_count(samples.len());

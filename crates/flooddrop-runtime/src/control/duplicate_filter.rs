@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flooddrop_core::{Family, MonotonicTime, PacketHeader, Sample};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 /// The data plane's samples count for one to two of these. An exporter's can be 1 s late.
 const GENERATION_DURATION: Duration = Duration::from_secs(2);
@@ -36,6 +36,8 @@ fn classify_header(header: &PacketHeader) -> TrafficClass {
 pub(super) struct DuplicateFilter {
     /// The packets that the data plane has reported and the exporter has not, older generation first.
     packet_counts: [HashMap<TrafficClass, u64>; 2],
+    /// The destination prefixes of the classes in `packet_counts`.
+    destinations: [HashSet<u128>; 2],
     generation_end_time: MonotonicTime,
 }
 
@@ -46,14 +48,25 @@ impl DuplicateFilter {
             self.generation_end_time = now + GENERATION_DURATION;
             self.packet_counts.swap(0, 1);
             self.packet_counts[1].clear();
+            self.destinations.swap(0, 1);
+            self.destinations[1].clear();
         }
         let counts = &mut self.packet_counts[1];
         for sample in samples {
             let class = classify_header(&sample.header);
             if counts.len() < MAX_CLASS_COUNT || counts.contains_key(&class) {
                 *counts.entry(class).or_default() += u64::from(sample.weight);
+                self.destinations[1].insert(class.0);
             }
         }
+    }
+
+    /// Returns whether the data plane receives traffic for the destination prefix of `header`.
+    pub(super) fn has_destination(&self, header: &PacketHeader) -> bool {
+        let (prefix, ..) = classify_header(header);
+        self.destinations
+            .iter()
+            .any(|prefixes| prefixes.contains(&prefix))
     }
 
     /// Returns the part of an exporter's sample of `weight` packets that the data plane has not reported.
@@ -91,6 +104,7 @@ mod tests {
         assert_eq!(filter.deduct_packets(&other_header, 400), 400);
         let weights = [400; 4].map(|weight| filter.deduct_packets(&header, weight));
         assert_eq!(weights, [0, 0, 200, 400]);
+        assert!(filter.has_destination(&other_header));
 
         filter.add_samples(MonotonicTime::ZERO, &[sample]);
         let carpet_header = PacketHeader::new([198, 18, 200, 1].into(), protocol::UDP);
@@ -98,6 +112,7 @@ mod tests {
         for time_ms in [2000, 4000] {
             filter.add_samples(MonotonicTime::from_millis(time_ms), &[]);
         }
+        assert!(!filter.has_destination(&header));
         assert_eq!(filter.deduct_packets(&header, 400), 400);
     }
 }

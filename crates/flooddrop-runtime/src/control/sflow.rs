@@ -1,9 +1,9 @@
 //! Turns sFlow datagrams into this server's samples.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{MonotonicTime, Policy, Prefix, Sample};
+use flooddrop_core::{Action, MonotonicTime, Policy, Prefix, Sample};
 use flooddrop_ingest::sflow;
 
 use super::duplicate_filter::DuplicateFilter;
@@ -38,16 +38,16 @@ impl SflowReceiver {
             .add_samples(now, if is_needed { samples } else { &[] });
     }
 
-    /// `source` is the datagram's IP source; the agent address inside the datagram is not trusted.
+    /// `sender` is the datagram's source; the agent address inside the datagram is not trusted.
     pub(super) fn add_datagram(
         &mut self,
         context: &AgentContext,
         policy: &Policy,
         now: MonotonicTime,
         payload: &[u8],
-        source: IpAddr,
+        sender: SocketAddr,
     ) {
-        let source = source.to_canonical();
+        let source = sender.ip().to_canonical();
         let Some(datagram) = accept_datagram(context, payload, source) else {
             return;
         };
@@ -58,7 +58,11 @@ impl SflowReceiver {
         } else {
             &mut self.collector
         };
-        let report = collector.add_datagram(now, source, &datagram, &policy.tunnel_sources);
+        let mut report = collector.add_datagram(now, sender, &datagram, &policy.tunnel_sources);
+        if is_local {
+            self.deduct_duplicates(context, &mut report.backlog);
+        }
+        count_samples(context, &report.backlog);
         let counters = &context.counters;
         counters.sflow_datagrams.add_count(1);
         counters
@@ -87,29 +91,50 @@ impl SflowReceiver {
         now: MonotonicTime,
     ) -> Vec<Sample> {
         let mut flow_samples = self.collector.release_samples(now);
-        for mut sample in self.local_collector.release_samples(now) {
-            sample.sampling_rate = self
-                .duplicate_filter
-                .deduct_packets(&sample.header, sample.sampling_rate);
-            if sample.sampling_rate == 0 {
-                context.counters.sflow_skipped_samples.add_count(1);
-            } else {
-                flow_samples.push(sample);
-            }
-        }
-        let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
-            .into_iter()
-            .map(|sample| (sample.header, sample.sampling_rate))
-            .unzip();
-        let mut samples = Vec::with_capacity(headers.len());
-        if !headers.is_empty() {
-            context
-                .filter
-                .classify_samples(&headers, &weights, |sample| samples.push(sample));
+        let mut local_samples = self.local_collector.release_samples(now);
+        self.deduct_duplicates(context, &mut local_samples);
+        flow_samples.append(&mut local_samples);
+        let mut samples = count_samples(context, &flow_samples);
+        if !flow_samples.is_empty() {
             self.subsampler.thin_samples(Instant::now(), &mut samples);
         }
         samples
     }
+
+    /// Removes the packets that the data plane has counted from `samples` of a local exporter.
+    fn deduct_duplicates(&mut self, context: &AgentContext, samples: &mut Vec<sflow::FlowSample>) {
+        samples.retain_mut(|sample| {
+            let (duplicates, header) = (&mut self.duplicate_filter, &sample.header);
+            // The data plane counts allowlisted packets, but does not sample them.
+            let is_counted = duplicates.has_destination(header)
+                && (context.filter.find_rule(header))
+                    .is_some_and(|rule| rule.action == Action::Allow);
+            sample.sampling_rate = if is_counted {
+                0
+            } else {
+                duplicates.deduct_packets(header, sample.sampling_rate)
+            };
+            if sample.sampling_rate == 0 {
+                context.counters.sflow_skipped_samples.add_count(1);
+            }
+            sample.sampling_rate > 0
+        });
+    }
+}
+
+/// Counts `flow_samples` in the filter, and returns them with their verdicts.
+fn count_samples(context: &AgentContext, flow_samples: &[sflow::FlowSample]) -> Vec<Sample> {
+    let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
+        .iter()
+        .map(|sample| (sample.header, sample.sampling_rate))
+        .unzip();
+    let mut samples = Vec::with_capacity(headers.len());
+    if !headers.is_empty() {
+        context
+            .filter
+            .classify_samples(&headers, &weights, |sample| samples.push(sample));
+    }
+    samples
 }
 
 /// Decodes `payload`, or counts and logs why it is refused.

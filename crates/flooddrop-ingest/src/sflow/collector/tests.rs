@@ -3,7 +3,7 @@ use flooddrop_core::{Field, Match, protocol};
 use super::*;
 use crate::sflow::datagram::SampleCounters;
 
-const SOURCE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+const SOURCE: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 40_000);
 
 fn parse_header(text: &str) -> PacketHeader {
     PacketHeader::try_from(&text.parse::<Match>().unwrap()).unwrap()
@@ -44,15 +44,29 @@ fn collect_samples(
 /// Polls every 10 ms for 5 s, and returns the samples released in each 100 ms. `count_samples`
 /// gives the samples that each exporter sends at a time in milliseconds.
 fn count_released_samples(count_samples: impl Fn(u64) -> [usize; 2]) -> Vec<usize> {
+    count_released_samples_by_stream(count_samples, |exporter, _| (exporter.into(), 40_000))
+}
+
+/// Like [`count_released_samples`]. `get_stream` gives the sub-agent ID and the source port for an
+/// exporter's index and sequence number.
+fn count_released_samples_by_stream(
+    count_samples: impl Fn(u64) -> [usize; 2],
+    get_stream: impl Fn(u16, u16) -> (u32, u16),
+) -> Vec<usize> {
+    let mut sequence_numbers = [0_u16; 2];
     let mut collector = Collector::default();
     let poll_socket = |time_ms| {
-        for (exporter, count) in (0..).zip(count_samples(time_ms)) {
-            let datagram = build_datagram(
-                exporter,
-                PacketHeader::default(),
-                vec![SampleDetails::default(); count],
-            );
-            collector.add_datagram(convert_time(time_ms), SOURCE, &datagram, &[]);
+        for (exporter, count) in (0_u16..).zip(count_samples(time_ms)) {
+            let sequence_number = &mut sequence_numbers[usize::from(exporter)];
+            *sequence_number += 1;
+            let (sub_agent_id, port) = get_stream(exporter, *sequence_number);
+            let details = vec![SampleDetails::default(); count];
+            let datagram = Datagram {
+                sequence_number: (*sequence_number).into(),
+                ..build_datagram(sub_agent_id, PacketHeader::default(), details)
+            };
+            let source = SocketAddr::new(SOURCE.ip(), port);
+            collector.add_datagram(convert_time(time_ms), source, &datagram, &[]);
         }
         collector.release_samples(convert_time(time_ms)).len()
     };
@@ -64,6 +78,44 @@ fn count_released_samples(count_samples: impl Fn(u64) -> [usize; 2]) -> Vec<usiz
 fn exporter_that_sends_once_a_second_has_its_true_rate_beside_a_steady_one() {
     let counts = count_released_samples(|time_ms| [10, if time_ms % 1000 == 0 { 100 } else { 0 }]);
     assert_eq!(counts[11..], [110; 39]);
+}
+
+#[test]
+fn processes_with_one_sub_agent_id_are_paced_separately() {
+    let counts = count_released_samples_by_stream(
+        |time_ms| [0, 200].map(|phase_ms| usize::from(time_ms % 1000 == phase_ms) * 100),
+        |exporter, _| (0, 40_000 + exporter),
+    );
+    assert_eq!(counts[13..], [20; 37]);
+}
+
+#[test]
+fn exporter_that_changes_its_source_port_is_not_delayed() {
+    let counts = count_released_samples_by_stream(
+        |time_ms| [if time_ms < 1100 { 1 } else { 50 }, 0],
+        |exporter, sequence_number| (exporter.into(), sequence_number),
+    );
+    assert_eq!(counts[11..13], [500, 500]);
+}
+
+#[test]
+fn backlog_of_a_paused_exporter_does_not_raise_its_rate() {
+    let counts = count_released_samples(|time_ms| match time_ms {
+        1500..4000 => [0, 0],
+        4000..4100 => [260, 0],
+        _ => [10, 0],
+    });
+    assert!(counts[40..].iter().all(|count| *count <= 110), "{counts:?}");
+    assert!(counts[44..].iter().all(|count| *count >= 100), "{counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "one jumbo frame")]
+fn known_bug_jumbo_frame_counts_as_one_packet() {
+    let header = parse_header("protocol=tcp length=9000");
+    let datagram = build_datagram(0, header, vec![SampleDetails::default()]);
+    let sample = collect_samples(&datagram, &[]).1[0];
+    assert_eq!(sample.sampling_rate, 1000, "one jumbo frame");
 }
 
 #[test]
