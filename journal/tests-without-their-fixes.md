@@ -10,8 +10,8 @@ Most tests of the fixes after 0.2.0 were written after the fix. This check cover
 
 ## Result
 
-22 tests of the commands failed on 0.2.0 at the assertion for their bug. The tests for the allowlist, fragments, one-way flows, the challenge, overrides,
-tokens, feeds, epochs, slow links, the history, the scorer and five fixes of the detector failed with their condition disabled, except these:
+23 tests of the commands failed on 0.2.0 at the assertion for their bug. The tests for the allowlist, fragments, one-way flows, the challenge, overrides,
+tokens, feeds, epochs, slow links, the history, the scorer and six fixes of the detector failed with their condition disabled, except these:
 
 | test | result | change |
 | --- | --- | --- |
