@@ -73,14 +73,23 @@ pub(crate) fn is_unrelated_destination(
 /// Returns whether many of `sorted`, which is ordered by destination, have almost the destination port
 /// of a neighbor. A few dozen headers show this, whereas their ranks need hundreds.
 fn has_clustered_ports(sorted: &Headers) -> bool {
-    let ports = sorted.iter().map(|header| header.dst_port).collect_vec();
     let is_near = |left: u16, right: u16| left.abs_diff(right) <= MAX_SERVICE_PORT_DISTANCE;
-    let neighborhoods = ports.windows(NEIGHBOR_COUNT + 1);
+    // A bot may keep one destination and port, but shares them with no other.
+    let shares_service = |left: &PacketHeader, right: &PacketHeader| {
+        is_near(left.dst_port, right.dst_port) && left.src_addr != right.src_addr
+    };
+    let neighborhoods = sorted.windows(NEIGHBOR_COUNT + 1);
     let total = neighborhoods.len();
     let count = neighborhoods
-        .filter(|ports| ports[1..].iter().any(|port| is_near(*port, ports[0])))
+        .filter(|headers| {
+            headers[1..]
+                .iter()
+                .any(|other| shares_service(other, headers[0]))
+        })
         .count();
-    let ascending = ports.into_iter().sorted_unstable().collect_vec();
+    let ascending = (sorted.iter().map(|header| header.dst_port))
+        .sorted_unstable()
+        .collect_vec();
     let pair_count: usize = (ascending.iter().enumerate())
         .map(|(index, port)| ascending[index + 1..].partition_point(|next| is_near(*next, *port)))
         .sum();

@@ -77,23 +77,27 @@ fn select_known_range<'a>(
     let mut service = build_class_match(first);
     service.set_range(Field::DstPort, Some(ValueRange::new(low, high)));
     let is_request = |header: &PacketHeader| service.matches(header) && !is_reply(header);
-    let is_usual = |header: &PacketHeader| {
-        header.family() == first.family() && PORT.is_within(header, bounds) && is_request(header)
-    };
     let requests = (headers.iter().copied().filter(|header| is_request(header))).collect_vec();
-    let usual = (baseline
-        .headers
-        .iter()
-        .copied()
-        .filter(|header| is_usual(header)))
-    .collect_vec();
+    if requests.len() < PARAMETERS.min_sample_count {
+        return None;
+    }
+    let vector = Vector {
+        service: service.clone(),
+        headers: requests,
+    };
+    // The ranges of different applications overlap, so only the victim's own is a reference.
+    let destinations = vector.cover_destinations();
+    let mut usual = baseline.headers.clone();
+    usual.retain(|header| {
+        header.family() == first.family()
+            && PORT.is_within(header, bounds)
+            && is_request(header)
+            && destinations.contains_destination(header)
+    });
     // Services on single ports inside the range are not a service on that range.
     let port_count = count_values(PORT.iter_values(&usual)).len();
     let is_known = bounds.0 >= FIRST_UNPRIVILEGED_PORT
         && usual.len() >= PARAMETERS.min_reference_count
         && 2 * port_count as u128 > (bounds.1 - bounds.0).min(usual.len() as u128);
-    (is_known && requests.len() >= PARAMETERS.min_sample_count).then_some(Vector {
-        service,
-        headers: requests,
-    })
+    is_known.then_some(vector)
 }

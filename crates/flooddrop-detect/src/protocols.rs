@@ -25,6 +25,8 @@ const REQUEST_LENGTHS: [(u16, RangeInclusive<u16>); 3] =
     [(53, 17..=480), (123, 48..=1300), (443, 20..=1472)];
 /// `IPsec` through NAT, whose keepalive is the only common UDP payload of one byte.
 const NAT_TRAVERSAL_PORT: u16 = 4500;
+/// A TCP header with all options, and the default maximum segment size of data.
+const MAX_SYN_LENGTH: u16 = 60 + 536;
 /// A TCP segment of this length is part of a transfer.
 pub(crate) const MIN_FULL_LENGTH: u16 = 1200;
 /// UDP services that answer anyone, so that `established` says nothing about the sender.
@@ -414,6 +416,11 @@ pub(crate) fn has_fixed_length(header: &PacketHeader) -> bool {
 
 pub(crate) fn has_hashed_source_port(header: &PacketHeader) -> bool {
     is_udp_to(header, &ENTROPY_TUNNEL_PORTS)
+}
+
+pub(crate) fn is_long_syn(header: &PacketHeader) -> bool {
+    PacketKind::from_header(header) == PacketKind::Syn
+        && get_transport_length(header) > MAX_SYN_LENGTH
 }
 
 /// Returns whether a common operating system could have sent the SYN `header`.

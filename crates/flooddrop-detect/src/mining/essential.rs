@@ -5,9 +5,7 @@ use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use super::fitting::Fitter;
-use crate::client_syns::select_client_syns;
 use crate::dimension::Dimension;
-use crate::parameters::PARAMETERS;
 use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
 use crate::score::{has_random_payloads, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
@@ -67,13 +65,9 @@ pub(super) fn add_large_icmp(
     shapes
 }
 
-/// Removes the windows of common stacks from the `shapes` of a flood of SYNs with random windows, if
-/// `site` has too few SYNs to show its clients' windows. The flood would otherwise only be challenged.
-pub(super) fn exclude_client_windows(
-    shapes: Vec<Match>,
-    flood: &Headers,
-    site: &Headers,
-) -> Vec<Match> {
+/// Removes the windows of common stacks from the `shapes` of a flood of SYNs with random windows. At a
+/// site with too few SYNs to show its clients' windows, the flood would otherwise only be challenged.
+pub(super) fn exclude_client_windows(shapes: Vec<Match>, flood: &Headers) -> Vec<Match> {
     let matches = |header: &PacketHeader| shapes.iter().any(|shape| shape.may_match(header));
     let matches_client = |header: &PacketHeader| {
         CLIENT_SYN_WINDOWS.into_iter().any(|tcp_window| {
@@ -86,11 +80,7 @@ pub(super) fn exclude_client_windows(
                 && matches(&similar)
         })
     };
-    if get_percent(flood, matches_client) <= 20
-        || !has_random_windows(flood)
-        || count_headers(&select_client_syns(site), |header| !matches(header))
-            >= 2 * PARAMETERS.min_reference_count as u64
-    {
+    if get_percent(flood, matches_client) <= 20 || !has_random_windows(flood) {
         return shapes;
     }
     let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
@@ -133,6 +123,7 @@ pub(super) fn exclude_padded_message(mut shape: Match, fitter: &Fitter) -> Vec<M
         return vec![shape];
     }
     if fitter.is_first_attempt
+        && longer_count > 0
         && (longer_count + 1) * (MAX_MESSAGE_TYPE_COUNT as u64) < service.len() as u64
         && let Some(range) = (shape.get_range(Field::Length)).filter(|range| !range.is_exact())
     {

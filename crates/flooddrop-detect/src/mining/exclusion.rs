@@ -109,6 +109,12 @@ impl FloodDistribution {
     fn new(dimension: Dimension, flood: &Headers, whole: &Match, family: Family) -> Self {
         let values = dimension.sort_values(flood);
         let hull = estimate_hull(&values, flood.len()).filter(|_| flood.len() >= 4);
+        // The reserved source ports are those of servers, so a flood has them only if they were sampled.
+        let min_value = match values.first() {
+            Some(1024..) if dimension == Dimension::Field(Field::SrcPort) => 1024,
+            _ => 0,
+        };
+        let hull = hull.map(|(low, high)| (low.max(min_value), high));
         Self {
             family,
             dimension,
@@ -431,5 +437,16 @@ mod tests {
     #[test]
     fn earlier_samples_of_the_flood_cause_no_cut() {
         assert_eq!(exclude_from_random_udp(""), (1, [1000, 1000]));
+    }
+
+    #[test]
+    fn flood_has_reserved_source_ports_only_if_they_were_sampled() {
+        let flood = crate::fixtures::draw_headers(40, "protocol = 'udp'; src_port = '1024-65535'");
+        let ports =
+            FloodDistribution::from_field(Field::SrcPort, &crate::fixtures::borrow_headers(&flood));
+        assert_eq!(
+            ports.subtract_bounds(&[Match::default()], (443, 443)).len(),
+            1
+        );
     }
 }

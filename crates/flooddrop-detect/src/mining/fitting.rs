@@ -61,6 +61,8 @@ pub(super) struct Fitter<'a> {
     pub(super) has_scattered_ports: bool,
     /// Whether the site has yet to return counterexamples for this vector.
     pub(super) is_first_attempt: bool,
+    /// Whether the flood consists of SYNs, and the baseline has too few of the clients' to compare.
+    pub(super) lacks_client_syns: bool,
     /// Whether the baseline may be taken for the flood's own beginning if the same hosts sent most of it.
     pub(super) may_precede_baseline: bool,
     /// The fields that may get a range.
@@ -110,9 +112,8 @@ impl Fitter<'_> {
             let exclude = |shape| exclude_padded_message(shape, self);
             draft.shapes = draft.shapes.into_iter().flat_map(exclude).collect();
         }
-        if selector.sources.is_empty() {
-            let site = [&self.elsewhere[..], &self.at_victim].concat();
-            draft.shapes = exclude_client_windows(draft.shapes, self.flood, &site);
+        if selector.sources.is_empty() && self.lacks_client_syns {
+            draft.shapes = exclude_client_windows(draft.shapes, self.flood);
         }
         let shapes = exclude_essential_traffic(draft.shapes, self.flood);
         selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));
@@ -354,6 +355,7 @@ mod tests {
             flood: &borrow_headers(&flood),
             has_scattered_ports: false,
             is_first_attempt: false,
+            lacks_client_syns: false,
             may_precede_baseline: true,
             fields: ORDERED_FIELDS.to_vec(),
             at_victim: borrow_headers(&legitimate),
@@ -410,6 +412,7 @@ mod tests {
             flood: &borrow_headers(&flood),
             has_scattered_ports: true,
             is_first_attempt: false,
+            lacks_client_syns: false,
             may_precede_baseline: true,
             fields: ORDERED_FIELDS.to_vec(),
             at_victim: borrow_headers(&service),

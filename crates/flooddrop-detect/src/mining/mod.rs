@@ -26,7 +26,7 @@ use crate::client_syns::{is_syn, select_client_syns};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
-use crate::protocols::{has_unroutable_source, is_client_syn, is_in_session};
+use crate::protocols::{has_unroutable_source, is_client_syn, is_in_session, is_reply};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
@@ -229,7 +229,17 @@ impl Miner<'_> {
         let selector = &mut candidate.selector;
         let is_to_victim =
             |header: &&PacketHeader| selector.destinations.contains_destination(header);
-        let client_syns = self.redirect_client_syns(flood, &selector.destinations);
+        let mut opening_packets = self.redirect_client_syns(flood, &selector.destinations);
+        if vector.has_scattered_ports() && candidate.score.get_strength(Signal::NoSession) > 50 {
+            // New sessions go to the ports of the open ones, which are then cut out.
+            let sessions = (self.baseline.headers.iter().copied()).filter(|header| {
+                is_to_victim(header) && is_in_session(header) && !is_reply(header)
+            });
+            opening_packets.extend(sessions.copied().map(|mut header| {
+                header.set_connection(Connection::New);
+                header
+            }));
+        }
         // Such sources are no clients elsewhere on the site, so those samples are the flood's own beginning.
         let has_unroutable_sources = candidate.score.get_strength(Signal::UnroutableSources) >= 50;
         let is_legitimate = |header: &&PacketHeader| {
@@ -238,7 +248,7 @@ impl Miner<'_> {
                 && is_to_victim(header)
                 && candidate.signature.may_match(header))
         };
-        let own = (self.baseline.iter_headers().chain(&client_syns)).filter(is_legitimate);
+        let own = (self.baseline.iter_headers().chain(&opening_packets)).filter(is_legitimate);
         let legitimate = own.clone().chain(
             self.counterexamples
                 .iter()
@@ -270,6 +280,8 @@ impl Miner<'_> {
         let fitter = Fitter {
             flood,
             has_scattered_ports: vector.has_scattered_ports(),
+            lacks_client_syns: get_percent(flood, is_syn) >= 90
+                && self.select_usual_syns(&selector.destinations).is_none(),
             is_first_attempt: candidate.attempt_count == 0 && !candidate.continues_flood,
             // The count checks this against the vector's onset, unless the site is starting up.
             may_precede_baseline: is_lenient
@@ -305,30 +317,35 @@ impl Miner<'_> {
             .collect()
     }
 
+    /// Returns the clients' SYNs, if there are enough to compare a flood at `victims` with them.
+    fn select_usual_syns(&self, victims: &PrefixSet) -> Option<Vec<&PacketHeader>> {
+        let mut usual = select_client_syns(&self.baseline.headers);
+        usual.retain(|header| {
+            !(self.baseline.is_starting_up && victims.contains_destination(header))
+        });
+        (usual.len() >= 2 * PARAMETERS.min_reference_count).then_some(usual)
+    }
+
     /// Chooses a milder action than `Drop` for packets that new clients send too.
     fn select_mitigation(&self, candidate: &mut Candidate, vector: &Vector) {
         let (flood, selector) = (&vector.headers[..], &mut candidate.selector);
         if get_percent(flood, is_syn) >= 90 {
-            let mut usual = select_client_syns(&self.baseline.headers);
-            usual.retain(|header| {
-                !(self.baseline.is_starting_up
-                    && selector.destinations.contains_destination(header))
-            });
-            let resembles_clients = if usual.len() >= 2 * PARAMETERS.min_reference_count {
-                count_headers(&usual, |header| selector.matches_shape(header)) * PPM
-                    > (usual.len() as u64 + 30) * PARAMETERS.flow_collateral_ppm
-            } else {
-                let matches_client = |header: &PacketHeader| {
-                    let similar = PacketHeader {
-                        tcp_window: 64240,
-                        ..*header
+            let resembles_clients =
+                if let Some(usual) = self.select_usual_syns(&selector.destinations) {
+                    count_headers(&usual, |header| selector.matches_shape(header)) * PPM
+                        > (usual.len() as u64 + 30) * PARAMETERS.flow_collateral_ppm
+                } else {
+                    let matches_client = |header: &PacketHeader| {
+                        let similar = PacketHeader {
+                            tcp_window: 64240,
+                            ..*header
+                        };
+                        header.connection() != Connection::Closed
+                            && (is_client_syn(header)
+                                || (is_client_syn(&similar) && selector.matches_shape(&similar)))
                     };
-                    header.connection() != Connection::Closed
-                        && (is_client_syn(header)
-                            || (is_client_syn(&similar) && selector.matches_shape(&similar)))
+                    selector.sources.is_empty() && get_percent(flood, matches_client) > 20
                 };
-                selector.sources.is_empty() && get_percent(flood, matches_client) > 20
-            };
             candidate.mitigation = Mitigation::DropOrChallenge;
             if resembles_clients
                 || !candidate.score.may_become_flood()

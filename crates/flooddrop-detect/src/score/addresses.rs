@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::sample::{VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::cover_addresses;
+use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::get_ttl_band;
 use crate::statistics::{Headers, count_headers, count_values};
 
@@ -16,8 +16,6 @@ const MAX_COMPARED_NETWORK_COUNT: usize = 16;
 const MAX_HOP_SPREAD: u128 = 8;
 /// A service may use all addresses that differ only in this many bits.
 const BLOCK_BIT_COUNT: u32 = 16;
-/// Prefixes that differ only in this many last bits belong to one network.
-const ADJACENT_BIT_COUNT: u8 = 4;
 const TTL: Dimension = Dimension::Field(Field::Ttl);
 
 /// Returns the number of equally popular blocks of addresses that would repeat as often as the
@@ -98,10 +96,24 @@ impl VectorSample<'_> {
         if PARAMETERS.unused_population.scale_value(population) == 0 {
             return 0;
         }
-        // The service's own packets divide a flooded prefix into vectors, of which most do not contain it.
-        let networks = (self.vector.cover_destinations().iter())
-            .map(|prefix| prefix.truncate(prefix.length().saturating_sub(ADJACENT_BIT_COUNT)))
+        // The service's own packets divide a flooded prefix into vectors, each the sibling of a prefix
+        // that contains the service. That prefix then has packets to new addresses too.
+        let destinations = self.vector.cover_destinations();
+        let parents: PrefixSet = (destinations.iter())
+            .map(|prefix| prefix.truncate(prefix.length().saturating_sub(1)))
             .collect();
+        let [current_count, usual_count] = [self.shared, &self.baseline.headers].map(|headers| {
+            let mut siblings = headers.to_vec();
+            siblings.retain(|header| {
+                self.vector.shares_service(header)
+                    && parents.contains_destination(header)
+                    && !destinations.contains_destination(header)
+            });
+            let addresses = Dimension::Destination.iter_values(&siblings);
+            count_values(addresses.map(|address| address >> BLOCK_BIT_COUNT)).len()
+        });
+        let is_divided = current_count >= usual_count + PARAMETERS.min_reference_count;
+        let networks = if is_divided { parents } else { destinations };
         let usual =
             &self.select_at_destinations(&networks, |header| self.vector.shares_service(header));
         let has_few_addresses = usual.len() >= PARAMETERS.min_reference_count

@@ -17,6 +17,12 @@ use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_
 const FIELD_POINTS: u64 = 5;
 const ALL_LENGTHS_POINTS: u64 = 11;
 pub(super) const MAX_GENERATED_POINTS: u8 = 13;
+/// A keepalive is up to this many bytes shorter than the shortest usual datagrams of its service.
+const MAX_KEEPALIVE_DEFICIT: u128 = 20;
+/// Stacks scale their windows to stay below this, whereas random ones fill the field.
+const MAX_SCALED_WINDOW: u128 = 25_000;
+/// Requests that hundreds of clients repeat are shorter.
+const MIN_LARGE_LENGTH: u16 = 300;
 
 /// Returns the strength with which `value_count` values of `field` make up `headers`, and not `usual`.
 pub(super) fn measure_constancy(
@@ -57,12 +63,21 @@ pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
     width >= 600.0 && lengths.iter().enumerate().all(is_near_uniform)
 }
 
+/// Returns whether `headers` are GRE of nearly one medium length. A tunnel carries short and full packets.
+fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
+    headers.iter().all(|header| {
+        header.protocol == protocol::GRE
+            && (MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&header.length)
+            && header.length.abs_diff(headers[0].length) <= headers[0].length / 16
+    })
+}
+
 /// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
 pub(crate) fn has_random_windows(syns: &Headers) -> bool {
     3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
 }
 
-impl<'a> VectorSample<'a> {
+impl VectorSample<'_> {
     /// Returns whether the headers are bare ACKs from ephemeral ports, with the windows of one kind of
     /// receiver: they vary as its buffer fills, within a factor of four.
     pub(super) fn has_download_windows(&self) -> bool {
@@ -76,7 +91,7 @@ impl<'a> VectorSample<'a> {
         }
         let windows = Dimension::Field(Field::TcpWindow).sort_values(self.headers);
         let margin = windows.len() / 16;
-        matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * 3 / 2..low * 4).contains(&high))
+        matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * 3 / 2..low * 4).contains(&high) && high <= MAX_SCALED_WINDOW)
             && 2 * windows.iter().dedup().count() > windows.len().min(200)
     }
 
@@ -113,30 +128,21 @@ impl<'a> VectorSample<'a> {
     /// The lengths or payloads are outside the service's range. A crowd that repeats one
     /// request is a new shape too, but within that range.
     pub(super) fn measure_out_of_range(&self) -> u64 {
-        self.measure_outside_range(&self.reference.service)
-    }
-
-    /// The senders keep their ports, and their DNS queries are outside the range of the victim's.
-    pub(super) fn measure_unusual_queries(&self) -> u64 {
-        let is_query =
-            |header: &PacketHeader| (header.protocol, header.dst_port) == (protocol::UDP, 53);
-        if is_query(self.first) && self.senders.long_flows > 0 {
-            self.measure_outside_range(&self.select_at_victim(is_query))
-        } else {
-            0
-        }
-    }
-
-    fn measure_outside_range(&self, reference: &Headers<'a>) -> u64 {
-        let (_, usual) = self.select_same_kind(reference);
+        let (_, usual) = self.select_same_kind(&self.reference.service);
+        // Idle clients, which have several stacks, send little more than the header of their usual datagrams.
+        let may_be_keepalives = self.first.protocol == protocol::UDP
+            && !protocols::is_single_exchange(self.first)
+            && self.senders.find_common_ttl_band().is_none();
         let ranges = [Field::Length, Field::PayloadPrefix].map(|field| {
             let values = Dimension::Field(field).sort_values(&usual);
             // The ends may be the vector's own first packets.
             let margin = values.len() / 25;
             (values.len() >= PARAMETERS.min_reference_count).then(|| {
+                let tolerance =
+                    MAX_KEEPALIVE_DEFICIT * u128::from(field == Field::Length && may_be_keepalives);
                 (
                     Dimension::Field(field),
-                    values[margin]..=values[values.len() - 1 - margin],
+                    values[margin].saturating_sub(tolerance)..=values[values.len() - 1 - margin],
                 )
             })
         });
@@ -151,6 +157,22 @@ impl<'a> VectorSample<'a> {
             outside,
             100 - self.stream_data.max(self.measure_conversation()),
         ])
+    }
+
+    /// The senders keep their ports, and their DNS queries are half as long again as the victim's
+    /// longest. EDNS options add less.
+    pub(super) fn measure_unusual_queries(&self) -> u64 {
+        let is_query =
+            |header: &PacketHeader| (header.protocol, header.dst_port) == (protocol::UDP, 53);
+        if !is_query(self.first) || self.senders.long_flows == 0 {
+            return 0;
+        }
+        let lengths = Dimension::Field(Field::Length).sort_values(&self.select_at_victim(is_query));
+        if lengths.len() < PARAMETERS.min_reference_count {
+            return 0;
+        }
+        let max_length = lengths[lengths.len() - 1 - lengths.len() / 25];
+        self.measure_dominance(|header| u128::from(header.length) > max_length * 3 / 2)
     }
 
     /// Fields are constant or random where those of real senders are not.
@@ -184,14 +206,31 @@ impl<'a> VectorSample<'a> {
 
     /// Returns whether the port explains one length. It does not if that length goes to other ports too.
     fn is_fixed_length_service(&self) -> bool {
+        let has_fixed_length = |header: &PacketHeader| {
+            let may_be_quic_transfer = self.baseline.is_starting_up
+                && (header.protocol, header.dst_port) == (protocol::UDP, 443)
+                && header.length > 1200;
+            protocols::has_fixed_length_port(header) || may_be_quic_transfer
+        };
         let get_key = |header: &PacketHeader| (header.dst_addr, header.protocol, header.length);
         let is_at_other_port = |header: &PacketHeader| {
-            get_key(header) == get_key(self.first) && !protocols::has_fixed_length_port(header)
+            get_key(header) == get_key(self.first) && !has_fixed_length(header)
         };
-        protocols::has_fixed_length_port(self.first)
+        has_fixed_length(self.first)
             && (self.large_crowd < 100
                 || count_headers(self.shared, is_at_other_port)
                     < PARAMETERS.min_sample_count as u64)
+    }
+
+    /// Returns whether a few large lengths make up a vector that no reference could divide by length.
+    fn has_few_large_lengths(&self) -> bool {
+        let lengths = (self.headers.iter().map(|header| header.length))
+            .filter(|length| *length >= MIN_LARGE_LENGTH);
+        let counts = count_values(lengths).into_iter().map(|(count, _)| count);
+        self.reference.service.is_empty()
+            && self.senders.find_common_ttl_band().is_some()
+            && !self.baseline.is_starting_up
+            && counts.k_largest(3).sum::<usize>() * 100 >= self.headers.len() * 98
     }
 
     /// Returns the points of the lengths, in hundredths.
@@ -201,13 +240,16 @@ impl<'a> VectorSample<'a> {
             first.protocol == protocol::UDP,
             self.baseline.is_starting_up,
         );
-        let may_be_quic_transfer =
-            is_starting_up && is_udp && first.dst_port == 443 && first.length > 1200;
-        if protocols::has_fixed_length(first)
-            || self.is_fixed_length_service()
-            || may_be_quic_transfer
-        {
+        if protocols::has_fixed_length(first) || self.is_fixed_length_service() {
             return 0;
+        }
+        if get_percent(headers, protocols::is_long_syn) >= 95
+            && get_percent(usual, protocols::is_long_syn) < 10
+        {
+            return 100 * ALL_LENGTHS_POINTS;
+        }
+        if usual.is_empty() && !is_starting_up && has_narrow_tunnel_lengths(headers) {
+            return self.crowd * FIELD_POINTS;
         }
         if has_random_lengths(headers) {
             // Segments, tunnels and answers have any length, and only a baseline shows that a UDP service's do not.
@@ -227,10 +269,14 @@ impl<'a> VectorSample<'a> {
         }
         // Hundreds of clients may send the same short request, but not the same large datagram.
         let is_large = is_udp
-            && first.length >= 300
+            && first.length >= MIN_LARGE_LENGTH
             && first.fragment() == Fragment::None
             && !first.is_opening_packet();
-        let constancy = measure_constancy(Field::Length, 1, headers, usual);
+        let constancy = if is_large && self.has_few_large_lengths() {
+            100
+        } else {
+            measure_constancy(Field::Length, 1, headers, usual)
+        };
         // Known clients may all repeat one message, but it is no smaller than their usual ones.
         let is_message = constancy > 0
             && get_percent(usual, |header| header.length <= first.length) > 4

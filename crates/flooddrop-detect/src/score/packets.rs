@@ -14,6 +14,9 @@ use crate::statistics::{Headers, count_headers, count_values, get_percent};
 /// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
 const MIN_AMPLIFIED_LENGTH: u16 = 480;
 
+/// The middle 80% of Linux's ephemeral ports span about 22,600.
+const MIN_EPHEMERAL_PORT_SPAN: u128 = 19_000;
+
 /// A datagram of 9 kB has this many fragments after its first.
 const MAX_LATER_FRAGMENT_COUNT: usize = 6;
 
@@ -26,8 +29,14 @@ impl VectorSample<'_> {
     /// UDP packets neither have nor open a session, at a service whose packets normally have one.
     pub(super) fn measure_no_session(&self) -> u64 {
         let ports = Dimension::Field(Field::DstPort).sort_values(self.headers);
-        let mut service = self.reference.service.clone();
-        // The reference of a vector with many ports holds every service of its protocol.
+        // The reference of a vector with many ports holds every service of its protocol, and replies.
+        let mut service = if self.vector.has_scattered_ports() {
+            self.select_at_victim(|header| {
+                self.vector.shares_service(header) && !protocols::is_reply(header)
+            })
+        } else {
+            self.reference.service.clone()
+        };
         service.retain(|header| {
             (ports.first()..=ports.last()).contains(&Some(&header.dst_port.into()))
         });
@@ -252,7 +261,7 @@ impl VectorSample<'_> {
         } else if protocols::has_ordinary_replies(self.first.src_port) {
             multiply_strengths([25, self.crowd])
         } else {
-            multiply_strengths([85, self.crowd])
+            multiply_strengths([85, self.crowd]) * u64::from(!self.has_shared_ports())
         };
         let reflectors = if listed + unlisted == 0 || self.is_tcp() {
             100
@@ -376,6 +385,37 @@ impl VectorSample<'_> {
         }
     }
 
+    /// Returns whether hosts with different stacks share high ports far more often than random ones
+    /// would, as the peers of a few hundred subscribers do.
+    fn has_shared_ports(&self) -> bool {
+        let sources = &self.senders.sources;
+        let ports = (sources.iter().map(|header| header.dst_port)).filter(|port| *port > 1024);
+        let counts = count_values(ports);
+        let repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
+        counts.len() >= PARAMETERS.min_sample_count
+            && repeat_count >= 3 + sources.len() / 16
+            && self.senders.find_common_ttl_band().is_none()
+    }
+
+    /// Hosts with one stack return to another port each time. A relay may use as many ports, so this
+    /// needs further evidence.
+    fn measure_changing_ports(&self) -> u64 {
+        let senders = &self.senders;
+        let is_comparable = self.vector.has_scattered_ports()
+            && !self.baseline.is_starting_up
+            && senders.find_common_ttl_band().is_some();
+        multiply_strengths([
+            60,
+            PARAMETERS
+                .diverse_source_count
+                .scale_value(senders.repeated_source_count),
+            100 - senders
+                .long_flows
+                .max(self.stream_data)
+                .max(self.measure_conversation()),
+        ]) * u64::from(is_comparable)
+    }
+
     pub(super) fn measure_port_scatter(&self) -> u64 {
         let port = Dimension::Field(Field::DstPort);
         let ports = port.sort_values(self.headers);
@@ -387,7 +427,7 @@ impl VectorSample<'_> {
         match ports.chunk_by(PartialEq::eq).count() {
             _ if !self.vector.has_scattered_ports() && !is_false_reply => 0,
             3.. if port.is_drifting(self.headers) => 100,
-            16.. => {
+            16.. if !self.has_shared_ports() => {
                 // Several services' port ranges span as much, but not evenly.
                 let quantiles = [1, 3, 5, 7, 9].map(|tenths| ports[ports.len() * tenths / 10]);
                 let [low, .., high] = quantiles;
@@ -395,10 +435,15 @@ impl VectorSample<'_> {
                     .windows(2)
                     .map(|pair| 6 * (pair[1] - pair[0]))
                     .fold(high - low, u128::min);
-                PARAMETERS.port_span_share.scale_share(
+                let ephemeral = if span >= MIN_EPHEMERAL_PORT_SPAN {
+                    self.measure_changing_ports()
+                } else {
+                    0
+                };
+                ephemeral.max(PARAMETERS.port_span_share.scale_share(
                     span.try_into().unwrap_or(0),
                     if high <= 1024 { 1024 } else { 1 << 16 },
-                )
+                ))
             }
             _ => 0,
         }

@@ -27,8 +27,12 @@ impl VectorSample<'_> {
 
     /// A few new sources use a new port for every packet, and complete no handshake.
     pub(super) fn measure_flow_churn(&self) -> u64 {
-        let nat_sessions =
-            self.stream_data * u64::from(!self.is_tcp() && self.senders.is_address_pool());
+        // A gateway has a port for each of thousands of calls, and a NAT address one for each session.
+        let is_gateway = self
+            .measure_dominance(|header| protocols::get_rtp_sequence_number(header).is_some())
+            == 100;
+        let nat_sessions = self.stream_data
+            * u64::from(!self.is_tcp() && (is_gateway || self.senders.is_address_pool()));
         let new_ports = if self.is_control() {
             100
         } else {
@@ -92,7 +96,7 @@ impl VectorSample<'_> {
     }
 
     pub(super) fn measure_long_flows(&self) -> u64 {
-        // Resolvers change ports (RFC 5452), so a kept port does not excuse queries that are out of range.
+        // Resolvers change ports (RFC 5452), so a kept port does not excuse far longer queries.
         multiply_strengths([
             self.senders.long_flows,
             100 - self.measure_unusual_queries(),

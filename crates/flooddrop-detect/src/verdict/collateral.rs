@@ -1,11 +1,13 @@
 //! How much legitimate traffic a counted candidate matches, and whether the limits allow that.
 
+use flooddrop_core::Field;
 use itertools::Itertools;
 
 use super::{CountedCandidate, MIN_PLATEAU_MS};
+use crate::candidate::Mitigation;
 use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
-use crate::protocols::is_unrequested_reply;
+use crate::protocols::{CLIENT_SYN_WINDOWS, is_unrequested_reply};
 use crate::query::MAX_COUNTEREXAMPLE_COUNT;
 use crate::recent::SECOND_WINDOW;
 use crate::score::Signal;
@@ -34,6 +36,17 @@ impl CountedCandidate<'_> {
         self.candidate.attempt_count >= 8
     }
 
+    /// Returns whether the candidate matches SYNs, and none with the window of a common stack.
+    fn spares_client_windows(&self) -> bool {
+        self.candidate.mitigation == Mitigation::DropOrChallenge
+            && self.candidate.selector.shapes.iter().all(|shape| {
+                shape.get_range(Field::TcpWindow).is_some_and(|range| {
+                    (CLIENT_SYN_WINDOWS.into_iter())
+                        .all(|window| !(range.min..=range.max).contains(&window.into()))
+                })
+            })
+    }
+
     /// Returns the matching baseline samples, less one standard deviation.
     pub(crate) fn count_certain_matches(&self) -> u64 {
         let counts = self
@@ -50,6 +63,10 @@ impl CountedCandidate<'_> {
             .sorted()
             .nth(self.baseline_end / 2)
             .unwrap_or(0);
+        // SYNs between the windows of common stacks are an earlier flood's, unless they were steady.
+        if median_ppm == 0 && self.spares_client_windows() {
+            return 0;
+        }
         // A service is steady. A burst of packets that are evidence by themselves was an earlier flood.
         let is_burst = |(count, total): &(u64, u64)| {
             self.candidate.score.has_direct_evidence()

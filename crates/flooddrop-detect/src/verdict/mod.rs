@@ -335,4 +335,41 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    fn leak_beside_a_service_needs_three_times_the_share() {
+        let build_rates = |packets| {
+            crate::recent::WindowRates(std::array::from_fn(|_| Volume {
+                sample_count: packets / 1000,
+                packets,
+                bits: 0,
+            }))
+        };
+        let candidate = Candidate::new(PrefixSet::default(), flooddrop_core::Match::default());
+        for (leak_pps, baseline_count, expected) in
+            [(80_000, 0, false), (80_000, 1, true), (160_000, 1, false)]
+        {
+            let counts = CandidateTally {
+                matched: build_rates(leak_pps),
+                dropped_at_victim: build_rates(4_000_000),
+                matched_baseline: SegmentCounts([baseline_count; SEGMENT_COUNT]),
+                ..CandidateTally::default()
+            };
+            let counted = CountedCandidate {
+                candidate: &candidate,
+                counts: &counts,
+                query: &Query::new(20_000, false, []),
+                site_baseline: &SegmentCounts([1000; SEGMENT_COUNT]),
+                site_pps: 800_000,
+                server_count: 1,
+                baseline_end: SEGMENT_COUNT,
+                spent_collateral_ppm: 0,
+            };
+            assert_eq!(
+                counted.is_remainder(),
+                expected,
+                "{leak_pps} {baseline_count}"
+            );
+        }
+    }
 }

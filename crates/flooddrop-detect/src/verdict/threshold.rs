@@ -82,7 +82,9 @@ impl CountedCandidate<'_> {
             [&self.counts.matched_baseline, &self.counts.service_baseline]
                 .map(|counts| self.sum_baseline(counts));
         let max_count = matched_count + matched_count.isqrt() + 1;
+        let normal_pps = self.get_normal_pps(&self.counts.service_baseline, self.baseline_end);
         service_count >= PARAMETERS.min_reference_count as u64
+            && self.counts.service.0[1].packets / 2 > normal_pps
             && std::iter::zip(self.counts.matched.0, self.counts.service.0).all(|(own, service)| {
                 own.sample_count < MIN_OWN_SAMPLE_COUNT
                     || own.packets / 3 <= scale_count(service.packets, max_count, service_count)

@@ -44,3 +44,15 @@ fn rule_for_random_payloads_spares_a_handshake_that_only_one_server_has_sampled(
         site.assert_passed(&build_fields(&[game, handshake, "length = 576"]));
     }
 }
+
+#[test]
+#[should_panic(expected = "is dropped by")]
+fn known_bug_rule_spares_a_flow_without_samples() {
+    let service = override_fields(RANDOM_UDP, "dst_port = 51820");
+    let mut site = TestSite::with_web_baseline(2, Policy::default());
+    site.add_flow(20.0, &service);
+    site.run_for(2000);
+    site.add_flow(3e6, RANDOM_UDP);
+    site.run_for(1000);
+    site.assert_passed(&service);
+}
