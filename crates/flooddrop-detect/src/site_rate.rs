@@ -44,7 +44,7 @@ impl SiteRate {
     }
 
     /// Raises the rate in proportion, up to `passed_pps`, when more servers than ever get traffic or are upgraded.
-    pub(crate) fn record_server_count(&mut self, server_count: u32, passed_pps: u64) {
+    fn record_server_count(&mut self, server_count: u32, passed_pps: u64) {
         if self.observed_ms == 0 {
             self.server_count = server_count;
         } else if (1..server_count).contains(&self.server_count) {
@@ -53,6 +53,16 @@ impl SiteRate {
             self.millipackets_per_second = passed_pps.saturating_mul(1000).clamp(average, limit);
             self.server_count = server_count;
         }
+    }
+
+    /// Adds a round in which `server_count` servers reported `passed_pps` together.
+    pub(crate) fn add_round(&mut self, server_count: u32, passed_pps: u64, elapsed: Duration) {
+        self.record_server_count(server_count, passed_pps);
+        // At start-up the average falls at once, which a round that lacks servers must not cause.
+        let is_partial = (1..self.server_count).contains(&server_count)
+            && self.observed_ms < PARAMETERS.start_up_ms;
+        let min_pps = if is_partial { self.get_pps() } else { 0 };
+        self.add_observation(passed_pps.max(min_pps), elapsed);
     }
 
     /// Adds `elapsed` time at `passed_pps` to the moving average.
@@ -112,5 +122,19 @@ mod tests {
             }
         }
         assert!((990..=1000).contains(&rate.get_pps()), "{rate:?}");
+    }
+
+    #[test]
+    fn round_that_lacks_servers_at_start_up_keeps_the_rate() {
+        let mut rate = SiteRate::default();
+        for round in 0..300 {
+            let server_count = if round == 50 { 3 } else { 5 };
+            rate.add_round(
+                server_count,
+                u64::from(server_count) * 80_000,
+                Duration::from_millis(50),
+            );
+        }
+        assert_eq!(rate.get_pps(), 400_000);
     }
 }

@@ -330,10 +330,11 @@ impl Detector {
         self.server_count = (merged.contributor_count as usize).max(1);
         // A round may lack every summary that has the rate, even this server's.
         self.site_rate = self.site_rate.max(merged.site_rate);
-        self.site_rate
-            .record_server_count(merged.contributor_count, merged.passed_pps);
-        self.site_rate
-            .add_observation(merged.passed_pps, now - self.last_round_time);
+        self.site_rate.add_round(
+            merged.contributor_count,
+            merged.passed_pps,
+            now - self.last_round_time,
+        );
         (self.samples).record_round(merged, now - self.last_round_time, self.site_rate.get_pps());
         if now - self.last_round_time > MAX_ROUND_GAP {
             self.backlog_end_time = now + BACKLOG_DURATION;
