@@ -56,6 +56,10 @@ impl Draft {
 
 /// The samples to which the rules of one vector are fitted.
 #[derive(Clone)]
+#[expect(
+    clippy::struct_excessive_bools,
+    reason = "independent properties of a vector"
+)]
 pub(super) struct Fitter<'a> {
     pub(super) flood: &'a Headers<'a>,
     pub(super) has_scattered_ports: bool,

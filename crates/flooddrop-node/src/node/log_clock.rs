@@ -59,7 +59,7 @@ pub(super) fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
         match &mut event.kind {
             EventKind::Create(entry) | EventKind::Update(entry) => shift_rule(&mut entry.rule),
             EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
-                shift_rule(rule)
+                shift_rule(rule);
             }
             EventKind::Snapshot { rules, .. } => {
                 for entry in Arc::make_mut(rules) {
