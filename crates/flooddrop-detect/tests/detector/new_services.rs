@@ -71,13 +71,42 @@ fn known_addresses_that_each_keep_a_new_ttl_get_no_rule() {
 #[test]
 fn new_service_with_an_ipv6_address_per_customer_gets_no_rule() {
     let clients = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
-    let customers = "dst_addr = { over = '2001:db8:71::/48', count = 20000 }; length = '76-130'";
-    for service in [DNS, QUIC] {
+    let networks = [
+        "dst_addr = { over = '2001:db8:53::/48', count = 20000 }; length = '76-130'",
+        "dst_addr = { over = '2001:db8:71::/48', count = 20000 }; length = '76-130'",
+    ];
+    for (service, customers) in itertools::iproduct!([DNS, QUIC], networks) {
         assert_flow_passes(
             &mut start_site_with_service(&[QUIC, clients]),
             &[service, clients, customers],
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "is dropped by []")]
+fn known_bug_flood_at_the_unused_half_of_a_services_network_is_dropped() {
+    let service = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
+    let flood = "dst_addr = '2001:db8:78::/45'; src_addr = ['3fff:5:6::/56', '3fff:900:1::/48']";
+    assert_flood_is_dropped(
+        &mut start_site_with_service(&[QUIC, service]),
+        1000,
+        &[QUIC, flood],
+    );
+}
+
+#[test]
+#[should_panic(expected = "dst_port=8001")]
+fn known_bug_new_service_with_two_large_lengths_gets_no_rule() {
+    let service = "protocol = 'udp'; dst_port = 8001; length = [1231, 1256]; ttl = '44-60'";
+    assert_flow_passes(&mut start_site(6000, false), &[VICTIM, BOTS, service]);
+}
+
+#[test]
+#[should_panic(expected = "is dropped by []")]
+fn known_bug_spoofed_acks_with_small_windows_are_dropped() {
+    let flood = "src_addr = '64.0.0.0/3'; ttl = '44-60'; length = 52; payload_prefix = 0; tcp_window = '8192-24000'; dst_addr = '198.19.0.1'; dst_port = 80";
+    assert_flood_is_dropped(&mut start_site(6000, false), 1500, &[flood]);
 }
 
 #[test]

@@ -506,9 +506,13 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
     })
     .await;
     // After an election on a busy machine an import is appended twice, which compacts the log.
-    while get_size().bytes_after_snapshot <= 256 << 10 {
+    for _ in 0..3 {
         import_rules(30_000..50_000).await;
+        if get_size().bytes_after_snapshot > 256 << 10 {
+            break;
+        }
     }
+    assert!(get_size().bytes_after_snapshot > 256 << 10);
     cluster.wipe_disks([follower]).await;
     cluster.start_replicas([follower]).await;
     cluster.check_replicas().await;
