@@ -26,8 +26,8 @@ fn get_check_bits(packet: Memory<Packet>) -> Expression {
     at!(packet.flow_hash) & u16::MAX | 1
 }
 
-/// Records the destination of a sent SYN-ACK, whose direction is reversed, if it is a router: a
-/// neighbor through which the host has reached two IP addresses.
+/// Records the destination of a sent SYN-ACK, whose direction is reversed. It counts as a router
+/// once the host has reached two IP addresses through it, and until then for its one address.
 pub(super) fn record_router(
     code: &mut Code,
     context: Context,
@@ -35,15 +35,15 @@ pub(super) fn record_router(
     [scratch, value]: [Register; 2],
     done: Label,
 ) {
-    let locate_router = |code: &mut Code| {
-        let record = locate_record(code, context, packet, RecordKind::Router, scratch, done);
+    let locate_router = |code: &mut Code, kind| {
+        let record = locate_record(code, context, packet, kind, scratch, done);
         let destination = context.locate_in_frame::<u64>(code, 0, done);
         code.set(value, destination << CHECK_BITS);
         code.set(value, value | get_check_bits(packet));
         record.cast::<u64>()
     };
     // All processors share the cache line, so only a change is written.
-    let router = locate_router(code);
+    let router = locate_router(code, RecordKind::Router);
     code.jump_if(router.equals(value), done);
     let kind = RecordKind::RemoteAddress;
     let remote = locate_record(code, context, packet, kind, scratch, done);
@@ -52,14 +52,16 @@ pub(super) fn record_router(
     code.run_if(is_new.or(at!(remote.tag).equals(value)), |code| {
         code.set(at!(remote.tag), value);
         code.set(at!(remote.hash), at!(packet.flow_hash));
+        let neighbor = locate_router(code, RecordKind::Neighbor);
+        code.set(neighbor, value);
         code.jump(done);
     });
     code.set(at!(remote.tag), ANY_ADDRESS);
-    let router = locate_router(code);
+    let router = locate_router(code, RecordKind::Router);
     code.set(router, value);
 }
 
-/// Addresses a reply to the recorded router, unless its destination is a router or the client.
+/// Addresses a reply to the recorded next hop, unless its destination is a router or the client.
 pub(super) fn select_next_hop(
     code: &mut Code,
     context: Context,
@@ -90,9 +92,14 @@ pub(super) fn select_next_hop(
             .and(reaches_client),
         done,
     );
-    let router = locate_record(code, context, packet, RecordKind::Router, scratch, done);
-    code.set(scratch, router.cast::<u64>());
-    code.jump_if(!(scratch & u16::MAX).equals(get_check_bits(packet)), done);
+    code.run_block(|code, found| {
+        for kind in [RecordKind::Router, RecordKind::Neighbor] {
+            let record = locate_record(code, context, packet, kind, scratch, done);
+            code.set(scratch, record.cast::<u64>());
+            code.jump_if((scratch & u16::MAX).equals(get_check_bits(packet)), found);
+        }
+        code.jump(done);
+    });
     let ethernet = context.locate_in_frame::<EthernetHeader>(code, 0, done);
     for index in 0..3 {
         code.set(scratch, scratch >> CHECK_BITS);

@@ -23,6 +23,8 @@ pub(super) enum RecordKind {
     RemoteAddress,
     /// The last router that the frame's source has used; see [`super::next_hop`].
     Router,
+    /// As `Router`, but for the packet's remote address alone.
+    Neighbor,
 }
 
 /// Points `register` to the record of `kind`. It overwrites `packet.flow_hash` with the hash that
@@ -36,12 +38,15 @@ pub(super) fn locate_record(
     too_short: Label,
 ) -> Memory<VlanRecord> {
     let key_offset = match kind {
-        RecordKind::Router => offset_of!(EthernetHeader, source),
+        RecordKind::Router | RecordKind::Neighbor => offset_of!(EthernetHeader, source),
         _ => offset_of!(EthernetHeader, destination),
     };
     let mac_address = context.locate_in_frame::<u64>(code, key_offset, too_short);
     code.set(register, mac_address << 16 | kind as u8);
     mix_words(code, register, split_address(at!(packet.header.dst_addr)));
+    if matches!(kind, RecordKind::Neighbor) {
+        mix_words(code, register, split_address(at!(packet.header.src_addr)));
+    }
     code.set(at!(packet.flow_hash), register >> 32);
     let offset = (register & (FLOW_SET_COUNT - 1)) * size_of::<FlowSet>();
     let set: Memory<FlowSet> =

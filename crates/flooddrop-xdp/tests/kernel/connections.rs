@@ -19,6 +19,9 @@ use crate::network::{
 };
 use crate::{apply_changes, build_frame, create_data_plane, is_dropped, take_samples};
 
+const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
+const BALANCER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 5];
+
 fn build_automatic_rule(action: Action, matcher: &str) -> FilterChange {
     let rule = Rule::new(
         RuleId::Local(1),
@@ -226,8 +229,6 @@ fn challenge_keeps_a_vlan_tag_that_the_driver_has_stripped() {
 #[test]
 #[ignore = "needs root"]
 fn challenge_goes_to_the_router_if_the_syn_came_from_a_load_balancer() {
-    const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
-    const BALANCER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 5];
     let network = Network::create();
     let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "dst_port=80")]);
     let listener = TcpListener::bind((SERVER_ADDRESSES[0], 81)).unwrap();
@@ -254,6 +255,29 @@ fn challenge_goes_to_the_router_if_the_syn_came_from_a_load_balancer() {
         };
         assert_eq!(reply[..6], expected_mac);
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn challenge_follows_the_earlier_syn_ack_to_the_only_client() {
+    let network = Network::create();
+    let data_plane = start_data_plane([build_automatic_rule(Action::Challenge, "dst_port=80")]);
+    let listener = TcpListener::bind((SERVER_ADDRESSES[0], 81)).unwrap();
+    let server = listener.local_addr().unwrap();
+    let connect_client = || TcpStream::connect_timeout(&server, TIMEOUT).unwrap();
+    let stream = network.client.run_inside(connect_client);
+    let [dst_addr, src_addr] = [server, stream.local_addr().unwrap()]
+        .map(|address| PacketHeader::new(address.ip(), protocol::TCP).dst_addr);
+    let mut frame = build_frame(&PacketHeader {
+        dst_addr,
+        src_addr,
+        ..build_segment(1, tcp_flags::SYN)
+    });
+    frame[..12].copy_from_slice([[2, 0, 0, 0, 0, 1], BALANCER_MAC].as_flattened());
+    let XdpAction::Transmit(reply) = process_frame(&data_plane, &frame).unwrap() else {
+        panic!("the SYN was not challenged")
+    };
+    assert_eq!(reply[..6], ROUTER_MAC);
 }
 
 #[test]
