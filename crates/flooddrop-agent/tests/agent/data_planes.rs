@@ -138,3 +138,20 @@ fn local_exporter_is_skipped_where_it_repeats_the_data_plane() {
         client.read_metric("flooddrop_sflow_skipped_samples_total") > 0
     });
 }
+
+#[test]
+fn local_exporter_is_skipped_where_only_allowlisted_packets_arrive() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    client.create_rule(&json!({"action": "allow", "match": {"src_addr": "192.0.2.0/24"}}));
+    let mut worker = fleet.create_worker();
+    let header =
+        parse_header(json!({"dst_addr": "198.18.0.1", "src_addr": "192.0.2.7", "protocol": "udp"}));
+    let (socket, mut sequence) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
+    wait_until("the exporter's samples are skipped", || {
+        worker.classify(&[header], &mut [Verdict::Pass]);
+        sequence += 1;
+        fleet.send_sflow(&socket, sequence, 1, [header]);
+        client.read_metric("flooddrop_sflow_skipped_samples_total") > 0
+    });
+}

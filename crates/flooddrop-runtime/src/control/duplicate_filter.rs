@@ -38,7 +38,18 @@ pub(super) struct DuplicateFilter {
     packet_counts: [HashMap<TrafficClass, u64>; 2],
     /// The destination prefixes of the classes in `packet_counts`.
     destinations: [HashSet<u128>; 2],
+    /// As `packet_counts`, for allowlisted packets, which the data plane counts but never samples.
+    allowed_counts: [u64; 2],
+    /// The server's total of allowlisted packets, as far as it has been attributed to a source.
+    allowed_total: Option<u64>,
     generation_end_time: MonotonicTime,
+}
+
+/// Subtracts the smaller of `count` and `weight` from both.
+fn cancel_packets(count: &mut u64, weight: &mut u32) {
+    let duplicate_count = u32::try_from(*count).unwrap_or(u32::MAX).min(*weight);
+    *count -= u64::from(duplicate_count);
+    *weight -= duplicate_count;
 }
 
 impl DuplicateFilter {
@@ -50,6 +61,7 @@ impl DuplicateFilter {
             self.packet_counts[1].clear();
             self.destinations.swap(0, 1);
             self.destinations[1].clear();
+            self.allowed_counts = [self.allowed_counts[1], 0];
         }
         let counts = &mut self.packet_counts[1];
         for sample in samples {
@@ -74,10 +86,31 @@ impl DuplicateFilter {
         let class = classify_header(header);
         for counts in &mut self.packet_counts {
             if let Some(count) = counts.get_mut(&class) {
-                let duplicate_count = weight.min(u32::try_from(*count).unwrap_or(u32::MAX));
-                *count -= u64::from(duplicate_count);
-                weight -= duplicate_count;
+                cancel_packets(count, &mut weight);
             }
+        }
+        weight
+    }
+
+    /// Attributes to the data plane the growth of the server's `total` of allowlisted packets.
+    pub(super) fn record_allowed_total(&mut self, total: Option<u64>) {
+        if let Some((total, previous_total)) = total.zip(self.allowed_total) {
+            self.allowed_counts[1] += total.saturating_sub(previous_total);
+        }
+        self.allowed_total = total;
+    }
+
+    /// Records that an exporter has added `packet_count` to that total.
+    pub(super) fn add_exported_allowed_packets(&mut self, packet_count: u64) {
+        if let Some(total) = &mut self.allowed_total {
+            *total += packet_count;
+        }
+    }
+
+    /// As [`Self::deduct_packets`], for an allowlisted sample.
+    pub(super) fn deduct_allowed_packets(&mut self, mut weight: u32) -> u32 {
+        for count in &mut self.allowed_counts {
+            cancel_packets(count, &mut weight);
         }
         weight
     }
@@ -88,6 +121,18 @@ mod tests {
     use flooddrop_core::{Verdict, protocol};
 
     use super::*;
+
+    #[test]
+    fn allowlisted_packets_count_with_the_larger_of_the_two_rates() {
+        let mut filter = DuplicateFilter::default();
+        filter.record_allowed_total(Some(5000));
+        filter.record_allowed_total(Some(5600));
+        let weights = [400; 2].map(|weight| filter.deduct_allowed_packets(weight));
+        assert_eq!(weights, [0, 200]);
+        filter.add_exported_allowed_packets(200);
+        filter.record_allowed_total(Some(5800));
+        assert_eq!(filter.deduct_allowed_packets(400), 400);
+    }
 
     #[test]
     fn exporter_counts_only_for_traffic_beyond_that_of_the_data_plane() {

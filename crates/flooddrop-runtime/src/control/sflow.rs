@@ -13,6 +13,8 @@ use crate::subsampler::Subsampler;
 
 /// An exporter may send a second's samples at once.
 const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
+/// The interval between readings of the data plane's totals, which take a system call.
+const TOTALS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct SflowReceiver {
     collector: sflow::Collector,
@@ -20,6 +22,7 @@ pub(super) struct SflowReceiver {
     /// The collector of the exporters on this host, which may see the same packets as the data plane.
     local_collector: sflow::Collector,
     duplicate_filter: DuplicateFilter,
+    next_totals_time: MonotonicTime,
 }
 
 impl SflowReceiver {
@@ -29,6 +32,7 @@ impl SflowReceiver {
             subsampler: Subsampler::new(Instant::now(), SUBSAMPLING_BURST, rand::random()),
             local_collector: sflow::Collector::default(),
             duplicate_filter: DuplicateFilter::default(),
+            next_totals_time: MonotonicTime::ZERO,
         }
     }
 
@@ -62,7 +66,7 @@ impl SflowReceiver {
         if is_local {
             self.deduct_duplicates(context, &mut report.backlog);
         }
-        count_samples(context, &report.backlog);
+        self.count_samples(context, &report.backlog);
         let counters = &context.counters;
         counters.sflow_datagrams.add_count(1);
         counters
@@ -90,11 +94,17 @@ impl SflowReceiver {
         context: &AgentContext,
         now: MonotonicTime,
     ) -> Vec<Sample> {
+        if now >= self.next_totals_time {
+            self.next_totals_time = now + TOTALS_INTERVAL;
+            let total = (self.local_collector.has_exporter())
+                .then(|| context.data_plane.get_totals().allowed.packets);
+            self.duplicate_filter.record_allowed_total(total);
+        }
         let mut flow_samples = self.collector.release_samples(now);
         let mut local_samples = self.local_collector.release_samples(now);
         self.deduct_duplicates(context, &mut local_samples);
         flow_samples.append(&mut local_samples);
-        let mut samples = count_samples(context, &flow_samples);
+        let mut samples = self.count_samples(context, &flow_samples);
         if !flow_samples.is_empty() {
             self.subsampler.thin_samples(Instant::now(), &mut samples);
         }
@@ -106,13 +116,14 @@ impl SflowReceiver {
         samples.retain_mut(|sample| {
             let (duplicates, header) = (&mut self.duplicate_filter, &sample.header);
             // The data plane counts allowlisted packets, but does not sample them.
-            let is_counted = duplicates.has_destination(header)
-                && (context.filter.find_rule(header))
-                    .is_some_and(|rule| rule.action == Action::Allow);
-            sample.sampling_rate = if is_counted {
+            let is_allowed =
+                (context.filter.find_rule(header)).is_some_and(|rule| rule.action == Action::Allow);
+            sample.sampling_rate = if !is_allowed {
+                duplicates.deduct_packets(header, sample.sampling_rate)
+            } else if duplicates.has_destination(header) {
                 0
             } else {
-                duplicates.deduct_packets(header, sample.sampling_rate)
+                duplicates.deduct_allowed_packets(sample.sampling_rate)
             };
             if sample.sampling_rate == 0 {
                 context.counters.sflow_skipped_samples.add_count(1);
@@ -120,21 +131,29 @@ impl SflowReceiver {
             sample.sampling_rate > 0
         });
     }
-}
 
-/// Counts `flow_samples` in the filter, and returns them with their verdicts.
-fn count_samples(context: &AgentContext, flow_samples: &[sflow::FlowSample]) -> Vec<Sample> {
-    let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
-        .iter()
-        .map(|sample| (sample.header, sample.sampling_rate))
-        .unzip();
-    let mut samples = Vec::with_capacity(headers.len());
-    if !headers.is_empty() {
-        context
-            .filter
-            .classify_samples(&headers, &weights, |sample| samples.push(sample));
+    /// Counts `flow_samples` in the filter, and returns them with their verdicts.
+    fn count_samples(
+        &mut self,
+        context: &AgentContext,
+        flow_samples: &[sflow::FlowSample],
+    ) -> Vec<Sample> {
+        let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
+            .iter()
+            .map(|sample| (sample.header, sample.sampling_rate))
+            .unzip();
+        let mut samples = Vec::with_capacity(headers.len());
+        if !headers.is_empty() {
+            context
+                .filter
+                .classify_samples(&headers, &weights, |sample| samples.push(sample));
+        }
+        let total_weight: u64 = weights.into_iter().map(u64::from).sum();
+        let sampled_weight: u64 = samples.iter().map(|sample| u64::from(sample.weight)).sum();
+        self.duplicate_filter
+            .add_exported_allowed_packets(total_weight - sampled_weight);
+        samples
     }
-    samples
 }
 
 /// Decodes `payload`, or counts and logs why it is refused.
