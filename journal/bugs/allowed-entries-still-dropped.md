@@ -8,4 +8,4 @@ Found by an independent test of the fix for lists that say more than their addre
 - Failed attempt: The first version took every value under a name such as `unban_at` for a flag, and `--column` did not override a word in a note. A further test found that.
 - Cost: A note with a word such as `bypass`, a log whose `action` column holds events, and JSON with several unlabelled arrays, need `--column`.
 - Limit: Comments are not read. A column with neither a known name nor any known action is a note, since nothing tells it from one.
-- Tests: `an_entry_with_another_or_an_unknown_action_is_refused`, `labels_that_agree_with_the_import_are_accepted`, `a_key_beside_the_rules_is_refused_unless_it_is_a_note`.
+- Test: `a_list_is_refused_if_it_may_give_an_entry_another_action`.

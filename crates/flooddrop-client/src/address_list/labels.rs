@@ -1,6 +1,12 @@
 //! Refuses a list that gives some entries another action than the import does.
 //!
-//! No vocabulary is complete. So wherever a list states actions, an unknown one is refused too.
+//! A name with an action's word anywhere in it marks the entries under it, unless it names a quantity
+//! or an expiry time. Each mark must agree with the import. A mark is definite if it is only a label,
+//! and `--column` overrides every other. No vocabulary is complete, so wherever a list states
+//! actions, an unknown one is refused too.
+
+#[cfg(test)]
+mod tests;
 
 use anyhow::{Result, bail, ensure};
 
@@ -67,8 +73,21 @@ const ACTION_COLUMN_SUFFIXES: [&str; 8] = [
     "permission",
     "effect",
 ];
+/// In a name, these stand for the list's own action.
+const ENABLED_WORDS: [&str; 4] = ["enabled", "enable", "active", "enforced"];
+/// After one of these, `block` is a range of addresses.
+const ADDRESS_WORDS: [&str; 8] = [
+    "cidr", "ip", "ipv4", "ipv6", "net", "network", "address", "subnet",
+];
+const QUANTITY_WORDS: [&str; 12] = [
+    "count", "total", "score", "level", "packets", "bytes", "hits", "requests", "rate", "size",
+    "length", "duration",
+];
+/// One of these, followed by one of [`TIME_WORDS`], says when an entry will end.
+const EXPIRY_VERBS: [&str; 4] = ["unban", "unblock", "remove", "delete"];
+const TIME_WORDS: [&str; 8] = ["at", "after", "on", "in", "time", "date", "timestamp", "ts"];
 const FALSE_VALUES: [&str; 6] = ["false", "f", "no", "n", "0", "off"];
-const MISSING_VALUES: [&str; 5] = ["null", "none", "n/a", "nan", "-"];
+const MISSING_VALUES: [&str; 7] = ["", "null", "none", "n/a", "nan", "-", "\\N"];
 const TRUE_VALUES: [&str; 7] = ["true", "t", "yes", "y", "1", "on", "x"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,14 +117,50 @@ fn parse_label(text: &str) -> Option<Label> {
     }
 }
 
-/// Unlike a cell, a name is no free text, so one of its words suffices, as in `office_allowlist`.
-fn parse_name_label(name: &str) -> Option<Label> {
-    // As in `cidr_block`, this is a range of addresses.
-    let is_address_block = name != "block" && name.trim_end_matches('s').ends_with("block");
+fn is_one_of(text: &str, values: &[&str]) -> bool {
+    values.iter().any(|value| text.eq_ignore_ascii_case(value))
+}
+
+fn split_name(name: &str) -> Vec<&str> {
     let words = name.split(|character: char| !character.is_alphanumeric());
-    let label =
-        parse_label(name).or_else(|| words.filter(|word| *word != "block").find_map(parse_label));
-    label.filter(|label| !(is_address_block && *label == Label::Drop))
+    words.filter(|word| !word.is_empty()).collect()
+}
+
+/// Returns whether `name` is like `ban_count` or `unban_at`, which says nothing of today's action.
+fn names_quantity_or_expiry(name: &str) -> bool {
+    let words = split_name(name);
+    words.iter().any(|word| QUANTITY_WORDS.contains(word))
+        || (words.windows(2))
+            .any(|pair| EXPIRY_VERBS.contains(&pair[0]) && TIME_WORDS.contains(&pair[1]))
+}
+
+/// Returns the labels in a name. Unlike a cell it is no free text, so one word suffices.
+fn list_name_labels(name: &str) -> Vec<Label> {
+    let words = split_name(name);
+    let get_word = |index: usize| words.get(index).copied().unwrap_or_default();
+    let is_address_block = |index: &usize| {
+        let prefix = words[*index].trim_end_matches('s').strip_suffix("block");
+        let previous = get_word(index.wrapping_sub(1));
+        prefix.is_some_and(|prefix| {
+            ADDRESS_WORDS.contains(if prefix.is_empty() {
+                &previous
+            } else {
+                &prefix
+            })
+        }) && !["list", "rule", "rules"].contains(&get_word(index + 1))
+    };
+    let (blocks, indexes): (Vec<_>, Vec<_>) = (0..words.len()).partition(is_address_block);
+    if let Some(label) = parse_label(name).filter(|_| blocks.is_empty()) {
+        return vec![label];
+    }
+    let parse_word = |index: usize| match get_word(index.wrapping_sub(1)) {
+        // As in `never_block` or `white_list`.
+        previous if NEGATIONS.contains(&previous) || words[index].starts_with("list") => {
+            parse_label(&[previous, words[index]].concat())
+        }
+        _ => parse_label(words[index]),
+    };
+    indexes.into_iter().filter_map(parse_word).collect()
 }
 
 /// Checks the labels of one list against the action of its import.
@@ -125,7 +180,7 @@ impl LabelChecker<'_> {
             .iter()
             .chain(self.table.paths.iter().flatten())
         {
-            self.check_label(parse_name_label(key), key)?;
+            self.check_key(key)?;
         }
         let column_count = self
             .table
@@ -140,7 +195,7 @@ impl LabelChecker<'_> {
             let cells = records.iter().map(|record| record.get_cell(column));
             let cells: Vec<_> = cells.filter(|cell| !cell.is_empty()).collect();
             let name = self.table.names.get(column).map_or("", String::as_str);
-            self.check_column_name(name, &cells)?;
+            self.check_column_name(name, column, &cells)?;
             self.check_column_cells(name, &cells)?;
         }
         if self.is_explicit {
@@ -178,37 +233,62 @@ impl LabelChecker<'_> {
         Ok(())
     }
 
-    /// Checks a column whose name has a label. It may hold the addresses with that label, or a flag.
-    fn check_column_name(&self, name: &str, cells: &[&str]) -> Result<()> {
-        let expected = self.get_expected_label();
-        let is_enabled_flag = ["enabled", "is_enabled"].contains(&name);
-        let Some(label) = parse_name_label(name).or(is_enabled_flag.then_some(expected)) else {
+    /// Checks a title or a JSON key, which marks every entry under it.
+    fn check_key(&self, key: &str) -> Result<()> {
+        let mut labels = list_name_labels(key).into_iter();
+        let Some(label) = labels.find(|label| *label != self.get_expected_label()) else {
             return Ok(());
         };
-        let is_one_of = |cell: &str, values: &[&str]| {
-            values.iter().any(|value| cell.eq_ignore_ascii_case(value))
-        };
-        let mut cells = cells.to_vec();
-        cells.retain(|cell| !is_one_of(cell, &MISSING_VALUES));
-        let Some(cell) = cells
-            .iter()
-            .find(|cell| is_one_of(cell, &FALSE_VALUES) == (label == expected))
-        else {
-            return Ok(());
-        };
-        let text = format!("{name}: {cell:.64}");
-        let has_flags = cells
-            .iter()
-            .all(|cell| is_one_of(cell, &FALSE_VALUES) || is_one_of(cell, &TRUE_VALUES));
-        // A name with further words, such as `unban_at` or `ban_count`, seldom heads a flag.
-        let is_whole_name = is_enabled_flag || parse_label(name).is_some();
-        if has_flags && is_whole_name {
-            self.check_label(Some(Label::Exclude), &text)
-        } else if has_flags || is_whole_name || is_address(cell) {
-            self.check_unknown_label(&text)
+        // As in `office_allowlist`.
+        let names_list = |word: &&str| word.ends_with("list") && parse_label(word) == Some(label);
+        if parse_label(key).is_some() || split_name(key).iter().any(names_list) {
+            self.check_label(Some(label), key)
         } else {
-            Ok(())
+            self.check_unknown_label(key)
         }
+    }
+
+    /// Under the import's action no cell may say no, and under another action every cell must.
+    fn check_column_name(&self, name: &str, column: usize, cells: &[&str]) -> Result<()> {
+        let (labels, mut words) = (list_name_labels(name), split_name(name));
+        words.retain(|word| *word != "is");
+        let is_enabled_flag = words.iter().any(|word| ENABLED_WORDS.contains(word));
+        let is_no_quantity =
+            |cell: &&str| is_address(cell) || is_one_of(cell, &["true", "false", "yes", "no"]);
+        if labels.is_empty() && !is_enabled_flag
+            || names_quantity_or_expiry(name) && !cells.iter().any(is_no_quantity)
+        {
+            return Ok(());
+        }
+        let mut values = cells.to_vec();
+        values.retain(|cell| !is_one_of(cell, &MISSING_VALUES));
+        let is_flag = |cell: &&str| is_one_of(cell, &FALSE_VALUES) || is_one_of(cell, &TRUE_VALUES);
+        let has_flags = !values.is_empty() && values.iter().all(is_flag);
+        let is_own_action = labels
+            .iter()
+            .all(|label| *label == self.get_expected_label());
+        let disagrees = |cell: &&str| is_one_of(cell, &FALSE_VALUES) == is_own_action;
+        if let Some(cell) = values.into_iter().find(disagrees) {
+            let text = format!("{name}: {cell:.64}");
+            let is_only_label = parse_label(name).is_some() || is_enabled_flag && words.len() == 1;
+            // A feed may mark as inactive a host that its user still wants to drop.
+            return if has_flags && is_only_label && words != ["active"] {
+                self.check_label(Some(Label::Exclude), &text)
+            } else {
+                self.check_unknown_label(&text)
+            };
+        }
+        // Beside a flag that is set, a missing one may mean no.
+        let has_entry = |values: &[&str]| {
+            self.table.records.iter().any(|record| {
+                is_one_of(record.get_cell(column), values)
+                    && record.cells.iter().any(|cell| is_address(cell))
+            })
+        };
+        if is_own_action && has_flags && has_entry(&TRUE_VALUES) && has_entry(&MISSING_VALUES) {
+            self.check_unknown_label(&format!("{name}: no value"))?;
+        }
+        Ok(())
     }
 
     fn check_column_cells(&self, name: &str, cells: &[&str]) -> Result<()> {
@@ -240,7 +320,7 @@ impl LabelChecker<'_> {
     /// Refuses JSON with several lists, unless they differ in their family or all name the action.
     fn check_paths(&self) -> Result<()> {
         let is_labelled =
-            |path: &&Vec<String>| path.iter().any(|key| parse_name_label(key).is_some());
+            |path: &&Vec<String>| path.iter().any(|key| !list_name_labels(key).is_empty());
         // An array under a match field fails later, as a part of its entry.
         let paths = self
             .table

@@ -421,82 +421,6 @@ fn a_list_that_says_more_than_its_addresses_is_refused() {
     }
 }
 
-/// Returns those of `texts` that an import with `action_name` accepts.
-fn list_accepted<'a>(action_name: &'static str, texts: &[&'a str]) -> Vec<&'a str> {
-    let options = ListOptions {
-        action_name: Some(action_name),
-        ..ListOptions::default()
-    };
-    let is_accepted = |text: &&str| parse_address_list(text, &options).is_ok();
-    texts.iter().copied().filter(is_accepted).collect()
-}
-
-#[test]
-fn an_entry_with_another_or_an_unknown_action_is_refused() {
-    let drop_lists = [
-        r#"{"allowList":["192.0.2.7"],"blockList":["198.51.100.9"]}"#,
-        r#"{"office_allowlist":{"hosts":["192.0.2.7"]}}"#,
-        r#"{"allowedIPs":["192.0.2.7"]}"#,
-        r#"{"good":["192.0.2.7"],"bad":["198.51.100.9"]}"#,
-        r#"{"action":"log","ips":["192.0.2.7"]}"#,
-        r#"[{"ip":"192.0.2.7","isWhitelisted":true}]"#,
-        r#"[{"ip":"192.0.2.7","blocked":false}]"#,
-        r#"{"errors":[{"ip":"192.0.2.7"}]}"#,
-        "ip,action\n192.0.2.7,pass\n198.51.100.9,drop",
-        "ip,Firewall Action\n192.0.2.7,monitor",
-        "src_addr,verdict\n192.0.2.7,ok",
-        "src_addr,enabled\n192.0.2.7,0",
-        "whitelist,blacklist\n192.0.2.7,",
-        "Allowed hosts\nip,owner\n192.0.2.7,a",
-        "192.0.2.7,allow,office\n198.51.100.9,deny,scanner",
-        "192.0.2.7,ok,office\n198.51.100.9,deny,scanner",
-        "192.0.2.7,office,Do not block",
-        "add bots 192.0.2.0/24\nadd bots 192.0.2.7 nomatch",
-        "-A INPUT -s 192.0.2.7 -j RETURN\n-A INPUT -s 192.0.2.9 -j DROP",
-    ];
-    assert_eq!(list_accepted("drop", &drop_lists), [""; 0]);
-    let allowlists = [
-        r#"{"banned_ips":["192.0.2.7"]}"#,
-        "ip,allowed\n192.0.2.7,no",
-        "192.0.2.7,office,not allowed",
-    ];
-    assert_eq!(list_accepted("allow", &allowlists), [""; 0]);
-}
-
-#[test]
-fn labels_that_agree_with_the_import_are_accepted() {
-    let drop_lists = [
-        r#"{"blocked_hosts":["192.0.2.7"],"blocked_networks":["198.51.100.0/24"],"allowed":[]}"#,
-        r#"[{"ip":"192.0.2.7","isWhitelisted":false}]"#,
-        "ip,action\n192.0.2.7,DROP\n192.0.2.9,blocked\n192.0.2.11,",
-        "ip,unban_at,trust_score,ban_count\n192.0.2.7,2027-01-01,12,0\n192.0.2.9,,0,3",
-        "ip,whitelisted\n192.0.2.7,None",
-        "ip,owner,blocked_at\n192.0.2.7,Trusted Hosting Ltd,2027-01-01",
-    ];
-    assert_eq!(list_accepted("drop", &drop_lists), drop_lists);
-    let allowlists = [
-        r#"{"addresses":["192.0.2.0/24"],"ipv6_addresses":["2001:db8::/32"]}"#,
-        r#"{"CidrBlockSet":[{"CidrBlock":"192.0.2.0/24"}]}"#,
-        "Office IP block,action\n192.0.2.0/24,pass",
-    ];
-    assert_eq!(list_accepted("allow", &allowlists), allowlists);
-    let challenges = ["ip,action\n192.0.2.7,challenge"];
-    assert_eq!(list_accepted("challenge", &challenges), challenges);
-    for text in [
-        "ip,action\n192.0.2.7,login",
-        "ip,user,pass\n192.0.2.7,root,pass",
-        "192.0.2.7 tried auth bypass",
-    ] {
-        assert_eq!(parse_entries(text, &["1"]).expect(text), "192.0.2.7");
-    }
-    for text in [
-        "ip,action\n192.0.2.7,pass",
-        "192.0.2.7,allow\n192.0.2.9,deny",
-    ] {
-        parse_entries(text, &["1"]).expect_err(text);
-    }
-}
-
 #[test]
 fn an_unrelated_column_does_not_widen_a_host() {
     for text in [
@@ -511,7 +435,9 @@ fn an_unrelated_column_does_not_widen_a_host() {
         "ip,netmask\n192.0.2.7,255.255.255.0",
         "ip,owner,announced_prefix\n192.0.2.0,a,24",
     ];
-    assert_eq!(list_accepted("drop", &ambiguous_lists), [""; 0]);
+    for text in ambiguous_lists {
+        parse_entries(text, &[]).expect_err(text);
+    }
 }
 
 #[test]
