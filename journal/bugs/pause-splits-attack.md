@@ -6,5 +6,4 @@ A lead of an independent test of the reports, which repeated in 2 of 2 runs.
 - Cause: The detector ends what it has not observed for 3 s, even if it was not running.
 - Fix: The attack table recognizes such an end by its age. As after a restart, it keeps the attack open for the detector to find again, unless a peer has its end or the next attack.
 - Cost: After a pause, the end is recorded about 5 s later.
-- Open: A further test found that pauses of 2.9 and 3.2 s still split it, since that end has the usual age (`known_bug_pause_of_three_seconds_keeps_the_id`). Not yet tried: the detector could leave the gaps between its rounds out of the 3 s.
 - Tests: `pause_of_the_whole_site_ends_an_attack_only_if_it_is_not_detected_again`. `server_that_is_paused_across_two_pulses_lists_both` covers the opposite mistake, which 3 runs on real processes did not show.

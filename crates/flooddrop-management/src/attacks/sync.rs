@@ -115,6 +115,7 @@ impl<'a> SyncClient<'a> {
             .skip(rank + 1)
             .take(COORDINATOR_CANDIDATE_COUNT)
         {
+            tracker.update_table(|table| table.commit_ids(Instant::now()));
             if self.sync_with_peer(peer, false).await.is_some() {
                 break;
             }

@@ -79,10 +79,10 @@ impl AttackTracker {
         url: &str,
         last_attempt: &mut Option<PendingNotification>,
     ) {
-        let find_notification = || self.table.lock().find_notification(Instant::now());
+        let begin_notification = || self.table.lock().begin_notification(Instant::now());
         let (counters, mut progress_time) = (&self.context.counters, Instant::now());
         while self.holds_lease()
-            && let Some(mut notification) = find_notification()
+            && let Some(mut notification) = begin_notification()
         {
             if let Some(last) = last_attempt.take_if(|last| last.has_same_key(&notification)) {
                 notification.record = last.record;

@@ -18,7 +18,7 @@ use crate::events::EventBuffer;
 use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
 use crate::query::{
     FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, PeerQuery, ServerReport, SiteStatusReport,
-    decode_frame, encode_frame,
+    decode_query, encode_frame,
 };
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
 use crate::status::{Alert, Status};
@@ -266,8 +266,7 @@ impl Responder {
     }
 
     async fn answer_frame(&self, connection: &mut Connection) -> io::Result<()> {
-        let (query, version): (PeerQuery, u32) =
-            decode_frame(&connection.receiver.receive().await?)?;
+        let (query, version) = decode_query(&connection.receiver.receive().await?)?;
         let server = connection.peer.server;
         let is_revoked = self
             .context

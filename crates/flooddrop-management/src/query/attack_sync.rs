@@ -74,7 +74,11 @@ impl AttackKey {
     }
 
     pub(crate) fn matches_attack(&self, attack: &AttackRecord) -> bool {
-        self.victim.overlaps(&attack.victim) && self.has_matches != attack.matches.is_empty()
+        self.matches_key(&Self::new(attack))
+    }
+
+    pub(crate) fn matches_key(&self, other: &Self) -> bool {
+        self.victim.overlaps(&other.victim) && self.has_matches == other.has_matches
     }
 }
 
@@ -93,6 +97,10 @@ pub(crate) struct AttackState {
     pub(crate) dropped_packets: u64,
     pub(crate) delivery: Delivery,
     pub(crate) announcement: Option<Announcement>,
+    /// Whether the sender can give up `id` because it has neither recorded it nor given it to a peer.
+    /// Only a query has this flag, after its version.
+    #[serde(skip)]
+    pub(crate) is_provisional: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,5 +10,5 @@ pub(crate) use self::attack_sync::{
 pub(crate) use self::client::{QUERY_TIMEOUT, QueryClient};
 pub(crate) use self::protocol::{
     AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, PeerQuery, ReplicaReport,
-    ServerReport, SiteStatusReport, decode_frame, encode_frame, encode_query,
+    ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame, encode_query,
 };

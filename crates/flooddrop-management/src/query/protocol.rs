@@ -143,7 +143,23 @@ pub(crate) fn encode_frame(message: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn encode_query(query: &PeerQuery) -> Vec<u8> {
-    encode_frame(&(query, FORMAT_VERSION))
+    let mut frame = encode_frame(&(query, FORMAT_VERSION));
+    if let PeerQuery::SyncAttacks(request) = query {
+        let flags = request.states.iter().map(|state| state.is_provisional);
+        frame.extend(encode_frame(&flags.collect::<Vec<_>>()));
+    }
+    frame
+}
+
+/// Returns the query and the sender's format version.
+pub(crate) fn decode_query(frame: &[u8]) -> io::Result<(PeerQuery, u32)> {
+    let (mut query, version, flags): (_, _, Vec<bool>) = decode_frame(frame)?;
+    if let PeerQuery::SyncAttacks(request) = &mut query {
+        for (state, is_provisional) in request.states.iter_mut().zip(flags) {
+            state.is_provisional = is_provisional;
+        }
+    }
+    Ok((query, version))
 }
 
 /// Ignores the trailing fields of a later version, and reads those that an earlier one lacks as

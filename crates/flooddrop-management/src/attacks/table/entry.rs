@@ -12,11 +12,18 @@ use crate::query::{Announcement, AttackKey, AttackState, Delivery};
 pub(super) const PEER_STATE_TIMEOUT: Duration = Duration::from_secs(7);
 /// Between attacks whose ages differ by less, the lower ID wins.
 const AGE_TOLERANCE: Duration = Duration::from_millis(20);
+/// Between attacks whose ages differ by less, the ID that is more widely known wins.
+const MAX_ID_RACE_DURATION: Duration = Duration::from_secs(7);
+/// An ID counts as announced for this long after its first attempt. It exceeds a request's timeout.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(11);
 
 /// A detector that starts this much later than an attack may know only a part of it.
-const LATE_DETECTION_AGE: Duration = Duration::from_secs(2);
+pub(super) const LATE_DETECTION_AGE: Duration = Duration::from_secs(2);
 /// A running detector ends an attack 3 s after it last observed it. A later end follows a pause.
 const MAX_END_DELAY: Duration = Duration::from_millis(3500);
+/// The detector is polled once a second, so a longer gap is a pause. If that makes the detector end
+/// an attack, it does so within this time too.
+const MAX_POLL_GAP: Duration = Duration::from_millis(1500);
 /// After a pause, the detector has this long to find the attack again.
 const REDETECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The detector's limit on the matches of an attack.
@@ -31,6 +38,10 @@ pub(super) struct PeerState {
 impl PeerState {
     pub(super) fn is_active(&self, now: Instant) -> bool {
         self.state.is_active && now - self.receive_time < PEER_STATE_TIMEOUT
+    }
+
+    pub(super) fn is_announced(&self) -> bool {
+        self.state.delivery > Delivery::None
     }
 
     pub(super) fn has_final_end(&self) -> bool {
@@ -79,6 +90,14 @@ pub(super) struct TrackedAttack {
     pub(super) unconfirmed_since: Option<Instant>,
     /// Set from the end of a detection by a pause until a sync has confirmed the next one.
     pub(super) redetection_deadline: Option<Instant>,
+    /// The last poll or event of the detector.
+    pub(super) poll_time: Instant,
+    /// The end of the last gap between polls that exceeded [`MAX_POLL_GAP`].
+    pub(super) pause_end_time: Option<Instant>,
+    /// See [`AttackState::is_provisional`].
+    pub(super) is_provisional: bool,
+    /// When this process first sent a notification with this ID.
+    pub(super) first_attempt_time: Option<Instant>,
     /// Whether the history has an entry with this ID.
     pub(super) is_recorded: bool,
     pub(super) delivery: Delivery,
@@ -103,6 +122,10 @@ impl TrackedAttack {
             start_time,
             unconfirmed_since: None,
             redetection_deadline: None,
+            poll_time: start_time,
+            pause_end_time: None,
+            is_provisional: false,
+            first_attempt_time: None,
             is_recorded: true,
             delivery,
             announcement: None,
@@ -171,10 +194,12 @@ impl TrackedAttack {
             dropped_packets: attack.get_dropped_packets(),
             delivery: self.get_shared_delivery(),
             announcement: self.announcement,
+            is_provisional: self.is_provisional,
         }
     }
 
     pub(super) fn merge_state(&mut self, state: &AttackState) {
+        self.is_provisional &= state.is_provisional;
         if self.is_detected_late()
             && state.key.has_matches
             && state.key.victim.covers(&self.record.victim)
@@ -255,12 +280,26 @@ impl TrackedAttack {
         }
     }
 
-    /// Takes the detector's last `report`, whose age shows whether the process was paused.
-    pub(super) fn record_pause(&mut self, now: Instant, report: &AttackRecord) {
-        let max_age = Duration::from_millis(report.duration_ms) + MAX_END_DELAY;
-        let was_paused = self
+    pub(super) fn record_poll(&mut self, now: Instant) {
+        // Only a confirmed attack is polled regularly.
+        if now - self.poll_time > MAX_POLL_GAP && self.unconfirmed_since.is_none() {
+            self.pause_end_time = Some(now);
+        }
+        self.poll_time = self.poll_time.max(now);
+    }
+
+    /// Records whether a pause has ended the detection. A gap between polls shows that, and so does
+    /// the age of the detector's last `report`.
+    pub(super) fn record_pause(&mut self, now: Instant, report: Option<&AttackRecord>) {
+        let is_end_late = self
             .detection
-            .is_some_and(|detection| now - detection.start_time > max_age);
+            .zip(report)
+            .is_some_and(|(detection, report)| {
+                now - detection.start_time
+                    > Duration::from_millis(report.duration_ms) + MAX_END_DELAY
+            });
+        let was_paused =
+            is_end_late || (self.pause_end_time).is_some_and(|time| now - time <= MAX_POLL_GAP);
         self.redetection_deadline = was_paused.then_some(now + REDETECTION_TIMEOUT);
     }
 
@@ -316,16 +355,30 @@ impl TrackedAttack {
         self.emit_step(AttackEventKind::Ended, steps);
     }
 
-    pub(super) fn is_newer_than(&self, peer: &PeerState) -> bool {
+    /// Ends the record of an ID whose flood continues under another. The webhook's receiver needs
+    /// that end only if it may have got the start.
+    pub(super) fn end_superseded_attack(&mut self, steps: &mut Vec<AttackStep>) {
+        if self.delivery == Delivery::None && self.first_attempt_time.is_none() {
+            self.delivery = Delivery::End;
+        }
+        self.end_attack(steps);
+    }
+
+    pub(super) fn is_announced(&self, now: Instant) -> bool {
+        self.delivery > Delivery::None
+            || (self.first_attempt_time).is_some_and(|time| now - time < ANNOUNCEMENT_TIMEOUT)
+    }
+
+    /// Returns whether the ID of `peer` has precedence over this one.
+    pub(super) fn is_outranked_by(&self, now: Instant, peer: &PeerState) -> bool {
         let peer_start_time = peer.get_start_time();
         let age_difference =
             (self.start_time - peer_start_time).max(peer_start_time - self.start_time);
-        let is_peer_announced = peer.state.delivery > Delivery::None;
-        // An announced ID stays, so that the webhook's receiver gets no second start.
-        if age_difference < LATE_DETECTION_AGE
-            && is_peer_announced != (self.delivery > Delivery::None)
-        {
-            return is_peer_announced;
+        // Replacing an announced ID costs a second start, and a recorded one a second record.
+        let rank = (self.is_announced(now), !self.is_provisional);
+        let peer_rank = (peer.is_announced(), !peer.state.is_provisional);
+        if age_difference < MAX_ID_RACE_DURATION && rank != peer_rank {
+            return rank < peer_rank;
         }
         self.start_time - peer_start_time > AGE_TOLERANCE
             || peer_start_time - self.start_time <= AGE_TOLERANCE && peer.state.id < self.record.id

@@ -2,13 +2,17 @@
 //!
 //! A detector's ID hashes the round in which it first saw the attack, so a server that was paused or
 //! restarted has its own. Servers exchange [`AttackState`]s, and the ID of the oldest observation wins.
+//! Among observations of about the same age, an announced ID wins, and a provisional one loses.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
+use flooddrop_core::convert_to_millis;
 use flooddrop_detect::AttackEventKind;
 
-use super::entry::{AttackDetection, AttackStep, PEER_STATE_TIMEOUT, PeerState, TrackedAttack};
+use super::entry::{
+    AttackDetection, AttackStep, LATE_DETECTION_AGE, PEER_STATE_TIMEOUT, PeerState, TrackedAttack,
+};
 use crate::attack_record::AttackRecord;
 use crate::query::{AttackKey, AttackState, Delivery};
 
@@ -95,7 +99,9 @@ impl AttackRecordTable {
             entry
                 .other_detections
                 .retain(|detection| !has_ended(*detection));
+            entry.record_poll(read_time);
             if entry.detection.is_some_and(has_ended) {
+                entry.record_pause(read_time, None);
                 entry.end_detection(&mut self.steps);
             }
         }
@@ -131,8 +137,9 @@ impl AttackRecordTable {
             return;
         };
         let has_new_status = entry.record.status != report.status;
+        entry.record_poll(now);
         if is_ended {
-            entry.record_pause(now, &report);
+            entry.record_pause(now, Some(&report));
         }
         entry.measurement = Some(report);
         // Until a sync confirms that this is the stored attack, it may be the next one.
@@ -174,6 +181,7 @@ impl AttackRecordTable {
         self.entries.push(TrackedAttack {
             detection: Some(detection),
             unconfirmed_since: Some(now),
+            is_provisional: true,
             is_recorded: false,
             ..TrackedAttack::new(report.clone(), now, Delivery::None)
         });
@@ -197,6 +205,17 @@ impl AttackRecordTable {
         states
     }
 
+    /// Makes the coordinator's IDs win against the provisional ones of the peer that it asks next.
+    /// Otherwise it could adopt that peer's ID after it has given its own to another server.
+    pub(crate) fn commit_ids(&mut self, now: Instant) {
+        if now - self.process_start_time >= START_UP_PERIOD {
+            self.reconcile_entries(now);
+            for entry in &mut self.entries {
+                entry.is_provisional = false;
+            }
+        }
+    }
+
     /// Merges `request`, and returns what this server knows of those attacks and of the ongoing ones.
     pub(crate) fn handle_request(
         &mut self,
@@ -204,10 +223,18 @@ impl AttackRecordTable {
         request: &[AttackState],
     ) -> Vec<AttackState> {
         self.merge_states(now, request);
+        // The peer records the ID in the reply.
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_provisional) {
+            entry.is_provisional = !request.iter().any(|state| {
+                state.id == entry.record.id || state.key.matches_attack(&entry.record)
+            });
+        }
+        let relayed = self.resolve_provisional_states(now, request);
         let mut ids: HashSet<_> = request.iter().map(|state| state.id).collect();
         let mut reply: Vec<_> = self
             .entries
             .iter()
+            .filter(|entry| !entry.is_provisional)
             .filter(|entry| ids.remove(&entry.record.id) || entry.detection.is_some())
             .map(|entry| self.build_reply_state(now, entry))
             .collect();
@@ -221,7 +248,60 @@ impl AttackRecordTable {
             ids.iter()
                 .filter_map(|id| Some(self.peer_states.get(id)?.state)),
         );
+        reply.extend(relayed);
         reply
+    }
+
+    /// Accepts each provisional ID of `request`, or discards it if its attack has another. Returns
+    /// those other states that only peers have reported, as they do before this server detects them.
+    fn resolve_provisional_states(
+        &mut self,
+        now: Instant,
+        request: &[AttackState],
+    ) -> Vec<AttackState> {
+        let ids: HashSet<_> = request.iter().map(|state| state.id).collect();
+        let mut relayed = Vec::new();
+        for state in request.iter().filter(|state| state.is_provisional) {
+            let mut detected = self.entries.iter().filter(|entry| {
+                entry.detection.is_some() && state.key.matches_attack(&entry.record)
+            });
+            let has_other_id = if detected.clone().next().is_some() {
+                detected.all(|entry| !ids.contains(&entry.record.id))
+            } else {
+                let other = self.find_simultaneous_state(now, state, &ids);
+                relayed.extend(other);
+                other.is_some()
+            };
+            if let Some(peer) = self.peer_states.get_mut(&state.id)
+                && std::mem::take(&mut peer.state.is_provisional)
+                && has_other_id
+                && state.is_active
+            {
+                self.peer_states.remove(&state.id);
+            }
+        }
+        relayed
+    }
+
+    /// Returns a peer's report of the same pulse as `state`, with an ID outside `excluded_ids`.
+    fn find_simultaneous_state(
+        &self,
+        now: Instant,
+        state: &AttackState,
+        excluded_ids: &HashSet<u64>,
+    ) -> Option<AttackState> {
+        let peers = self.peer_states.values();
+        peers
+            .filter(|peer| peer.is_active(now) && peer.state.key.matches_key(&state.key))
+            .map(|peer| AttackState {
+                age_ms: convert_to_millis(now - peer.get_start_time()),
+                ..peer.state
+            })
+            .filter(|other| {
+                Duration::from_millis(other.age_ms.abs_diff(state.age_ms)) < LATE_DETECTION_AGE
+                    && !excluded_ids.contains(&other.id)
+            })
+            .max_by_key(|other| (other.delivery, other.age_ms))
     }
 
     /// Without a webhook no delivery marks an end as final, so its age does.
@@ -246,6 +326,7 @@ impl AttackRecordTable {
             if let Some(known) = self.peer_states.get(&state.id) {
                 state.delivery = state.delivery.max(known.state.delivery);
                 state.announcement = state.announcement.max(known.state.announcement);
+                state.is_provisional &= known.state.is_provisional;
             } else if self.peer_states.len() == MAX_PEER_STATES {
                 continue;
             }
@@ -296,13 +377,17 @@ impl AttackRecordTable {
             // A paused server ends the attack and detects it again. Only a current report tells
             // that from the next pulse.
             let has_overlapped =
-                now - entry.start_time > PEER_STATE_TIMEOUT && entry.is_newer_than(peer);
-            return (is_unconfirmed || has_overlapped)
+                now - entry.start_time > PEER_STATE_TIMEOUT && entry.is_outranked_by(now, peer);
+            // This server gave up the ID while a peer was announcing it.
+            let is_announced_late = ended.is_exempt_from_delivery()
+                && peer.is_announced()
+                && entry.is_outranked_by(now, peer);
+            return (is_unconfirmed || has_overlapped || is_announced_late)
                 && peer.receive_time == now
                 && ended.get_shared_delivery() < Delivery::End;
         }
         let own_id_state = self.peer_states.get(&entry.record.id);
-        entry.is_newer_than(peer)
+        entry.is_outranked_by(now, peer)
             || is_unconfirmed && own_id_state.is_some_and(|other| !other.state.is_active)
     }
 
@@ -310,8 +395,7 @@ impl AttackRecordTable {
         let mut entry = self.entries[index].split_off_detection();
         let own_packets = entry.record.get_dropped_packets();
         if self.entries[index].is_recorded {
-            // The history and the webhook's receiver need an end for the ID that they have seen.
-            self.entries[index].end_attack(&mut self.steps);
+            self.entries[index].end_superseded_attack(&mut self.steps);
         } else {
             self.entries.remove(index);
         }
@@ -320,6 +404,8 @@ impl AttackRecordTable {
 
         entry.start_time = peer.get_start_time();
         entry.record.id = peer.state.id;
+        entry.is_provisional = peer.state.is_provisional && entry.unconfirmed_since.is_some();
+        entry.poll_time = now;
         entry.record.started_at_unix_ms = peer.state.started_at_unix_ms;
         entry.record.duration_ms = 0;
         if let Some(ended) = ended {
@@ -358,7 +444,8 @@ impl AttackRecordTable {
         for entry in &mut self.entries {
             let is_due = |time: &mut Instant| *time <= start_time;
             if entry.unconfirmed_since.take_if(is_due).is_some() {
-                entry.redetection_deadline = None;
+                (entry.redetection_deadline, entry.is_provisional) = (None, false);
+                entry.poll_time = now;
                 entry.merge_measurement(now);
                 let is_new = !entry.is_recorded && entry.start_time >= self.process_start_time;
                 if is_new {

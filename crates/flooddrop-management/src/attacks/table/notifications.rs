@@ -87,6 +87,15 @@ impl AttackRecordTable {
         })
     }
 
+    /// Like [`Self::find_notification`], and records that the receiver may get it from now on.
+    pub(crate) fn begin_notification(&mut self, now: Instant) -> Option<PendingNotification> {
+        let notification = self.find_notification(now)?;
+        let mut entries = self.entries.iter_mut();
+        let entry = entries.find(|entry| entry.record.id == notification.record.id)?;
+        entry.first_attempt_time.get_or_insert(now);
+        Some(notification)
+    }
+
     /// Records that `notification` was accepted or abandoned.
     pub(crate) fn complete_notification(&mut self, notification: &PendingNotification) {
         let (record, mut entries) = (&notification.record, self.entries.iter_mut());

@@ -1,3 +1,5 @@
+mod delays;
+
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
@@ -55,6 +57,10 @@ impl Site {
         self.tables[server] = AttackRecordTable::new(self.now, true);
         self.tables[server].import_entries(self.now, 1000, stored);
         self.now += START_UP_PERIOD;
+        // The other servers were not paused meanwhile.
+        for entry in self.tables.iter_mut().flat_map(|table| &mut table.entries) {
+            entry.poll_time = self.now;
+        }
     }
 
     fn take_steps(&mut self, server: usize) -> Vec<(AttackEventKind, u64)> {
@@ -541,19 +547,4 @@ fn server_that_is_paused_across_two_pulses_lists_both() {
     site.report_attack(&[1], Started, 7);
     site.sync_tables(1, 0);
     assert_eq!(site.take_steps(1), [(Ended, 5), (Started, 6)]);
-}
-
-#[test]
-#[should_panic(expected = "a pause split the attack")]
-fn known_bug_pause_of_three_seconds_keeps_the_id() {
-    let mut site = build_attacked_site();
-    site.now += Duration::from_secs(3);
-    site.report_attack(&[0, 1], Ended, 5);
-    site.report_attack(&[0, 1], Started, 6);
-    site.sync_tables(1, 0);
-    assert_eq!(
-        site.take_steps(1),
-        [(Updated, 5)],
-        "a pause split the attack"
-    );
 }
