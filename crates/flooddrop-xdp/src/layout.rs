@@ -149,6 +149,8 @@ define_records! {
         lost_sample_count: u64,
         /// For each [`Budget`], the packets that have asked for it.
         budget_request_counts: [u64; 3],
+        /// The packets that a rule has matched only because their port is `closed`.
+        closed_packet_count: u64,
         /// The current tick, and the UDP packets that have passed in it.
         tick: u64,
         udp_packet_count: u64,

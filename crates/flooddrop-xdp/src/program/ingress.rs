@@ -8,7 +8,7 @@ use flooddrop_filter::export::{
 
 use super::accounting::account_packet;
 use super::challenge::{accrue_budget, challenge_syn, filter_connectionless_ack, record_reset};
-use super::connection::{UdpFlowState, resolve_states};
+use super::connection::{UdpFlowState, probe_closed_port, resolve_states};
 use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
 use super::search::{run_if_member, search_index};
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
@@ -182,7 +182,10 @@ fn find_best_row(
             code.set(at!(packet.states), at!(packet.states) | LONG_LIVED_BIT);
             search_row(code);
         });
-        spare_long_lived_flow(code, packet, scratch, done);
+        code.run_block(|code, is_probe| {
+            probe_closed_port(code, packet, row, is_probe);
+            spare_long_lived_flow(code, packet, scratch, done);
+        });
         search_row(code);
     });
 }

@@ -41,7 +41,7 @@ fn start_data_plane(changes: impl IntoIterator<Item = FilterChange>) -> XdpDataP
     data_plane
 }
 
-fn start_dropping(matcher: &str) -> XdpDataPlane {
+pub(crate) fn start_dropping(matcher: &str) -> XdpDataPlane {
     start_data_plane([build_automatic_rule(Action::Drop, matcher)])
 }
 
@@ -80,7 +80,7 @@ fn transfer_bytes(mut sender: &TcpStream, mut receiver: &TcpStream) {
 }
 
 /// Sends `count` datagrams, and returns their samples.
-fn send_datagrams(
+pub(crate) fn send_datagrams(
     data_plane: &XdpDataPlane,
     socket: &UdpSocket,
     payload: &[u8],

@@ -1,5 +1,6 @@
 //! Tests of the programs in the running kernel. They need root, so `.ci/kernel` runs them.
 
+mod closed_ports;
 mod connections;
 mod counting;
 mod encapsulation;

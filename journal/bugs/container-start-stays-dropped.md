@@ -1,0 +1,8 @@
+# A container that started under a rule for closed ports stayed unreachable
+
+- **Found by** an independent test of the manual.
+- **Symptom.** `protect` ran before a container's port was published, and its waiting clients exceeded the threshold. The container then got no packet in 80 s.
+- **Cause.** The rule for `closed` packets was right at first. But a port behind DNAT never gets a socket, and only a packet that passes can show that it is served. The dropped samples renewed the confirmation.
+- **Fix.** The filter treats 1 in 512 of the packets that a rule matches only as `closed` like `new` ones. It repeats the search, so every other rule still applies, and an allowlist entry is never affected.
+- **Cost and limits.** 0.2% of a flood at closed ports passes (computed). A service that never replies needs 4,096 dropped samples, and no other flood at closed ports meanwhile.
+- **Tests.** `container_that_starts_under_a_rule_for_closed_ports_becomes_reachable`.
