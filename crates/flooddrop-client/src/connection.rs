@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use clap::parser::ValueSource;
 use flooddrop_config::{NodeConfig, derive_host_token, read_json_file, read_text_file};
 use flooddrop_core::Role;
 use serde::Deserialize;
@@ -41,6 +42,9 @@ pub struct ConnectionOptions {
         default_value = DEFAULT_AGENT_CONFIG
     )]
     agent_config: PathBuf,
+    /// Whether both `fleet` and `api_url` come from the environment.
+    #[arg(skip)]
+    has_two_variables: bool,
 }
 
 #[derive(Deserialize)]
@@ -57,6 +61,21 @@ struct FleetNode {
 }
 
 impl ConnectionOptions {
+    /// Discards the environment variables that name another agent than an option in `matches` does.
+    pub fn apply_precedence(&mut self, matches: &clap::ArgMatches) {
+        let is_option = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
+        let is_variable = |id| matches.value_source(id) == Some(ValueSource::EnvVariable);
+        if is_option("fleet") && is_variable("api_url") {
+            self.api_url = None;
+            self.token_file.take_if(|_| is_variable("token_file"));
+        }
+        if is_option("agent_config") {
+            self.api_url.take_if(|_| is_variable("api_url"));
+            self.fleet.take_if(|_| is_variable("fleet"));
+        }
+        self.has_two_variables = is_variable("fleet") && is_variable("api_url");
+    }
+
     pub(crate) fn create_client(&self) -> Result<Client> {
         ensure!(
             self.server.is_none() || self.fleet.is_some() && self.api_url.is_none(),
@@ -69,6 +88,13 @@ impl ConnectionOptions {
             .map(|directory| read_json_file(&directory.join("fleet.json")))
             .transpose()
             .context("--fleet names no running fleet")?;
+        if let Some((url, fleet)) = self.api_url.as_ref().zip(fleet.as_ref()) {
+            let has_url = |node: &FleetNode| node.api_url == url.trim_end_matches('/');
+            ensure!(
+                !self.has_two_variables || fleet.nodes.iter().any(has_url),
+                "FLOODDROP_API_URL is {url}, which is no agent of FLOODDROP_FLEET; unset one of them, or give --api-url or --fleet"
+            );
+        }
         let token = self.token_file.as_deref().map(read_token).transpose()?;
         let (url, token) = match (&self.api_url, fleet) {
             (None, None) => return self.connect_to_own_agent(token),

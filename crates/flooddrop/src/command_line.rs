@@ -98,7 +98,11 @@ enum Command {
 impl CommandLine {
     /// Parses the process's arguments, or exits with a usage error.
     pub(crate) fn parse_arguments() -> Self {
-        Self::from_arg_matches(&build_parser().get_matches()).unwrap_or_else(|error| error.exit())
+        let matches = build_parser().get_matches();
+        let mut command_line =
+            Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+        command_line.connection.apply_precedence(&matches);
+        command_line
     }
 
     /// Returns the exit code for an error: 1 for a failed request, and otherwise 2 for bad input.

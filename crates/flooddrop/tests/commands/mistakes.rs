@@ -174,3 +174,35 @@ fn an_export_keeps_the_permissions_of_its_file() {
     fleet.get_text("rule export rules.json");
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o666);
 }
+
+#[test]
+fn an_environment_variable_sends_no_command_to_another_fleet() {
+    let (production, trial) = (Fleet::start(), Fleet::start());
+    let manifest = production.read_manifest();
+    let mut nodes = manifest["nodes"].as_array().unwrap().iter();
+    let agent = nodes.find(|node| node["role"] == "agent").unwrap();
+    trial.write_file("production-token", manifest["token"].as_str().unwrap());
+    let build_addition = |options: &str| {
+        let arguments = format!("rule add 192.0.2.1{options}");
+        let mut command = crate::build_command(trial.0.directory.path(), &arguments);
+        command.env("FLOODDROP_API_URL", agent["api_url"].as_str().unwrap());
+        command.env("FLOODDROP_TOKEN_FILE", "production-token");
+        command
+    };
+    crate::expect_success(build_addition(" --fleet .").output().unwrap());
+    for (mut command, expected) in [
+        (build_addition(""), "unset one of them"),
+        (
+            build_addition(" --agent-config hosts/site0-server0/agent.toml"),
+            "unauthorized",
+        ),
+    ] {
+        let output = command.env("FLOODDROP_FLEET", ".").output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains(expected),
+            "{output:?}"
+        );
+    }
+    assert_eq!(production.get_text("rule export --format list"), "");
+    assert_eq!(trial.get_text("rule export --format list"), "192.0.2.1\n");
+}
