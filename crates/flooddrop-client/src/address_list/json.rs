@@ -139,6 +139,7 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
 
     fn visit_seq<A: SeqAccess<'a>>(mut self, mut elements: A) -> Result<Self::Value, A::Error> {
         let mut address_count = 0;
+        let names_range = self.path.last().is_some_and(|key| key.ends_with("range"));
         while let Some(element) = elements.next_element_seed(ValueReader {
             table: self.table,
             path: self.path,
@@ -146,7 +147,8 @@ impl<'a> Visitor<'a> for ValueReader<'_, 'a> {
             is_element: true,
         })? {
             if let Some(text) = element.filter(|text| text != NESTED_VALUE) {
-                address_count += usize::from(self.is_element && is_address(&text));
+                let may_be_bound = self.is_element || names_range && !text.contains(['/', '-']);
+                address_count += usize::from(may_be_bound && is_address(&text));
                 self.add_record(vec![text])?;
             }
         }

@@ -5,11 +5,11 @@ use flooddrop_core::{AddressRange, Match};
 
 use super::ambiguity::{
     are_family_columns, check_annotation, check_destination_column, check_other_addresses,
-    check_source_column,
+    check_other_columns, check_source_column,
 };
 use super::record::{
-    ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field, names_condition,
-    normalize_name, parse_addresses, split_words,
+    ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field, normalize_name,
+    parse_addresses, split_words,
 };
 
 /// The field that a list's bare addresses match.
@@ -49,7 +49,7 @@ pub(crate) struct ListOptions {
 }
 
 const RANGE_END_WORDS: [&str; 3] = ["end", "last", "to"];
-const PREFIX_LENGTH_WORDS: [&str; 7] = [
+pub(super) const PREFIX_LENGTH_WORDS: [&str; 7] = [
     "prefix",
     "prefixlen",
     "cidr",
@@ -83,19 +83,12 @@ impl Layout {
         let (column, extent_column) = match &options.columns[..] {
             [] if table.names.iter().any(|name| is_address_field(name)) => {
                 let is_field = |(_, name): &(usize, String)| is_match_field(name);
-                for name in &table.names {
-                    ensure!(
-                        is_match_field(name)
-                            || !(names_condition(name)
-                                || has_word(name, &PREFIX_LENGTH_WORDS[..5])),
-                        "the column {name:?} is no match field, so its condition would be left out; rename or remove it"
-                    );
-                }
                 ensure!(
                     !table.names.iter().any(|name| name == "action"),
                     "the list has an `action` column; import one action at a time, with --action"
                 );
                 check_other_addresses(table)?;
+                check_other_columns(table)?;
                 let is_named = |field| {
                     table
                         .names
@@ -139,7 +132,7 @@ impl Layout {
         let named_field = clap::ValueEnum::from_str(name, false).ok();
         let field = options.field.or(named_field);
         match field {
-            Some(AddressField::DstAddr) => check_destination_column(table)?,
+            Some(AddressField::DstAddr) => check_destination_column(table, extent_column)?,
             None if options.columns.is_empty() => check_source_column(table, column)?,
             _ => {}
         }

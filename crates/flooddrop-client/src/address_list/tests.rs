@@ -455,3 +455,64 @@ fn a_field_option_that_contradicts_the_header_is_refused() {
     parse_address_list("src_addr\n192.0.2.1", &options).unwrap_err();
     parse_address_list("dst_addr\n192.0.2.1", &options).unwrap();
 }
+
+#[test]
+fn a_condition_under_another_name_is_refused() {
+    for (name, value) in [
+        ("packet_length", "468"),
+        ("Length (bytes)", "over 400"),
+        ("lenght", "468"),
+        ("tcp_flag", "SYN"),
+        ("connection_state", "new"),
+        ("state", "new"),
+        ("Quellport", "123"),
+        ("ttl_s", "60"),
+        ("site", "ams"),
+    ] {
+        let text = format!("dst_addr,{name}\n203.0.113.7,{value}");
+        let error = parse_entries(&text, &[]).expect_err(&text);
+        assert!(error.to_string().contains("no match field"), "{error}");
+    }
+    for (text, expected) in [
+        (
+            "#,dst_addr,Ticket ID,vector\n1,203.0.113.7,42,NTP reflection",
+            "dst_addr=203.0.113.7",
+        ),
+        ("src_addr,reports\n192.0.2.1,12", "192.0.2.1"),
+        (
+            r#"{"version":2,"list":[{"dst_addr":"203.0.113.7"}]}"#,
+            "dst_addr=203.0.113.7",
+        ),
+    ] {
+        assert_eq!(parse_entries(text, &[]).expect(text), expected);
+    }
+}
+
+#[test]
+fn a_plain_list_with_a_range_an_option_or_a_firewall_condition_is_refused() {
+    for (line, expected) in [
+        (
+            r#"[{"range":["192.0.2.5","192.0.2.99"]}]"#,
+            "may be a range",
+        ),
+        ("ip,ttl_s\n192.0.2.1,600", "would be left out"),
+        ("ip,mode\n192.0.2.1,observe", "would be left out"),
+        ("-A INPUT ! -s 192.0.2.0/24 -j DROP", "firewall"),
+        ("-A INPUT -d 192.0.2.0/24 -j DROP", "firewall"),
+        ("-A INPUT -s 192.0.2.0/24 -p tcp -j DROP", "firewall"),
+        ("DROP tcp -- 192.0.2.0/24 anywhere tcp dpt:22", "firewall"),
+        ("ip saddr 192.0.2.0/24 tcp dport 22 drop", "firewall"),
+    ] {
+        let error = parse_entries(&format!("{line}\n{line}"), &[]).expect_err(line);
+        assert!(format!("{error:#}").contains(expected), "{line}: {error:#}");
+    }
+    for text in [
+        "-A INPUT -s 192.0.2.5 -j DROP\n-A INPUT -s 192.0.2.99 -j DROP",
+        r#"{"ip_ranges":["192.0.2.5","192.0.2.99"]}"#,
+    ] {
+        assert_eq!(
+            parse_entries(text, &[]).expect(text),
+            "192.0.2.5, 192.0.2.99"
+        );
+    }
+}
