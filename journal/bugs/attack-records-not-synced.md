@@ -6,4 +6,4 @@ Found by a review of the design, and an independent check of recorded requests.
 - Cause: Neither was ever synced.
 - Fix: The attack table is synced at each save. Changed history files are synced at most once a second, without the lock that searches need.
 - Cost: A power loss can still lose about the last second.
-- Tests: None: only a real power loss shows a missing sync.
+- Tests: `an_attack_is_synced_in_the_table_and_in_the_history`, which records the calls of `fsync`.

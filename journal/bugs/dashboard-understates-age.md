@@ -4,4 +4,4 @@
 - **Symptom.** It said 6 s for data that was 26 s old.
 - **Cause.** Each refresh of another view reset that age.
 - **Fix.** Only a refresh of the overview does.
-- **Tests.** None yet.
+- **Tests.** "the age of the overview includes the time in another view" in `dashboard.test.js`.

@@ -5,4 +5,4 @@
 - **Cause.** The age alone discarded a notification.
 - **Fix.** An end gets one attempt at any age.
 - **Cost and limits.** A server that returns after 15 minutes may repeat an end.
-- **Tests.** None yet.
+- **Tests.** `end_is_announced_after_a_downtime_that_exceeds_the_delivery_timeout`.

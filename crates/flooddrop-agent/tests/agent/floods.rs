@@ -132,6 +132,34 @@ fn notifications_survive_the_stop_of_their_sender_and_a_restart_of_the_whole_sit
 }
 
 #[test]
+fn end_is_announced_after_a_downtime_that_exceeds_the_delivery_timeout() {
+    use flooddrop_runtime::{read_valid_records, record_file};
+
+    let (mut fleet, webhook) = start_sites_with_webhook(&[1]);
+    let flood_guard = start_flood(&fleet);
+    let wait_for_notification = |expected: &str| {
+        wait_until(expected, || {
+            webhook
+                .notifications
+                .try_iter()
+                .any(|body| body["type"] == expected)
+        });
+    };
+    wait_for_notification("attack_started");
+    let path = fleet.configs[0].node.data_directory.join("attacks");
+    let read_table = || read_valid_records(&path).pop().unwrap_or_default().to_vec();
+    wait_until("the table has the attack", || read_table().len() > 100);
+    fleet.stop_agent(0);
+    drop(flood_guard);
+    // The table starts with its time as a varint of 6 bytes. This makes it 397 days older.
+    let mut table = read_table();
+    table[5] -= 1;
+    record_file::replace_file(&path, &table, record_file::sync_path).unwrap();
+    fleet.restart_agent(0);
+    wait_for_notification("attack_ended");
+}
+
+#[test]
 fn flood_at_a_data_plane_is_dropped_and_reported_once_to_the_whole_fleet() {
     let (mut fleet, webhook) = start_sites_with_webhook(&[3, 1]);
     let notifications = &webhook.notifications;

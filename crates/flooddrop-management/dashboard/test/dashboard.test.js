@@ -135,6 +135,54 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
     .getByRole("row", { name: /withdraw .* alice \(unverified\): <b>load test<\/b>/ })
     .first()
     .waitFor();
+
+  await page.getByLabel("Address or prefix").fill("198.18.0.1");
+  await page.getByLabel("Category").selectOption({ label: "Policy, overrides and suppressions" });
+  await page.waitForURL(/(?=.*category=policy)(?=.*198\.18\.0\.1)/);
+  await page.reload();
+  await page
+    .locator("#history-list")
+    .getByRole("row", { name: /the suppression for rule .* ended/ })
+    .first()
+    .waitFor();
+});
+
+test("the headline says that a rate-limited or an allowlisted flood passes", async (context) => {
+  let attackCount = 0;
+  const page = await openPage(context);
+  await page.route(/v1\/fleet\?/, async (route) => {
+    const json = await (await route.fetch()).json();
+    const alerts = { allowlisted_flood: ["site0"] };
+    await route.fulfill({ json: { ...json, attack_count: attackCount, alerts } });
+  });
+  await page
+    .locator("#headline.critical", { hasText: /^The allowlist has let a flood pass/ })
+    .waitFor();
+  attackCount = 1;
+  const rates = { excess_pps: 1e6, passed_pps: 7e5, dropped_pps: 3e5 };
+  const victim = {
+    victim: "198.18.0.9",
+    status: "rate_limited",
+    attack_id: "0-1",
+    sites: [0],
+    status_sites: [0],
+    ...rates,
+  };
+  await page.route(/v1\/fleet\/victims/, (route) => route.fulfill({ json: { victims: [victim] } }));
+  await page.getByText("Not stopped, only limited, for 1 victim.").waitFor();
+});
+
+test("the age of the overview includes the time in another view", async (context) => {
+  const page = await openPage(context);
+  await page.getByText("Replication lag").waitFor();
+  await page.getByRole("link", { name: "Rules" }).click();
+  // The page waits a second between these requests.
+  for (let count = 0; count < 8; count++) await page.waitForResponse(/v1\/status/);
+  await page.route(/v1\//, (route) => route.abort());
+  await page.getByRole("link", { name: "Overview" }).click();
+  const warning = page.locator("main").getByText("This page is out of date");
+  await warning.waitFor();
+  assert.doesNotMatch(await warning.innerText(), /no new data for [0-4] s/);
 });
 
 test("a search and an open attack survive a reload and the Back button", async (context) => {

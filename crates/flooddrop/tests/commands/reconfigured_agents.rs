@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use serde_json::json;
@@ -26,11 +27,11 @@ fn stop_fleet(fleet: &mut Fleet) {
 }
 
 /// Starts only the first agent, and returns the file of its standard error.
-fn start_agent(fleet: &mut Fleet, log_level: &str) -> PathBuf {
+fn start_agent(fleet: &mut Fleet, variable: (&str, &str)) -> PathBuf {
     let directory = fleet.0.directory.path();
     let log_file = directory.join("restarted-agent.log");
     fleet.0.launcher.0 = build_command(directory, &format!("agent --config {CONFIG_FILE}"))
-        .env("RUST_LOG", log_level)
+        .envs([variable])
         .stderr(fs::File::create(&log_file).unwrap())
         .spawn()
         .unwrap();
@@ -52,7 +53,7 @@ fn an_export_fails_after_a_restart_or_a_reboot_without_the_log() {
         if is_reboot {
             fs::remove_dir_all(load_config(&fleet).node.runtime_directory).unwrap();
         }
-        start_agent(&mut fleet, "info");
+        start_agent(&mut fleet, ("RUST_LOG", "info"));
         fleet.assert_error("rule export --server site0-server0", "has not caught up");
     }
 }
@@ -67,7 +68,7 @@ fn a_trace_log_omits_the_url_of_the_webhook() {
     let config = fs::read_to_string(fleet.0.directory.path().join(CONFIG_FILE)).unwrap();
     let settings = format!("[agent]\nwebhook_url = {url:?}\n");
     fleet.write_file(CONFIG_FILE, &config.replace("[agent]\n", &settings));
-    let log_file = start_agent(&mut fleet, "trace");
+    let log_file = start_agent(&mut fleet, ("RUST_LOG", "trace"));
     run_during_flood(&fleet, 1, |_| {
         // The retry shows that the first attempt has ended.
         for _ in 0..2 {
@@ -121,4 +122,46 @@ fn a_repeated_import_of_several_parts_needs_no_room_for_the_saved_ones() {
         fleet.get_text("rule export --format list").lines().count(),
         4100
     );
+}
+
+/// The library of the promise check records the synced length of each file as that of `.INODE`.
+#[test]
+fn an_attack_is_synced_in_the_table_and_in_the_history() {
+    let mut fleet = Fleet::start();
+    stop_fleet(&mut fleet);
+    fleet.write_file("faults.c", include_str!("../promises/host_faults.c"));
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args("-shared -fPIC -o faults.so faults.c -ldl".split(' '));
+    crate::expect_success(
+        compiler
+            .current_dir(fleet.0.directory.path())
+            .output()
+            .unwrap(),
+    );
+    let directory = load_config(&fleet)
+        .node
+        .data_directory
+        .canonicalize()
+        .unwrap();
+    let control = format!("{}{}", "\0".repeat(16), directory.display());
+    fleet.write_file(&format!("{CONFIG_FILE}.control"), &control);
+    start_agent(&mut fleet, ("LD_PRELOAD", "./faults.so"));
+    let is_synced = |path: PathBuf| {
+        path.metadata().is_ok_and(|metadata| {
+            let length_file = format!("{}.synced/.{}", directory.display(), metadata.ino());
+            // A table with an attack is longer than this.
+            fs::metadata(length_file).is_ok_and(|synced| synced.len() == metadata.len().max(100))
+        })
+    };
+    run_during_flood(&fleet, 1, |_| {
+        wait_until("the table is synced", || {
+            is_synced(directory.join("attacks"))
+        });
+        wait_until("the history is synced", || {
+            let entries = fs::read_dir(directory.join("history/attack"))
+                .into_iter()
+                .flatten();
+            entries.flatten().any(|entry| is_synced(entry.path()))
+        });
+    });
 }
