@@ -35,6 +35,9 @@ pub(crate) struct WriteOptions {
     /// Extends the idempotency key, if the command sends several requests.
     #[arg(skip)]
     pub(crate) part: String,
+    /// Identifies the command, if its request depends on the current state or time.
+    #[arg(skip)]
+    pub(crate) fingerprint: Option<String>,
     /// Makes the agent only check the request.
     #[arg(skip)]
     pub(crate) is_dry_run: bool,
@@ -71,6 +74,14 @@ impl WriteOptions {
     pub(crate) fn for_part(&self, name: impl fmt::Display) -> Self {
         Self {
             part: format!("/{name}"),
+            ..self.clone()
+        }
+    }
+
+    /// Makes the log compare `arguments` in place of the request, to recognize a repeat.
+    pub(crate) fn with_fingerprint(&self, arguments: &serde_json::Value) -> Self {
+        Self {
+            fingerprint: Some(flooddrop_config::compute_list_digest(arguments)),
             ..self.clone()
         }
     }

@@ -26,8 +26,6 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Copy)]
 pub(crate) enum WriteMethod<'a> {
     Post(&'a dyn Display),
-    /// The text identifies a request whose body varies between repetitions.
-    PostWithFingerprint(&'a dyn Display, &'a str),
     PostEmpty,
     Put(&'a dyn Display),
     PutIfMatch(&'a dyn Display, &'a str),
@@ -122,14 +120,8 @@ impl Client {
     ) -> Result<Value> {
         let key = options.get_idempotency_key();
         let url = self.build_url(path);
-        let (request, body) = match write {
+        let (mut request, body) = match write {
             WriteMethod::Post(body) => (self.agent.post(url), body.to_string()),
-            WriteMethod::PostWithFingerprint(body, fingerprint) => (
-                self.agent
-                    .post(url)
-                    .header("Idempotency-Fingerprint", fingerprint),
-                body.to_string(),
-            ),
             WriteMethod::PostEmpty => (self.agent.post(url), String::new()),
             WriteMethod::Put(body) => (self.agent.put(url), body.to_string()),
             WriteMethod::PutIfMatch(body, tag) => (
@@ -139,6 +131,9 @@ impl Client {
             WriteMethod::PutEmpty => (self.agent.put(url), String::new()),
             WriteMethod::Delete => (self.agent.delete(url).force_send_body(), String::new()),
         };
+        if let Some(fingerprint) = &options.fingerprint {
+            request = request.header("Idempotency-Fingerprint", fingerprint);
+        }
         let query = QueryParameters::default()
             .with_optional("user", options.get_user())
             .with_optional("reason", options.reason.as_ref())

@@ -90,6 +90,9 @@ pub(crate) struct RuleSpecification {
     pub(crate) ttl_s: Option<Number>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) confirm_broad: bool,
+    /// Set for an IPv4-mapped address that release 0.2.0 has saved. Files do not have it.
+    #[serde(skip_deserializing, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) confirm_mapped: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) mode: Option<Mode>,
     #[serde(
@@ -121,6 +124,7 @@ impl From<ListedRule> for RuleSpecification {
         let remaining = get_remaining_time(&rule.expires_at_unix_ms.into());
         Self {
             confirm_broad: rule.matcher.is_broad(),
+            confirm_mapped: rule.matcher.refuse_mapped_addresses().is_err(),
             action: Some(rule.action),
             matcher: rule.matcher,
             pps: rule.pps,
@@ -184,7 +188,11 @@ pub(crate) fn format_rule_file(rules: Vec<ListedRule>) -> Result<Vec<u8>> {
             .into_bytes();
     for (index, rule) in rules.into_iter().enumerate() {
         file.extend(if index == 0 { "\n" } else { ",\n" }.bytes());
-        serde_json::to_writer(&mut file, &RuleSpecification::from(rule))?;
+        let specification = RuleSpecification {
+            confirm_mapped: false,
+            ..rule.into()
+        };
+        serde_json::to_writer(&mut file, &specification)?;
     }
     file.extend(b"\n]}\n");
     Ok(file)
@@ -262,7 +270,7 @@ pub(crate) fn parse_rule_file(text: &str) -> Result<Vec<RuleSpecification>> {
             let mut specification: RuleSpecification = specification.with_context(locate_entry)?;
             // Release 0.2.0 saved IPv4-mapped addresses, and its exports confirm nothing.
             match specification.matcher.refuse_mapped_addresses() {
-                Err(_) if is_export => specification.confirm_broad = true,
+                Err(_) if is_export => specification.confirm_mapped = true,
                 result => result.with_context(locate_entry)?,
             }
             specification.confirm_broad |= confirm_broad;

@@ -162,6 +162,11 @@ pub struct EffectivePolicy {
 }
 
 impl Policy {
+    /// Returns `rule_limit` less the 1% that is reserved for automatic rules.
+    pub const fn get_operator_rule_limit(&self) -> usize {
+        (self.rule_limit - self.rule_limit / 100) as usize
+    }
+
     /// Removes `mode=enforce` from every site and prefix, where it would precede the fleet's mode.
     pub fn remove_enforce_overrides(&mut self) {
         let remove_mode =

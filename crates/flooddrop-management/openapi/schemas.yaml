@@ -50,6 +50,7 @@ RuleSpec:
     confirm_broad: { type: boolean, description: "Required for a match with no prefix of at least /8 (IPv6: /16), or one that matches a whole protected prefix, the fleet's control traffic or most normal traffic" }
     mode: { $ref: "#/components/schemas/Mode" }
     sites: { type: array, minItems: 1, items: { type: [string, integer] }, description: By default every site }
+    confirm_mapped: { type: boolean, description: Keep an IPv4-mapped address }
     keep_expiry: { type: boolean, description: "Only in an update, in place of ttl_s" }
     feed: { type: string, description: Only in an import. The feed to add the rule to }
 Author:

@@ -73,6 +73,12 @@ fn mapped_address_is_refused() {
         .create_client(0)
         .send_request("POST", "/v1/rules", &rule);
     reply.expect_error(400, "invalid_request", "IPv4-mapped");
+    let mut list = json!({"rules": [rule]});
+    list["rules"][0]["confirm_broad"] = true.into();
+    for (method, path) in [("POST", "/v1/rules/import"), ("PUT", "/v1/feeds/partners")] {
+        let reply = fleet.create_client(0).send_request(method, path, &list);
+        reply.expect_error(400, "invalid_request", "IPv4-mapped");
+    }
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub(super) enum PolicyCommand {
     Show,
     /// Change some settings and keep the others
     #[command(after_help = SET_HELP)]
-    Set(SetCommand),
+    Set(Box<SetCommand>),
 }
 
 #[derive(Debug, clap::Args)]

@@ -172,9 +172,15 @@ impl UpdateCommand {
     /// Reads the rule again if it changes before the update is saved.
     fn execute(self, session: &Session) -> Result<()> {
         let deadline = Instant::now() + CONFLICT_TIMEOUT;
+        let mut edit = RuleSpecification::default();
+        self.options.apply_options(self.action, &mut edit);
+        let write = self.write.with_fingerprint(&json!({
+            "id": self.id, "terms": self.terms, "action": self.action.get_name(), "edit": edit,
+            "no_expiry": self.no_expiry, "all_sites": self.all_sites,
+        }));
         let mut attempt = 0;
         loop {
-            match self.try_update(session, &self.write.for_part(attempt)) {
+            match self.try_update(session, &write.for_part(attempt)) {
                 Err(error)
                     if error.to_string().ends_with("(precondition_failed)")
                         && Instant::now() < deadline =>
@@ -193,7 +199,8 @@ impl UpdateCommand {
         if self.no_expiry {
             rule.expires_at_unix_ms = None;
         }
-        let tag = format!("\"{}\"", rule.version.context("the rule has no version")?);
+        let version = rule.version.context("the rule has no version")?;
+        let tag = format!("\"{version}\"");
         let mut specification = RuleSpecification::from(rule);
         if let Some(feed) = specification.feed {
             bail!(
@@ -221,16 +228,22 @@ impl UpdateCommand {
         {
             body["keep_expiry"] = true.into();
         }
-        let save_rule = |body: &Value| {
-            session.save_change(&path, WriteMethod::PutIfMatch(body, &tag), write, "Updated")
-        };
-        match save_rule(&body) {
+        let save_rule =
+            |body: &Value| session.send_write(&path, WriteMethod::PutIfMatch(body, &tag), write);
+        let reply = match save_rule(&body) {
             // During an upgrade, an agent of 0.2.0 takes only the remaining lifetime.
             Err(error) if error.to_string().contains("unknown field `keep_expiry`") => {
-                save_rule(&json!(specification))?;
+                save_rule(&json!(specification))?
             }
             result => result?,
+        };
+        if reply["version"]
+            .as_u64()
+            .is_some_and(|saved| saved < version.into())
+        {
+            return session.print_confirmation(&reply, "An earlier attempt has updated");
         }
+        session.print_confirmation(&reply, "Updated")?;
         let mut site_names = SiteNames::new(session);
         for site in &mut specification.sites {
             *site = SiteReference::Name(site_names.resolve_name(site));

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_config::{compute_list_digest, read_text, read_text_file};
+use flooddrop_config::{read_text, read_text_file};
 use serde_json::{Value, json};
 
 use super::Session;
@@ -15,7 +15,9 @@ use crate::address_list::{ListOptions, parse_address_list};
 use crate::arguments::{WriteOptions, parse_path_segment};
 use crate::client::WriteMethod;
 use crate::format::get_count;
-use crate::rule_file::{ListedRule, RuleSpecification, is_rule_file, parse_rule_file};
+use crate::rule_file::{
+    ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification, is_rule_file, parse_rule_file,
+};
 
 const IMPORT_PATH: &str = "/v1/rules/import";
 /// Just below the API's limit on a request body.
@@ -57,6 +59,9 @@ impl ImportCommand {
 
     fn import_text(&self, session: &Session, text: &str, action: ActionOptions) -> Result<()> {
         let mut rules = self.parse_specifications(text, action)?;
+        if let Some(rule) = rules.iter().find(|rule| rule.spares_one_way_flows()) {
+            eprintln!("note: {}: {ONE_WAY_FLOW_NOTE}", rule.matcher);
+        }
         if let Some(name) = &self.feed {
             rules.retain(|rule| !rule.has_expired());
             return self.print_summary(
@@ -107,13 +112,9 @@ impl ImportCommand {
         for (index, (rules, content)) in split_rules(rules)?.into_iter().enumerate() {
             let rules: Vec<_> = rules.iter().filter(|rule| !is_skipped(rule)).collect();
             let write = self.write.for_part(format_args!("{index}{key_suffix}"));
-            let fingerprint =
-                compute_list_digest(&json!([content, self.skip_existing, self.options.ttl]));
-            parts.extend((!rules.is_empty()).then_some(ImportPart {
-                rules,
-                write,
-                fingerprint,
-            }));
+            let write =
+                write.with_fingerprint(&json!([content, self.skip_existing, self.options.ttl]));
+            parts.extend((!rules.is_empty()).then_some(ImportPart { rules, write }));
         }
         Ok(parts)
     }
@@ -256,7 +257,6 @@ impl ImportCommand {
         let empty_part = ImportPart {
             rules: Vec::new(),
             write: self.write.for_part("capacity"),
-            fingerprint: String::new(),
         };
         let free_count = get_count(&empty_part.send_request(session, true)?["free_rule_count"]);
         ensure!(
@@ -389,17 +389,12 @@ impl ImportSummary {
 struct ImportPart<'a> {
     rules: Vec<&'a RuleSpecification>,
     write: WriteOptions,
-    fingerprint: String,
 }
 
 impl ImportPart<'_> {
     fn send_request(&self, session: &Session, dry_run: bool) -> Result<Value> {
         let body = format_body(&self.rules, dry_run)?;
-        session.send_write(
-            IMPORT_PATH,
-            WriteMethod::PostWithFingerprint(&body, &self.fingerprint),
-            &self.write,
-        )
+        session.send_write(IMPORT_PATH, WriteMethod::Post(&body), &self.write)
     }
 }
 

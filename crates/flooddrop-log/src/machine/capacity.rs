@@ -103,7 +103,7 @@ impl RuleCounts {
             added > removed && count + added - removed > limit
         };
         let (limit, total) = (policy.rule_limit as usize, self.operator + self.automatic);
-        let reserve = limit / 100;
+        let reserve = limit - policy.get_operator_rule_limit();
         let message = if exceeds_limit(
             self.allowlist,
             allow_count,

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use flooddrop_core::Action;
+use flooddrop_core::{Action, Origin};
 use flooddrop_log::{
     CONTROL_FEED, Effect, FeedChangeCounts, Operation, Outcome, Refusal, RuleSpec,
-    compute_fingerprint, merge_feed_entries, validate_name,
+    merge_feed_entries, validate_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,6 +18,7 @@ use super::auth::OperatorRequest;
 use super::body::{JsonBody, ObjectList};
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments};
+use super::policy::parse_fingerprint;
 use super::rule_body::{
     RuleBody, build_rule_request, check_breadth, queue_rule_request, resolve_rules, save_rules,
 };
@@ -80,12 +81,22 @@ pub(super) async fn import_rules(
     let operation = specs.and_then(|specs| build_import(specs, feed_names));
     if list.dry_run {
         let free_rule_count = api.scan_log_state(|state| {
-            let limited = state
+            let (mut total_count, mut operator_count) = (0, 0);
+            for rule in state
                 .rules()
                 .iter()
-                .filter(|rule| rule.decode_match().0 != Action::Allow);
-            let limit = state.policy().rule_limit as usize;
-            (limit - limit / 100).saturating_sub(limited.count())
+                .filter(|rule| rule.decode_match().0 != Action::Allow)
+            {
+                total_count += 1;
+                operator_count += usize::from(rule.decode_origin() == Origin::Operator);
+            }
+            let policy = state.policy();
+            let free_count = (policy.rule_limit as usize).saturating_sub(total_count);
+            free_count.min(
+                policy
+                    .get_operator_rule_limit()
+                    .saturating_sub(operator_count),
+            )
         });
         let free_rule_count = free_rule_count.await?;
         let specs = operation.iter().flat_map(Operation::iter_specs);
@@ -100,9 +111,7 @@ pub(super) async fn import_rules(
         return Ok((StatusCode::OK, Json(body)));
     }
     let mut request = build_rule_request(&operator, operation);
-    let fingerprint = headers.get("idempotency-fingerprint");
-    request.preconditions.fingerprint =
-        fingerprint.map(|value| compute_fingerprint(&("import", value.as_bytes())));
+    request.preconditions.fingerprint = parse_fingerprint(&headers, "import");
     let outcome = queue_rule_request(&api, &operator, request).await?.await?;
     if let Effect::Imported(created_count) = outcome.effect {
         rule_count = created_count;

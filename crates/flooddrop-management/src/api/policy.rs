@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use flooddrop_core::{Policy, Revision};
-use flooddrop_log::{ModeKey, Operation, RefusalKind, refuse_omitted_key};
+use flooddrop_log::{ModeKey, Operation, RefusalKind, compute_fingerprint, refuse_omitted_key};
 use serde::Deserialize;
 use serde::de::value::MapDeserializer;
 use serde_json::json;
@@ -99,9 +99,10 @@ pub(super) async fn replace_policy(
             .check_thresholds(&policy)
             .map_err(|cause| RefusalKind::Invalid.with_message(cause));
     }
+    let if_match = parse_if_match(&headers, "the ETag of GET /v1/policy")?.map(Revision);
     let operation = Operation::SetPolicy {
         policy: Arc::new(policy),
-        if_match: parse_if_match(&headers, "the ETag of GET /v1/policy")?.map(Revision),
+        if_match,
     };
     let revision = if dry_run == Some(true) {
         operator.simulate_operation(operation).await?.and(check)?;
@@ -109,6 +110,11 @@ pub(super) async fn replace_policy(
     } else {
         let mut request = operator.build_request(operation);
         request.preconditions.omitted_policy_keys = omitted_keys;
+        request.preconditions.fingerprint = parse_fingerprint(&headers, "policy");
+        // Revision 0 only asks for an earlier outcome. The log binds no key to a stale request.
+        request.preconditions.policy_revision = if_match.filter(|revision| {
+            *revision == Revision(0) && request.preconditions.fingerprint.is_some()
+        });
         request.preconditions.refusal = check.err();
         let outcome = operator.queue_request(request).await.await?;
         api.snapshots.invalidate_snapshot().await;
@@ -119,6 +125,12 @@ pub(super) async fn replace_policy(
         Json(json!({"revision": revision})),
     )
         .into_response())
+}
+
+/// Returns the fingerprint by which the caller identifies its request to `resource`.
+pub(super) fn parse_fingerprint(headers: &HeaderMap, resource: &str) -> Option<u64> {
+    let value = headers.get("idempotency-fingerprint")?;
+    Some(compute_fingerprint(&(resource, value.as_bytes())))
 }
 
 /// Accepts tags with or without their quotes. Of several, only the newest can still be current.

@@ -31,6 +31,8 @@ struct RuleFields {
     #[serde(default)]
     confirm_broad: bool,
     #[serde(default)]
+    confirm_mapped: bool,
+    #[serde(default)]
     mode: Mode,
     sites: Option<Vec<SiteReference>>,
     #[serde(default)]
@@ -52,6 +54,8 @@ enum SiteReference {
 pub(super) struct ParsedRule {
     pub(super) spec: RuleSpec,
     sites: Option<Vec<SiteReference>>,
+    /// Keeps an IPv4-mapped address, which release 0.2.0 saved although it matches no IPv4 packet.
+    confirm_mapped: bool,
     /// An update takes this before the rule is resolved.
     pub(super) keep_expiry: bool,
     /// An import takes this before the rule is resolved.
@@ -68,8 +72,7 @@ impl TryFrom<ParsedRule> for RuleBody {
 
     fn try_from(rule: ParsedRule) -> Result<Self, Refusal> {
         rule.spec.validate()?;
-        // Release 0.2.0 saved such rules, which an export or an update confirms.
-        if !rule.spec.confirm_broad {
+        if !rule.confirm_mapped {
             rule.spec.matcher.refuse_mapped_addresses()?;
         }
         let message = if rule.sites.as_ref().is_some_and(Vec::is_empty) {
@@ -96,6 +99,7 @@ impl TryFrom<RuleFields> for ParsedRule {
         Ok(Self {
             spec,
             sites: fields.sites,
+            confirm_mapped: fields.confirm_mapped,
             keep_expiry: fields.keep_expiry,
             feed: fields.feed,
         })

@@ -17,7 +17,7 @@ use super::auth::OperatorRequest;
 use super::body::{JsonBody, Object, ObjectList};
 use super::error::{ApiError, ApiResult, ErrorCode};
 use super::parameters::{PathSegments, parse_rule_id};
-use super::policy::parse_if_match;
+use super::policy::{parse_fingerprint, parse_if_match};
 use super::remote_rules::find_remote_rule;
 use super::response::build_json_response;
 use super::rule_body::{
@@ -53,7 +53,6 @@ async fn build_creation(
     operator: &OperatorRequest,
     rule: RuleBody,
 ) -> ApiResult<Request> {
-    rule.0.spec.matcher.refuse_mapped_addresses()?;
     let specs = resolve_rules(api, vec![rule]).await?;
     let operation = specs.map(|mut specs| Operation::Create(specs.remove(0)));
     Ok(build_rule_request(operator, operation))
@@ -134,7 +133,8 @@ pub(super) async fn update_rule(
         parse_rule_id(&id)?,
         parse_if_match(&headers, "the rule's version")?,
     );
-    let request = build_update(&api, &operator, id, if_version, rule).await?;
+    let mut request = build_update(&api, &operator, id, if_version, rule).await?;
+    request.preconditions.fingerprint = parse_fingerprint(&headers, &id.to_string());
     Ok(Json(
         queue_rule_request(&api, &operator, request)
             .await?

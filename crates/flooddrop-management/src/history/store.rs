@@ -16,6 +16,9 @@ use super::search::HistorySearch;
 use super::segments::{Segment, SegmentLog};
 use crate::events::EventBlock;
 
+/// A new log commits its epoch, and then its policy.
+const INITIAL_POLICY_REVISION: Revision = Revision(2);
+
 pub(super) struct HistoryStore {
     logs: [SegmentLog; Category::ALL.len()],
     last_id: u64,
@@ -120,7 +123,7 @@ impl HistoryStore {
             self.previous_policy = Some(policy);
             return Ok(());
         }
-        if revision > Revision(1) {
+        if revision > INITIAL_POLICY_REVISION {
             let note = Note::new(
                 "gap",
                 "earlier changes of the policy may be missing here".to_owned(),

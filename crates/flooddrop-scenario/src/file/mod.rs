@@ -139,10 +139,9 @@ impl Scenario {
 
     /// Returns how many of `churn.preloaded_rules` fit: 1% of the limit is kept for automatic rules.
     pub fn count_preloaded_rules(&self) -> usize {
-        let rule_limit = self.policy.rule_limit as usize;
         self.churn
             .preloaded_rule_count
-            .min(rule_limit - rule_limit / 100)
+            .min(self.policy.get_operator_rule_limit())
     }
 
     pub fn is_allowlisted(&self, header: &PacketHeader) -> bool {

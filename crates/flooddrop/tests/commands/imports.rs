@@ -229,6 +229,13 @@ fn only_an_export_can_have_a_mapped_address() {
         &format!(r#"{{"format_version": 1, "rules": {rules}}}"#),
     );
     assert_eq!(fleet.get_json("rule import rules.json")["rule_count"], 1);
+    for arguments in [
+        "update g1 --ttl 1h",
+        "export rules.json",
+        "import rules.json",
+    ] {
+        fleet.get_text(&format!("rule {arguments}"));
+    }
 }
 
 #[test]
@@ -238,4 +245,7 @@ fn a_rule_that_spares_one_way_flows_says_so() {
     for command in ["rule add", "explain"] {
         fleet.assert_output(&format!("{command} {terms}"), "spares each UDP flow");
     }
+    fleet.get_text("rule export rules.json");
+    let output = fleet.run_command("rule import rules.json");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("spares each UDP flow"));
 }

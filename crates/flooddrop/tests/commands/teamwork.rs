@@ -144,3 +144,31 @@ fn output_has_site_names_defaults_and_scopes() {
     fleet.assert_error("rule withdraw g1 --token-file read-token", "another token");
     assert!(!fleet.get_text("rule withdraw g1").contains("Detection"));
 }
+
+#[test]
+fn a_repeated_update_gets_its_first_outcome_and_undoes_no_later_change() {
+    let fleet = Fleet::start();
+    fleet.get_text("rule add 192.0.2.1");
+    let command = "rule update g1 --pps 5 --idempotency-key 2";
+    let expected = fleet.get_json(command);
+    fleet.get_text("rule update g1 --pps 7 --mode observe");
+    assert_eq!(fleet.get_json(command), expected);
+    assert_eq!(fleet.get_json("rule show g1")["pps"], 7);
+}
+
+#[test]
+fn a_new_fleet_accepts_a_policy_file_that_is_older_than_it() {
+    let fleet = Fleet::start();
+    let mut policy = fleet.get_json("policy show");
+    policy["threshold_pps"] = 2_000_000.into();
+    fleet.write_file("policy.json", &policy.to_string());
+    let file = std::fs::File::open(fleet.0.directory.path().join("policy.json")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    for site in ["site0", "site1"] {
+        crate::wait_until("the history has the first policy", || {
+            let history = fleet.get_json(&format!("history --category policy --site {site}"));
+            history.to_string().contains("threshold_pps")
+        });
+    }
+    fleet.get_text("policy set --file policy.json");
+}
