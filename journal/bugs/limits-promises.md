@@ -8,6 +8,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | condition in 0.2.0 | removed by |
 | --- | --- |
 | A read barrier can lack a change if a majority of replicas was suspended | A replica answers no barrier while it holds an unapplied change |
+| A server that loses its ended local IDs can fetch such a rule from a peer | See [the log's limits](limits-log.md) |
 | The kernel passes a frame with over 16 tags or labels | [The bound is 384](stacked-tags-hide-packet.md) |
 | Agents find a new site's aggregators only after a restart | [They reload the directory](second-site-gets-no-fleet-detection.md) |
 | Bots that query longer DNS names are missed | They are dropped, [also from a few hosts](flood-dns-dnsperf-like.md) |
@@ -41,7 +42,6 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | Past 10,000 suppressions, the next to expire ends | The state must be bounded, and refusing the withdrawal instead would keep a wrong rule dropping |
 | A proposal from just before an outage is committed afterwards | No replica can tell it from one that was committed before. It is refused if an overlapping rule has ended since |
 | TTLs stop while all replicas are down, and a cut-off server enforces rules past their expiry | P3 requires that a cut-off server keeps its last rules. Expiry by each server's clock would let one wrong clock end allowlist entries |
-| A server that loses its ended local IDs can fetch such a rule from a peer | It has no record of what it applied. The rule is still live at that peer |
 | An expired local rule that a peer still holds gets a successor | The peer has renewed it for a running flood. The new ID keeps both P2 and P4 |
 
 ## P3: a connected server reflects the log within 5 s
@@ -52,7 +52,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | It needs an MTU of 1,280 bytes | That is IPv6's minimum. On a smaller path that reports its MTU, TCP adapts; one that drops silently is a partition |
 | After three replicas reboot together, the log waits for all five | A reboot cannot be told from a restored disk, so the only copy of a rule may be on an absent replica. P1 comes first, and `log recover` overrides it |
 | Three failed leaders in a row, or slow disks | An election needs two syncs and two round trips, and no consensus protocol bounds the number of elections |
-| A whole fleet that reconnects at once is not shown to meet 5 s | Every such run had the whole fleet on one saturated machine. It is a missing measurement, and no waiver |
+| A whole fleet that reconnects at once is not shown to meet 5 s | Every such run had the whole fleet on one saturated machine. It is no waiver, and stays until a fleet with a core for each server has been measured |
 | A cut-off server that reboots needs a quorum of marked peers | Its disk may be older than a withdrawal or an allowlist entry. P2 and P5 come first, and `trust-disk` overrides it |
 | Catching up may be one snapshot | Keeping every change for a server that may never return is unbounded. The snapshot has the result of all of them, and the history marks it |
 | A diverged server does not follow the log | Following it would lose saved rules and revive withdrawn ones |
@@ -68,6 +68,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | Each part of a split site counts its own share | It cannot know the rest. Scaling its share up would make a rule below the threshold whenever traffic moves from crashed servers |
 | The destination is protected | Otherwise forged samples or transit traffic could cause rules for any address |
 | The headers differ from legitimate ones, and before a baseline exists they need evidence of their own | Where the samples are equal, either verdict is wrong for one of the two |
+| Some floods that headers could separate are missed | These are open bugs. [The score's limits](limits-score.md) has the attempts, which dropped legitimate traffic |
 | The server runs, finds its site and has its allowlist | Without CPU time nothing runs, one server has too few samples, and P5 comes first |
 | No suppression, override, allowlist entry or observe mode applies | Each is an operator's order to pass that traffic |
 | Only the 8,192 largest floods of a site | Memory and summaries are bounded. Wider rules are tried first, and a refusal is reported |
