@@ -135,6 +135,16 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
     .getByRole("row", { name: /withdraw .* alice \(unverified\): <b>load test<\/b>/ })
     .first()
     .waitFor();
+
+  await page.getByLabel("Address or prefix").fill("198.18.0.1");
+  await page.getByLabel("Category").selectOption({ label: "Policy, overrides and suppressions" });
+  await page.waitForURL(/(?=.*category=policy)(?=.*198\.18\.0\.1)/);
+  await page.reload();
+  await page
+    .locator("#history-list")
+    .getByRole("row", { name: /the suppression for rule .* ended/ })
+    .first()
+    .waitFor();
 });
 
 test("the headline says that a rate-limited or an allowlisted flood passes", async (context) => {

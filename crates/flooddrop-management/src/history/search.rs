@@ -64,7 +64,7 @@ impl Subject {
         }
     }
 
-    fn get_rule_id(&self) -> Option<RuleId> {
+    pub(super) fn get_rule_id(&self) -> Option<RuleId> {
         match self {
             Self::Rule(change) => Some(change.rule.decode_id()),
             Self::Note(note) => note.rule_id,

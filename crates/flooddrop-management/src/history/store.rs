@@ -1,12 +1,13 @@
 //! Numbers entries, files them by category and searches them. Every method blocks on the disk.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flooddrop_core::{Author, Match, Policy, Revision, RuleId};
+use flooddrop_core::{Author, Policy, Prefix, Revision, RuleId};
 use flooddrop_node::EventKind;
 
 use super::entry::{Category, StoredEntry, Subject};
@@ -24,8 +25,6 @@ pub(super) struct HistoryStore {
     last_id: u64,
     /// `None` if this server may have missed a change of the policy.
     previous_policy: Option<Arc<Policy>>,
-    /// The event of a suppression's end lacks its match, which a search by address needs.
-    suppressed_matches: HashMap<RuleId, Match>,
 }
 
 impl HistoryStore {
@@ -40,7 +39,6 @@ impl HistoryStore {
             last_id: logs.iter().map(SegmentLog::read_last_id).max().unwrap_or(0),
             logs,
             previous_policy: None,
-            suppressed_matches: HashMap::new(),
         }
     }
 
@@ -65,15 +63,6 @@ impl HistoryStore {
             if let Some(mut entry) = StoredEntry::from_event(convert_to_id(event.sequence), event) {
                 if matches!(event.kind, EventKind::Snapshot { .. }) {
                     self.previous_policy = None;
-                    self.suppressed_matches.clear();
-                }
-                if let Subject::Note(note) = &mut entry.subject
-                    && let Some(id) = note.rule_id.filter(|_| note.entry_type == "suppression")
-                {
-                    match &note.matcher {
-                        Some(matcher) => drop(self.suppressed_matches.insert(id, matcher.clone())),
-                        None => note.matcher = self.suppressed_matches.remove(&id),
-                    }
                 }
                 self.summarize_policy(&mut entry.subject);
                 self.write_entry(Category::Policy, &entry)?;
@@ -185,12 +174,27 @@ impl HistoryStore {
         let logs: Vec<_> = categories
             .map(|category| self.logs[category as usize].list_segments())
             .collect();
+        let rule_logs = [Category::Automatic, Category::Operator, Category::Policy]
+            .map(|category| self.logs[category as usize].list_segments());
         move || {
+            let rule_ids = LazyCell::new(|| collect_rule_ids(&rule_logs, search.address));
+            let scan = HistorySearch {
+                address: None,
+                ..search
+            };
+            // The end of a suppression has only the ID of its rule.
+            let has_address = |entry: &StoredEntry| match &entry.subject {
+                Subject::Note(note) if search.address.is_some() && note.matcher.is_none() => {
+                    note.rule_id.is_some_and(|id| rule_ids.contains(&id))
+                }
+                _ => search.matches_entry(entry),
+            };
             let limit = search.limit.min(HistorySearch::MAX_LIMIT + 1);
             let mut entries: Vec<_> = logs
                 .iter()
                 .flat_map(|segments| {
-                    search_segments(segments, &search)
+                    search_segments(segments, &scan)
+                        .filter(has_address)
                         .filter(&is_included)
                         .take(limit)
                 })
@@ -200,6 +204,18 @@ impl HistoryStore {
             entries
         }
     }
+}
+
+/// Returns the IDs of the rules whose entries in `logs` concern `address`.
+fn collect_rule_ids(logs: &[Vec<Segment>], address: Option<Prefix>) -> HashSet<RuleId> {
+    let search = HistorySearch {
+        address,
+        ..HistorySearch::default()
+    };
+    logs.iter()
+        .flat_map(|segments| search_segments(segments, &search))
+        .filter_map(|entry| entry.subject.get_rule_id())
+        .collect()
 }
 
 fn search_segments(
