@@ -161,6 +161,14 @@ pub(crate) fn parse_duration(text: &str) -> Result<Duration> {
 
 /// Parses a UTC date or time, or a duration before now, into Unix milliseconds.
 pub(crate) fn parse_time(text: &str) -> Result<u128> {
+    // No age in seconds is this large: it would be over 30 years.
+    const MIN_UNIX_TIME: f64 = 1e9;
+    ensure!(
+        !text
+            .parse()
+            .is_ok_and(|number: f64| number >= MIN_UNIX_TIME),
+        "{text} may be a Unix time, but a number is an age in seconds; write a UTC time such as 2027-01-08T14:30"
+    );
     let time = ["", ":00", " 00:00:00"]
         .into_iter()
         .find_map(|suffix| humantime::parse_rfc3339_weak(&format!("{text}{suffix}")).ok())
@@ -203,6 +211,7 @@ mod tests {
             );
         }
         assert!(parse_duration("-1").is_err() && parse_duration("1M").is_err());
+        assert!(parse_time("1799500000").is_err());
         for text in ["1970-01-02", "1970-01-02 00:00", "1970-01-02T00:00:00Z"] {
             assert_eq!(parse_time(text).unwrap(), 86_400_000, "{text}");
         }

@@ -228,6 +228,10 @@ fn check_other_keys(text: &str) -> Result<()> {
             .iter()
             .any(|word| name.starts_with(word) || name.ends_with(word));
         ensure!(
+            (key.as_str(), value) != ("dry_run", "true"),
+            "the key \"dry_run\" would be ignored; remove it, and give --dry-run"
+        );
+        ensure!(
             key == "rules"
                 || !(is_property
                     || value.starts_with(['[', '{'])
@@ -331,6 +335,7 @@ mod tests {
         for pair in [
             r#""action": "allow""#,
             r#""ttl_s": 60"#,
+            r#""dry_run": true"#,
             r#""except": ["192.0.2.1"]"#,
         ] {
             let error = parse_with(pair).err().expect(pair);

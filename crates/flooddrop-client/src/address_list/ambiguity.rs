@@ -217,6 +217,13 @@ pub(super) fn check_annotation(record: &ListRecord, column: usize) -> Result<()>
         !(next.strip_prefix('/').is_some_and(is_number) || next == "-" && is_number(after_next)),
         "{next:?} after {address} may be part of a prefix or range; write it as ADDRESS/LENGTH or FIRST-LAST"
     );
+    // A regional registry's row is REGISTRY|COUNTRY|FAMILY|START|SIZE|DATE|STATUS.
+    ensure!(
+        !(column == 3
+            && ["ipv4", "ipv6"].contains(&record.get_cell(2))
+            && next.parse::<u32>().is_ok()),
+        "{next} after {address} may be the size of a network; write it as ADDRESS/LENGTH or FIRST-LAST"
+    );
     for cell in &record.cells {
         ensure!(
             !FIREWALL_WORDS.contains(&cell.split(':').next().unwrap_or_default()),

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::record::{ListTable, is_address, is_match_field, split_words};
 
-const ALLOW_WORDS: [&str; 14] = [
+const ALLOW_WORDS: [&str; 15] = [
     "allow",
     "whitelist",
     "safelist",
@@ -23,6 +23,7 @@ const ALLOW_WORDS: [&str; 14] = [
     "bypass",
     "trust",
     "exempt",
+    "exemption",
     "benign",
     "legitimate",
     "friendly",
@@ -41,7 +42,8 @@ const DROP_WORDS: [&str; 10] = [
     "banned",
 ];
 /// These take an entry out of a list of either action.
-const EXCLUSION_WORDS: [&str; 13] = [
+const EXCLUSION_WORDS: [&str; 14] = [
+    "del",
     "except",
     "exception",
     "exclude",
@@ -153,12 +155,13 @@ fn list_name_labels(name: &str) -> Vec<Label> {
     if let Some(label) = parse_label(name).filter(|_| blocks.is_empty()) {
         return vec![label];
     }
-    let parse_word = |index: usize| match get_word(index.wrapping_sub(1)) {
-        // As in `never_block` or `white_list`.
-        previous if NEGATIONS.contains(&previous) || words[index].starts_with("list") => {
-            parse_label(&[previous, words[index]].concat())
-        }
-        _ => parse_label(words[index]),
+    let negation_index = words.iter().position(|word| NEGATIONS.contains(word));
+    let parse_word = |index: usize| {
+        // As in `not_to_block`, and in `white_list`.
+        let is_negated = negation_index.is_some_and(|negation| negation < index);
+        let first = index.saturating_sub(words[index].starts_with("list").into());
+        let prefix = if is_negated { "not" } else { "" };
+        parse_label(&[prefix, &words[first..=index].concat()].concat())
     };
     indexes.into_iter().filter_map(parse_word).collect()
 }
@@ -253,24 +256,39 @@ impl LabelChecker<'_> {
         let (labels, mut words) = (list_name_labels(name), split_name(name));
         words.retain(|word| *word != "is");
         let is_enabled_flag = words.iter().any(|word| ENABLED_WORDS.contains(word));
-        let is_no_quantity =
-            |cell: &&str| is_address(cell) || is_one_of(cell, &["true", "false", "yes", "no"]);
-        if labels.is_empty() && !is_enabled_flag
-            || names_quantity_or_expiry(name) && !cells.iter().any(is_no_quantity)
-        {
+        if labels.is_empty() && !is_enabled_flag {
             return Ok(());
         }
         let mut values = cells.to_vec();
         values.retain(|cell| !is_one_of(cell, &MISSING_VALUES));
         let is_flag = |cell: &&str| is_one_of(cell, &FALSE_VALUES) || is_one_of(cell, &TRUE_VALUES);
         let has_flags = !values.is_empty() && values.iter().all(is_flag);
+        if names_quantity_or_expiry(name)
+            && !has_flags
+            && !values.iter().any(|cell| is_address(cell))
+        {
+            return Ok(());
+        }
+        let is_only_label = parse_label(name).is_some() || is_enabled_flag && words.len() == 1;
+        // Beside other numbers, as under `times_blocked`, zero is no flag.
+        values.retain(|cell| has_flags || is_only_label || *cell != "0");
         let is_own_action = labels
             .iter()
             .all(|label| *label == self.get_expected_label());
-        let disagrees = |cell: &&str| is_one_of(cell, &FALSE_VALUES) == is_own_action;
+        // Under the name of a flag, an unknown word may be a no in another language.
+        let names_flag = words.first() == Some(&"should")
+            || words.last() == Some(&"enabled")
+            || matches!(words[..], [word] if word.ends_with("ed") || is_enabled_flag);
+        let is_unknown_word = |cell: &&str| {
+            cell.chars().all(char::is_alphabetic)
+                && !(is_flag(cell) || is_one_of(cell, &ENABLED_WORDS))
+                && parse_label(cell) != Some(self.get_expected_label())
+        };
+        let disagrees = |cell: &&str| {
+            is_one_of(cell, &FALSE_VALUES) == is_own_action || names_flag && is_unknown_word(cell)
+        };
         if let Some(cell) = values.into_iter().find(disagrees) {
             let text = format!("{name}: {cell:.64}");
-            let is_only_label = parse_label(name).is_some() || is_enabled_flag && words.len() == 1;
             // A feed may mark as inactive a host that its user still wants to drop.
             return if has_flags && is_only_label && words != ["active"] {
                 self.check_label(Some(Label::Exclude), &text)
@@ -319,8 +337,6 @@ impl LabelChecker<'_> {
 
     /// Refuses JSON with several lists, unless they differ in their family or all name the action.
     fn check_paths(&self) -> Result<()> {
-        let is_labelled =
-            |path: &&Vec<String>| path.iter().any(|key| !list_name_labels(key).is_empty());
         // An array under a match field fails later, as a part of its entry.
         let paths = self
             .table
@@ -330,6 +346,20 @@ impl LabelChecker<'_> {
         let is_ipv6 = |path: &&Vec<String>| path.iter().any(|key| key.contains('6'));
         let (ipv6_paths, other_paths): (Vec<_>, Vec<_>) = paths.partition(is_ipv6);
         for paths in [other_paths, ipv6_paths] {
+            let shared_depths = paths.windows(2).map(|pair| {
+                let keys = pair[0].iter().zip(pair[1]);
+                keys.take_while(|(left, right)| left == right).count()
+            });
+            let shared_depth = shared_depths.min().unwrap_or_default();
+            // A key that only some lists have must say no more than the action.
+            let is_labelled = |path: &&Vec<String>| {
+                path.iter().any(|key| !list_name_labels(key).is_empty())
+                    && path.iter().enumerate().all(|(depth, key)| {
+                        parse_label(key).is_some()
+                            || split_words(key, &[&NEUTRAL_WORDS]).is_some()
+                            || depth < shared_depth
+                    })
+            };
             if paths.len() > 1 && !paths.iter().all(is_labelled) {
                 let keys: Vec<_> = paths
                     .iter()

@@ -497,6 +497,10 @@ fn a_plain_list_with_a_range_an_option_or_a_firewall_condition_is_refused() {
         ),
         ("ip,ttl_s\n192.0.2.1,600", "would be left out"),
         ("ip,mode\n192.0.2.1,observe", "would be left out"),
+        (
+            "nic|NL|ipv4|192.0.2.0|256|20270101|assigned",
+            "size of a network",
+        ),
         ("-A INPUT ! -s 192.0.2.0/24 -j DROP", "firewall"),
         ("-A INPUT -d 192.0.2.0/24 -j DROP", "firewall"),
         ("-A INPUT -s 192.0.2.0/24 -p tcp -j DROP", "firewall"),
