@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict, tcp_flags,
+    Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict,
 };
 
 /// What one server enforces.
@@ -57,15 +57,8 @@ impl ReferenceFilter {
         };
         let verdict = match decisive.map(|(rule, is_observed)| (rule.action, is_observed)) {
             Some((Action::Allow, _)) => return None,
-            Some((Action::Challenge, _)) if header.get_tcp_flags() != Some(tcp_flags::SYN) => {
-                Verdict::Pass
-            }
-            // The simulated SYN floods are spoofed, so none of their packets answers a challenge.
-            Some((Action::Drop | Action::Challenge, false))
-                if self.get_mode(header) == Mode::Enforce =>
-            {
-                Verdict::Drop
-            }
+            // Like the in-memory filter, this one cannot transmit, so it passes challenged packets.
+            Some((Action::Drop, false)) if self.get_mode(header) == Mode::Enforce => Verdict::Drop,
             _ => Verdict::Pass,
         };
         Some(Sample {
