@@ -19,7 +19,7 @@ const MAX_PRECURSOR_PPS: u64 = 2000;
 impl CountedCandidate<'_> {
     pub(crate) fn get_collateral_ppm(&self) -> u32 {
         let ppm = scale_count(
-            self.sum_baseline(&self.counts.matched_baseline),
+            self.count_legitimate_matches(),
             PPM,
             self.sum_baseline(&self.counts.victim_baseline),
         );
@@ -47,8 +47,8 @@ impl CountedCandidate<'_> {
             })
     }
 
-    /// Returns the matching baseline samples, less one standard deviation.
-    pub(crate) fn count_certain_matches(&self) -> u64 {
+    /// Returns the matching baseline samples, without those of earlier floods.
+    fn count_legitimate_matches(&self) -> u64 {
         let counts = self
             .counts
             .matched_baseline
@@ -72,10 +72,15 @@ impl CountedCandidate<'_> {
             self.candidate.score.has_direct_evidence()
                 && *count > scale_count(4 * total, median_ppm, PPM).saturating_add(3)
         };
-        let matched: u64 = counts
+        counts
             .filter(|segment| !is_burst(segment))
             .map(|(count, _)| count)
-            .sum();
+            .sum()
+    }
+
+    /// Returns [`Self::count_legitimate_matches`], less one standard deviation.
+    pub(crate) fn count_certain_matches(&self) -> u64 {
+        let matched = self.count_legitimate_matches();
         // Repeated attempts would find a sample that passes by chance.
         match (self.is_often_refused(), self.baseline_end) {
             (false, _) => matched - matched.isqrt(),
