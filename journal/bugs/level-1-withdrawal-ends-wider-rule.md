@@ -1,8 +1,8 @@
-# At feature level 1, a withdrawal lets other floods under a wider rule pass (open)
+# At feature level 1, a withdrawal let other floods under a wider rule pass
 
 - **Found by** the promise check of the upgrade from 0.1.0.
-- **Symptom.** A 0.1.0 agent met a full log and published a /17. The withdrawal of one victim's rule ended that too, and another site passed its flood until it had derived a rule, 84 to 174 ms later.
-- **Cause.** Level 1 cannot split a global rule, and the site had no rule but the wider one.
-- **Fix.** None. Every level 1 operation that ends the wider rule together with its local copies suppresses its whole match, and replicas must replay that unchanged. The 0.1.0 agent of that site had the same gap, and released code cannot be changed. Level 2 splits the rule without a gap. P4 says that a withdrawal starts the 3 s again, but the check applied that only to the named victim. It now applies it to the other floods of a withdrawn rule, at level 1 only.
-- **Cost and limits.** The gap remains until `upgrade finish`.
-- **Tests.** `promises_hold_during_an_upgrade` bounds the gap at 3 s. `known_bug_withdrawal_at_level_1_ends_a_wider_rule` shows it.
+- **Symptom.** A 0.1.0 agent met a full log and published a /17. The withdrawal of one victim's rule ended that too, and another site passed its flood until it had derived a rule, 84 to 174 ms later. An agent that stopped during the withdrawal left the whole /17 suppressed.
+- **Cause.** Every level 1 operation that ends the wider rule at 0.1.0 agents suppresses its whole match, and upgraded agents obeyed that suppression too.
+- **Fix.** Upgraded agents recognize such an auxiliary suppression by its reason, and ignore it. The operator's own suppression then splits their local copy, as at level 2. An operator's reason with exactly that text gets a full stop.
+- **Cost and limits.** 0.1.0 agents keep the gap, and released code cannot be changed. The simulator's P2 checker no longer takes an auxiliary suppression for an operator's.
+- **Tests.** `wider_local_rule_is_split_without_a_gap_at_level_1`. `promises_hold_during_an_upgrade` bounds the old agents' gap at 3 s.

@@ -2,7 +2,7 @@
 
 ## A withdrawn rule can return
 
-- **A reboot with a disk that lost the change, under a quorum that lacks it too.** Open (`known_bug_quorum_that_lacks_a_withdrawal_restores_the_rule`). We tried restoring global rules from a quorum only 1.5 s after the start, so that a reachable log answers first. That missed the deadline of `rolling_reboot_without_the_log_keeps_every_rule` and left the case without the log open, so it was undone. It cannot be closed by any rule that lets a cut-off server enforce anything: that server sees exactly what it would had the change never been made (`change_that_a_server_and_its_quorum_lack_is_not_recovered`). Always waiting for the log would close it, but a rolling reboot during an outage would then remove every rule from a site.
+- **A reboot with a disk that lost the change, under a quorum that lacks it too.** Narrowed to the case that has no fix (`quorum-restores-withdrawn-rule.md`). Restoring global rules from a quorum only 1.5 s after the start, so that a reachable log answers first, was undone: it missed the deadline of `rolling_reboot_without_the_log_keeps_every_rule`, and left the case without the log open.
 - **A suspended majority of replicas.** Closed. A replica no longer trusts its clock after 3 s: it answers no barrier while it holds an unapplied change. The cost is that a rebooted agent waits for a leader's commit in that case.
 - **A proposal that outlives an outage.** A leader discards queued proposals when its wall clock jumps ahead. One that it had appended, or holds while both clocks are stopped, is committed. No replica can tell that from a commit just before the outage. It revives nothing, since a proposal is refused if an overlapping rule has ended since its author's revision.
 - **A lost file of ended local rule IDs.** Closed, except within the first case (`restarted-server-fetches-withdrawn-rule.md`).

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flooddrop_config::AgentConfig;
 use flooddrop_filter::DataPlane;
@@ -14,12 +15,30 @@ use flooddrop_runtime::{
 
 use crate::kernel::open_data_plane;
 
+/// Delays the start of an agent with stored rules until it has its site's overrides, so that neither
+/// its workers nor its API see the empty filter of that time.
+async fn wait_for_site_overrides(runtime: &AgentRuntime) {
+    const POLL_INTERVAL: Duration = Duration::from_millis(5);
+    let control = &runtime.context().control;
+    while matches!(
+        control
+            .read_node(
+                |node, _| node.is_waiting_for_overrides() && !node.log_state().cursor().is_empty()
+            )
+            .await,
+        Ok(true)
+    ) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// The entry point for embedding an agent.
 pub struct Agent;
 
 impl Agent {
     /// Binds the sockets, attaches to `agent.interfaces`, reads the stored state and starts the
     /// threads. Call it outside any Tokio runtime. A corrupt data directory is not an error.
+    /// With stored rules, it waits up to 800 ms for the site's overrides.
     pub fn start(config: AgentConfig) -> Result<AgentHandle, AgentError> {
         Self::start_with_data_plane(config, open_data_plane)
     }
@@ -45,6 +64,7 @@ impl Agent {
             outputs,
             inputs.create_event_sink(),
         )?;
+        executor.block_on(wait_for_site_overrides(&runtime));
         let management = Management::new(Arc::clone(runtime.context()), &inputs);
         let tasks = management.run_tasks(inputs, listener, credentials.token_hashes.clone());
         runtime.spawn_executor("api", executor, tasks)?;

@@ -35,6 +35,8 @@ pub(crate) struct LostTime {
     max_log_lead_ms: u64,
     last_log_time_ms: u64,
     log_reading_count: u32,
+    /// The ID and the epoch of the log whose time those readings had.
+    log_epoch: (u64, u64),
 }
 
 impl LostTime {
@@ -45,6 +47,14 @@ impl LostTime {
             max_log_lead_ms: 0,
             last_log_time_ms: 0,
             log_reading_count: 0,
+            log_epoch: (0, 0),
+        }
+    }
+
+    /// Discards the readings of another log or epoch, since a bootstrap or a restore moves log time.
+    pub(crate) fn set_log_epoch(&mut self, log_id: u64, epoch: u64) {
+        if std::mem::replace(&mut self.log_epoch, (log_id, epoch)) != self.log_epoch {
+            (self.max_log_lead_ms, self.log_reading_count) = (0, 0);
         }
     }
 

@@ -21,7 +21,8 @@ pub(crate) enum Message {
         revision: Revision,
         items: Vec<RepairItem>,
     },
-    StateRequest,
+    /// With the sender's position in the log.
+    StateRequest(Position),
     StateReport(Option<StateReport>),
     /// A register that the sender has just written, with [`RepairItem::Override`]'s age.
     OverrideWrite(Box<VersionedRegister>, Option<Duration>),

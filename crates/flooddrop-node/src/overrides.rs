@@ -5,7 +5,7 @@
 //! seen, so no clock orders concurrent writes. The site's registers travel with the digest repair.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flooddrop_core::{Author, Match, MonotonicTime, Origin, Rule, RuleId, ServerId, SiteId};
@@ -18,6 +18,8 @@ use crate::format::{decode_value, encode_value, hash_value};
 pub const MAX_OVERRIDES: usize = 64;
 /// Cleared overrides are remembered up to this total, so that a peer cannot bring them back.
 const MAX_REGISTERS: usize = 4 * MAX_OVERRIDES;
+/// Beyond those, this many clears are remembered in about 10 bytes each, which peers do not fetch.
+const MAX_EVICTED_CLEARS: usize = 16_384;
 /// An override must fit in one datagram.
 const MAX_AUTHOR_BYTES: usize = 1024;
 
@@ -121,7 +123,7 @@ pub(crate) struct RegisterVersion {
 
 impl RegisterVersion {
     /// Up to 0.2.0, a target had one register, whose writes were ordered by their rounds.
-    const fn from_unversioned(register: &OverrideRegister) -> Self {
+    pub(crate) const fn from_unversioned(register: &OverrideRegister) -> Self {
         Self {
             writer_id: 0,
             sequence: register.stamp.0,
@@ -132,6 +134,10 @@ impl RegisterVersion {
 /// The scope, the target and [`RegisterVersion::writer_id`].
 type RegisterKey = (OverrideScope, OverrideTarget, u64);
 pub(crate) type VersionedRegister = (RegisterVersion, OverrideRegister);
+/// The round of the latest write to the site's registers and their hash, if there are any.
+pub(crate) type OverrideVersion = Option<(u64, u64)>;
+/// The hash of the [`RegisterKey`] and the sequence of each evicted clear, oldest first.
+type EvictedClears = VecDeque<(u64, u64)>;
 
 const fn get_key((version, register): &VersionedRegister) -> RegisterKey {
     (
@@ -152,7 +158,10 @@ pub(crate) struct Overrides {
     registers: BTreeMap<RegisterKey, VersionedRegister>,
     /// The registers that were fetched from peers that may belong to another fleet. They are not stored.
     unconfirmed_keys: BTreeSet<RegisterKey>,
+    evicted_clears: EvictedClears,
     writer_id: u64,
+    /// Exceeds the sequence of every earlier set by this process, whose register may have been evicted.
+    next_sequence: u64,
     /// A time, and the age at that time of the site's latest `trust-disk` write. It is not stored.
     trust_age: Option<(MonotonicTime, Duration)>,
     site_digest: u64,
@@ -197,6 +206,9 @@ impl Overrides {
                         .unwrap_or(RegisterVersion::from_unversioned(&register));
                     overrides.merge_register((version, register), true);
                 }
+                let stored =
+                    decode_value::<(Vec<OverrideRegister>, SiteId, Vec<RegisterVersion>, _)>(bytes);
+                overrides.evicted_clears = stored.map(|(.., clears)| clears).unwrap_or_default();
             }
         }
         overrides
@@ -209,7 +221,7 @@ impl Overrides {
             .filter(|(key, _)| !self.unconfirmed_keys.contains(key))
             .map(|(_, (version, register))| (*version, register))
             .unzip();
-        encode_value(&(registers, site, versions))
+        encode_value(&(registers, site, versions, &self.evicted_clears))
     }
 
     pub(crate) const fn is_lost(&self) -> bool {
@@ -235,6 +247,10 @@ impl Overrides {
 
     pub(crate) const fn site_changed_round(&self) -> u64 {
         self.site_changed_round
+    }
+
+    pub(crate) fn get_site_version(&self) -> OverrideVersion {
+        (self.site_digest != 0).then_some((self.site_changed_round, self.site_digest))
     }
 
     pub(crate) fn iter_registers(&self) -> impl Iterator<Item = &OverrideRegister> {
@@ -387,7 +403,11 @@ impl Overrides {
         (round, server): (u64, ServerId),
     ) {
         let previous = self.registers.get(&(value.scope, value.target, writer_id));
-        let sequence = previous.map_or(0, |(version, _)| version.sequence.saturating_add(1));
+        let mut sequence = previous.map_or(0, |(version, _)| version.sequence.saturating_add(1));
+        if is_set {
+            sequence = sequence.max(self.next_sequence);
+            self.next_sequence = sequence.saturating_add(1);
+        }
         // Peers fetch first from the server with the latest round.
         let round = self
             .iter_target_registers(value.scope, value.target)
@@ -410,6 +430,24 @@ impl Overrides {
         );
     }
 
+    /// Returns `entry`, or its clear if that has been evicted. The clear gets the site's latest round,
+    /// so that it stays in the table until the sender of `entry` has fetched it.
+    fn apply_evicted_clear(&self, mut entry: VersionedRegister) -> VersionedRegister {
+        let key_hash = hash_value(&get_key(&entry));
+        let (version, register) = &mut entry;
+        if register.is_set
+            && let Some(&(_, sequence)) = self
+                .evicted_clears
+                .iter()
+                .rfind(|(hash, sequence)| *hash == key_hash && *sequence > version.sequence)
+        {
+            version.sequence = sequence;
+            register.is_set = false;
+            register.stamp.0 = self.site_changed_round.saturating_add(1);
+        }
+        entry
+    }
+
     /// Keeps `entry` if it is newer than this server's, and returns whether anything changed.
     /// `is_confirmed` is whether its source is known to belong to this fleet.
     pub(crate) fn merge_register(&mut self, entry: VersionedRegister, is_confirmed: bool) -> bool {
@@ -421,6 +459,7 @@ impl Overrides {
         {
             return false;
         }
+        let entry = self.apply_evicted_clear(entry);
         let is_new = self.registers.insert(key, entry).is_none();
         if is_confirmed {
             self.unconfirmed_keys.remove(&key);
@@ -438,7 +477,18 @@ impl Overrides {
                 (register.is_set, is_general, register.stamp)
             })
         {
-            self.registers.remove(&oldest);
+            if let Some((version, register)) = self.registers.remove(&oldest) {
+                let clear = (hash_value(&oldest), version.sequence);
+                if oldest.0 == OverrideScope::Site
+                    && !register.is_set
+                    && !self.evicted_clears.contains(&clear)
+                {
+                    if self.evicted_clears.len() >= MAX_EVICTED_CLEARS {
+                        self.evicted_clears.pop_front();
+                    }
+                    self.evicted_clears.push_back(clear);
+                }
+            }
             self.unconfirmed_keys.remove(&oldest);
         }
         self.update_site_digest();

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{decode_prefix, encode_into};
 use crate::lost_time::SiteTime;
+use crate::overrides::OverrideVersion;
 
 /// A server's claim to a role. The highest wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -138,6 +139,7 @@ pub(crate) struct ControlSummary {
     /// The servers that would answer a restarted peer with a report of their state.
     pub(crate) report_count: u64,
     pub(crate) alert_flags: u64,
+    pub(crate) override_version: OverrideVersion,
     /// The servers of the site that run another release, and so take no part in this round.
     pub(crate) other_version_servers: BTreeSet<ServerId>,
 }
@@ -165,6 +167,7 @@ impl MergeableSummary for SiteSummary {
         own.totals.add_totals(&other.totals);
         own.report_count = own.report_count.saturating_add(other.report_count);
         own.alert_flags |= other.alert_flags;
+        own.override_version = own.override_version.max(other.override_version);
         own.other_version_servers
             .extend(&other.other_version_servers);
     }

@@ -8,6 +8,7 @@ use flooddrop_core::{AddressRange, Field, Match, PacketHeader, RuleId, ValueRang
 use flooddrop_log::{LogState, MAX_SUPPRESSIONS, Suppression};
 
 use crate::match_index::MatchIndex;
+use crate::withdrawals::is_auxiliary_suppression;
 
 /// The most rules that one rule is split into.
 const MAX_SPLIT_RULES: usize = 64;
@@ -40,7 +41,7 @@ impl SuppressionIndex {
             let (id, time_ms) = (suppression.id, suppression.expires_at_unix_ms);
             if expired_times_ms.get(&id) == Some(&time_ms) {
                 self.expired_times_ms.insert(id, time_ms);
-            } else {
+            } else if !is_auxiliary_suppression(state, suppression) {
                 self.insert(suppression);
             }
         }

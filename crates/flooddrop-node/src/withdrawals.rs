@@ -7,12 +7,14 @@
 //! 1. It withdraws every overlapping global rule, which ends that rule's local copies too.
 //! 2. It suppresses one example packet. Every variant that drops the packet covers that match.
 //! 3. It clears the suppressions that steps 1 and 2 started for global rules.
+//!
+//! Agents of this release ignore those suppressions, so they split a wider local rule as at level 2.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use flooddrop_core::{FeatureLevel, Match, MonotonicTime, Origin, Rule, RuleId};
 use flooddrop_log::{
-    EncodedRule, LogClient, LogState, Operation, Outcome, Reply, Request, RequestId,
+    EncodedRule, LogClient, LogState, Operation, Outcome, Reply, Request, RequestId, Suppression,
 };
 
 use crate::format::hash_value;
@@ -24,6 +26,24 @@ const ENDED_LOCAL_RULE_VERSION: u32 = 2;
 const MAX_AUXILIARY_WITHDRAWALS: usize = 64;
 /// A request to clear a suppression can time out, for example during a change of leader.
 const MAX_CLEAR_ATTEMPTS: u8 = 8;
+
+/// The reason of an auxiliary operation is this text and the withdrawn rule's ID.
+const AUXILIARY_REASON_PREFIX: &str = "overlaps the withdrawn rule ";
+
+fn is_auxiliary_reason(reason: &str) -> bool {
+    (reason.strip_prefix(AUXILIARY_REASON_PREFIX)).is_some_and(|id| id.parse::<RuleId>().is_ok())
+}
+
+/// Returns whether `suppression` exists only to end a wider rule at the agents of the first release.
+pub(crate) fn is_auxiliary_suppression(state: &LogState, suppression: &Suppression) -> bool {
+    state.feature_level() == FeatureLevel::V1
+        && !suppression.id.is_local()
+        && suppression
+            .author
+            .reason
+            .as_deref()
+            .is_some_and(is_auxiliary_reason)
+}
 
 /// The auxiliary operations of one withdrawal.
 #[derive(Debug)]
@@ -41,7 +61,7 @@ impl AuxiliaryRequests {
         Self {
             template: Request {
                 idempotency_key: None,
-                reason: Some(format!("overlaps the withdrawn rule {id}").into()),
+                reason: Some(format!("{AUXILIARY_REASON_PREFIX}{id}").into()),
                 ..request.clone()
             },
             pending_ids: BTreeSet::new(),
@@ -139,6 +159,10 @@ impl Withdrawals {
         let Some((id, matcher)) = find_withdrawn_match(log.state(), &request.operation) else {
             return log.submit(now, request);
         };
+        // The caller's own suppression must not be taken for an auxiliary one.
+        if let Some(reason) = request.reason.take_if(|reason| is_auxiliary_reason(reason)) {
+            request.reason = Some(format!("{reason}.").into());
+        }
         let overlapping = log.state().rules().iter_overlapping(&matcher);
         let rules: Vec<_> = overlapping
             .take(MAX_AUXILIARY_WITHDRAWALS)

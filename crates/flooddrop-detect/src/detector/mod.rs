@@ -28,6 +28,7 @@ use crate::history::{BaselineError, MIN_BASELINE_MS};
 use crate::recent::SampleOutcome;
 use crate::statistics::thin_evenly;
 
+use crate::parameters::PARAMETERS;
 use crate::pool::HeaderPool;
 use crate::query::{LOWEST_RULE_ID, Query, QueryKind, Tally};
 use crate::renewal::{PagedRates, RuleCounters};
@@ -191,6 +192,13 @@ impl Detector {
             outcome,
             &self.thresholds.protected,
         );
+    }
+
+    /// Removes the samples that are too young for the baseline at `now`. Call it before the clock
+    /// jumps past a suspension: those from after the suspension would otherwise become baseline at once.
+    pub fn discard_latest_history(&mut self, now: MonotonicTime) {
+        let history = &mut self.samples.history;
+        history.remove_samples(|entry| entry.get_age_ms(now) < PARAMETERS.min_baseline_age_ms);
     }
 
     /// Returns this server's contribution to `round`.

@@ -2,14 +2,55 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, Origin, RuleId};
+use flooddrop_core::{Action, FeatureLevel, Mode, MonotonicTime, Origin, Rule, RuleId, SiteId};
 use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 
 use super::{Enforcement, EnforcementContext};
 use crate::local_rules::{EndCause, MAX_RUNNING_REPORT_AGE};
+use crate::overrides::find_derived_match;
 use crate::summary::Position;
 use crate::suppressions::{ExpiredSuppressions, split_around};
+use crate::withdrawals::is_auxiliary_suppression;
 use crate::{EnforcementLevel, EventKind, PolicyChange};
+
+/// Returns the automatic rules of `previous`, updated or not, that have ended in `state` or no longer
+/// stop their flood at `site`. Each has the match of its local copies.
+fn iter_stopped_rules<'a>(
+    state: &'a LogState,
+    previous: &'a LogState,
+    site: SiteId,
+) -> impl Iterator<Item = Rule> + 'a {
+    // At level 1, the log too ends no local copy of an updated rule.
+    let has_linked_updates = state.feature_level() > FeatureLevel::V1;
+    let find_flood_action = move |rule: &EncodedRule| {
+        let stops_flood = rule.decode_origin() == Origin::Automatic
+            || has_linked_updates
+                && rule.is_updated_automatic_rule()
+                && rule.decode_mode_at(site) == Some(Mode::Enforce);
+        stops_flood
+            .then(|| rule.decode_match().0)
+            .filter(|action| *action != Action::Allow)
+    };
+    let updated_ids = (state.rules().iter_changed_since(previous.rules()))
+        .filter(move |rule| has_linked_updates && rule.decode_origin() == Origin::Operator)
+        .map(EncodedRule::decode_id);
+    let ids = state
+        .rules()
+        .iter_ended_since(previous.rules())
+        .chain(updated_ids);
+    ids.filter_map(move |id| {
+        let rule = previous.rules().get(id)?;
+        let action = find_flood_action(rule)?;
+        let current_action = state.rules().get(id).and_then(find_flood_action);
+        if current_action.is_some_and(|current| current == action || current == Action::Drop) {
+            return None;
+        }
+        Some(Rule {
+            matcher: find_derived_match(rule)?,
+            ..rule.decode()
+        })
+    })
+}
 
 impl Enforcement {
     /// Enforces the snapshot that has replaced `previous`.
@@ -38,17 +79,11 @@ impl Enforcement {
         if self.local_rules.len() == 0 || !state.cursor().has_reached(&previous.cursor()) {
             return;
         }
-        let ended_rules = state
-            .rules()
-            .iter_ended_since(previous.rules())
-            .filter_map(|id| previous.rules().get(id))
-            .filter(|rule| rule.decode_origin() == Origin::Automatic)
-            .map(EncodedRule::decode)
-            .filter(|rule| {
-                state
-                    .find_covering_rule(&rule.matcher, rule.action)
-                    .is_none()
-            });
+        let ended_rules = iter_stopped_rules(state, previous, self.site).filter(|rule| {
+            state
+                .find_covering_rule(&rule.matcher, rule.action)
+                .is_none()
+        });
         for rule in ended_rules {
             let can_have_expired = rule
                 .expires_at_unix_ms
@@ -86,7 +121,7 @@ impl Enforcement {
         self.events.reserve(if is_full { changes.len() } else { 0 });
         for applied in changes {
             let position = Position::from(state.cursor()).with_revision(applied.revision);
-            self.update_suppressions(&applied.change, position);
+            self.update_suppressions(state, &applied.change, position);
             if is_full {
                 let revision = applied.revision;
                 if let Some(kind) = self.convert_change(context, applied) {
@@ -145,13 +180,15 @@ impl Enforcement {
         self.suppressions.contains(id)
     }
 
-    fn update_suppressions(&mut self, change: &Change, position: Position) {
+    fn update_suppressions(&mut self, state: &LogState, change: &Change, position: Position) {
         match change {
             Change::Withdraw {
                 suppression: Some(suppression),
                 ..
             }
-            | Change::Suppress(suppression) => {
+            | Change::Suppress(suppression)
+                if !is_auxiliary_suppression(state, suppression) =>
+            {
                 self.suppressions.insert(suppression);
                 // The suppression may end in the same batch, so the local rules end now.
                 let withdrawn = self.local_rules.withdraw_overlapping_rules(

@@ -68,9 +68,11 @@ impl Node {
     /// A server without state follows its first peer. If that belonged to another fleet with the
     /// same keys, the overrides and local rules that it fetched came from there.
     pub(super) fn follow_log_id(&mut self) {
-        if self.site.set_log_id(self.log.state().cursor().log_id)
-            && self.startup.is_unconfirmed_copy
-        {
+        let cursor = self.log.state().cursor();
+        self.clock
+            .lost_time
+            .set_log_epoch(cursor.log_id, cursor.epoch);
+        if self.site.set_log_id(cursor.log_id) && self.startup.is_unconfirmed_copy {
             self.enforcement
                 .local_rules
                 .end_rules(EndCause::Withdrawn, |_| true);

@@ -1,6 +1,7 @@
 //! [`Node`], its inputs and the order in which it processes them.
 
 mod fleet;
+mod legacy_overrides;
 mod log;
 mod log_clock;
 mod operator;
@@ -24,6 +25,7 @@ use flooddrop_log::{ClientConfig, LogClient, LogState, Reply, RequestId};
 use flooddrop_site::{Site, SiteConfig, SiteError, SiteEvent};
 use serde::de::DeserializeOwned;
 
+use self::legacy_overrides::LegacyFetch;
 use crate::clock::Clock;
 use crate::detection::Detection;
 use crate::enforcement::{Enforcement, EnforcementContext};
@@ -34,7 +36,7 @@ use crate::peer_addresses::PeerAddresses;
 use crate::publisher::Publisher;
 use crate::repair::Repair;
 use crate::site_view::SiteView;
-use crate::startup::{Mark, Startup};
+use crate::startup::{Mark, OverrideWait, Startup};
 use crate::storage::RecordFile;
 use crate::summary::SiteSummary;
 use crate::withdrawals::Withdrawals;
@@ -81,6 +83,7 @@ pub struct Node {
     enforcement: Enforcement,
     publisher: Publisher,
     repair: Repair,
+    legacy_fetch: LegacyFetch,
     record_file: RecordFile,
     withdrawals: Withdrawals,
     /// The replies to saved writes that the filter does not enforce yet, each with its deadline.
@@ -107,7 +110,6 @@ impl Node {
         } = config;
         let writer_id = hash_value(&(site.session_seed, site.local.identity.server));
         let overrides = Overrides::restore(stored.overrides.as_deref(), site.site, writer_id);
-        let has_overrides = overrides.iter_registers().next().is_some();
         let stored_offset = decode_stored::<(PeerAddresses, u64)>(stored.peer_addresses.clone());
         let stored_addresses = decode_stored::<PeerAddresses>(stored.peer_addresses);
         let has_moved = stored_addresses
@@ -176,6 +178,7 @@ impl Node {
             log_update_time: now,
             publisher: Publisher::default(),
             repair: Repair::default(),
+            legacy_fetch: LegacyFetch::default(),
             withdrawals: Withdrawals::default(),
             held_replies: VecDeque::new(),
             traffic_rates: TrafficRates::default(),
@@ -186,18 +189,38 @@ impl Node {
             },
             outputs: VecDeque::new(),
         };
-        node.update_revocations();
-        node.follow_log_id();
-        // This repairs a corrupt or missing copy of the file.
-        if has_overrides {
-            node.apply_overrides();
-        }
-        node.apply_reboot_rule();
-        if !node.is_ready() {
-            node.log.request_barrier(now);
-        }
-        node.finish_input();
+        node.apply_stored_state();
         Ok(node)
+    }
+
+    fn apply_stored_state(&mut self) {
+        let (now, is_disk_empty) = (self.clock.now, self.startup.is_unconfirmed_copy);
+        let local_address = self.site_view.members[0].address;
+        if (self.peer_addresses.addresses.iter()).any(|address| *address != local_address) {
+            self.startup.override_wait = Some(OverrideWait::new(now, is_disk_empty));
+        }
+        if is_disk_empty {
+            self.legacy_fetch = LegacyFetch::at_start(now);
+        }
+        self.update_revocations();
+        self.follow_log_id();
+        // This repairs a corrupt or missing copy of the file.
+        if self
+            .enforcement
+            .modes
+            .overrides
+            .iter_registers()
+            .next()
+            .is_some()
+        {
+            self.apply_overrides();
+        }
+        let report = self.startup.build_report(self.log.state().cursor());
+        if report.is_none_or(|report| !report.has_mark) {
+            self.log.request_barrier(now);
+        }
+        self.apply_reboot_rule();
+        self.finish_input();
     }
 
     /// Sets the wall-clock time at `now`. It is only used for the times that rules and attacks show.
@@ -243,6 +266,7 @@ impl Node {
     pub fn handle_datagram(&mut self, now: MonotonicTime, datagram: &[u8]) {
         self.begin_input(now);
         self.site.handle_datagram(now, datagram);
+        self.handle_legacy_datagram();
         self.finish_input();
     }
 
@@ -277,6 +301,7 @@ impl Node {
         let timeouts = [
             self.enforcement.local_rules.next_expiry(),
             self.repair.poll_timeout(),
+            (self.startup.override_wait.as_ref()).map(|wait| wait.get_deadline(&self.site_view)),
             self.fleet.poll_timeout(),
             self.detection
                 .detector

@@ -6,6 +6,7 @@ use flooddrop_core::{Author, MonotonicTime, ServerId};
 use flooddrop_log::{Request, RequestId};
 
 use super::Node;
+use super::legacy_overrides::LegacyFetch;
 use crate::enforcement::Enforcement;
 use crate::overrides::find_derived_match;
 use crate::{
@@ -67,6 +68,9 @@ impl Node {
             .overrides
             .set_override(value, self.build_override_stamp())?;
         self.begin_input(now);
+        if scope == OverrideScope::Site {
+            self.legacy_fetch = LegacyFetch::after_override(now);
+        }
         if target == OverrideTarget::TrustDisk {
             if scope == OverrideScope::Site {
                 let overrides = &mut self.enforcement.modes.overrides;
@@ -129,6 +133,7 @@ impl Node {
 
     fn trust_disk(&mut self) {
         if !self.log.state().cursor().is_empty() {
+            self.startup.override_wait = None;
             self.raise_enforcement_level(EnforcementLevel::Full);
         }
     }

@@ -106,8 +106,9 @@ impl Node {
                     Duration::ZERO,
                 );
             }
-            Some(Message::StateRequest) => {
-                let reply = Message::StateReport(self.startup.build_report(cursor));
+            Some(Message::StateRequest(position)) => {
+                let reply =
+                    Message::StateReport(self.startup.build_peer_report(cursor, sender, position));
                 self.send_messages(sender, DatagramSize::Small, &[reply]);
             }
             Some(Message::StateReport(report)) => self.startup.record_report(now, sender, report),
@@ -161,7 +162,7 @@ impl Node {
         }
     }
 
-    fn apply_repair_items(&mut self, items: Vec<RepairItem>, delay: Duration) {
+    pub(super) fn apply_repair_items(&mut self, items: Vec<RepairItem>, delay: Duration) {
         let override_digest = self.enforcement.modes.overrides.site_digest();
         for item in items {
             self.apply_repair_item(item, delay);

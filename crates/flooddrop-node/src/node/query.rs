@@ -7,6 +7,7 @@ use flooddrop_site::{DatagramSize, SiteCounters};
 
 use super::Node;
 use super::log_clock::shift_expiry;
+use crate::withdrawals::is_auxiliary_suppression;
 use crate::{
     AttackReport, DestinationModes, EnforcedRule, EnforcementLevel, NodeCounters, NodeStatus,
     NodeWarning, Override,
@@ -123,7 +124,10 @@ impl Node {
             .state()
             .suppressions()
             .values()
-            .filter(|suppression| self.enforcement.has_suppression(suppression.id));
+            .filter(|suppression| {
+                self.enforcement.has_suppression(suppression.id)
+                    || is_auxiliary_suppression(self.log.state(), suppression)
+            });
         suppressions.map(move |suppression| Suppression {
             expires_at_unix_ms: suppression.expires_at_unix_ms.saturating_add(offset_ms),
             ..suppression.clone()

@@ -50,6 +50,7 @@ impl Node {
             min_revision: cursor.revision,
             report_count: has_report.into(),
             alert_flags: self.alert_flags,
+            override_version: enforcement.modes.overrides.get_site_version(),
             other_version_servers: self.site.iter_other_version_servers().collect(),
             totals: SiteTotals {
                 ready_count: self.is_ready().into(),
@@ -82,6 +83,9 @@ impl Node {
         (self.startup.inherited_revision).get_or_insert(self.site_view.status.max_revision);
         self.correct_lost_time();
         self.follow_log_holder();
+        if let Some(wait) = &mut self.startup.override_wait {
+            wait.record_round(&self.site_view);
+        }
         self.request_state_reports();
         self.update_delegates();
         let (digest, control) = (self.enforcement.compute_digest(), &self.site_view.control);
@@ -166,6 +170,7 @@ impl Node {
     fn correct_lost_time(&mut self) {
         let (now, site_time) = (self.clock.now, self.site_view.control.site_time);
         let log_time_ms = Some(self.log.state().time_ms()).filter(|_| self.log.is_connected(now));
+        let detector_time = self.clock.get_corrected_time();
         let lost_time = self
             .clock
             .lost_time
@@ -178,6 +183,9 @@ impl Node {
             self.enforcement
                 .local_rules
                 .shorten_lifetimes(now, lost_time);
+            self.detection
+                .detector
+                .discard_latest_history(detector_time);
         }
     }
 
@@ -187,6 +195,8 @@ impl Node {
         let Some((position, holder)) = self.site_view.control.log_holder else {
             return;
         };
+        self.startup
+            .record_position(cursor, holder.server, position);
         let mut members = self.site_view.members.iter().copied();
         let peer = members.find(|member| member.identity.server == holder.server);
         self.log.set_catch_up_peer(

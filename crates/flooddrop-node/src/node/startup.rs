@@ -20,12 +20,25 @@ impl Node {
                 .startup
                 .list_due_requests(now, self.log.state().cursor(), site_counts)
             {
-                self.send_messages(peer, DatagramSize::Small, &[Message::StateRequest]);
+                let request = Message::StateRequest(self.log.state().cursor().into());
+                self.send_messages(peer, DatagramSize::Small, &[request]);
             }
         }
     }
 
+    /// Returns whether this server is still fetching its site's overrides, which takes at most 800 ms
+    /// from its start. It enforces nothing meanwhile.
+    pub const fn is_waiting_for_overrides(&self) -> bool {
+        self.startup.override_wait.is_some()
+    }
+
     pub(super) fn apply_reboot_rule(&mut self) {
+        if let Some(wait) = self.startup.override_wait.take_if(|wait| {
+            self.clock.now >= wait.get_deadline(&self.site_view)
+                || wait.is_current(self.enforcement.modes.overrides.get_site_version())
+        }) {
+            self.raise_enforcement_level(wait.deferred_level);
+        }
         if !self.is_ready() {
             let state = self.log.state();
             let estimate = SiteSize::Estimated(self.peer_addresses.addresses.len());
@@ -42,7 +55,9 @@ impl Node {
     }
 
     pub(super) fn raise_enforcement_level(&mut self, level: EnforcementLevel) {
-        if level > self.enforcement.level() {
+        if let Some(wait) = &mut self.startup.override_wait {
+            wait.deferred_level = wait.deferred_level.max(level);
+        } else if level > self.enforcement.level() {
             if std::mem::take(&mut self.startup.is_unconfirmed_copy) {
                 let command = self.record_file.resume_writes(self.log.state());
                 self.queue_write(command);

@@ -6,6 +6,7 @@
 
 #[cfg(test)]
 mod model;
+mod override_wait;
 mod rule;
 #[cfg(test)]
 mod tests;
@@ -16,9 +17,11 @@ use std::time::Duration;
 use flooddrop_core::{Endpoint, MonotonicTime, Revision, ServerId};
 use flooddrop_log::Cursor;
 
+pub(crate) use self::override_wait::OverrideWait;
 pub use self::rule::EnforcementLevel;
 pub(crate) use self::rule::{Mark, SiteSize, StateReport};
 use self::rule::{build_report, decide_level};
+use crate::summary::Position;
 
 /// A quorum decides only after this wait for the other peers, one of which may have a newer state.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -47,6 +50,9 @@ pub(crate) struct Startup {
     pub(crate) inherited_revision: Option<Revision>,
     pub(crate) start_time: MonotonicTime,
     pub(crate) barrier_deadline: MonotonicTime,
+    pub(crate) override_wait: Option<OverrideWait>,
+    /// The highest position with which each peer was the furthest of a round, until this server reaches it.
+    announced_positions: BTreeMap<ServerId, Position>,
     peers: BTreeMap<ServerId, Peer>,
     first_request_time: Option<MonotonicTime>,
     /// The last round's number of servers that have a report, and of those with a mark.
@@ -67,6 +73,27 @@ impl Startup {
 
     pub(crate) fn build_report(&self, cursor: Cursor) -> Option<StateReport> {
         build_report(cursor, self.mark).filter(|_| !self.is_unconfirmed_copy)
+    }
+
+    pub(crate) fn record_position(&mut self, cursor: Cursor, server: ServerId, position: Position) {
+        let announced = self.announced_positions.entry(server).or_default();
+        *announced = position.max(*announced);
+        self.announced_positions
+            .retain(|_, announced| *announced > cursor.into());
+    }
+
+    /// Returns the report for `peer`, whose state is at `peer_position`. If that peer has announced a
+    /// position that neither state has reached, it may have lost a withdrawal, so the report has no mark.
+    pub(crate) fn build_peer_report(
+        &self,
+        cursor: Cursor,
+        peer: ServerId,
+        peer_position: Position,
+    ) -> Option<StateReport> {
+        let mut report = self.build_report(cursor)?;
+        report.has_mark &= (self.announced_positions.get(&peer))
+            .is_none_or(|announced| *announced <= peer_position.max(cursor.into()));
+        Some(report)
     }
 
     /// Follows the site's `members`. The report of one that has left no longer counts, so a newer

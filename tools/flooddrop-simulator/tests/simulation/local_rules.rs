@@ -1,9 +1,9 @@
 //! Agreement, repair and expiry of a site's local rules, without the log.
 
-use flooddrop_simulator::traffic::{Flood, Vector};
-use flooddrop_simulator::{Cut, DatagramFaults, Fault, Simulation};
+use flooddrop_simulator::traffic::{Flood, THRESHOLD_PPS, Vector};
+use flooddrop_simulator::{Cut, DatagramFaults, Fault, FleetConfig, Simulation};
 
-use crate::fixture::{SECOND, Script, start_fleet};
+use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
 #[track_caller]
 fn assert_site_agrees(fleet: &Simulation) {
@@ -131,4 +131,54 @@ fn repeated_pulse_doubles_the_ttl() {
         );
     }
     fleet.assert_promises();
+}
+
+#[test]
+fn rule_is_renewed_although_an_earlier_syn_flood_is_in_the_baseline() {
+    let mut fleet = Simulation::new(FleetConfig {
+        site_count: 1,
+        ..FleetConfig::default()
+    });
+    fleet.run_until(3 * SECOND, |fleet| {
+        (0..6).all(|host| fleet.get_status(host).is_ready)
+    });
+    let earlier_flood = fleet.start_syn_flood();
+    fleet.run_for(SECOND * 7 / 10);
+    fleet.stop_flood(earlier_flood);
+    fleet.run_for(5 * SECOND);
+    let flood = fleet.start_flood(Flood {
+        pps_per_site: 2 * THRESHOLD_PPS,
+        ..Flood::new(0, Vector::Syn, [0])
+    });
+    fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+    let duration = fleet.config().policy.rule_ttl + SECOND;
+    assert_eq!(
+        fleet.run_until(duration, |fleet| !fleet.drops_flood(0, flood)),
+        None
+    );
+}
+
+#[test]
+fn first_samples_of_a_resumed_server_do_not_enter_the_baseline() {
+    for seed in 0..6_u32 {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            seed: seed.into(),
+            site_count: 1,
+            ..FleetConfig::default()
+        });
+        fleet.run_for(3 * SECOND + SECOND / 100 * seed);
+        fleet.inject_fault(Fault::Pause(0));
+        (1..6).for_each(|host| fleet.inject_fault(Fault::Suspend(host)));
+        fleet.run_for(3 * SECOND);
+        let flood = fleet.start_flood(Flood::new(1, Vector::Ntp, [0]));
+        (0..6).for_each(|host| fleet.inject_fault(Fault::Resume(host)));
+        fleet.wait_until_dropped(0..6, flood, 3 * SECOND);
+        let id = fleet.list_automatic_ids(0, true)[0];
+        let evidence = fleet.find_filter(0).unwrap().rules[&id].0.evidence.clone();
+        assert_eq!(
+            evidence.unwrap().matched_baseline_sample_count,
+            0,
+            "seed {seed}"
+        );
+    }
 }

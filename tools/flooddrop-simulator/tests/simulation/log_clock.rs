@@ -45,6 +45,7 @@ fn expiry_is_on_the_wall_clock_after_an_outage_of_the_log() {
     // This process gets no tick, so it has only the stored offset.
     fleet.inject_fault(Fault::Kill(0));
     fleet.inject_fault(Fault::Restart(0));
+    fleet.run_for(SECOND / 8);
     let listed = fleet.call_node(0, |node, now| node.get_rule(now, id));
     assert_lifetime_of_a_minute(&listed.flatten().unwrap().rule.decode());
 }

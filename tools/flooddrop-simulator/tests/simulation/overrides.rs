@@ -117,17 +117,31 @@ fn requests_through_different_servers_apply_in_their_order_within_a_round() {
 }
 
 #[test]
-#[should_panic(expected = "the starting server has the site's override")]
-fn known_bug_starting_server_enforces_before_it_has_the_sites_overrides() {
-    let mut fleet = start_fleet();
-    let id = fleet.save_idle_rule();
-    fleet.inject_fault(Fault::Kill(0));
-    write_override(&mut fleet, 1, true);
-    fleet.run_for(SECOND);
-    fleet.inject_fault(Fault::Restart(0));
-    let has_override = fleet.find_node(0).unwrap().iter_overrides().count() == 1;
-    assert!(
-        has_override || !fleet.enforces_rule(0, id),
-        "the starting server has the site's override"
-    );
+fn starting_server_enforces_nothing_before_it_has_the_sites_overrides() {
+    let faults = [
+        Fault::Kill(0),
+        Fault::Reboot(0),
+        Fault::DamageDisk(0, DiskFault::Wipe),
+    ];
+    for (seed, fault) in (0..9).zip(faults.into_iter().cycle()) {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            seed,
+            site_count: 1,
+            wan_rtt: SECOND / 1000,
+            ..FleetConfig::default()
+        });
+        let id = fleet.save_idle_rule();
+        let timeout = if matches!(fault, Fault::Kill(_)) {
+            SECOND / 8
+        } else {
+            2 * SECOND
+        };
+        fleet.inject_fault(fault);
+        write_override(&mut fleet, 1, true);
+        fleet.run_for(SECOND * u32::try_from(1 + seed / 3).unwrap());
+        fleet.inject_fault(Fault::Restart(0));
+        let delay = fleet.run_until(timeout, |fleet| fleet.enforces_rule(0, id));
+        let override_count = fleet.find_node(0).unwrap().iter_overrides().count();
+        assert_eq!((delay.is_some(), override_count), (true, 1), "seed {seed}");
+    }
 }

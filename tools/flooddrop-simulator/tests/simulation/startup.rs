@@ -19,7 +19,7 @@ fn reboot_hosts(fleet: &mut Simulation, hosts: std::ops::Range<u16>) {
 }
 
 #[test]
-fn intact_disk_is_enforced_at_once_even_when_cut_off() {
+fn intact_disk_is_enforced_within_300_ms_even_when_cut_off() {
     let mut fleet = start_fleet();
     let id = fleet.save_idle_rule();
     for fault in [
@@ -29,6 +29,7 @@ fn intact_disk_is_enforced_at_once_even_when_cut_off() {
     ] {
         fleet.inject_fault(fault);
     }
+    fleet.run_for(SECOND * 301 / 1000);
     assert!(fleet.enforces_rule(0, id) && fleet.get_status(0).is_ready);
     fleet.assert_promises();
 }
@@ -268,6 +269,16 @@ fn full_disk_does_not_stop_filtering_and_is_rewritten_later() {
     fleet.run_for(6 * SECOND);
     fleet.inject_fault(Fault::Kill(0));
     fleet.inject_fault(Fault::Restart(0));
+    assert!(
+        fleet
+            .find_node(0)
+            .unwrap()
+            .log_state()
+            .rules()
+            .get(id)
+            .is_some()
+    );
+    fleet.run_for(SECOND / 8);
     assert!(fleet.enforces_rule(0, id));
     fleet.assert_promises();
 }
@@ -313,5 +324,53 @@ fn short_burst_at_start_up_does_not_immunize_a_flood() {
         fleet.run_for(8 * SECOND);
         let flood = fleet.start_flood(flood);
         fleet.wait_until_dropped(0..3, flood, 3 * SECOND);
+    }
+}
+
+/// The peers hear in the rounds that server 0 is ahead, but cannot fetch the withdrawal.
+#[test]
+fn quorum_that_has_heard_of_a_lost_withdrawal_restores_no_drop_rule() {
+    for disk_fault in [DiskFault::RestoreBackup, DiskFault::Wipe] {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            site_count: 1,
+            ..FleetConfig::default()
+        });
+        let (id, host) = (fleet.save_idle_rule(), fleet.rank_relays()[0]);
+        fleet.inject_fault(Fault::BackUpDisk(host));
+        fleet.inject_fault(Fault::Partition(Cut {
+            senders: (0..6).filter(|peer| *peer != host).collect(),
+            receivers: fleet.config().replicas().collect(),
+            is_one_way: false,
+        }));
+        // A restart closes the peers' connections to the server.
+        for fault in [
+            Fault::SetPortBlocked(host, true),
+            Fault::Kill(host),
+            Fault::Restart(host),
+        ] {
+            fleet.inject_fault(fault);
+        }
+        fleet.run_for(3 * SECOND);
+        fleet
+            .execute_operation(host, Operation::Withdraw(id))
+            .unwrap();
+        fleet.run_for(SECOND / 4);
+        assert_eq!(
+            (0..6).filter(|peer| fleet.enforces_rule(*peer, id)).count(),
+            5
+        );
+        fleet.cut_off_site();
+        for fault in [
+            Fault::Reboot(host),
+            Fault::DamageDisk(host, disk_fault),
+            Fault::Restart(host),
+        ] {
+            fleet.inject_fault(fault);
+        }
+        assert_eq!(
+            fleet.run_until(5 * SECOND, |fleet| fleet.enforces_rule(host, id)),
+            None
+        );
+        assert_eq!(fleet.get_status(host).enforcement, EnforcementLevel::Local);
     }
 }

@@ -84,8 +84,7 @@ fn wider_local_rule_is_split_without_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the other flood stays dropped")]
-fn known_bug_withdrawal_at_level_1_ends_a_wider_rule() {
+fn wider_local_rule_is_split_without_a_gap_at_level_1() {
     check_split_without_a_gap(FeatureLevel::V1);
 }
 

@@ -1,5 +1,6 @@
 //! Snapshots that replace a node's state, and the overrides that earlier releases stored.
 
+mod cleared_overrides;
 mod rule_parts;
 
 use flooddrop_log::ClientEvent;
@@ -328,6 +329,65 @@ fn outage_before_a_withdrawal_does_not_count_toward_its_suppression() {
         assert_eq!(
             node.list_suppressions(node.clock.now).count(),
             expected_count
+        );
+    }
+}
+
+#[test]
+fn snapshot_ends_the_local_copy_of_an_updated_rule_that_has_stopped_dropping() {
+    use flooddrop_core::{FeatureLevel, Mode};
+    let (id, matcher) = (RuleId::Global(2), build_match(1, 128));
+    let build_update = |mode| {
+        let spec = flooddrop_log::RuleSpec::new(Action::Drop, matcher.clone());
+        Operation::Update(id, flooddrop_log::RuleSpec { mode, ..spec })
+    };
+    let counts = [
+        (true, Operation::Withdraw(id)),
+        (true, build_update(Mode::Observe)),
+        (false, build_update(Mode::Observe)),
+        (false, build_update(Mode::Enforce)),
+    ]
+    .map(|(is_updated, unseen_operation)| {
+        let (mut node, mut machine) = (create_node(0), create_machine(1));
+        submit_operation(
+            &mut machine,
+            &Operation::RaiseFeatureLevel(FeatureLevel::V3),
+        );
+        let mut proposal = Proposal::new(matcher.clone());
+        proposal.evidence = Some(Arc::new(Evidence {
+            victim: matcher.dst_addr,
+            ..Evidence::default()
+        }));
+        submit_operation(&mut machine, &Operation::Propose(proposal));
+        if is_updated {
+            submit_operation(&mut machine, &build_update(Mode::Enforce));
+        }
+        decide_rules(&mut node, 1, [matcher.clone()]);
+        apply_snapshot(&mut node, machine.state());
+        assert_eq!(node.enforcement.local_rules.len(), 1);
+        submit_operation(&mut machine, &unseen_operation);
+        submit_operation(&mut machine, &Operation::ClearSuppression(None));
+        apply_snapshot(&mut node, machine.state());
+        node.enforcement.local_rules.len()
+    });
+    assert_eq!(counts, [0, 0, 0, 1]);
+}
+
+#[test]
+fn time_of_a_new_log_is_not_taken_for_a_suspension() {
+    for (log_id, expected_lost_s) in [(1, 20), (2, 0)] {
+        let mut node = create_node(0);
+        let measure_lost_time = |node: &mut Node, log_time_ms| {
+            let (now, lost_time) = (node.clock.now, &mut node.clock.lost_time);
+            lost_time.compare_clocks(now, lost_time.read_site_time(now), Some(log_time_ms))
+        };
+        for log_time_ms in 1..=10 {
+            measure_lost_time(&mut node, log_time_ms);
+        }
+        apply_snapshot(&mut node, create_machine(log_id).state());
+        assert_eq!(
+            measure_lost_time(&mut node, 20_010).as_secs(),
+            expected_lost_s
         );
     }
 }
