@@ -25,7 +25,7 @@ pub(super) async fn find_remote_rule(api: &Api, id: RuleId) -> ApiResult<Option<
     });
     let (level, is_withdrawn) = read.await?;
     let mut result = search_sites(api, id, |site| query_local_rule(api, site, id)).await;
-    if level == FeatureLevel::V1 && !is_withdrawn && !matches!(result, Ok(Some(_))) {
+    if level < FeatureLevel::V3 && !is_withdrawn && !matches!(result, Ok(Some(_))) {
         result = search_sites(api, id, |site| query_rule_history(api, site, id)).await;
     }
     // The log has the reply to a repeated withdrawal.
@@ -69,7 +69,7 @@ async fn query_local_rule(api: &Api, site: SiteId, id: RuleId) -> ApiResult<Opti
     Ok(serde_json::from_value(json!([rows[0]["match"], rows[0]["version"]])).ok())
 }
 
-/// A server of the first release has its own local rules, and reports them only in its history.
+/// The servers of an earlier release have their own local rules. 0.1.0 reports them only in its history.
 async fn query_rule_history(api: &Api, site: SiteId, id: RuleId) -> ApiResult<Option<RemoteRule>> {
     let query = PeerQuery::History(Box::new(HistorySearch {
         rule_id: Some(id),

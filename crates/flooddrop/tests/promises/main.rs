@@ -14,6 +14,7 @@ mod checkers;
 mod disk;
 mod fleet;
 mod host;
+mod mixed_site;
 mod observer;
 mod planted_bugs;
 mod record;

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use serde_json::json;
 
 use crate::fleet::{AGENTS, Fleet, RULE_LIMIT, sleep_ms};
-use crate::record::{Flood, InvalidWrite, Operation, Write, read_clock_ms};
+use crate::record::{Flood, InvalidWrite, Operation, Rule, Write, read_clock_ms};
 
 pub(crate) const WRITER_COUNT: usize = 3;
 
@@ -122,13 +122,23 @@ pub(crate) fn churn_rules(fleet: &Fleet, random: &mut SmallRng, is_running: &dyn
 /// Withdraws one of the automatic rules for `flood`, local or global, through its agents. The
 /// request is then repeated.
 pub(crate) fn withdraw_automatic_rule(fleet: &Fleet, flood: &Flood, random: &mut SmallRng) {
+    withdraw_selected_rule(fleet, flood, random, |rule| {
+        rule.get_destination() == Some(flood.victim)
+    });
+}
+
+/// The same for one of the rules that `is_selected` accepts.
+pub(crate) fn withdraw_selected_rule(
+    fleet: &Fleet,
+    flood: &Flood,
+    random: &mut SmallRng,
+    is_selected: impl Fn(&Rule) -> bool,
+) {
     let id = fleet.lock_record().agents[flood.agents.start]
         .last()
         .and_then(|process| {
             let rules = process.observations.last()?.rules.iter();
-            let rule = rules
-                .filter(|rule| rule.get_destination() == Some(flood.victim))
-                .choose(random)?;
+            let rule = rules.filter(|rule| is_selected(rule)).choose(random)?;
             Some(rule.id.clone())
         });
     if let Some(id) = id {

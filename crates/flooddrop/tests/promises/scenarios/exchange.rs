@@ -11,7 +11,7 @@ use crate::fleet::{Fleet, SITE_COUNT, sleep_ms};
 use crate::record::Disk;
 use crate::traffic::{FLOOD_PPS, IPV6_VICTIM};
 use crate::workload::start_custom_flood;
-use crate::writer::withdraw_automatic_rule;
+use crate::writer::withdraw_selected_rule;
 
 pub(crate) const SCENARIOS: &[Scenario] = &[
     |fleet, replicas, _| {
@@ -25,6 +25,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
             random,
         );
     },
+    withdraw_prefix_rule,
     lower_fleet_threshold,
     |fleet, replicas, _| {
         flood_without_majority(
@@ -78,7 +79,32 @@ fn withdraw_during_flood(
 ) {
     let flood = start_custom_flood(fleet, victim, 0, &site_pps);
     sleep_past_drop_deadline();
-    withdraw_automatic_rule(fleet, &flood, random);
+    withdraw_selected_rule(fleet, &flood, random, |rule| {
+        rule.covers_destination(victim)
+    });
+    wait_for_suppression(fleet, victim);
+}
+
+/// The same for carpet bombing, whose rule has a prefix or a range.
+fn withdraw_prefix_rule(fleet: &Fleet, _: &[usize], random: &mut SmallRng) {
+    let [others @ .., flood]: [_; 32] = std::array::from_fn(|index| {
+        let victim = Ipv4Addr::new(198, 19, 66, index.try_into().unwrap());
+        start_custom_flood(fleet, victim, 0, &SPREAD_OUT_PPS[..1])
+    });
+    sleep_past_drop_deadline();
+    withdraw_selected_rule(fleet, &flood, random, |rule| {
+        rule.get_destination().is_none() && rule.covers_destination(flood.victim)
+    });
+    wait_for_suppression(fleet, flood.victim);
+    // A write names one victim, so the checkers follow only that one.
+    fleet
+        .lock_record()
+        .floods
+        .retain(|recorded| others.iter().all(|other| other.victim != recorded.victim));
+}
+
+/// Expects a saved withdrawal for `victim`, and waits until its suppression has ended.
+fn wait_for_suppression(fleet: &Fleet, victim: Ipv4Addr) {
     let is_withdrawn = fleet
         .lock_record()
         .list_saved_writes()
