@@ -205,26 +205,38 @@ fn withdrawing_a_local_rule_ends_only_its_automatic_copies() {
 
 #[test]
 fn an_updated_automatic_rule_belongs_to_the_operator() {
-    let mut log = TestLog::with_level(build_policy(), flooddrop_core::FeatureLevel::V2);
-    let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
-    log.execute_operation(&Operation::Update(
-        id,
-        RuleSpec::new(Action::Drop, NARROW_MATCH.parse().unwrap()),
-    ))
-    .unwrap();
-    assert_eq!(
-        log.execute_operation(&build_proposal(WIDE_MATCH))
-            .unwrap()
-            .effect,
-        Effect::Applied
-    );
-    log.advance_time_ms(100_000);
-    assert_eq!(
-        log.state().rules().get(id).unwrap().decode().origin,
-        Origin::Operator
-    );
-    log.execute_operation(&Operation::Withdraw(id)).unwrap();
-    assert!(log.state().suppressions().is_empty());
+    use flooddrop_core::FeatureLevel;
+    // From level 3 on, the withdrawal must also end the sites' local copies.
+    for (level, suppression_count) in [
+        (FeatureLevel::V1, 0),
+        (FeatureLevel::V2, 0),
+        (FeatureLevel::V3, 1),
+    ] {
+        let mut log = TestLog::with_level(build_policy(), level);
+        let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
+        log.execute_operation(&Operation::Update(
+            id,
+            RuleSpec::new(Action::Drop, NARROW_MATCH.parse().unwrap()),
+        ))
+        .unwrap();
+        assert_eq!(
+            log.execute_operation(&build_proposal(WIDE_MATCH))
+                .unwrap()
+                .effect,
+            Effect::Applied
+        );
+        log.advance_time_ms(100_000);
+        assert_eq!(
+            log.state().rules().get(id).unwrap().decode().origin,
+            Origin::Operator
+        );
+        log.execute_operation(&Operation::Withdraw(id)).unwrap();
+        assert_eq!(
+            log.state().suppressions().len(),
+            suppression_count,
+            "level {level}"
+        );
+    }
 }
 
 #[test]
