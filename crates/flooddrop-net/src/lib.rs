@@ -13,6 +13,7 @@ mod http;
 mod listener;
 mod network;
 mod socket;
+mod stalled_paths;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -18,6 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::counting_stream::CountingStream;
 use crate::failure_log::FailureLog;
 use crate::socket::connect_tcp;
+use crate::stalled_paths::StalledPaths;
 use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
 use crate::{Connection, Emulator, Listener};
 
@@ -33,7 +34,7 @@ pub enum Service {
     /// Status queries.
     Query,
     /// An agent's log position and revoked servers, as one JSON frame, for a replica that recovers.
-    /// Version 2 adds its named tokens.
+    /// Version 2 adds its named tokens and log time, and then answers one query for its renewed rules.
     Revocations,
     /// The exchange of suspected floods between sites.
     Exchange,
@@ -73,6 +74,7 @@ pub struct Network {
     tls: Arc<TlsConfigs>,
     emulator: Emulator,
     refused_count: Arc<AtomicU64>,
+    stalled_paths: Arc<StalledPaths>,
     pub(crate) failures: Arc<FailureLog>,
 }
 
@@ -87,6 +89,7 @@ impl Network {
             tls: Arc::new(tls),
             emulator: Emulator::new(node.identity, node.emulation.conditions_file.clone()),
             refused_count: Arc::default(),
+            stalled_paths: Arc::default(),
             failures: Arc::default(),
         })
     }
@@ -132,12 +135,17 @@ impl Network {
         let connector = TlsConnector::from(self.tls.clients[service as usize].clone());
         let handshake = async {
             self.emulator.wait_for_handshake(endpoint.identity).await;
-            let socket = connect_tcp(self.source_address, endpoint.address).await?;
+            let has_small_mtu = self.stalled_paths.contains_address(endpoint.address);
+            let socket = connect_tcp(self.source_address, endpoint.address, has_small_mtu).await?;
             if service == Service::Log {
                 // An orderly close would go on retransmitting an abandoned proposal.
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
             }
-            connector.connect(name, CountingStream::from(socket)).await
+            let handshake = connector.connect(name, CountingStream::from(socket));
+            (self
+                .stalled_paths
+                .monitor_handshake(endpoint.address, handshake))
+            .await
         };
         let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
             .await

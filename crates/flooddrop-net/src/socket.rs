@@ -11,6 +11,8 @@ const ACCEPT_BACKLOG: u32 = 4096;
 /// passes heartbeats but no data, so no timeout would detect it. TCP announces the value, so it also
 /// limits what the peer sends.
 const MAX_SEGMENT_BYTES: u32 = 1280 - 40 - 20;
+/// Keeps packets within the 576 bytes that every IPv4 host accepts.
+const SMALL_SEGMENT_BYTES: u32 = 576 - 20 - 20;
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
@@ -38,8 +40,15 @@ pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Connects from `source`, since the control allowlist covers no other address of this host.
-pub(crate) async fn connect_tcp(source: IpAddr, address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) async fn connect_tcp(
+    source: IpAddr,
+    address: SocketAddr,
+    has_small_mtu: bool,
+) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
+    if has_small_mtu && address.is_ipv4() {
+        SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
+    }
     if !source.is_loopback() {
         // This fails for another address family, or for a command that runs on another host. The
         // kernel then chooses the source.

@@ -117,6 +117,9 @@ impl TlsConfigs {
         client.resumption = Resumption::disabled();
         let clients = Service::ALL.map(|service| {
             client.alpn_protocols = list_alpn_names(service);
+            // Servers ignore unknown names. These make the first message fill a TCP segment, so that
+            // a path which drops such segments stalls the handshake, and not a later transfer.
+            (client.alpn_protocols).extend(b"0123".map(|byte| vec![byte; 255]));
             Arc::new(client.clone())
         });
         Ok(Self {

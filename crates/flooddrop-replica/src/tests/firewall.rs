@@ -23,8 +23,35 @@ fn drop_packets(expression: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root and nftables"]
 async fn imports_and_new_connections_cross_a_path_that_drops_large_packets() {
-    let mut cluster = Cluster::start(3).await;
+    let cluster = Cluster::start(3).await;
     drop_packets("meta length > 1280");
+    check_import_and_rejoin(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root and nftables"]
+async fn log_runs_on_ipv4_paths_with_an_mtu_from_576_bytes() {
+    for mtu in [1200, 576] {
+        drop_packets(&format!("meta length > {mtu}"));
+        check_import_and_rejoin(Cluster::start(3).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root and nftables"]
+#[should_panic(expected = "the import is saved")]
+async fn known_bug_write_succeeds_just_after_the_mtu_has_fallen_to_576_bytes() {
+    let cluster = Cluster::start(3).await;
+    drop_packets("meta length > 576");
+    let import = Operation::Import((0..300).map(build_rule).collect());
+    cluster
+        .agent
+        .submit_operation(import)
+        .await
+        .expect("the import is saved");
+}
+
+async fn check_import_and_rejoin(mut cluster: Cluster) {
     let import = Operation::Import((0..300).map(build_rule).collect());
     cluster.agent.submit_operation(import).await.unwrap();
     cluster.wipe_disks([0]).await;
