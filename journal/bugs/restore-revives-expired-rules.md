@@ -1,7 +1,10 @@
-# A restore revives rules that have expired since the backup (open)
+# A restore revived rules that had expired since the backup
 
 - **Found by:** an independent check of clients' records.
 - **Symptom:** An expired drop rule and an expired allowlist entry were in force again after `adopt-log`.
 - **Cause:** The new epoch resumed at the backup's log time.
-- **Failed attempt:** Starting the epoch at the agents' log time. An independent review showed that this ends every rule that was renewed after the backup, such as a feed's allowlist entries. That is worse, so it was undone. A fix needs each rule's expiry from the agents, which can be megabytes.
-- **Test:** `known_bug_rule_that_has_expired_since_the_backup_is_not_restored`.
+- **Fix:** It resumes at the signed log time of the three newest agents, which also report their rules' versions. A rule that was updated after the backup keeps the lifetime that it had then. So does an allowlist entry whose match was added again, under a new ID if the old one has expired.
+- **Failed attempt:** Only advancing the time. That ended every rule that was renewed after the backup, such as a feed's allowlist entries.
+- **Cost and limits:** An agent's report has 2 bytes or more for each updated rule, and about 9 for each newer allowlist entry (computed).
+- **Open, and no fix exists:** If no upgraded agent answers, the restore has the same inputs whether a rule expired or was renewed, so one of the two is wrong. It keeps the rule, since ending it could drop allowlisted traffic, and the command says so.
+- **Tests:** `restore_omits_expired_rules_and_keeps_renewed_ones`, `known_bug_restore_that_reaches_no_agent_omits_expired_rules`.

@@ -212,6 +212,11 @@ impl EncodedRule {
         self.decode_leading_fields().expect(HEADER_INVARIANT)
     }
 
+    pub(crate) fn decode_version(&self) -> u32 {
+        let ((_, version, _), _) = self.split_header();
+        version
+    }
+
     /// Decodes only the match, and only that of an automatic rule.
     pub(crate) fn decode_automatic_match(&self) -> Option<Match> {
         if self.origin != Origin::Automatic {

@@ -16,6 +16,7 @@ mod command;
 mod cursor;
 mod digest_tree;
 mod encoded_rule;
+mod epoch_tail;
 mod fanout;
 mod feed;
 mod format;
@@ -44,12 +45,13 @@ pub use client::{
 pub use command::{Command, Genesis, Submission};
 pub use cursor::Cursor;
 pub use encoded_rule::EncodedRule;
+pub use epoch_tail::EpochTail;
 pub use fanout::FanoutStatistics;
 pub use feed::{CONTROL_FEED, FeedChangeCounts, FeedDifference, FeedSummary, merge_feed_entries};
 pub use format::{FORMAT_VERSION, FormatError};
 pub use machine::{
     AppliedCommand, MAX_ALLOWLIST_ENTRIES, MAX_SUPPRESSIONS, MAX_TOKENS, MachineSnapshot,
-    StateMachine,
+    RenewalReport, StateMachine,
 };
 pub use preconditions::{
     BatchKey, ModeKey, Preconditions, compute_fingerprint, refuse_omitted_key,

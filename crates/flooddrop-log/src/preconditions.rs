@@ -112,6 +112,15 @@ pub fn refuse_omitted_key(key: &str) -> Refusal {
 }
 
 impl Preconditions {
+    /// Returns whether a log below feature level 3 can take a repetition of `operation` for another request.
+    pub(crate) const fn has_variable_encoding(&self, operation: &Operation) -> bool {
+        self.keeps_expiry
+            || matches!(
+                operation,
+                Operation::CreateToken(_) | Operation::AdoptLog { .. }
+            )
+    }
+
     /// Checks the conditions of `operation` that depend on `state`.
     pub(crate) fn check_state(
         &self,

@@ -9,7 +9,10 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::Lineage;
-use crate::{NamedToken, Suppression, TokenVerifier};
+use crate::{Cursor, EpochTail, NamedToken, Suppression, TokenVerifier};
+
+/// Each adds up to 14 KB to a snapshot.
+const MAX_EPOCH_TAILS: usize = 8;
 
 /// The number of agents at each site, from the inventory. It sets the quorum after a reboot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub enum Setting {
     TokenRevoked(Arc<str>),
     /// Log time is now this many milliseconds behind the wall clock. Needs feature level 3.
     ClockOffset(u64),
+    /// The previous epoch ended with these positions. Needs feature level 3.
+    EpochEnded(Arc<EpochTail>),
 }
 
 /// The sentence that history shows.
@@ -60,6 +65,11 @@ impl fmt::Display for Setting {
             }
             Self::TokenCreated(token) => write!(formatter, "token {} was created", token.spec.name),
             Self::TokenRevoked(name) => write!(formatter, "token {name} was revoked"),
+            Self::EpochEnded(tail) => write!(
+                formatter,
+                "the recovery kept the changes up to revision {}",
+                tail.get_last_revision()
+            ),
             Self::ClockOffset(offset_ms) => write!(
                 formatter,
                 "expiry times moved, because log time is now {} s behind the wall clock",
@@ -100,6 +110,12 @@ pub(crate) struct Level3Settings {
     pub(crate) clock_offset_ms: u64,
     /// The tokens that were valid before a restore, and that its backup lacked.
     pub(crate) lost_tokens: Arc<[TokenVerifier]>,
+    /// The last epoch and revision below level 3.
+    pub(crate) upgrade_position: (u64, Revision),
+    /// The epoch that created each token, unless that was below level 3.
+    pub(crate) token_epochs: Arc<BTreeMap<Arc<str>, u64>>,
+    /// Those of the last ended epochs, newest first.
+    pub(crate) epoch_tails: Vec<Arc<EpochTail>>,
 }
 
 /// The named tokens by name.
@@ -114,17 +130,33 @@ pub fn find_token<'a>(tokens: &'a TokenTable, secret: &str) -> Option<&'a Arc<Na
 }
 
 impl ExtendedSettings {
-    pub(crate) fn apply_setting(&mut self, setting: &Setting) {
+    /// Applies the change that follows `cursor`.
+    pub(crate) fn apply_setting(&mut self, setting: &Setting, cursor: Cursor) {
+        let has_level_3 = self.feature_level >= FeatureLevel::V3;
         match setting {
-            Setting::FeatureLevel(level) => self.feature_level = *level,
+            Setting::FeatureLevel(level) => {
+                if !has_level_3 && *level >= FeatureLevel::V3 {
+                    self.level_3.upgrade_position = (cursor.epoch, cursor.revision);
+                }
+                self.feature_level = *level;
+            }
             Setting::SiteSizes(sizes) => self.site_sizes = Arc::clone(sizes),
             Setting::TokenCreated(token) => {
                 Arc::make_mut(&mut self.tokens)
                     .insert(Arc::clone(&token.spec.name), Arc::clone(token));
+                if has_level_3 {
+                    Arc::make_mut(&mut self.level_3.token_epochs)
+                        .insert(Arc::clone(&token.spec.name), cursor.epoch);
+                }
             }
             Setting::ClockOffset(offset_ms) => self.level_3.clock_offset_ms = *offset_ms,
+            Setting::EpochEnded(tail) => {
+                self.level_3.epoch_tails.insert(0, Arc::clone(tail));
+                self.level_3.epoch_tails.truncate(MAX_EPOCH_TAILS);
+            }
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);
+                Arc::make_mut(&mut self.level_3.token_epochs).remove(name);
             }
         }
     }

@@ -109,6 +109,21 @@ impl LogState {
         live.chain(self.settings.extended.level_3.lost_tokens.iter().copied())
     }
 
+    /// Returns whether the token `name` was created in a later epoch than `epoch`, or `None` if that
+    /// depends on changes below feature level 3.
+    pub fn is_token_newer(&self, name: &str, epoch: u64) -> Option<bool> {
+        match self.settings.extended.level_3.token_epochs.get(name) {
+            Some(token_epoch) => Some(*token_epoch > epoch),
+            None => (self.get_upgrade_position()?.0 <= epoch).then_some(false),
+        }
+    }
+
+    /// Returns the last epoch and revision below feature level 3, once the log has that level.
+    pub(crate) fn get_upgrade_position(&self) -> Option<(u64, Revision)> {
+        let position = self.settings.extended.level_3.upgrade_position;
+        (self.feature_level() >= FeatureLevel::V3).then_some(position)
+    }
+
     pub(crate) fn set_lost_tokens(&mut self, tokens: Vec<TokenVerifier>) {
         self.settings.extended.level_3.lost_tokens = tokens.into();
     }
@@ -232,7 +247,7 @@ impl LogState {
                 }
                 (self.cursor.log_id, self.cursor.epoch) = (*log_id, *epoch);
             }
-            Change::Setting(setting) => self.settings.extended.apply_setting(setting),
+            Change::Setting(setting) => self.settings.extended.apply_setting(setting, self.cursor),
             Change::Replicas(replicas) => self.settings.replicas.clone_from(replicas),
             Change::Adopt { unix_ms } => self.settings.lineage.adopted_at_unix_ms = *unix_ms,
         }
@@ -270,8 +285,9 @@ impl LogState {
         self.time_ms = self.get_attested_time_ms();
     }
 
-    /// Returns a copy that is only good for encoding.
-    pub(crate) fn clone_without_index(&self) -> Self {
+    /// Returns a copy that is only good for encoding, and for reading rules by ID.
+    #[must_use]
+    pub fn clone_without_index(&self) -> Self {
         Self {
             settings: self.settings.clone(),
             rules: self.rules.clone_without_index(),
@@ -293,6 +309,17 @@ impl LogState {
         let mut bytes = Vec::new();
         append_value(&mut bytes, &self.settings);
         bytes
+    }
+
+    pub(crate) fn shorten_previous_epoch(&mut self, last_revision: Revision) {
+        if let Some((_, revision)) = self.settings.lineage.ended_epochs.last_mut() {
+            *revision = last_revision.min(*revision);
+        }
+    }
+
+    /// Raises the revision to `revision`.
+    pub(crate) fn advance_revision(&mut self, revision: Revision) {
+        self.cursor.revision = self.cursor.revision.max(revision);
     }
 
     /// Raises the log time to `time_ms`.
@@ -326,6 +353,10 @@ impl LogState {
     }
 
     pub(crate) fn compare_cursor(&self, other: &Cursor) -> Relation {
+        let mut tails = self.settings.extended.level_3.epoch_tails.iter();
+        if tails.any(|tail| tail.excludes_cursor(other)) {
+            return Relation::Diverged;
+        }
         self.settings.lineage.compare_cursors(&self.cursor, other)
     }
 

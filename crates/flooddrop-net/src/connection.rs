@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, Bytes};
 use flooddrop_core::{MAX_FRAME_BYTES, PeerIdentity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::counting_stream::CountingStream;
 use crate::emulation::EmulatedLink;
@@ -17,7 +19,7 @@ use crate::{Network, Service};
 
 type Stream = tokio_rustls::TlsStream<CountingStream>;
 
-const LAST_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 /// The payload of one TLS record. Smaller frames are gathered up to it.
 const MAX_GATHERED_BYTES: usize = 16 << 10;
@@ -39,11 +41,22 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Sends `message` as one frame, in the background. Must be called inside a Tokio runtime.
-    pub fn send_json_and_close(mut self, message: &impl serde::Serialize) {
+    /// In the background, sends `message` as one frame, answers at most one frame with `build_answer`
+    /// on a blocking thread, and closes the connection. Must be called inside a Tokio runtime.
+    pub fn send_json_and_answer(
+        mut self,
+        message: &impl serde::Serialize,
+        build_answer: impl FnOnce(&[u8]) -> Option<Bytes> + Send + 'static,
+    ) {
         let frame = serde_json::to_vec(message);
         tokio::spawn(async move {
-            tokio::time::timeout(LAST_FRAME_TIMEOUT, self.sender.send(&frame?)).await?
+            timeout(EXCHANGE_TIMEOUT, self.sender.send(&frame?)).await??;
+            let query = timeout(EXCHANGE_TIMEOUT, self.receiver.receive()).await??;
+            match spawn_blocking(move || build_answer(&query)).await? {
+                // The peer closes the connection if the transfer stops making progress.
+                Some(answer) => self.sender.send(&answer).await,
+                None => Ok(()),
+            }
         });
     }
 

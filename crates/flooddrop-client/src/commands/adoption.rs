@@ -1,7 +1,8 @@
 //! `adopt-log`: makes diverged agents take the log's state, without reviving revoked access.
 //!
 //! The replicas repeat the revocations that enough agents report. Any other is known only to the
-//! diverged agents, and only until they adopt the log.
+//! diverged agents, and only until they adopt the log. The agent repeats those itself, unless it runs
+//! an earlier release or the request was retried.
 
 use anyhow::Result;
 use serde_json::Value;
@@ -84,6 +85,10 @@ fn subtract_items<'a>(
     })
 }
 
+fn print_revocation(description: &str) {
+    eprintln!("Revoked {description}, which the restored log permitted and this agent did not.");
+}
+
 pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()> {
     let status = session.client.get_json("/v1/status")?;
     let is_diverged = get_items(&status["alerts"])
@@ -95,6 +100,15 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
         .transpose()?;
     let adopt_and_revoke = || {
         let reply = session.send_write("/v1/log/adopt", WriteMethod::PostEmpty, options)?;
+        for name in get_items(&reply["revoked_tokens"]) {
+            print_revocation(&format!("the token {}", format_text(name)));
+        }
+        for server in get_items(&reply["revoked_servers"]) {
+            let mut hosts = previous.iter().flat_map(|it| get_items(&it.revocations));
+            let host = hosts.find(|host| host["server"] == *server && host["name"].is_string());
+            let name = host.map_or(server, |host| &host["name"]);
+            print_revocation(&format!("the host {}", format_text(name)));
+        }
         if let Some(previous) = &previous {
             let mut adopted = AccessState::fetch(session, has_tokens)?;
             adopted.remove_tokens(&reply["restored_tokens"]);
@@ -109,9 +123,7 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
                         return Err(error.context(format!("cannot revoke {description}")));
                     }
                 }
-                eprintln!(
-                    "Revoked {description}, which the restored log permitted and this agent did not."
-                );
+                print_revocation(&description);
             }
         }
         anyhow::Ok(reply)

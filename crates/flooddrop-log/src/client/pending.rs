@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{
-    Author, MonotonicTime, PeerIdentity, RequestKey, Revision, Signature, StreamVerifier,
+    Author, FeatureLevel, MonotonicTime, PeerIdentity, RequestKey, Revision, RuleId, Signature,
+    StreamVerifier,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -91,8 +92,10 @@ struct PendingRequest {
     is_retransmitted: bool,
     /// Taken at the first transmission, when the log's feature level is known.
     preconditions: Option<Box<Preconditions>>,
-    /// Whether the operation has a remaining lifetime, which differs in each repetition.
-    has_derived_ttl: bool,
+    /// Whether the log can take a repetition of the request for another one.
+    has_variable_encoding: bool,
+    /// The reply, unless the log knows the idempotency key.
+    own_refusal: Option<Box<Refusal>>,
     /// A reply that is held until this server has applied the revision.
     held_reply: Option<(Revision, Reply)>,
 }
@@ -100,6 +103,7 @@ struct PendingRequest {
 impl PendingRequest {
     /// Attaches the preconditions, or checks them against `state` if the log cannot.
     fn resolve_preconditions(&mut self, state: &LogState) -> Result<(), Refusal> {
+        self.has_variable_encoding &= state.feature_level() < FeatureLevel::V3;
         let Some(preconditions) = self.preconditions.take() else {
             return Ok(());
         };
@@ -111,15 +115,7 @@ impl PendingRequest {
             return Ok(());
         }
         let mut operation = decode(&self.submission.operation)?;
-        preconditions.check_state(state, &operation).map_err(|refusal| {
-            if self.may_be_saved_update(state, &operation, preconditions.rule_version) {
-                RefusalKind::Unavailable.with_message(format!(
-                    "the rule already has this update, which an earlier request with this Idempotency-Key may have saved; {refusal}"
-                ))
-            } else {
-                refusal
-            }
-        })?;
+        preconditions.check_state(state, &operation)?;
         if preconditions.keeps_expiry
             && let Operation::Update(id, spec) = &mut operation
         {
@@ -129,33 +125,34 @@ impl PendingRequest {
             spec.ttl = rule.decode().expires_at_unix_ms.map(|expiry_ms| {
                 Duration::from_millis(expiry_ms.saturating_sub(state.time_ms()).max(1))
             });
-            self.has_derived_ttl = spec.ttl.is_some();
             self.submission.operation = encode(&operation);
         }
         Ok(())
     }
 
-    /// Returns whether an earlier request with the same key can have written the rule's current
-    /// version. Only replicas know the keys.
-    fn may_be_saved_update(
-        &self,
-        state: &LogState,
-        operation: &Operation,
-        expected_version: Option<u32>,
-    ) -> bool {
-        let (Operation::Update(id, spec), Some(_)) = (operation, self.submission.idempotency_key)
-        else {
-            return false;
-        };
-        let author = &self.submission.author;
-        state.rules().get(*id).is_some_and(|encoded| {
-            let rule = encoded.decode();
-            rule.version.checked_sub(1) == expected_version
-                && (rule.action, &rule.matcher, rule.mode)
-                    == (spec.action, &spec.matcher, spec.mode)
-                && (&rule.author.user, &rule.author.token, &rule.author.reason)
-                    == (&author.user, &author.token, &author.reason)
-        })
+    /// Replaces the operation with one that the log always refuses, since only replicas know whether
+    /// the idempotency key has saved a write. That also binds an unused key, so no delayed attempt can.
+    fn convert_to_key_probe(&mut self, refusal: Refusal) -> Result<(), Refusal> {
+        // After a stale request, the caller submits another with the same key.
+        if self.submission.idempotency_key.is_none() || refusal.kind == RefusalKind::Stale {
+            return Err(refusal);
+        }
+        self.submission.operation = encode(&Operation::Withdraw(RuleId::Global(0)));
+        self.own_refusal = Some(refusal.into());
+        Ok(())
+    }
+
+    /// Returns what the log's `refusal` means for the caller's request.
+    fn interpret_refusal(&mut self, refusal: Refusal) -> Refusal {
+        match (refusal.kind, self.own_refusal.take()) {
+            (RefusalKind::IdempotencyConflict, own)
+                if own.is_some() || self.has_variable_encoding =>
+            {
+                refusal.into_unknown_outcome()
+            }
+            (RefusalKind::Unavailable | RefusalKind::Overloaded, _) | (_, None) => refusal,
+            (_, Some(own)) => *own,
+        }
     }
 
     /// Returns the outcome of a proposal that a rule has come to cover while it was waiting.
@@ -305,9 +302,11 @@ impl PendingRequests {
                 route: None,
                 byte_count,
                 is_retransmitted: false,
+                has_variable_encoding: state.feature_level() < FeatureLevel::V3
+                    && preconditions.has_variable_encoding(&operation),
                 preconditions: (preconditions != Preconditions::default())
                     .then(|| preconditions.into()),
-                has_derived_ttl: false,
+                own_refusal: None,
                 held_reply: None,
             },
         );
@@ -365,7 +364,9 @@ impl PendingRequests {
                     (submission.seen_cursor, submission.seen_time_ms) =
                         (state.cursor(), state.time_ms());
                     request.needs_current_position = false;
-                    if let Err(refusal) = request.resolve_preconditions(state) {
+                    if let Err(refusal) = request.resolve_preconditions(state)
+                        && let Err(refusal) = request.convert_to_key_probe(refusal)
+                    {
                         request.held_reply = Some((state.revision(), Err(refusal)));
                         self.saved.insert((state.revision(), id), state.cursor());
                         continue;
@@ -447,10 +448,9 @@ impl PendingRequests {
             Err(Refusal { kind, .. }) if is_operator && is_committed && is_conflict(kind) => {
                 message.cursor.revision
             }
-            Err(mut refusal) => {
-                if is_operator && request.is_retransmitted && !is_committed
-                    || request.has_derived_ttl && refusal.kind == RefusalKind::IdempotencyConflict
-                {
+            Err(refusal) => {
+                let mut refusal = request.interpret_refusal(refusal);
+                if is_operator && request.is_retransmitted && !is_committed {
                     refusal = refusal.into_unknown_outcome();
                 }
                 self.remove_request(id);

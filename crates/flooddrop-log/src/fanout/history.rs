@@ -69,6 +69,8 @@ pub(super) struct RecordHistory {
     memory_bytes: usize,
     pub(super) max_memory_bytes: usize,
     snapshot: Option<CachedSnapshot>,
+    /// A state of an earlier epoch is the base of a recovery, and may end in uncommitted changes.
+    pub(super) min_snapshot_epoch: u64,
 }
 
 impl RecordHistory {
@@ -78,6 +80,7 @@ impl RecordHistory {
             memory_bytes: 0,
             max_memory_bytes,
             snapshot: None,
+            min_snapshot_epoch: 0,
         }
     }
 
@@ -100,7 +103,10 @@ impl RecordHistory {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Self::new(self.max_memory_bytes);
+        *self = Self {
+            min_snapshot_epoch: self.min_snapshot_epoch,
+            ..Self::new(self.max_memory_bytes)
+        };
     }
 
     pub(super) fn find_continuation(
@@ -110,7 +116,9 @@ impl RecordHistory {
         adopted_at_unix_ms: u64,
     ) -> Continuation {
         let relation = state.compare_cursor(cursor);
-        if matches!(relation, Relation::Equal | Relation::Ahead) {
+        if matches!(relation, Relation::Equal | Relation::Ahead)
+            || state.cursor().epoch < self.min_snapshot_epoch
+        {
             return Continuation::Wait;
         }
         // Replaying from the start would create, for a moment, every rule that has since ended.

@@ -326,6 +326,10 @@ impl Fanout {
             .map(|downstream| downstream.peer.server)
     }
 
+    pub(crate) const fn withhold_snapshots_before(&mut self, epoch: u64) {
+        self.history.min_snapshot_epoch = epoch;
+    }
+
     pub(crate) fn has_diverged_subscriber(&self) -> bool {
         self.downstreams.values().any(Downstream::is_diverged)
     }

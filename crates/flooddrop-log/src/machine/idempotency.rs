@@ -34,10 +34,12 @@ impl StateMachine {
             _ if !self.has_level_3() => hash,
             Operation::AdoptLog { .. } => compute_fingerprint(&Operation::AdoptLog { unix_ms: 0 }),
             // A command that runs again reads the revision that its first run wrote.
-            Operation::SetPolicy { policy, .. } => compute_fingerprint(&Operation::SetPolicy {
-                policy: Arc::clone(policy),
-                if_match: None,
-            }),
+            Operation::SetPolicy { policy, .. } if preconditions.fingerprint.is_none() => {
+                compute_fingerprint(&Operation::SetPolicy {
+                    policy: Arc::clone(policy),
+                    if_match: None,
+                })
+            }
             _ => preconditions.fingerprint.unwrap_or(hash),
         };
         Ok([fingerprint, hash])
@@ -65,7 +67,13 @@ impl StateMachine {
             .map(|batch| self.claim_batch_key(batch))
             .transpose()?;
         if let Some(reply) = self.find_first_reply(key, fingerprints) {
-            return reply;
+            let may_be_repetition =
+                preconditions.has_variable_encoding(operation) && self.was_saved_below_level_3(key);
+            return if may_be_repetition {
+                reply.map_err(Refusal::into_unknown_outcome)
+            } else {
+                reply
+            };
         }
         if batch_time_ms.is_some_and(|time_ms| self.batch_replies.has_evicted_since(time_ms)) {
             return Err(RefusalKind::Unavailable.with_message(
@@ -83,6 +91,13 @@ impl StateMachine {
             cache.insert(key, fingerprints[0], time_ms, reply.clone());
         }
         reply
+    }
+
+    fn was_saved_below_level_3(&self, key: u64) -> bool {
+        let cached = self.replies_by_idempotency_key.get(key);
+        let outcome = cached.and_then(|cached| cached.reply.as_ref().ok());
+        (outcome.zip(self.state.get_upgrade_position()))
+            .is_some_and(|(outcome, (_, revision))| outcome.revision <= revision)
     }
 
     fn find_first_reply(&self, key: u64, fingerprints: [u64; 2]) -> Option<Reply> {

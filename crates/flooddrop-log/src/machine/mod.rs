@@ -6,6 +6,7 @@ mod clock_offset;
 mod derived_rules;
 mod feeds;
 mod idempotency;
+mod lost_changes;
 mod operator;
 mod proposal;
 mod reply_cache;
@@ -23,6 +24,7 @@ pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
 pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
+pub use self::lost_changes::RenewalReport;
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
@@ -31,8 +33,8 @@ use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::format::{decode_prefix, encode, strip_version};
 use crate::{
-    Change, Command, Effect, FormatError, Genesis, LogState, Operation, Outcome, Preconditions,
-    Refusal, RefusalKind, Reply, Submission,
+    Change, Command, Effect, EpochTail, FormatError, Genesis, LogState, Operation, Outcome,
+    Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
 };
 
 /// A submission is refused this long after the log time that its author had seen. Replies and
@@ -65,6 +67,8 @@ pub struct StateMachine {
     batch_replies: ReplyCache,
     /// The live rules that were automatic before an update, from feature level 3 on.
     derived_rules: DerivedRules,
+    /// The positions before this epoch's last batches, from feature level 3 on.
+    epoch_tail: EpochTail,
     /// Derived from the rules, as are `expiries`, `feeds` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
@@ -98,13 +102,21 @@ pub struct MachineSnapshot {
     /// Follows `batch_replies`.
     #[serde(skip)]
     derived_rules: DerivedRules,
+    /// Follows `derived_rules`.
+    #[serde(skip)]
+    epoch_tail: EpochTail,
 }
 
 impl MachineSnapshot {
     /// Encodes the input of [`StateMachine::decode`].
     pub fn encode(&self) -> Bytes {
         if self.state.feature_level() >= FeatureLevel::V3 {
-            encode(&(self, &self.batch_replies, &self.derived_rules))
+            encode(&(
+                self,
+                &self.batch_replies,
+                &self.derived_rules,
+                &self.epoch_tail,
+            ))
         } else {
             encode(self)
         }
@@ -131,6 +143,7 @@ impl StateMachine {
             replies_by_idempotency_key: self.replies_by_idempotency_key.entries().clone(),
             batch_replies: self.batch_replies.entries().clone(),
             derived_rules: self.derived_rules.clone(),
+            epoch_tail: self.epoch_tail.clone(),
         }
     }
 
@@ -143,8 +156,14 @@ impl StateMachine {
             return Err(FormatError::UnsupportedLevel(level));
         }
         if level >= FeatureLevel::V3 {
-            ((snapshot.batch_replies, snapshot.derived_rules), remainder) =
-                decode_prefix(remainder)?;
+            (
+                (
+                    snapshot.batch_replies,
+                    snapshot.derived_rules,
+                    snapshot.epoch_tail,
+                ),
+                remainder,
+            ) = decode_prefix(remainder)?;
         }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
@@ -159,6 +178,7 @@ impl StateMachine {
             replies_by_idempotency_key: snapshot.replies_by_idempotency_key.into(),
             batch_replies: snapshot.batch_replies.into(),
             derived_rules: snapshot.derived_rules,
+            epoch_tail: snapshot.epoch_tail,
             ..Self::index_state(snapshot.state)
         })
     }
@@ -224,6 +244,13 @@ impl StateMachine {
             entries, changes, ..
         } = std::mem::take(&mut self.batch);
         let record = (!changes.is_empty()).then(|| self.state.finish_batch(previous, &entries));
+        if record.is_some()
+            && self.has_level_3()
+            && !previous.is_empty()
+            && previous.epoch == self.state.cursor().epoch
+        {
+            self.epoch_tail.push_cursor(previous);
+        }
         AppliedCommand {
             record,
             changes,
@@ -254,10 +281,16 @@ impl StateMachine {
             .last_rule_number
             .saturating_add(SKIPPED_RULE_IDS)
             .max(epoch.wrapping_mul(1000));
+        let cursor = self.state.cursor();
         self.commit_change(Change::Epoch {
-            log_id: self.state.cursor().log_id,
+            log_id: cursor.log_id,
             epoch,
         });
+        if self.has_level_3() {
+            let mut tail = std::mem::take(&mut self.epoch_tail);
+            tail.push_cursor(cursor);
+            self.commit_change(Change::Setting(Setting::EpochEnded(tail.into())));
+        }
     }
 
     /// Returns false only if applying `command` would end no rule and run no operation.

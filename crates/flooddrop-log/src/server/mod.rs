@@ -195,6 +195,7 @@ impl LogServer {
     /// recovery, pass a number above every earlier epoch, such as the Unix time in milliseconds.
     pub const fn set_epoch(&mut self, epoch: u64) {
         self.epoch = epoch;
+        self.fanout.withhold_snapshots_before(epoch);
     }
 
     /// Sets the replicas that this one, as the leader, records in the log for agents to connect to.

@@ -242,3 +242,95 @@ fn a_repeated_conditional_update_is_not_refused_below_level_3() {
         ]
     );
 }
+
+fn execute_with_key(
+    fleet: &mut Fleet,
+    key: &str,
+    operation: Operation,
+    preconditions: &Preconditions,
+) -> Option<RefusalKind> {
+    let request = Request {
+        token: Some(OPERATOR_TOKEN.into()),
+        idempotency_key: Some(key.into()),
+        preconditions: preconditions.clone(),
+        ..operation.into()
+    };
+    let request_id = fleet.agents[0].client.submit(fleet.now, request);
+    Some(fleet.wait_for_reply(0, request_id).err()?.kind)
+}
+
+#[test]
+fn a_saved_update_is_not_refused_after_a_further_update_below_level_3() {
+    for level in [FeatureLevel::V1, FeatureLevel::V2] {
+        let mut fleet = Fleet::start_from(&TestLog::with_level(build_policy(), level).machine);
+        let id = get_rule_id(fleet.execute_operation(0, build_create(1)));
+        let requests = [
+            ("first", 1),
+            ("second", 2),
+            ("first", 1),
+            ("new", 1),
+            ("new", 1),
+        ];
+        let refusals = requests.map(|(key, version)| {
+            let preconditions = Preconditions {
+                rule_version: Some(version),
+                ..Preconditions::default()
+            };
+            let update = Operation::Update(id, build_drop_spec(version + 1));
+            execute_with_key(&mut fleet, key, update, &preconditions)
+        });
+        let (unknown, failed) = (
+            Some(RefusalKind::Unavailable),
+            Some(RefusalKind::PreconditionFailed),
+        );
+        assert_eq!(refusals, [None, None, unknown, failed, failed]);
+    }
+}
+
+#[test]
+fn a_request_that_level_2_saved_is_refused_neither_before_nor_after_the_upgrade() {
+    for (ttl, is_adoption) in [
+        (Some(Duration::from_mins(1)), false),
+        (None, false),
+        (None, true),
+    ] {
+        let log = TestLog::with_level(build_policy(), FeatureLevel::V2);
+        let mut fleet = Fleet::start_from(&log.machine);
+        let spec = RuleSpec {
+            ttl,
+            ..build_drop_spec(1)
+        };
+        let id = get_rule_id(fleet.execute_operation(0, Operation::Create(spec)));
+        let preconditions = Preconditions {
+            keeps_expiry: !is_adoption,
+            ..Preconditions::default()
+        };
+        let levels = [FeatureLevel::V2, FeatureLevel::V2, FeatureLevel::V3];
+        for (level, unix_ms) in levels.into_iter().zip(1..) {
+            fleet
+                .execute_operation(0, Operation::RaiseFeatureLevel(level))
+                .unwrap();
+            let operation = if is_adoption {
+                Operation::AdoptLog { unix_ms }
+            } else {
+                Operation::Update(id, build_drop_spec(2))
+            };
+            let refusal = execute_with_key(&mut fleet, "key", operation, &preconditions);
+            assert!(
+                matches!(refusal, None | Some(RefusalKind::Unavailable)),
+                "level {level}: {refusal:?}"
+            );
+            let state = fleet.leader_state();
+            let update_count = state.rules().get(id).unwrap().decode().version - 1;
+            assert_eq!(
+                (update_count, state.adopted_at_unix_ms()),
+                ((!is_adoption).into(), is_adoption.into())
+            );
+        }
+        let refusals = [3, 4].map(|index| {
+            let update = Operation::Update(id, build_drop_spec(index));
+            execute_with_key(&mut fleet, "reused", update, &preconditions)
+        });
+        assert_eq!(refusals, [None, Some(RefusalKind::IdempotencyConflict)]);
+    }
+}

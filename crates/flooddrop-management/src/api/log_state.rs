@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use flooddrop_core::{FeatureLevel, Role, ServerId};
-use flooddrop_log::{Operation, Suppression};
+use flooddrop_log::{LogState, Operation, RefusalKind, Suppression};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -183,18 +183,62 @@ pub(super) async fn adopt_log(
             "the adoption was saved, but this server does not follow the log yet; if it stays diverged, adopt the log again with a new Idempotency-Key",
         ));
     }
-    let unrevoked: HashSet<_> = previous.iter_unrevoked_tokens().collect();
     let adopted = read_state().await?;
-    let specs = adopted.tokens().values().map(|token| &token.spec);
-    reply["restored_tokens"] = specs
-        .filter(|spec| unrevoked.contains(&spec.verifier))
-        .filter(|spec| {
-            previous
-                .tokens()
-                .get(&spec.name)
-                .is_none_or(|token| token.spec != **spec)
-        })
-        .map(|spec| &*spec.name)
-        .collect();
-    Ok(reply)
+    let (unrevoked, revoked) = partition_added_tokens(&previous, &adopted);
+    reply["restored_tokens"] = json!(unrevoked);
+    let (tokens, mut servers) = if adopted.has_diverged_from(&previous.cursor()) {
+        let servers = previous.revoked_servers() - adopted.revoked_servers();
+        (revoked, Vec::from_iter(servers))
+    } else {
+        Default::default()
+    };
+    // Once this server is revoked, it can save nothing more.
+    servers.sort_by_key(|server| *server == api.context.config.node.identity.server);
+    (reply["revoked_tokens"], reply["revoked_servers"]) = (json!(tokens), json!(servers));
+    let revoke_server = |server| Operation::SetRevoked(server, true);
+    let revocations = tokens.into_iter().map(Operation::RevokeToken);
+    let revocations = revocations.chain(servers.into_iter().map(revoke_server));
+    let result = repeat_revocations(&operator, revocations.collect()).await;
+    api.snapshots.invalidate_snapshot().await;
+    result.map(|()| reply)
+}
+
+/// Returns the names of the tokens that only `adopted` has: those that `previous` has lost or never
+/// had, and those that it has revoked.
+fn partition_added_tokens(
+    previous: &LogState,
+    adopted: &LogState,
+) -> (Vec<Arc<str>>, Vec<Arc<str>>) {
+    let unrevoked: HashSet<_> = previous.iter_unrevoked_tokens().collect();
+    let added = adopted.tokens().iter().filter(|(name, token)| {
+        (previous.tokens().get(*name)).is_none_or(|other| other.spec != token.spec)
+    });
+    added.map(|(name, _)| Arc::clone(name)).partition(|name| {
+        unrevoked.contains(&adopted.tokens()[name].spec.verifier)
+            || adopted.cursor().log_id != previous.cursor().log_id
+            || adopted.is_token_newer(name, previous.cursor().epoch) == Some(true)
+    })
+}
+
+async fn repeat_revocations(
+    operator: &OperatorRequest,
+    revocations: Vec<Operation>,
+) -> ApiResult<()> {
+    let mut replies = Vec::new();
+    for revocation in revocations {
+        let mut request = operator.build_request(revocation);
+        request.idempotency_key = None;
+        replies.push(operator.queue_request(request).await);
+    }
+    for reply in replies {
+        // The leader may have revoked the same token meanwhile.
+        if let Err(refusal) = reply.await
+            && refusal.kind != RefusalKind::NotFound
+        {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "the log was adopted, but a revocation that it lacks was not repeated; check /v1/revocations and /v1/tokens: {refusal}"
+            )));
+        }
+    }
+    Ok(())
 }

@@ -17,8 +17,8 @@ use flooddrop_net::Network;
 
 use self::backup::{read_backup, write_backup};
 use crate::recovery::{
-    EpochSource, MissingRevocations, RecoveryReport, can_elect_leader, find_epoch_conflict,
-    includes_all_voters, start_epoch,
+    EpochSource, MissingRevocations, RecoveryReport, StartedEpoch, can_elect_leader,
+    find_epoch_conflict, includes_all_voters, start_epoch,
 };
 use crate::transport::{ExportedState, Peers};
 
@@ -200,19 +200,34 @@ async fn restart_log(
     );
     let may_lack_revocations = without_absent_replicas || !matches!(source, EpochSource::Replicas);
     let started = start_epoch(peers, &reports, source).await?;
-    let caveat = if may_lack_revocations && !started.has_agent_revocations {
-        "\nNo agent of this release answered, so hosts and tokens that were revoked after this state \
-         may be valid again. `flooddrop adopt-log` through a diverged agent revokes them again."
-    } else {
-        ""
+    let caveat = describe_absent_agents(&started).filter(|_| may_lack_revocations);
+    let expiries = match started.expired_rule_count {
+        0 => String::new(),
+        count => format!("\nOmitted {count} of its rules, which had expired since."),
     };
     let directory = FleetDirectory::load(&peers.config().node.get_directory_file())?;
     Ok(format!(
-        "Started epoch {} on {} of {} replicas.{}{caveat}",
+        "Started epoch {} on {} of {} replicas.{expiries}{}{}",
         started.epoch,
         reports.len(),
         peers.replica_count(),
-        describe_revocations(&started.missing_revocations, &directory)
+        describe_revocations(&started.missing_revocations, &directory),
+        caveat.unwrap_or_default()
+    ))
+}
+
+/// Returns a warning, after a line break, if an agent that may hold a revocation did not report it.
+fn describe_absent_agents(started: &StartedEpoch) -> Option<String> {
+    let subject = match (started.complete_answer_count, started.queried_agent_count) {
+        (0, _) => "No agent of this release answered".to_owned(),
+        (count, total) if count < total => {
+            format!("Only {count} of {total} agents answered in full")
+        }
+        _ => return None,
+    };
+    Some(format!(
+        "\n{subject}, so hosts and tokens that were revoked after this state may be valid again, \
+         as may rules that have expired. `flooddrop adopt-log` through a diverged agent repeats its revocations."
     ))
 }
 

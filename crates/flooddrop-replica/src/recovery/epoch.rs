@@ -8,10 +8,12 @@ use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::{join_all, try_join_all};
 
 use super::decision::{Base, RecoveryReport, choose_base};
+use super::renewals::fetch_renewals;
 use super::revocations::{
-    MissingRevocations, add_revocations, fetch_revocations, find_latest_epoch, has_complete_answer,
-    list_queried_agents,
+    MissingRevocations, add_revocations, count_complete_answers, fetch_revocations,
+    find_latest_epoch, list_newer_agents, list_queried_agents, mark_forked_answers,
 };
+use crate::consensus::decode_machine;
 use crate::storage::Identity;
 use crate::transport::{ExportedState, Peer, Peers, Request};
 use crate::types::{LogId, Membership, NodeId, Snapshot, SnapshotMeta, StoredMembership, Vote};
@@ -50,8 +52,11 @@ impl EpochSource {
 
 pub(crate) struct StartedEpoch {
     pub(crate) epoch: u64,
-    /// Whether the state was compared with the revocations of at least one agent.
-    pub(crate) has_agent_revocations: bool,
+    pub(crate) queried_agent_count: usize,
+    /// The agents whose revoked hosts and tokens the state was compared with.
+    pub(crate) complete_answer_count: usize,
+    /// The rules of the source that the agents have seen expire.
+    pub(crate) expired_rule_count: usize,
     pub(crate) missing_revocations: MissingRevocations,
 }
 
@@ -77,7 +82,7 @@ pub(crate) async fn start_epoch(
         Some(Base::Empty) => Vec::new(),
         _ => fetch_revocations(peers.network(), &agents).await,
     };
-    let has_agent_revocations = has_complete_answer(&revocations);
+    let complete_answer_count = count_complete_answers(&revocations);
     let reports = suspend_replicas(&participants).await?;
     source.check_reports(&reports)?;
     let exported = match (source, choose_base(&reports)) {
@@ -101,8 +106,26 @@ pub(crate) async fn start_epoch(
             .unwrap_or(0),
     );
     let state = exported.map(|exported| exported.state).unwrap_or_default();
-    let (state, missing_revocations) =
-        add_revocations(state, epoch, &mut revocations, peers.config())?;
+    let mut machine = decode_machine(&state)?;
+    let (cursor, rule_count) = (machine.state().cursor(), machine.state().rules().len());
+    mark_forked_answers(&mut revocations, &machine);
+    let newer_agents = list_newer_agents(&revocations, &agents, machine.state());
+    let renewals = fetch_renewals(peers, &newer_agents, &machine).await?;
+    let missing_revocations = add_revocations(
+        &mut machine,
+        epoch,
+        &mut revocations,
+        &renewals,
+        peers.config(),
+    )?;
+    let expired_rule_count = rule_count.saturating_sub(machine.state().rules().len());
+    let is_changed = machine.state().cursor() != cursor;
+    let state = if is_changed {
+        machine.build_snapshot().encode()
+    } else {
+        state
+    };
+    drop(machine);
     let base = build_base(peers, &reports, state);
     let installs = participants.iter().zip(&reports).map(|(peer, report)| {
         let identity = Identity {
@@ -124,7 +147,9 @@ pub(crate) async fn start_epoch(
     }
     Ok(StartedEpoch {
         epoch,
-        has_agent_revocations,
+        queried_agent_count: agents.len(),
+        complete_answer_count,
+        expired_rule_count,
         missing_revocations,
     })
 }

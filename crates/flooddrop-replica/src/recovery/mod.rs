@@ -9,6 +9,7 @@ mod lifecycle;
 #[cfg(test)]
 mod model;
 mod monitor;
+mod renewals;
 mod revocations;
 mod state;
 
@@ -18,7 +19,7 @@ pub(crate) use decision::{
 };
 #[cfg(test)]
 pub(crate) use epoch::build_base;
-pub(crate) use epoch::{EpochSource, start_epoch};
+pub(crate) use epoch::{EpochSource, StartedEpoch, start_epoch};
 pub(crate) use lifecycle::{Lifecycle, Supervisor};
 pub(crate) use monitor::{monitor_admission, monitor_epochs, monitor_quorum};
 pub(crate) use revocations::{MissingRevocations, monitor_diverged_agents};

@@ -10,11 +10,11 @@ mod tests;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use flooddrop_config::{FleetDirectory, ReplicaConfig};
-use flooddrop_core::{Author, Endpoint, FeatureLevel, ServerId};
+use flooddrop_core::{Author, Endpoint, FeatureLevel, Revision, ServerId};
 use flooddrop_log::{
-    Command, Cursor, LogState, NamedToken, Operation, Submission, TokenTable, TokenVerifier,
+    Command, Cursor, LogState, NamedToken, Operation, RenewalReport, StateMachine, Submission,
+    TokenTable, TokenVerifier,
 };
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
@@ -22,26 +22,29 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use super::agent_history::AgentHistory;
-use crate::consensus::decode_machine;
+use super::renewals::receive_frame;
 use crate::inventory::build_genesis;
 use crate::service::ServiceHandle;
 use crate::transport::Peers;
 
-/// Covers the two handshakes and the answer at a round trip of 400 ms.
+/// Covers the two handshakes at a round trip of 400 ms. The answer may pause for as long.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// No wall clock gives a greater epoch. A false answer must not exhaust the epochs or the rule IDs.
 const MAX_REPORTED_EPOCH: u64 = 1 << 43;
+/// Nor the revisions that JSON represents exactly.
+const MAX_REPORTED_REVISION: Revision = Revision(1 << 48);
 /// One compromised agent must not be able to revoke others.
 const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
 const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
-/// An agent's frame. Version 1 lacks the tokens.
+/// An agent's frame. Version 1 lacks the tokens and the log time.
 #[derive(Default, Deserialize)]
 struct RevocationsFrame(
     Cursor,
     BTreeSet<ServerId>,
     #[serde(default)] Option<HashSet<TokenVerifier>>,
+    #[serde(default)] u64,
 );
 
 /// The revoked servers as of one agent's position in the log.
@@ -49,6 +52,9 @@ struct RevocationsFrame(
 pub(super) struct AgentRevocations {
     agent: ServerId,
     cursor: Cursor,
+    time_ms: u64,
+    /// See [`StateMachine::has_forked_from`].
+    is_forked: bool,
     revoked_servers: BTreeSet<ServerId>,
     /// See [`LogState::iter_unrevoked_tokens`].
     tokens: Option<HashSet<TokenVerifier>>,
@@ -57,6 +63,10 @@ pub(super) struct AgentRevocations {
 }
 
 impl AgentRevocations {
+    fn is_included_in(&self, base: &LogState) -> bool {
+        !self.is_forked && base.includes_cursor(&self.cursor)
+    }
+
     /// Returns the feature level of the agent's release, until the history has been applied.
     const fn get_supported_level(&self) -> FeatureLevel {
         match self.tokens {
@@ -87,9 +97,28 @@ pub(crate) struct MissingRevocations {
     pub(crate) unconfirmed: Vec<Operation>,
 }
 
-/// Returns whether any agent has reported both its revoked hosts and its tokens.
-pub(super) fn has_complete_answer(answers: &[AgentRevocations]) -> bool {
-    answers.iter().any(|answer| answer.tokens.is_some())
+pub(super) fn mark_forked_answers(answers: &mut [AgentRevocations], base: &StateMachine) {
+    for answer in answers {
+        answer.is_forked = base.has_forked_from(&answer.cursor, answer.time_ms);
+    }
+}
+
+/// Counts the agents that have reported both their revoked hosts and their tokens.
+pub(super) fn count_complete_answers(answers: &[AgentRevocations]) -> usize {
+    answers.iter().filter(|it| it.tokens.is_some()).count()
+}
+
+/// Returns the agents of this release that have changes which `base` lacks, the newest first.
+pub(super) fn list_newer_agents(
+    answers: &[AgentRevocations],
+    agents: &BTreeSet<Endpoint>,
+    base: &LogState,
+) -> Vec<Endpoint> {
+    let mut newer: Vec<_> = iter_token_voters(answers, base).collect();
+    newer.sort_by_key(|answer| (answer.cursor.epoch, answer.cursor.revision));
+    let find_endpoint = |server| agents.iter().find(|it| it.identity.server == server);
+    let endpoints = newer.iter().rev().filter_map(|it| find_endpoint(it.agent));
+    endpoints.copied().collect()
 }
 
 /// Returns the latest epoch that an agent has seen.
@@ -113,15 +142,20 @@ pub(super) async fn fetch_revocations(
 }
 
 async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevocations> {
-    let receive_frame = async {
-        let mut connection = network.connect(endpoint, Service::Revocations).await?;
-        anyhow::Ok(serde_json::from_slice(
-            &connection.receiver.receive().await?,
-        )?)
+    let connection = timeout(
+        QUERY_TIMEOUT,
+        network.connect(endpoint, Service::Revocations),
+    );
+    let result = match connection.await.ok()? {
+        Ok(mut connection) => receive_frame(&mut connection.receiver, QUERY_TIMEOUT).await,
+        Err(error) => Err(error),
     };
-    // Release 0.1.0 refuses the service at once.
-    let result = timeout(QUERY_TIMEOUT, receive_frame).await.ok()?;
-    let RevocationsFrame(cursor, revoked_servers, tokens) = result.unwrap_or_default();
+    let RevocationsFrame(cursor, revoked_servers, tokens, time_ms) = match result {
+        Ok(frame) => serde_json::from_slice(&frame).unwrap_or_default(),
+        Err(error) if error.kind() == std::io::ErrorKind::TimedOut => return None,
+        // Release 0.1.0 refuses the service at once.
+        Err(_) => RevocationsFrame::default(),
+    };
     let history = match tokens {
         Some(_) => None,
         None => AgentHistory::fetch(network, endpoint).await,
@@ -129,6 +163,8 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
     (!cursor.is_empty() || history.is_some()).then_some(AgentRevocations {
         agent: endpoint.identity.server,
         cursor,
+        time_ms,
+        is_forked: false,
         revoked_servers,
         tokens,
         history,
@@ -147,10 +183,10 @@ fn count_votes<'a>(
     is_revoked: impl Fn(&AgentRevocations) -> bool,
 ) -> Option<bool> {
     let (reports, others): (Vec<_>, Vec<_>) =
-        voters.partition(|answer| !base.includes_cursor(&answer.cursor) && is_revoked(answer));
+        voters.partition(|answer| !answer.is_included_in(base) && is_revoked(answer));
     let is_contradicted = |report: &AgentRevocations| {
-        let mut cursors = others.iter().map(|other| &other.cursor);
-        cursors.any(|cursor| !base.includes_cursor(cursor) && cursor.has_reached(&report.cursor))
+        let mut newer = others.iter().filter(|other| !other.is_included_in(base));
+        newer.any(|other| other.cursor.has_reached(&report.cursor))
     };
     if reports.len() > others.len() && reports.len() >= min_confirmations {
         return Some(true);
@@ -167,7 +203,7 @@ fn iter_token_voters<'a>(
     answers.iter().filter(|answer| {
         answer.tokens.is_some()
             && answer.cursor.log_id == base.cursor().log_id
-            && !base.includes_cursor(&answer.cursor)
+            && !answer.is_included_in(base)
     })
 }
 
@@ -194,10 +230,13 @@ fn select_revocations(
             created_at_unix_ms,
             ..
         } = &**token;
-        // An epoch is the Unix time of its start, and an agent cannot know a later epoch's tokens.
+        // An agent cannot know a later epoch's tokens. Below feature level 3, only the clocks tell:
+        // an epoch is the Unix time of its start.
         let voters = iter_token_voters(answers, base).filter(|answer| {
-            base.find_epoch_after(answer.cursor.epoch)
-                .is_none_or(|epoch| *created_at_unix_ms < epoch)
+            let epoch = answer.cursor.epoch;
+            !base.is_token_newer(&spec.name, epoch).unwrap_or_else(|| {
+                (base.find_epoch_after(epoch)).is_some_and(|next| *created_at_unix_ms >= next)
+            })
         });
         let result = count_votes(voters, base, min_confirmations, |answer| {
             !answer
@@ -241,18 +280,19 @@ fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operat
     Submission::new(rand::random(), author, state, operation)
 }
 
-/// Returns `state` with the revocations of `answers` that it lacks, as the first changes of `epoch`.
+/// Gives `machine` the revocations of `answers` that it lacks, as the first changes of `epoch`, after
+/// skipping the revisions and the log time that only the agents have.
 pub(super) fn add_revocations(
-    state: Bytes,
+    machine: &mut StateMachine,
     epoch: u64,
     answers: &mut [AgentRevocations],
+    renewals: &[RenewalReport],
     config: &ReplicaConfig,
-) -> anyhow::Result<(Bytes, MissingRevocations)> {
-    let mut machine = decode_machine(&state)?;
+) -> anyhow::Result<MissingRevocations> {
     let base = machine.state();
     // With no answer, a token that `base` lists as lost may have been restored and revoked since.
-    let has_unverified_tokens =
-        !has_complete_answer(answers) && base.iter_unrevoked_tokens().count() > base.tokens().len();
+    let has_unverified_tokens = count_complete_answers(answers) == 0
+        && base.iter_unrevoked_tokens().count() > base.tokens().len();
     let levels = answers.iter().map(AgentRevocations::get_supported_level);
     let agent_level = levels.min().unwrap_or(FeatureLevel::LATEST);
     let missing = select_revocations(answers, base, 1);
@@ -266,8 +306,15 @@ pub(super) fn add_revocations(
             "agents hold revocations that the recovered log lacks"
         );
     }
-    if missing.confirmed.is_empty() && lost_tokens.is_none() && !is_replacement_log {
-        return Ok((state, missing));
+    let newer = answers.iter().filter(|answer| !answer.is_included_in(base));
+    let revisions = newer.map(|answer| answer.cursor.revision);
+    let lost_revision = revisions.filter(|it| *it <= MAX_REPORTED_REVISION).max();
+    if missing.confirmed.is_empty()
+        && lost_tokens.is_none()
+        && lost_revision.is_none()
+        && !is_replacement_log
+    {
+        return Ok(missing);
     }
     if is_replacement_log {
         // A change of epoch skips the rule IDs of the lost log, which overrides may still name.
@@ -281,6 +328,12 @@ pub(super) fn add_revocations(
         epoch,
         ..Command::default()
     });
+    for answer in answers.iter().filter(|answer| answer.is_forked) {
+        machine.mark_forked_revisions(answer.cursor.revision);
+    }
+    if let Some(revision) = lost_revision {
+        machine.skip_lost_changes(revision.next(), renewals);
+    }
     let operations = missing.confirmed.iter();
     let submissions = operations.map(|it| build_submission(config, machine.state(), it));
     let command = Command {
@@ -293,11 +346,11 @@ pub(super) fn add_revocations(
     if let Some(lost_tokens) = lost_tokens {
         machine.set_lost_tokens(lost_tokens);
     }
-    Ok((machine.build_snapshot().encode(), missing))
+    Ok(missing)
 }
 
 /// On the leader, commits the revocations of diverged agents that the epoch's start did not reach.
-/// A token that `base_tokens` lacks is newer than their state, whatever the clocks read.
+/// Below feature level 3, a token that `base_tokens` lacks counts as newer than their state.
 pub(crate) async fn monitor_diverged_agents(
     service: &ServiceHandle,
     peers: &Peers,
@@ -326,7 +379,10 @@ pub(crate) async fn monitor_diverged_agents(
         }
         let min_confirmations = MIN_INDEPENDENT_CONFIRMATIONS.min(agents.len().saturating_sub(1));
         for operation in select_revocations(&mut answers, &state, min_confirmations).confirmed {
-            if matches!(&operation, Operation::RevokeToken(name) if base_tokens.get(name) != state.tokens().get(name))
+            if let Operation::RevokeToken(name) = &operation
+                && base_tokens.get(name) != state.tokens().get(name)
+                && iter_token_voters(&answers, &state)
+                    .any(|answer| state.is_token_newer(name, answer.cursor.epoch).is_none())
             {
                 continue;
             }

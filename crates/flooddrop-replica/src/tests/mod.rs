@@ -8,6 +8,7 @@ mod epochs;
 mod firewall;
 mod interfaces;
 mod operator;
+mod restore;
 #[path = "../../tests/support/mod.rs"]
 pub(crate) mod support;
 mod transfers;

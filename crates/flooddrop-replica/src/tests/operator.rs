@@ -325,7 +325,7 @@ async fn site_sizes_and_control_allowlist_follow_the_newest_directory() {
     }
 }
 
-async fn create_token(cluster: &Cluster, name: &str) {
+pub(super) async fn create_token(cluster: &Cluster, name: &str) {
     let spec = TokenSpec {
         name: name.into(),
         verifier: TokenVerifier::from_secret(name),
@@ -338,7 +338,7 @@ async fn create_token(cluster: &Cluster, name: &str) {
 }
 
 /// Returns the backup's path.
-async fn write_backup(cluster: &Cluster, name: &str) -> String {
+pub(super) async fn write_backup(cluster: &Cluster, name: &str) -> String {
     let path = cluster.fleet.directory.path().join(name);
     let file = path.to_str().unwrap();
     run_command(cluster, &["backup", file]).await.unwrap();
@@ -346,7 +346,7 @@ async fn write_backup(cluster: &Cluster, name: &str) -> String {
 }
 
 /// Returns the command's output.
-async fn restore_backup(cluster: &mut Cluster, file: &str) -> String {
+pub(super) async fn restore_backup(cluster: &mut Cluster, file: &str) -> String {
     cluster.wipe_disks([0]).await;
     cluster.start_replicas([0]).await;
     run_command(cluster, &["restore", file]).await.unwrap()

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use flooddrop_config::NodeConfig;
 use flooddrop_core::MonotonicTime;
-use flooddrop_log::{ClientConfig, ClientEvent, LogClient, LogState, Operation, Reply, Request};
+use flooddrop_log::{
+    ClientConfig, ClientEvent, LogClient, LogState, Operation, RenewalReport, Reply, Request,
+};
 use flooddrop_net::{LinkDriver, Listener, Network, Service};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -106,7 +108,10 @@ async fn run_client(
             Some(connection) = async { Some(listener.as_mut()?.accept().await) } => if !ignores_queries.load(Ordering::Relaxed) {
                 let state = client.state();
                 let tokens: Vec<_> = state.iter_unrevoked_tokens().collect();
-                connection.send_json_and_close(&(state.cursor(), state.revoked_servers(), tokens));
+                let copy = state.clone_without_index();
+                connection.send_json_and_answer(&(state.cursor(), state.revoked_servers(), tokens, state.time_ms()), move |query| {
+                    RenewalReport::answer_query(&copy, query).ok()
+                });
             },
             event = links.next_event() => client.handle_link_event(read_clock(), event),
             () = tokio::time::sleep_until(deadline) => client.handle_timeout(read_clock()),

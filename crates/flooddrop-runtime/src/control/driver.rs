@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use flooddrop_config::{AgentConfig, ConfigError, Credentials};
 use flooddrop_core::{LinkEvent, MonotonicTime, Sample};
-use flooddrop_log::Reply;
+use flooddrop_log::{RenewalReport, Reply};
 use flooddrop_net::{Connection, LinkDriver, Service};
 use flooddrop_node::{
     AttackNotification, FleetLayout, Node, NodeConfig, Output, RequestId, StorageCommand,
@@ -200,10 +200,14 @@ impl NodeDriver {
                 let state = self.node.log_state();
                 let (cursor, servers) = (state.cursor(), state.revoked_servers());
                 if connection.is_peer_outdated {
-                    connection.send_json_and_close(&(cursor, servers));
+                    connection.send_json_and_answer(&(cursor, servers), |_| None);
                 } else {
-                    let tokens = state.iter_unrevoked_tokens();
-                    connection.send_json_and_close(&(cursor, servers, tokens.collect::<Vec<_>>()));
+                    let tokens: Vec<_> = state.iter_unrevoked_tokens().collect();
+                    let copy = state.clone_without_index();
+                    connection.send_json_and_answer(
+                        &(cursor, servers, tokens, state.time_ms()),
+                        move |query| RenewalReport::answer_query(&copy, query).ok(),
+                    );
                 }
             }
             Service::Raft => {}

@@ -1,9 +1,8 @@
-use flooddrop_core::{Action, Revision};
-use flooddrop_log::{Genesis, RuleSpec, StateMachine, TokenAccess, TokenSpec};
+use flooddrop_log::{Genesis, TokenAccess, TokenSpec};
 use flooddrop_net::Conditions;
 
 use super::*;
-use crate::tests::support::Fleet;
+use crate::tests::support::{Fleet, build_rule};
 
 const REVOKED_SERVER: ServerId = ServerId(77);
 
@@ -14,24 +13,32 @@ fn build_machine(operation: &Operation) -> StateMachine {
         1,
         FeatureLevel::V2,
     ));
-    let submission = Submission::new(9, Author::default(), machine.state(), operation);
+    apply_operation(&mut machine, operation);
+    machine
+}
+
+fn apply_operation(machine: &mut StateMachine, operation: &Operation) {
+    let state = machine.state();
+    let submission = Submission::new(rand::random(), Author::default(), state, operation);
     machine.apply(&Command {
         submissions: vec![submission],
         ..Command::default()
     });
-    machine
 }
 
-/// Returns a state with the token `alice`.
-fn build_base() -> LogState {
-    let creation = Operation::CreateToken(TokenSpec {
+fn build_token_creation() -> Operation {
+    Operation::CreateToken(TokenSpec {
         name: "alice".into(),
         verifier: TokenVerifier::from_secret("alice"),
         access: TokenAccess::Operator,
         prefixes: Vec::new(),
         ttl: None,
-    });
-    build_machine(&creation).state().clone()
+    })
+}
+
+/// Returns a state with the token `alice`.
+fn build_base() -> LogState {
+    build_machine(&build_token_creation()).state().clone()
 }
 
 #[test]
@@ -114,11 +121,16 @@ fn history_of_an_earlier_release_gives_the_revocations_after_the_backup() {
 
 /// Returns the first state of an epoch that starts from `machine`.
 fn recover_state(machine: &StateMachine, answers: &mut [AgentRevocations]) -> LogState {
+    recover_machine(machine, answers).state().clone()
+}
+
+fn recover_machine(machine: &StateMachine, answers: &mut [AgentRevocations]) -> StateMachine {
     let fleet = Fleet::new(1, &Conditions::default());
     let config = ReplicaConfig::load(&fleet.get_config_file(0)).unwrap();
-    let (state, _) =
-        add_revocations(machine.build_snapshot().encode(), 9, answers, &config).unwrap();
-    StateMachine::decode(&state).unwrap().state().clone()
+    let mut machine = machine.clone();
+    mark_forked_answers(answers, &machine);
+    add_revocations(&mut machine, 9, answers, &[], &config).unwrap();
+    StateMachine::decode(&machine.build_snapshot().encode()).unwrap()
 }
 
 #[test]
@@ -142,23 +154,111 @@ fn replacement_log_has_the_level_of_the_oldest_agent() {
     }
 }
 
+fn report_state(state: &LogState) -> AgentRevocations {
+    AgentRevocations {
+        cursor: state.cursor(),
+        time_ms: state.time_ms(),
+        tokens: Some(state.iter_unrevoked_tokens().collect()),
+        ..AgentRevocations::default()
+    }
+}
+
 #[test]
-#[should_panic(expected = "the expired rule was restored")]
-fn known_bug_rule_that_has_expired_since_the_backup_is_not_restored() {
-    let machine = build_machine(&Operation::Create(RuleSpec {
-        ttl: Some(Duration::from_secs(20)),
-        ..RuleSpec::new(Action::Drop, "src_addr=192.0.2.1".parse().unwrap())
-    }));
-    let mut later = machine.clone();
-    later.apply(&Command {
-        time_ms: 30_000,
+fn token_that_a_leader_with_a_fast_clock_created_stays_revoked() {
+    let mut backup = build_machine(&Operation::RaiseFeatureLevel(FeatureLevel::V3));
+    // The token's creation time is after the start of epoch 9.
+    backup.apply(&Command {
+        time_ms: 1000,
         ..Command::default()
     });
-    assert!(later.state().rules().is_empty());
-    let answer = AgentRevocations {
-        cursor: later.state().cursor(),
-        ..AgentRevocations::default()
+    apply_operation(&mut backup, &build_token_creation());
+    let mut later = backup.clone();
+    let revocation = Operation::RevokeToken("alice".into());
+    apply_operation(&mut later, &revocation);
+    backup.apply(&Command {
+        epoch: 9,
+        ..Command::default()
+    });
+    let missing = select_revocations(&mut [report_state(later.state())], backup.state(), 1);
+    assert_eq!(missing.confirmed, [revocation]);
+}
+
+#[test]
+#[should_panic(expected = "the second restore revoked the token")]
+fn known_bug_second_restore_below_level_3_keeps_the_tokens_that_the_first_one_lost() {
+    let older = build_machine(&Operation::SetRevoked(REVOKED_SERVER, false));
+    let mut newer = older.clone();
+    apply_operation(&mut newer, &build_token_creation());
+    let adopted = recover_state(&older, &mut [report_state(newer.state())]);
+    let missing = select_revocations(&mut [report_state(&adopted)], newer.state(), 1);
+    assert!(
+        missing.confirmed.is_empty(),
+        "the second restore revoked the token"
+    );
+}
+
+/// Returns whether an agent with a confirmed revocation diverges from a log that resumes from a
+/// deposed leader, whose uncommitted import took more revisions.
+fn recover_from_deposed_leader(level: FeatureLevel, has_answer: bool) -> bool {
+    let common = build_machine(&Operation::RaiseFeatureLevel(level));
+    let [mut deposed, mut confirmed] = [common.clone(), common.clone()];
+    apply_operation(
+        &mut deposed,
+        &Operation::Import((0..5).map(build_rule).collect()),
+    );
+    confirmed.apply(&Command {
+        time_ms: 3000,
+        ..Command::default()
+    });
+    apply_operation(&mut confirmed, &Operation::SetRevoked(REVOKED_SERVER, true));
+    let mut answers = Vec::from_iter(has_answer.then(|| report_state(confirmed.state())));
+    let recovered = {
+        let mut machine = recover_machine(&deposed, &mut answers);
+        machine.apply(&Command {
+            epoch: 9,
+            ..Command::default()
+        });
+        machine.state().clone()
     };
-    let state = recover_state(&machine, &mut [answer]);
-    assert!(state.rules().is_empty(), "the expired rule was restored");
+    assert!(recovered.includes_cursor(&common.state().cursor()));
+    assert_eq!(
+        recovered.revoked_servers().contains(&REVOKED_SERVER),
+        has_answer
+    );
+    recovered.has_diverged_from(&confirmed.state().cursor())
+}
+
+#[test]
+fn agent_diverges_from_a_log_that_reused_its_revisions() {
+    assert!(recover_from_deposed_leader(FeatureLevel::V3, true));
+    assert!(recover_from_deposed_leader(FeatureLevel::V3, false));
+    assert!(recover_from_deposed_leader(FeatureLevel::V2, true));
+}
+
+#[test]
+#[should_panic(expected = "the divergence was not detected")]
+fn known_bug_absent_agent_diverges_from_a_level_2_log_that_reused_its_revisions() {
+    let is_diverged = recover_from_deposed_leader(FeatureLevel::V2, false);
+    assert!(is_diverged, "the divergence was not detected");
+}
+
+#[test]
+fn no_position_of_a_recovered_log_counts_as_diverged() {
+    let mut machine = build_machine(&Operation::RaiseFeatureLevel(FeatureLevel::V3));
+    let mut cursors = Vec::new();
+    for number in 0..2500 {
+        cursors.push(machine.state().cursor());
+        machine.apply(&Command {
+            epoch: number / 1200,
+            ..Command::default()
+        });
+        cursors.push(machine.state().cursor());
+        apply_operation(
+            &mut machine,
+            &Operation::Import(vec![build_rule(number); 2]),
+        );
+    }
+    assert!(cursors.iter().all(
+        |cursor| machine.state().includes_cursor(cursor) && !machine.has_forked_from(cursor, 0)
+    ));
 }
