@@ -215,7 +215,6 @@ fn partition_added_tokens(
     });
     added.map(|(name, _)| Arc::clone(name)).partition(|name| {
         unrevoked.contains(&adopted.tokens()[name].spec.verifier)
-            || adopted.cursor().log_id != previous.cursor().log_id
             || adopted.is_token_newer(name, previous.cursor().epoch) == Some(true)
     })
 }

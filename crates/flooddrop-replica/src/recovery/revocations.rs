@@ -115,6 +115,7 @@ pub(super) fn list_newer_agents(
     base: &LogState,
 ) -> Vec<Endpoint> {
     let mut newer: Vec<_> = iter_token_voters(answers, base).collect();
+    newer.retain(|answer| answer.cursor.log_id == base.cursor().log_id);
     newer.sort_by_key(|answer| (answer.cursor.epoch, answer.cursor.revision));
     let find_endpoint = |server| agents.iter().find(|it| it.identity.server == server);
     let endpoints = newer.iter().rev().filter_map(|it| find_endpoint(it.agent));
@@ -195,16 +196,14 @@ fn count_votes<'a>(
     (report_count > 0).then_some(report_count >= MIN_INDEPENDENT_CONFIRMATIONS)
 }
 
-/// Returns the answers that list tokens, and have changes of `base`'s log that `base` lacks.
+/// Returns the answers that list tokens, and have changes that `base` lacks.
 fn iter_token_voters<'a>(
     answers: &'a [AgentRevocations],
     base: &LogState,
 ) -> impl Iterator<Item = &'a AgentRevocations> {
-    answers.iter().filter(|answer| {
-        answer.tokens.is_some()
-            && answer.cursor.log_id == base.cursor().log_id
-            && !answer.is_included_in(base)
-    })
+    answers
+        .iter()
+        .filter(|answer| answer.tokens.is_some() && !answer.is_included_in(base))
 }
 
 fn select_revocations(
@@ -296,9 +295,7 @@ pub(super) fn add_revocations(
     let levels = answers.iter().map(AgentRevocations::get_supported_level);
     let agent_level = levels.min().unwrap_or(FeatureLevel::LATEST);
     let missing = select_revocations(answers, base, 1);
-    let lost_tokens = select_lost_tokens(answers, base)
-        .or(has_unverified_tokens.then(Vec::new))
-        .filter(|_| base.feature_level() >= FeatureLevel::V3);
+    let lost_tokens = select_lost_tokens(answers, base).or(has_unverified_tokens.then(Vec::new));
     let is_replacement_log = base.cursor().is_empty() && !answers.is_empty();
     if missing != MissingRevocations::default() {
         tracing::warn!(
@@ -343,7 +340,9 @@ pub(super) fn add_revocations(
     for reply in machine.apply(&command).replies {
         reply?;
     }
-    if let Some(lost_tokens) = lost_tokens {
+    if let Some(lost_tokens) = lost_tokens
+        && machine.state().feature_level() >= FeatureLevel::V3
+    {
         machine.set_lost_tokens(lost_tokens);
     }
     Ok(missing)

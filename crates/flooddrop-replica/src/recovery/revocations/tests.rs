@@ -158,6 +158,7 @@ fn report_state(state: &LogState) -> AgentRevocations {
     AgentRevocations {
         cursor: state.cursor(),
         time_ms: state.time_ms(),
+        revoked_servers: state.revoked_servers().clone(),
         tokens: Some(state.iter_unrevoked_tokens().collect()),
         ..AgentRevocations::default()
     }
@@ -261,4 +262,18 @@ fn no_position_of_a_recovered_log_counts_as_diverged() {
     assert!(cursors.iter().all(
         |cursor| machine.state().includes_cursor(cursor) && !machine.has_forked_from(cursor, 0)
     ));
+}
+
+#[test]
+fn restore_after_a_bootstrap_keeps_only_an_unrevoked_token() {
+    for is_revoked in [true, false] {
+        let backup = build_machine(&build_token_creation());
+        let mut lost = backup.clone();
+        if is_revoked {
+            apply_operation(&mut lost, &Operation::RevokeToken("alice".into()));
+        }
+        let adopted = recover_state(&StateMachine::default(), &mut [report_state(lost.state())]);
+        let missing = select_revocations(&mut [report_state(&adopted)], backup.state(), 1);
+        assert_eq!(missing.confirmed.len(), usize::from(is_revoked));
+    }
 }
