@@ -4,5 +4,5 @@
 - **Symptom.** A /48 near the same service got a rule.
 - **Cause.** `unused_destinations` looked for the service up to 4 prefix bits away.
 - **Fix.** It looks only in the sibling prefix, and only if that has packets to new addresses too, as [a divided flood](flood-unused-addresses.md) does.
-- **Cost and limits.** A flood at only a prefix that never had the service needs other evidence: `known_bug_flood_at_the_unused_half_of_a_services_network_is_dropped`.
+- **Cost and limits.** It hid [a flood at only the sibling prefix](flood-at-unused-ipv6-half.md).
 - **Tests.** `new_service_with_an_ipv6_address_per_customer_gets_no_rule`.

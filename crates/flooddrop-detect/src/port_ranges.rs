@@ -62,6 +62,19 @@ pub(crate) fn add_port_range<'a>(vector: Vector<'a>, baseline: &Baseline) -> Vec
     }
 }
 
+/// Returns whether `vector` has a range of ports, most of which none of `usual` has. The range was then
+/// chosen while the vector also held the packets of a neighboring service.
+pub(crate) fn has_other_ports(vector: &Vector, usual: &Headers) -> bool {
+    let range = vector.service.get_range(Field::DstPort);
+    if range.is_none_or(|range| u128::from(range.max - range.min) <= 2 * MAX_RUN_WIDTH) {
+        return false;
+    }
+    let ports = PORT.sort_values(&vector.headers);
+    let outlier_count = ports.len() / 8;
+    let bounds = (ports[outlier_count], ports[ports.len() - 1 - outlier_count]);
+    !usual.iter().any(|header| PORT.is_within(header, bounds))
+}
+
 /// Returns the requests of `headers` to the range of which `sample_count` samples span `bounds`.
 fn select_known_range<'a>(
     headers: &Headers<'a>,

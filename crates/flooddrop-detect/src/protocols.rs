@@ -226,7 +226,7 @@ pub(crate) fn find_defect(header: &PacketHeader) -> Option<Defect> {
         && header.dst_port < 1024;
     let has_invalid_port = joins_two_services
         || (header.has_field(Field::SrcPort) && header.src_port.min(header.dst_port) == 0)
-        || (is_udp_to(header, &TCP_ONLY_PORTS) && header.connection() == Connection::Unknown);
+        || (is_udp_to(header, &TCP_ONLY_PORTS) && header.connection() != Connection::Established);
     let has_no_window = header.tcp_window == 0 && !header.is_unknown(Field::TcpWindow);
     let is_fragmented_tcp = header.protocol == TCP && header.fragment() != Fragment::None;
     [
@@ -380,6 +380,11 @@ pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
 /// Returns whether the payload begins with an `IPsec` security parameter index, which is random.
 pub(crate) fn has_security_index(header: &PacketHeader) -> bool {
     header.protocol == ESP || is_udp_to(header, &[NAT_TRAVERSAL_PORT])
+}
+
+/// Returns whether `header` is tunneled data from an `IPsec` gateway. Only IKE, whose marker is zero, answers anyone.
+pub(crate) fn is_gateway_data(header: &PacketHeader) -> bool {
+    (header.protocol, header.src_port) == (UDP, NAT_TRAVERSAL_PORT) && header.payload_prefix != 0
 }
 
 pub(crate) fn has_invalid_gre_header(header: &PacketHeader) -> bool {

@@ -10,7 +10,7 @@ use crate::contrast::label_new_headers;
 use crate::destination_groups::{group_destinations, is_unrelated_destination};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::port_ranges::{add_port_range, extract_port_runs};
+use crate::port_ranges::{add_port_range, extract_port_runs, has_other_ports};
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{PacketKind, find_defect, is_reflected, is_reply, is_unrequested_reply};
 use crate::score::{SHAPE_DIMENSIONS, has_random_lengths};
@@ -93,11 +93,11 @@ impl<'a> Baseline<'a> {
         if is_syn(vector.headers[0]) {
             remove_flood_syns(&mut site);
         }
-        let service = site
-            .iter()
-            .copied()
-            .filter(|header| vector.shares_service(header))
-            .collect();
+        let mut service = site.clone();
+        service.retain(|header| vector.shares_service(header));
+        if has_other_ports(vector, &service) {
+            service.clear();
+        }
         let [service, site] = [service, site].map(|headers: Vec<_>| {
             let is_enough = headers.len() >= PARAMETERS.min_reference_count;
             thin_evenly(&headers, if is_enough { MAX_REFERENCE_COUNT } else { 0 })

@@ -26,7 +26,7 @@ use crate::client_syns::{is_syn, select_client_syns};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
-use crate::protocols::{has_unroutable_source, is_client_syn, is_in_session, is_reply};
+use crate::protocols::{PacketKind, has_unroutable_source, is_client_syn, is_in_session, is_reply};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
@@ -230,6 +230,8 @@ impl Miner<'_> {
         let is_to_victim =
             |header: &&PacketHeader| selector.destinations.contains_destination(header);
         let mut opening_packets = self.redirect_client_syns(flood, &selector.destinations);
+        let served = self.build_served_syns(vector, candidate.score, &selector.destinations);
+        opening_packets.extend(served.into_iter().flatten());
         if vector.has_scattered_ports() && candidate.score.get_strength(Signal::NoSession) > 50 {
             // New sessions go to the ports of the open ones, which are then cut out.
             let sessions = (self.baseline.headers.iter().copied()).filter(|header| {
@@ -317,6 +319,42 @@ impl Miner<'_> {
             .collect()
     }
 
+    /// Returns copies of a SYN flood on random ports at the TCP ports that `victims` serve, if the
+    /// clients' own SYNs are too few to show those ports.
+    fn build_served_syns(
+        &self,
+        vector: &Vector,
+        score: Score,
+        victims: &PrefixSet,
+    ) -> Option<Vec<PacketHeader>> {
+        if !vector.has_scattered_ports()
+            || !score.has_any(&[Signal::PortScatter])
+            || self.baseline.is_starting_up
+            || get_percent(&vector.headers, is_syn) < 90
+            || self.select_usual_syns(victims).is_some()
+        {
+            return None;
+        }
+        let segments = self.baseline.iter_headers().filter(|header| {
+            PacketKind::from_header(header).is_segment()
+                && !is_reply(header)
+                && victims.contains_destination(header)
+        });
+        let syns = vector
+            .headers
+            .iter()
+            .filter(|header| is_syn(header))
+            .cycle();
+        let copies = std::iter::zip(thin_evenly(&segments.collect_vec(), 512), syns).map(
+            |(segment, syn)| PacketHeader {
+                dst_addr: segment.dst_addr,
+                dst_port: segment.dst_port,
+                ..**syn
+            },
+        );
+        Some(copies.collect())
+    }
+
     /// Returns the clients' SYNs, if there are enough to compare a flood at `victims` with them.
     fn select_usual_syns(&self, victims: &PrefixSet) -> Option<Vec<&PacketHeader>> {
         let mut usual = select_client_syns(&self.baseline.headers);
@@ -330,22 +368,24 @@ impl Miner<'_> {
     fn select_mitigation(&self, candidate: &mut Candidate, vector: &Vector) {
         let (flood, selector) = (&vector.headers[..], &mut candidate.selector);
         if get_percent(flood, is_syn) >= 90 {
-            let resembles_clients =
-                if let Some(usual) = self.select_usual_syns(&selector.destinations) {
-                    count_headers(&usual, |header| selector.matches_shape(header)) * PPM
-                        > (usual.len() as u64 + 30) * PARAMETERS.flow_collateral_ppm
-                } else {
-                    let matches_client = |header: &PacketHeader| {
-                        let similar = PacketHeader {
-                            tcp_window: 64240,
-                            ..*header
-                        };
-                        header.connection() != Connection::Closed
-                            && (is_client_syn(header)
-                                || (is_client_syn(&similar) && selector.matches_shape(&similar)))
+            let served = self.build_served_syns(vector, candidate.score, &selector.destinations);
+            let usual = (served.as_ref().map(|syns| syns.iter().collect()))
+                .or_else(|| self.select_usual_syns(&selector.destinations));
+            let resembles_clients = if let Some(usual) = usual {
+                count_headers(&usual, |header| selector.matches_shape(header)) * PPM
+                    > (usual.len() as u64 + 30) * PARAMETERS.flow_collateral_ppm
+            } else {
+                let matches_client = |header: &PacketHeader| {
+                    let similar = PacketHeader {
+                        tcp_window: 64240,
+                        ..*header
                     };
-                    selector.sources.is_empty() && get_percent(flood, matches_client) > 20
+                    header.connection() != Connection::Closed
+                        && (is_client_syn(header)
+                            || (is_client_syn(&similar) && selector.matches_shape(&similar)))
                 };
+                selector.sources.is_empty() && get_percent(flood, matches_client) > 20
+            };
             candidate.mitigation = Mitigation::DropOrChallenge;
             if resembles_clients
                 || !candidate.score.may_become_flood()

@@ -113,7 +113,14 @@ impl VectorSample<'_> {
             count_values(addresses.map(|address| address >> BLOCK_BIT_COUNT)).len()
         });
         let is_divided = current_count >= usual_count + PARAMETERS.min_reference_count;
-        let networks = if is_divided { parents } else { destinations };
+        // A service that moves next to its old prefix has clients that return.
+        let is_random = self.measure_unique_sources() > 50
+            && PARAMETERS.spoofed_population.scale_value(population) > 50;
+        let networks = if is_divided || is_random {
+            parents
+        } else {
+            destinations
+        };
         let usual =
             &self.select_at_destinations(&networks, |header| self.vector.shares_service(header));
         let has_few_addresses = usual.len() >= PARAMETERS.min_reference_count

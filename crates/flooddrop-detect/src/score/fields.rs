@@ -4,7 +4,7 @@ use flooddrop_core::{Field, Fragment, PacketHeader, protocol};
 use itertools::Itertools;
 
 use super::SHAPE_DIMENSIONS;
-use super::sample::{VectorSample, multiply_strengths};
+use super::sample::{Senders, VectorSample, multiply_strengths};
 use super::senders::FIRST_EPHEMERAL_PORT;
 use crate::contrast::label_new_headers;
 use crate::dimension::Dimension;
@@ -86,13 +86,22 @@ impl VectorSample<'_> {
                 && header.payload_prefix == 0
                 && header.src_port >= FIRST_EPHEMERAL_PORT
         };
-        if self.measure_dominance(is_client_ack) < 100 {
+        if self.measure_dominance(is_client_ack) < 100 || !self.may_have_connections() {
             return false;
         }
         let windows = Dimension::Field(Field::TcpWindow).sort_values(self.headers);
         let margin = windows.len() / 16;
         matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * 3 / 2..low * 4).contains(&high) && high <= MAX_SCALED_WINDOW)
             && 2 * windows.iter().dedup().count() > windows.len().min(200)
+    }
+
+    /// Returns whether the victim has had the service, or now receives more there than bare ACKs.
+    fn may_have_connections(&self) -> bool {
+        let is_service = |header: &PacketHeader| self.vector.shares_service(header);
+        self.baseline.is_starting_up
+            || (self.headers.iter().chain(&self.siblings))
+                .any(|header| PacketKind::from_header(header) != PacketKind::Ack)
+            || !self.select_at_victim(is_service).is_empty()
     }
 
     pub(super) fn measure_new_shape(&self) -> u64 {
@@ -121,8 +130,30 @@ impl VectorSample<'_> {
                 .packet_share
                 .scale_share(new_count as u64, labels.len() as u64),
             100 - client_syns,
-            self.crowd,
+            self.crowd.max(self.measure_oversized_messages()),
         ])
+    }
+
+    /// Several hosts without a session repeat one UDP length, which is twice the longest that hundreds
+    /// of the victim's clients send, but too short for a transfer.
+    fn measure_oversized_messages(&self) -> u64 {
+        if self.crowd == 100
+            || self.senders.sources.len() < 4
+            || self.first.protocol != protocol::UDP
+            || self.vector.is_reply()
+            || !(MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&self.first.length)
+        {
+            return 0;
+        }
+        let usual = self.select_at_victim(|header| self.vector.shares_service(header));
+        let is_oversized = usual.len() >= 4 * PARAMETERS.min_reference_count
+            && get_percent(&usual, |header| header.length > self.first.length / 2) == 0;
+        multiply_strengths([
+            measure_constancy(Field::Length, 1, self.headers, &usual),
+            (PARAMETERS.large_population)
+                .scale_value(Senders::new(&usual, self.baseline).population),
+            100 - self.established.max(self.stream_data),
+        ]) * u64::from(is_oversized)
     }
 
     /// The lengths or payloads are outside the service's range. A crowd that repeats one
@@ -202,12 +233,28 @@ impl VectorSample<'_> {
             100 - repeated_request,
         ])
         .max(self.measure_shared_port(&usual))
+        .max(self.measure_empty_conversation())
+    }
+
+    /// The flags are those of whole connections, but no SYN has options and no segment has data.
+    fn measure_empty_conversation(&self) -> u64 {
+        let is_empty = |header: &PacketHeader| protocols::get_transport_length(header) <= 20;
+        let has_kind = |kind| {
+            get_percent(self.headers, |header| {
+                PacketKind::from_header(header) == kind
+            }) >= 5
+        };
+        let is_generated = self.is_tcp()
+            && get_percent(self.headers, is_empty) >= 98
+            && has_kind(PacketKind::Syn)
+            && (has_kind(PacketKind::Ack) || has_kind(PacketKind::Push));
+        100 * u64::from(is_generated)
     }
 
     /// Returns whether the port explains one length. It does not if that length goes to other ports too.
     fn is_fixed_length_service(&self) -> bool {
         let has_fixed_length = |header: &PacketHeader| {
-            let may_be_quic_transfer = self.baseline.is_starting_up
+            let may_be_quic_transfer = self.may_be_steady
                 && (header.protocol, header.dst_port) == (protocol::UDP, 443)
                 && header.length > 1200;
             protocols::has_fixed_length_port(header) || may_be_quic_transfer
@@ -227,7 +274,13 @@ impl VectorSample<'_> {
         let lengths = (self.headers.iter().map(|header| header.length))
             .filter(|length| *length >= MIN_LARGE_LENGTH);
         let counts = count_values(lengths).into_iter().map(|(count, _)| count);
+        // The full datagrams of a transfer differ by their path MTUs and headers.
+        let may_be_transfer = self.first.dst_port >= 1024
+            && self.measure_dominance(|header| header.length >= protocols::MIN_FULL_LENGTH) == 100
+            && get_percent(self.headers, protocols::has_filler) <= 50
+            && self.measure_unique_sources() <= 50;
         self.reference.service.is_empty()
+            && !may_be_transfer
             && self.senders.find_common_ttl_band().is_some()
             && !self.baseline.is_starting_up
             && counts.k_largest(3).sum::<usize>() * 100 >= self.headers.len() * 98
@@ -322,7 +375,13 @@ impl VectorSample<'_> {
         measure_values(1).max(if kind == PacketKind::Syn {
             100 * u64::from(has_random_windows(self.headers) && !has_random_windows(usual))
         } else {
-            measure_values(16)
+            // Windows advertises a few scaled windows, whatever its buffer holds.
+            let is_windows_client = |header: &PacketHeader| {
+                protocols::get_ttl_band(header) == 3
+                    && header.src_port >= FIRST_EPHEMERAL_PORT
+                    && u128::from(header.tcp_window) <= MAX_SCALED_WINDOW
+            };
+            measure_values(16) * u64::from(get_percent(self.headers, is_windows_client) < 98)
         })
     }
 

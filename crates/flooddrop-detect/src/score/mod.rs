@@ -168,7 +168,7 @@ pub struct Score([u8; DEFINITIONS.len()]);
 impl Score {
     /// Measures the signals of `vector`, which is a part of `shared`. The site's counts add the rest.
     pub fn measure_vector(vector: &Vector, shared: &[&PacketHeader], baseline: &Baseline) -> Self {
-        let sample = VectorSample::new(vector, shared, baseline);
+        let mut sample = VectorSample::new(vector, shared, baseline);
         let new_shape = sample.measure_new_shape();
         let out_of_range = multiply_strengths([new_shape, sample.measure_out_of_range()]);
         // Bots can complete handshakes, so a connection excuses only half of packets that are out of range.
@@ -229,6 +229,16 @@ impl Score {
         if baseline.is_starting_up && !score.has_evidence_without_baseline(&sample) {
             score.set_strength(Signal::NoBaseline, 100);
         }
+        // Fields that a steady service may have count if the site finds an onset, which clears `NoBaseline`.
+        if sample.may_be_steady && !score.is_flood() {
+            sample.may_be_steady = false;
+            let strength = sample.measure_generated_fields();
+            if strength > score.get_strength(Signal::GeneratedFields) {
+                score.set_strength(Signal::GeneratedFields, strength);
+                score.weaken_signal(Signal::LongFlows, strength);
+                score.set_strength(Signal::NoBaseline, 100);
+            }
+        }
         score
     }
 
@@ -269,13 +279,13 @@ impl Score {
         // A tunnel service has hundreds of endpoints, and subscribers get replies from any port.
         let may_be_service =
             !has_generated_field && !has_spoofed_sources && !sample.has_unrequested_replies();
+        // Resolvers use a new port for every query, and without a baseline all of them are new.
+        let has_churn = self.has_any(&[Signal::FlowChurn])
+            && (has_generated_field || !protocols::is_single_exchange(sample.first));
         !(sample.is_tcp() && sample.reference.service.is_empty())
             && (!may_be_service && self.has_any(&[Signal::Reflection, Signal::Portless])
-                || self.has_any(&[
-                    Signal::FlowChurn,
-                    Signal::ImpossibleTtl,
-                    Signal::GeneratedFields,
-                ]))
+                || has_churn
+                || self.has_any(&[Signal::ImpossibleTtl, Signal::GeneratedFields]))
     }
 
     pub(crate) fn has_any(&self, signals: &[Signal]) -> bool {

@@ -1,5 +1,7 @@
 //! The signals of connection state and protocol.
 
+use std::collections::HashMap;
+
 use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
 use itertools::Itertools;
@@ -13,6 +15,12 @@ use crate::statistics::{Headers, count_headers, count_values, get_percent};
 
 /// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
 const MIN_AMPLIFIED_LENGTH: u16 = 480;
+
+/// Acknowledgements and the inputs of players are at most this long.
+const MAX_SHORT_LENGTH: u16 = 160;
+
+/// A range of servers has fewer ports than the 16,384 ephemeral ones of Windows.
+const MAX_SERVICE_PORT_SPAN: u128 = 10_000;
 
 /// The middle 80% of Linux's ephemeral ports span about 22,600.
 const MIN_EPHEMERAL_PORT_SPAN: u128 = 19_000;
@@ -40,7 +48,13 @@ impl VectorSample<'_> {
         service.retain(|header| {
             (ports.first()..=ports.last()).contains(&Some(&header.dst_port.into()))
         });
-        let has_reference = service.len() >= PARAMETERS.min_reference_count;
+        // A service on a few ports says nothing about a stream to the range around them.
+        let is_other_service = self.stream_data > 50
+            && count_values(service.iter().map(|header| header.dst_port)).len() * 4
+                < ports.iter().dedup().count().min(service.len())
+            && self.vector.has_scattered_ports()
+            && self.measure_port_scatter() == 0;
+        let has_reference = service.len() >= PARAMETERS.min_reference_count && !is_other_service;
         // A service may have sessions for one type of message and none for another.
         let has_same_type =
             |header: &PacketHeader| header.payload_prefix == self.first.payload_prefix;
@@ -73,6 +87,7 @@ impl VectorSample<'_> {
             // A transfer has many packets from each source, and their data differ unless it is a speed test's zeros.
             self.measure_unique_sources()
                 .max(self.measure_filler_segments())
+                .max(self.large_crowd * u64::from(self.has_scattered_copies()))
                 .max(self.large_crowd * u64::from(is_replayed && self.first.payload_prefix != 0))
         } else {
             0
@@ -83,6 +98,17 @@ impl VectorSample<'_> {
             100 - self.measure_dominance(protocols::has_reserved_source),
             100 - contradiction,
         ])
+    }
+
+    /// Returns whether segments between random ports all have the same length and flags. The
+    /// transfers of many peers have several segment sizes, and acknowledgements.
+    fn has_scattered_copies(&self) -> bool {
+        let get_shape = |header: &PacketHeader| (header.length, header.tcp_flags);
+        self.vector.has_scattered_ports()
+            && !self.baseline.is_starting_up
+            && get_percent(self.headers, |header| {
+                get_shape(header) == get_shape(self.first)
+            }) >= 98
     }
 
     /// Returns whether dozens of senders have almost the same RTP sequence number. Each real one starts
@@ -114,6 +140,7 @@ impl VectorSample<'_> {
                 .max(self.measure_foreign_replies())
                 .max(self.measure_random_payloads())
                 .max(self.measure_invalid_tunnel_header())
+                .max(self.measure_fragmented_quic())
         }
     }
 
@@ -136,6 +163,21 @@ impl VectorSample<'_> {
         let values = count_values(self.headers.iter().map(|header| header.payload_prefix));
         let is_random = 10 * values.len() >= 9 * self.headers.len();
         (100 - self.crowd * u64::from(may_be_clients)) * u64::from(has_format && is_random)
+    }
+
+    /// Hundreds of hosts send only fragments to the port of QUIC, which forbids them (RFC 9000), at
+    /// a victim that has never received any.
+    fn measure_fragmented_quic(&self) -> u64 {
+        let is_fragment = |header: &PacketHeader| header.fragment() == Fragment::First;
+        let is_unusual = is_fragment(self.first)
+            && (self.first.protocol, self.first.dst_port) == (protocol::UDP, 443)
+            && !self.baseline.is_starting_up
+            && self.select_at_victim(is_fragment).is_empty();
+        multiply_strengths([
+            self.measure_dominance(is_fragment),
+            self.large_crowd,
+            100 - self.established,
+        ]) * u64::from(is_unusual && self.stream_data == 0)
     }
 
     /// The packets repeat one GRE header that no tunnel sends, and that the victim has never received.
@@ -258,10 +300,10 @@ impl VectorSample<'_> {
             let is_new_server = self.first.src_port < 1024 && !self.baseline.is_starting_up;
             multiply_strengths([85, 100 - self.measure_conversation(), self.large_crowd])
                 * u64::from(is_new_server)
-        } else if protocols::has_ordinary_replies(self.first.src_port) {
+        } else if protocols::has_ordinary_replies(self.first.src_port) || self.has_tunneled_data() {
             multiply_strengths([25, self.crowd])
         } else {
-            multiply_strengths([85, self.crowd]) * u64::from(!self.has_shared_ports())
+            multiply_strengths([85, self.crowd]) * u64::from(!self.has_peer_senders())
         };
         let reflectors = if listed + unlisted == 0 || self.is_tcp() {
             100
@@ -281,6 +323,19 @@ impl VectorSample<'_> {
             ])
         };
         multiply_strengths([listed.max(unlisted), reflectors])
+    }
+
+    fn has_short_packets(&self) -> bool {
+        get_percent(self.headers, |header| header.length <= MAX_SHORT_LENGTH) >= 2
+    }
+
+    /// Returns whether `IPsec` gateways send both short and full packets, as a tunnel carries them.
+    fn has_tunneled_data(&self) -> bool {
+        self.measure_dominance(protocols::is_gateway_data) == 100
+            && self.has_short_packets()
+            && get_percent(self.headers, |header| {
+                header.length >= protocols::MIN_FULL_LENGTH
+            }) >= 2
     }
 
     /// Hundreds of hosts send large datagrams from one port to another. Clients with a fixed port send
@@ -386,15 +441,59 @@ impl VectorSample<'_> {
     }
 
     /// Returns whether hosts with different stacks share high ports far more often than random ones
-    /// would, as the peers of a few hundred subscribers do.
+    /// would, as the peers of a few hundred subscribers do. A flood may go to a list of ports too, so
+    /// they must also keep their ports, or send a stream or short packets.
     fn has_shared_ports(&self) -> bool {
         let sources = &self.senders.sources;
         let ports = (sources.iter().map(|header| header.dst_port)).filter(|port| *port > 1024);
         let counts = count_values(ports);
-        let repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
-        counts.len() >= PARAMETERS.min_sample_count
-            && repeat_count >= 3 + sources.len() / 16
-            && self.senders.find_common_ttl_band().is_none()
+        if counts.len() < PARAMETERS.min_sample_count
+            || self.senders.find_common_ttl_band().is_some()
+        {
+            return false;
+        }
+        let flows = (self.headers.iter()).map(|header| (header.src_addr, header.dst_port));
+        let change_count = count_values(flows).len() - sources.len();
+        let mut repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
+        if 2 * change_count <= self.headers.len() - sources.len() + 2 {
+            repeat_count += self.count_other_source_ports();
+        } else if self.stream_data <= 50 && !self.has_short_packets() {
+            return false;
+        }
+        repeat_count >= 3 + sources.len() / 16
+    }
+
+    /// Counts the source ports from which hosts outside the vector send to its destination sockets,
+    /// at most one for each socket.
+    fn count_other_source_ports(&self) -> usize {
+        let get_socket =
+            |header: &PacketHeader| (header.dst_addr, header.protocol, header.dst_port);
+        let others: HashMap<_, _> = (self.shared.iter())
+            .filter(|header| !self.senders.has_source(header) && !protocols::is_reply(header))
+            .filter(|header| !(self.vector.is_reply() && self.vector.shares_service(header)))
+            .map(|header| (get_socket(header), header.src_port))
+            .collect();
+        (self.senders.sources.iter())
+            .filter_map(|header| others.get(&get_socket(header)))
+            .unique()
+            .count()
+    }
+
+    /// Returns whether hosts with one source port are peers or clients. If they send only large
+    /// datagrams of no known stream, hosts with other source ports must use their destinations too.
+    fn has_peer_senders(&self) -> bool {
+        let is_amplified = self.stream_data <= 50
+            && self.measure_dominance(|header| header.length >= MIN_AMPLIFIED_LENGTH) == 100;
+        let are_players = self.has_short_packets()
+            && count_values(self.headers.iter().map(|header| header.dst_port)).len()
+                >= PARAMETERS.min_reference_count
+            && get_percent(self.headers, protocols::is_reflected) < 5
+            && self.measure_dominance(|header| header.length < MIN_AMPLIFIED_LENGTH) == 100
+            && self.has_port_range(Field::DstPort, MAX_SERVICE_PORT_SPAN);
+        are_players
+            || self.has_shared_ports()
+                && (!is_amplified
+                    || self.count_other_source_ports() >= PARAMETERS.min_reference_count / 2)
     }
 
     /// Hosts with one stack return to another port each time. A relay may use as many ports, so this
@@ -423,7 +522,8 @@ impl VectorSample<'_> {
         let is_false_reply = self.vector.is_reply()
             && self.first.src_port >= 1024
             && (self.stream_data == 0 || ports.get(1).is_some_and(|port| *port < 1024))
-            && self.measure_conversation() == 0;
+            && self.measure_conversation() == 0
+            && !(self.has_tunneled_data() && ports.first().is_some_and(|port| *port >= 1024));
         match ports.chunk_by(PartialEq::eq).count() {
             _ if !self.vector.has_scattered_ports() && !is_false_reply => 0,
             3.. if port.is_drifting(self.headers) => 100,

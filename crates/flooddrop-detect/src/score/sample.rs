@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use flooddrop_core::{Family, Field, PacketHeader, protocol};
 use itertools::Itertools;
 
+use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_host_prefix};
 use crate::protocols::{self, PacketKind};
@@ -14,6 +15,8 @@ use crate::volume::scale_count;
 
 /// Two packets of one source with random ephemeral ports share a flow once in about 16,000 pairs.
 const PAIRS_PER_RANDOM_COLLISION: u64 = 12_000;
+/// The servers of one application answer from ports that are at most this far apart.
+const MAX_SERVER_PORT_SPAN: u128 = 1024;
 /// A uniform sample of 16 subnets exceeds this once in about 100 times.
 const MAX_UNIFORM_CHI_SQUARED: usize = 30;
 
@@ -148,6 +151,8 @@ pub(super) struct VectorSample<'a> {
     pub(super) established: u64,
     /// The packets look like the data of a transfer or a media stream.
     pub(super) stream_data: u64,
+    /// There is no baseline, so the vector may be a service that has always run.
+    pub(super) may_be_steady: bool,
 }
 
 impl<'a> VectorSample<'a> {
@@ -185,6 +190,7 @@ impl<'a> VectorSample<'a> {
                 .packet_share
                 .scale_value(get_percent(headers, protocols::is_in_session)),
             stream_data: 0,
+            may_be_steady: baseline.is_starting_up,
             senders,
         };
         sample.stream_data = sample.measure_stream_data();
@@ -302,6 +308,24 @@ impl<'a> VectorSample<'a> {
         self.first.has_field(Field::SrcPort)
             && !self.vector.is_reply()
             && !protocols::has_hashed_source_port(self.first)
+            && !self.has_server_ports()
+    }
+
+    /// Returns whether dozens of hosts answer scattered ports from one short range, as game servers do.
+    fn has_server_ports(&self) -> bool {
+        self.first.protocol == protocol::UDP
+            && self.vector.has_scattered_ports()
+            && self.crowd == 100
+            && self.has_port_range(Field::SrcPort, MAX_SERVER_PORT_SPAN)
+    }
+
+    /// Returns whether the ports in `field`, without outliers, are unreserved and at most `max_span` apart.
+    pub(super) fn has_port_range(&self, field: Field, max_span: u128) -> bool {
+        let dimension = Dimension::Field(field);
+        let ports = dimension.sort_values(self.headers);
+        let outlier_count = ports.len() / 50;
+        matches!(ports[outlier_count..ports.len() - outlier_count], [low, .., high] if low >= 1024 && high - low <= max_span)
+            && !dimension.is_drifting(self.headers)
     }
 
     /// Returns whether the headers are TCP handshakes or resets, which no real flow repeats.

@@ -25,14 +25,24 @@ impl VectorSample<'_> {
             .saturating_sub(2 * usual_percent.unwrap_or(100))
     }
 
+    /// Returns whether the packets are RTP, at unreserved ports or where the victim has received it before.
+    fn is_rtp_service(&self) -> bool {
+        let is_rtp = |header: &PacketHeader| protocols::get_rtp_sequence_number(header).is_some();
+        let is_service = |header: &PacketHeader| self.vector.shares_service(header);
+        // A quarter of all random payloads have the form of RTP.
+        self.measure_dominance(is_rtp) == 100
+            && (self.baseline.is_starting_up
+                || self.measure_dominance(|header| header.dst_port >= 1024) == 100
+                || get_percent(&self.select_at_victim(is_service), is_rtp) > 40)
+    }
+
     /// A few new sources use a new port for every packet, and complete no handshake.
     pub(super) fn measure_flow_churn(&self) -> u64 {
         // A gateway has a port for each of thousands of calls, and a NAT address one for each session.
-        let is_gateway = self
-            .measure_dominance(|header| protocols::get_rtp_sequence_number(header).is_some())
-            == 100;
         let nat_sessions = self.stream_data
-            * u64::from(!self.is_tcp() && (is_gateway || self.senders.is_address_pool()));
+            * u64::from(
+                !self.is_tcp() && (self.is_rtp_service() || self.senders.is_address_pool()),
+            );
         let new_ports = if self.is_control() {
             100
         } else {

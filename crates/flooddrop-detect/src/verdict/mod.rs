@@ -245,6 +245,9 @@ impl CountedCandidate<'_> {
             Signal::PortScatter,
             Signal::Reflection,
             Signal::NoConnection,
+            Signal::NoSession,
+            Signal::Malformed,
+            Signal::OutOfRange,
         ];
         itertools::iproduct!(own, later).any(|(first, later)| {
             (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)

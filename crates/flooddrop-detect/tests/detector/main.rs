@@ -12,6 +12,7 @@ mod new_services;
 mod recordings;
 mod scope;
 mod senders;
+mod similar_traffic;
 mod site;
 mod start_up;
 mod summary;

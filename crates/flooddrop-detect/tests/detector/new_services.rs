@@ -12,7 +12,7 @@ fn set_ttl_per_source<const FIRST: u8, const COUNT: u8>(flow: &mut TestFlow) {
 }
 
 #[track_caller]
-fn assert_flow_passes(site: &mut TestSite, fields: &[&str]) {
+pub(crate) fn assert_flow_passes(site: &mut TestSite, fields: &[&str]) {
     site.add_flow(3e6, &build_fields(fields));
     site.run_for(2000);
     site.assert_no_drop_rule();
@@ -84,32 +84,6 @@ fn new_service_with_an_ipv6_address_per_customer_gets_no_rule() {
 }
 
 #[test]
-#[should_panic(expected = "is dropped by []")]
-fn known_bug_flood_at_the_unused_half_of_a_services_network_is_dropped() {
-    let service = "dst_addr = '2001:db8:70::/118'; src_addr = { over = '2400::/6', count = 40000 }";
-    let flood = "dst_addr = '2001:db8:78::/45'; src_addr = ['3fff:5:6::/56', '3fff:900:1::/48']";
-    assert_flood_is_dropped(
-        &mut start_site_with_service(&[QUIC, service]),
-        1000,
-        &[QUIC, flood],
-    );
-}
-
-#[test]
-#[should_panic(expected = "dst_port=8001")]
-fn known_bug_new_service_with_two_large_lengths_gets_no_rule() {
-    let service = "protocol = 'udp'; dst_port = 8001; length = [1231, 1256]; ttl = '44-60'";
-    assert_flow_passes(&mut start_site(6000, false), &[VICTIM, BOTS, service]);
-}
-
-#[test]
-#[should_panic(expected = "is dropped by []")]
-fn known_bug_spoofed_acks_with_small_windows_are_dropped() {
-    let flood = "src_addr = '64.0.0.0/3'; ttl = '44-60'; length = 52; payload_prefix = 0; tcp_window = '8192-24000'; dst_addr = '198.19.0.1'; dst_port = 80";
-    assert_flood_is_dropped(&mut start_site(6000, false), 1500, &[flood]);
-}
-
-#[test]
 fn video_with_low_sequence_numbers_gets_no_rule() {
     let video = "protocol = 'udp'; dst_port = 5004; length = 1228; payload_prefix = '0x80600000-0x80600fff'";
     assert_flow_passes(&mut start_site(6000, false), &[VICTIM, BOTS, video]);
@@ -161,8 +135,8 @@ fn download_by_one_kind_of_device_gets_no_rule() {
     }
 }
 
-const RTP: &str = "protocol = 'udp'; dst_addr = '198.19.0.1'; dst_port = '10000-20000'; length = 200; payload_prefix = '0x80000000-0x8000ffff'";
-const GAME: &str = "protocol = 'udp'; dst_addr = '198.19.7.1'; dst_port = '27015-27030'; length = '50-250'; src_addr = { over = '32.0.0.0/3', count = 2000 }";
+pub(crate) const RTP: &str = "protocol = 'udp'; dst_addr = '198.19.0.1'; dst_port = '10000-20000'; length = 200; payload_prefix = '0x80000000-0x8000ffff'";
+pub(crate) const GAME: &str = "protocol = 'udp'; dst_addr = '198.19.7.1'; dst_port = '27015-27030'; length = '50-250'; src_addr = { over = '32.0.0.0/3', count = 2000 }";
 
 #[test]
 fn new_game_is_not_compared_with_the_port_range_of_another_address() {

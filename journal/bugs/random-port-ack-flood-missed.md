@@ -1,0 +1,8 @@
+# Full-size ACKs to random ports passed
+
+- **Found by** an independent test with generated workloads.
+- **Symptom.** Without connection state, segments of 1,440 bytes at a NAT address got no rule.
+- **Cause.** `stream_data` took 8 points from `port_scatter`.
+- **Fix.** Segments between random ports are no stream if hundreds of hosts send the same length and flags.
+- **Cost and limits.** None seen.
+- **Tests.** `every_scenario_file_passes` with `full-segments-at-random-ports.toml`.

@@ -1,0 +1,8 @@
+# RTP from a few hosts at a reserved port passed
+
+- **Found by** an independent test of the change that caused it.
+- **Symptom.** 12 hosts with RTP headers and ever new ports flooded UDP port 443 without a rule.
+- **Cause.** [RTP was exempt](rtp-trunk-dropped.md) from `flow_churn` at any port.
+- **Fix.** Below port 1024, it is exempt only where the victim has received RTP, or without a baseline.
+- **Cost and limits.** Gateways that begin to send to a new service on such a port get a rule that names them, as in 0.2.0, unless they are `established`.
+- **Tests.** `rtp_from_a_few_hosts_at_a_reserved_port_is_dropped`.
