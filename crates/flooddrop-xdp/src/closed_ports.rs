@@ -11,6 +11,7 @@ use flooddrop_core::{Connection, protocol};
 
 use crate::error::Context;
 use crate::layout::{ConnectionMap, PortRecord, SampleRecord, TICK_SHIFT, convert_to_ticks};
+use crate::probed_ports::ProbedPorts;
 use crate::program::XDP_PASS;
 use crate::shared_memory::SharedMemory;
 
@@ -85,6 +86,7 @@ struct Interval {
     drop_count_start_ns: u64,
     /// The dropped samples of `closed` packets since then.
     dropped_sample_count: usize,
+    probed_ports: ProbedPorts,
 }
 
 enum Conclusion {
@@ -178,6 +180,11 @@ impl ClosedPortMonitor {
             let interval = &mut self.intervals[index];
             let is_unserved =
                 |record: &SampleRecord| record.is_unserved != 0 && record.header.protocol == number;
+            for record in &records {
+                if record.action == XDP_PASS && record.header.protocol == number {
+                    (interval.probed_ports).record_sample(&record.header, is_unserved(record));
+                }
+            }
             for record in records.iter().filter(|record| is_unserved(record)) {
                 if record.action == XDP_PASS {
                     interval.sampled_ports.push(record.header.dst_port);
@@ -202,6 +209,11 @@ impl ClosedPortMonitor {
             // The counters just read may include the rejections of samples that are still in the ring.
             // In the next interval, those samples would look like packets that were delivered.
             records.extend(drain_records());
+            if let Some(count) = total_count {
+                for port in (interval.probed_ports).take_rejected_ports(count, self.sample_rate) {
+                    connections.write_values(locate_served_time(index, port), &[0_u32]);
+                }
+            }
             let state = match total_count
                 .and_then(|count| interval.record_reading(count, self.sample_rate, now_ns))
             {
@@ -213,6 +225,9 @@ impl ClosedPortMonitor {
                 Some(Conclusion::Served(ports)) => {
                     let end =
                         u32::try_from((now_ns >> TICK_SHIFT) + SERVED_TICKS).unwrap_or(u32::MAX);
+                    if now_ns < interval.dropping_until_ns {
+                        interval.probed_ports.add_ports(&ports);
+                    }
                     for port in ports {
                         connections.write_values(locate_served_time(index, port), &[end]);
                     }

@@ -29,6 +29,7 @@ mod layout;
 mod loaded_filter;
 mod netlink;
 mod pins;
+mod probed_ports;
 mod program;
 mod records;
 mod sample_ring;
