@@ -42,6 +42,7 @@ pub(crate) const NEXT_PROGRAM: u32 = 1;
 /// A program masks each offset to the arena's size, and then reads up to this many bytes further.
 pub(crate) const ARENA_PADDING_BYTES: usize = 4096;
 pub(crate) const DROPPED_DATAGRAM_COUNT: usize = 256;
+pub(crate) const PROBE_CANDIDATE_COUNT: usize = 256;
 pub(crate) const MAX_TABLE_COUNT: usize = 1024;
 pub(crate) const MAX_SEGMENT_LENGTH: usize = 1 << 24;
 
@@ -151,6 +152,8 @@ define_records! {
         budget_request_counts: [u64; 3],
         /// The packets that a rule has matched only because their port is `closed`.
         closed_packet_count: u64,
+        /// Hashes of the source address and destination port of some of those packets.
+        probe_candidates: [u64; PROBE_CANDIDATE_COUNT],
         /// The current tick, and the UDP packets that have passed in it.
         tick: u64,
         udp_packet_count: u64,

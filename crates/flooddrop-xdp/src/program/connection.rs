@@ -11,21 +11,16 @@ use super::parse::{copy_ports, parse_inner_packet};
 use super::wire::Ports;
 use super::{
     Code, Context, Packet, get_address_prefix, locate_in_connections, read_ticks, split_address,
-    update_element,
 };
 use crate::assembler::{
-    Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
+    Condition, Expression, Helper, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::{
-    ConnectionHeader, FingerprintSet, MapIndex, OPENING_BIT, RowRecord, Statistics,
-    convert_to_ticks, define_records,
+    ConnectionHeader, FingerprintSet, OPENING_BIT, convert_to_ticks, define_records,
 };
 
 /// A UDP flow that has passed for this long may be spared without replies. A sudden flood is detected sooner.
 const LONG_LIVED_TICKS: u64 = convert_to_ticks(3200);
-
-/// See [`probe_closed_port`]. It is a power of two.
-const PROBE_INTERVAL: u32 = 512;
 
 /// Socket states of `linux/bpf.h`. An unconnected UDP socket is in the first.
 const UNCONNECTED_STATES: [u32; 3] = [TCP_CLOSE, TCP_LISTEN, TCP_NEW_SYN_RECV];
@@ -102,34 +97,6 @@ pub(super) fn resolve_states(code: &mut Code, context: Context, packet: Memory<P
         states,
         states | OPENING_BIT,
     );
-}
-
-/// Treats one in [`PROBE_INTERVAL`] of the packets that `row` matches only as `closed` like a `new`
-/// one, and then jumps to `is_probe`. Only a packet that passes can reveal a service without a socket.
-pub(super) fn probe_closed_port(
-    code: &mut Code,
-    packet: Memory<Packet>,
-    row: Memory<RowRecord>,
-    is_probe: Label,
-) {
-    let [new, closed] = [Connection::New, Connection::Closed].map(|state| 1_u8 << state as u8);
-    let states = at!(packet.states);
-    let spares_new = at!(row.excluded_states).has_any_bit(new);
-    code.run_if(states.has_any_bit(closed).and(spares_new), |code| {
-        update_element(
-            code,
-            MapIndex::Statistics,
-            0,
-            |code, statistics: Memory<Statistics>| {
-                let count = at!(statistics.closed_packet_count);
-                code.add(count, 1);
-                code.run_if(!count.has_any_bit(PROBE_INTERVAL - 1), |code| {
-                    code.set(states, states & OPENING_BIT | new);
-                    code.jump(is_probe);
-                });
-            },
-        );
-    });
 }
 
 /// Returns the state of the flow that an ICMP error quotes, and `Unknown` for any other packet.

@@ -8,8 +8,9 @@ use flooddrop_filter::export::{
 
 use super::accounting::account_packet;
 use super::challenge::{accrue_budget, challenge_syn, filter_connectionless_ack, record_reset};
-use super::connection::{UdpFlowState, probe_closed_port, resolve_states};
+use super::connection::{UdpFlowState, resolve_states};
 use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
+use super::probe::probe_closed_port;
 use super::search::{run_if_member, search_index};
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, read_time_ns};

@@ -12,6 +12,7 @@ mod flow_table;
 mod ingress;
 mod next_hop;
 mod parse;
+mod probe;
 mod search;
 mod tunnel_fragments;
 mod vlan;

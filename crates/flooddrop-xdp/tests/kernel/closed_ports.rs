@@ -9,7 +9,7 @@ use crate::network::{Network, bind_udp, pin_thread, wait_until};
 fn has_only_verdict(network: &Network, data_plane: &XdpDataPlane, verdict: Verdict) -> bool {
     // A new flow, because address translation does not change a tracked one.
     let client = network.connect_udp("192.0.2.1:514".parse().unwrap());
-    let samples = send_datagrams(&data_plane, &client, b"log", 256);
+    let samples = send_datagrams(data_plane, &client, b"log", 256);
     samples.iter().all(|sample| sample.verdict == verdict)
 }
 
