@@ -24,6 +24,8 @@ const READING_INTERVAL_NS: u64 = 1_000_000_000;
 const MAX_REJECTION_INTERVAL_NS: u64 = 20_000_000;
 /// A port whose packets the kernel did not reject is not `closed` for this long.
 const SERVED_TICKS: u64 = convert_to_ticks(24 * 3_600_000);
+/// The same for a probed port. Only this process can recheck it, so this process renews it.
+const PROBED_TICKS: u64 = convert_to_ticks(10_000);
 
 /// The protocols, in the order of the connection map, and their counters of rejected packets.
 const PROTOCOL_COUNTERS: [(u8, &[&str]); 2] = [
@@ -87,6 +89,7 @@ struct Interval {
     /// The dropped samples of `closed` packets since then.
     dropped_sample_count: usize,
     probed_ports: ProbedPorts,
+    next_renewal_ns: u64,
 }
 
 enum Conclusion {
@@ -147,6 +150,19 @@ const fn locate_served_time(index: usize, port: u16) -> usize {
     locate_port_record(index, port) + offset_of!(PortRecord, served_until)
 }
 
+fn mark_served(
+    connections: &SharedMemory,
+    index: usize,
+    ports: impl IntoIterator<Item = u16>,
+    now_ns: u64,
+    duration_ticks: u64,
+) {
+    let end = u32::try_from((now_ns >> TICK_SHIFT) + duration_ticks).unwrap_or(u32::MAX);
+    for port in ports {
+        connections.write_values(locate_served_time(index, port), &[end]);
+    }
+}
+
 pub(crate) struct ClosedPortMonitor {
     counters: KernelCounters,
     intervals: [Interval; 2],
@@ -193,6 +209,11 @@ impl ClosedPortMonitor {
                     interval.dropped_sample_count += 1;
                 }
             }
+            if now_ns >= interval.next_renewal_ns {
+                interval.next_renewal_ns = now_ns + READING_INTERVAL_NS;
+                let ports = interval.probed_ports.iter_ports();
+                mark_served(connections, index, ports, now_ns, PROBED_TICKS);
+            }
             // The previous process's confirmation lasts until this one has had time to renew it.
             let is_first_review = interval.drop_count_start_ns == 0;
             if is_first_review || interval.dropped_sample_count >= MIN_SAMPLE_COUNT {
@@ -223,13 +244,11 @@ impl ClosedPortMonitor {
                     Connection::Closed
                 }
                 Some(Conclusion::Served(ports)) => {
-                    let end =
-                        u32::try_from((now_ns >> TICK_SHIFT) + SERVED_TICKS).unwrap_or(u32::MAX);
                     if now_ns < interval.dropping_until_ns {
                         interval.probed_ports.add_ports(&ports);
-                    }
-                    for port in ports {
-                        connections.write_values(locate_served_time(index, port), &[end]);
+                        mark_served(connections, index, ports, now_ns, PROBED_TICKS);
+                    } else {
+                        mark_served(connections, index, ports, now_ns, SERVED_TICKS);
                     }
                     Connection::Unknown
                 }
@@ -313,6 +332,22 @@ mod tests {
                 .load(Relaxed)
         });
         assert_eq!(confirmations, [1, 1, 0]);
+    }
+
+    #[test]
+    fn probed_port_stays_served_only_while_its_process_renews_it() {
+        let (mut monitor, connections) = create_monitor();
+        let mut record = SampleRecord::zeroed();
+        (record.is_unserved, record.header.protocol) = (1, protocol::UDP);
+        record.header.set_connection(Connection::Closed);
+        for (now_ns, action) in (1..).zip([XDP_PASS, XDP_DROP, XDP_PASS]) {
+            let mut batch = vec![SampleRecord { action, ..record }; 100];
+            monitor.review_samples(|| std::mem::take(&mut batch), &connections, now_ns);
+        }
+        let now_ns = 100 * READING_INTERVAL_NS;
+        monitor.review_samples(Vec::new, &connections, now_ns);
+        let end = connections.mapping.get_words(locate_served_time(1, 0))[0].load(Relaxed);
+        assert_eq!(u64::from(end), (now_ns >> TICK_SHIFT) + PROBED_TICKS);
     }
 
     #[test]

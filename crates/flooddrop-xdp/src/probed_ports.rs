@@ -24,6 +24,10 @@ impl ProbedPorts {
         self.ports.extend(ports);
     }
 
+    pub(crate) fn iter_ports(&self) -> impl Iterator<Item = u16> {
+        self.ports.iter().copied()
+    }
+
     /// Counts the sample of a packet that has passed.
     pub(crate) fn record_sample(&mut self, header: &PacketHeader, is_unserved: bool) {
         if is_unserved {
