@@ -16,7 +16,7 @@ use crate::history::Subject;
 
 const HISTORY_QUEUE_LENGTH: usize = 4096;
 /// Below the 2.56 s for which the detector keeps its samples.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each match costs the control thread one scan of the recent samples.
 const MAX_SCANS_PER_POLL: usize = 16;
 const MAX_QUEUED_SCANS: usize = 1024;

@@ -6,6 +6,7 @@ use flooddrop_core::{Match, Prefix, convert_to_millis};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 
 use crate::attack_record::AttackRecord;
+use crate::attacks::recorder::POLL_INTERVAL;
 use crate::query::{Announcement, AttackKey, AttackState, Delivery};
 
 /// A peer's report of an ongoing attack is valid for this long. It exceeds the sync interval.
@@ -19,12 +20,14 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(11);
 
 /// A detector that starts this much later than an attack may know only a part of it.
 pub(super) const LATE_DETECTION_AGE: Duration = Duration::from_secs(2);
-/// A running detector ends an attack 3 s after it last observed it. A later end follows a pause.
-const MAX_END_DELAY: Duration = Duration::from_millis(3500);
+/// The detector ends an attack that it has not observed for this long.
+const END_DELAY: Duration = Duration::from_secs(3);
+/// An end that is later by more than this follows a pause.
+const MAX_END_LATENESS: Duration = Duration::from_millis(500);
 /// The detector is polled once a second, so a longer gap is a pause. If that makes the detector end
 /// an attack, it does so within this time too.
 const MAX_POLL_GAP: Duration = Duration::from_millis(1500);
-/// After a pause, the detector has this long to find the attack again.
+/// After a pause, the detector has at most this long to find the attack again.
 const REDETECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The detector's limit on the matches of an attack.
 const MAX_MATCHES: usize = 16;
@@ -92,8 +95,8 @@ pub(super) struct TrackedAttack {
     pub(super) redetection_deadline: Option<Instant>,
     /// The last poll or event of the detector.
     pub(super) poll_time: Instant,
-    /// The end of the last gap between polls that exceeded [`MAX_POLL_GAP`].
-    pub(super) pause_end_time: Option<Instant>,
+    /// The end and the length of the last gap between polls that exceeded [`MAX_POLL_GAP`].
+    pub(super) last_pause: Option<(Instant, Duration)>,
     /// See [`AttackState::is_provisional`].
     pub(super) is_provisional: bool,
     /// When this process first sent a notification with this ID.
@@ -123,7 +126,7 @@ impl TrackedAttack {
             unconfirmed_since: None,
             redetection_deadline: None,
             poll_time: start_time,
-            pause_end_time: None,
+            last_pause: None,
             is_provisional: false,
             first_attempt_time: None,
             is_recorded: true,
@@ -283,24 +286,30 @@ impl TrackedAttack {
     pub(super) fn record_poll(&mut self, now: Instant) {
         // Only a confirmed attack is polled regularly.
         if now - self.poll_time > MAX_POLL_GAP && self.unconfirmed_since.is_none() {
-            self.pause_end_time = Some(now);
+            self.last_pause = Some((now, now - self.poll_time));
         }
         self.poll_time = self.poll_time.max(now);
     }
 
-    /// Records whether a pause has ended the detection. A gap between polls shows that, and so does
-    /// the age of the detector's last `report`.
+    /// Gives the detector the part of [`END_DELAY`] for which it was paused, to find the attack again.
+    /// A gap between polls shows a pause, and so does the age of the detector's last `report`.
     pub(super) fn record_pause(&mut self, now: Instant, report: Option<&AttackRecord>) {
-        let is_end_late = self
+        let lateness = self
             .detection
             .zip(report)
-            .is_some_and(|(detection, report)| {
-                now - detection.start_time
-                    > Duration::from_millis(report.duration_ms) + MAX_END_DELAY
+            .map_or(Duration::ZERO, |(detection, report)| {
+                let expected_age = Duration::from_millis(report.duration_ms) + END_DELAY;
+                (now - detection.start_time).saturating_sub(expected_age)
             });
-        let was_paused =
-            is_end_late || (self.pause_end_time).is_some_and(|time| now - time <= MAX_POLL_GAP);
-        self.redetection_deadline = was_paused.then_some(now + REDETECTION_TIMEOUT);
+        let poll_gap = (self.last_pause)
+            .filter(|(end_time, _)| now - *end_time <= MAX_POLL_GAP)
+            .map(|(_, length)| length);
+        let was_paused = poll_gap.is_some() || lateness > MAX_END_LATENESS;
+        let timeout = poll_gap
+            .unwrap_or_default()
+            .saturating_sub(POLL_INTERVAL)
+            .max(lateness);
+        self.redetection_deadline = was_paused.then_some(now + timeout.min(REDETECTION_TIMEOUT));
     }
 
     pub(super) fn end_detection(&mut self, steps: &mut Vec<AttackStep>) {

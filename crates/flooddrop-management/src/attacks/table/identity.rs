@@ -163,6 +163,9 @@ impl AttackRecordTable {
         let is_resumed = |entry: &TrackedAttack| {
             entry.awaits_resumption()
                 && (key.matches_attack(&entry.record)
+                    && entry
+                        .redetection_deadline
+                        .is_none_or(|deadline| now <= deadline)
                     || self.is_active_at_peer(now, entry) && entry.includes_report(report))
         };
         if let Some(index) = self.entries.iter().position(is_resumed) {

@@ -175,3 +175,19 @@ fn gap_of_three_seconds_in_a_flood_ends_its_attack() {
     site.sync_tables(1, 0);
     assert_eq!(site.take_steps(1), [(Ended, 5), (Started, 6)]);
 }
+
+#[test]
+fn short_pause_between_two_floods_does_not_join_them() {
+    for pause_ms in [1400, 1900] {
+        let mut site = build_attacked_site();
+        site.poll_detectors(5, 3);
+        site.now += Duration::from_millis(pause_ms);
+        site.report_attack(&[0, 1], Ended, 5);
+        site.sync_tables(1, 0);
+        site.poll_detectors(5, 2);
+        site.now += Duration::from_millis(300);
+        site.report_attack(&[0, 1], Started, 6);
+        site.sync_alone(1);
+        assert_eq!(site.take_steps(1), [(Ended, 5), (Started, 6)]);
+    }
+}
