@@ -3,6 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use flooddrop_core::Match;
 
+use super::labels::is_one_of;
 use super::layout::PREFIX_LENGTH_WORDS;
 use super::record::{
     ListRecord, ListTable, has_word, is_address, is_address_field, is_match_field, names_condition,
@@ -128,6 +129,7 @@ pub(super) fn check_other_columns(table: &ListTable) -> Result<()> {
     let has_conditions =
         (table.names.iter()).any(|name| is_match_field(name) && name != "src_addr");
     let is_field_value = |cell: &str| {
+        let cell = cell.trim_start_matches(['<', '>', '=', '!', ' ']);
         Match::iter_field_names().any(|field| Match::default().parse_field(field, cell).is_ok())
     };
     let mut records: Vec<_> = table.records.iter().collect();
@@ -136,7 +138,7 @@ pub(super) fn check_other_columns(table: &ListTable) -> Result<()> {
         records.retain(|record| column < record.cells.len());
         let cells = records.iter().map(|record| record.get_cell(column));
         let mut cells = cells
-            .filter(|cell| !["", "-", "*", "any"].contains(cell))
+            .filter(|cell| !["", "-", "*", "any", "all", "n/a"].contains(&&*cell.to_lowercase()))
             .peekable();
         let is_note = !name.contains(char::is_alphabetic) || has_word(name, &NOTE_WORDS);
         ensure!(
@@ -224,9 +226,20 @@ pub(super) fn check_annotation(record: &ListRecord, column: usize) -> Result<()>
             && next.parse::<u32>().is_ok()),
         "{next} after {address} may be the size of a network; write it as ADDRESS/LENGTH or FIRST-LAST"
     );
-    for cell in &record.cells {
+    ensure!(
+        record.get_cell(usize::from(record.get_cell(0) == "ipset")) != "del",
+        "\"del\" may remove {address} from the list; remove its lines"
+    );
+    let is_firewall_rule = (record.cells.iter().take(column))
+        .any(|cell| is_one_of(cell, &["deny", "permit", "allow", "reject", "saddr"]));
+    for (index, cell) in record.cells.iter().enumerate() {
+        let last_word = cell.rsplit('/').next().unwrap_or_default();
+        // After `any`, a router's address is the destination.
+        let is_condition = is_one_of(last_word, &["tcp", "udp", "icmp", "port"])
+            || index < column && cell == "any";
         ensure!(
-            !FIREWALL_WORDS.contains(&cell.split(':').next().unwrap_or_default()),
+            !(FIREWALL_WORDS.contains(&cell.split(':').next().unwrap_or_default())
+                || is_firewall_rule && is_condition),
             "{cell:.64?} may be a firewall's condition, which would be left out; write the entry as FIELD=VALUE terms, or give --column {} to ignore it",
             column + 1
         );

@@ -42,8 +42,7 @@ const DROP_WORDS: [&str; 10] = [
     "banned",
 ];
 /// These take an entry out of a list of either action.
-const EXCLUSION_WORDS: [&str; 14] = [
-    "del",
+const EXCLUSION_WORDS: [&str; 13] = [
     "except",
     "exception",
     "exclude",
@@ -59,6 +58,8 @@ const EXCLUSION_WORDS: [&str; 14] = [
     "removed",
 ];
 const NEGATIONS: [&str; 5] = ["not", "no", "never", "dont", "un"];
+/// In words. It bounds the time for a very long name.
+const MAX_NEGATION_DISTANCE: usize = 8;
 /// These do not change the meaning of a label, as in `is_allowed` or `allowed_ips`.
 const NEUTRAL_WORDS: [&str; 24] = [
     "ed", "s", "es", "is", "do", "always", "list", "ip", "v4", "v6", "address", "host", "network",
@@ -119,7 +120,7 @@ fn parse_label(text: &str) -> Option<Label> {
     }
 }
 
-fn is_one_of(text: &str, values: &[&str]) -> bool {
+pub(super) fn is_one_of(text: &str, values: &[&str]) -> bool {
     values.iter().any(|value| text.eq_ignore_ascii_case(value))
 }
 
@@ -155,15 +156,20 @@ fn list_name_labels(name: &str) -> Vec<Label> {
     if let Some(label) = parse_label(name).filter(|_| blocks.is_empty()) {
         return vec![label];
     }
-    let negation_index = words.iter().position(|word| NEGATIONS.contains(word));
     let parse_word = |index: usize| {
-        // As in `not_to_block`, and in `white_list`.
-        let is_negated = negation_index.is_some_and(|negation| negation < index);
+        // As in `white_list`.
         let first = index.saturating_sub(words[index].starts_with("list").into());
-        let prefix = if is_negated { "not" } else { "" };
-        parse_label(&[prefix, &words[first..=index].concat()].concat())
+        let word = words[first..=index].concat();
+        let mut earlier = (words[..first].iter().rev().take(MAX_NEGATION_DISTANCE))
+            .filter(|word| !["to", "be"].contains(word));
+        // A negation that does not directly precede the word may or may not apply to it.
+        let distance = earlier.position(|word| NEGATIONS.contains(word));
+        [
+            parse_label(&word).filter(|_| distance != Some(0)),
+            distance.and_then(|_| parse_label(&format!("not{word}"))),
+        ]
     };
-    indexes.into_iter().filter_map(parse_word).collect()
+    indexes.into_iter().flat_map(parse_word).flatten().collect()
 }
 
 /// Checks the labels of one list against the action of its import.

@@ -462,6 +462,7 @@ fn a_condition_under_another_name_is_refused() {
         ("packet_length", "468"),
         ("Length (bytes)", "over 400"),
         ("lenght", "468"),
+        ("pktlen", ">1000\n203.0.113.8,ANY"),
         ("tcp_flag", "SYN"),
         ("connection_state", "new"),
         ("state", "new"),
@@ -501,6 +502,9 @@ fn a_plain_list_with_a_range_an_option_or_a_firewall_condition_is_refused() {
             "nic|NL|ipv4|192.0.2.0|256|20270101|assigned",
             "size of a network",
         ),
+        ("deny from 192.0.2.1 to any port 22", "firewall"),
+        ("22/tcp DENY 192.0.2.1", "firewall"),
+        ("deny ip any host 192.0.2.1", "firewall"),
         ("-A INPUT ! -s 192.0.2.0/24 -j DROP", "firewall"),
         ("-A INPUT -d 192.0.2.0/24 -j DROP", "firewall"),
         ("-A INPUT -s 192.0.2.0/24 -p tcp -j DROP", "firewall"),
@@ -512,6 +516,7 @@ fn a_plain_list_with_a_range_an_option_or_a_firewall_condition_is_refused() {
     }
     for text in [
         "-A INPUT -s 192.0.2.5 -j DROP\n-A INPUT -s 192.0.2.99 -j DROP",
+        "deny ip host 192.0.2.5 any\ndeny ip host 192.0.2.99 any",
         r#"{"ip_ranges":["192.0.2.5","192.0.2.99"]}"#,
     ] {
         assert_eq!(

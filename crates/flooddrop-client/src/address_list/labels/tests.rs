@@ -90,6 +90,10 @@ const LISTS: &[(ImportResult, &str, &str)] = &[
     (Accepted, "drop", "ip,times_blocked,active_connections\n@A,500,0\n@B,0,7"),
     (NeedsColumn, "drop", "ip,drop_packets\n@A,Y\n@B,N"),
     (NeedsColumn, "drop", "ip,rate_limit_exempt\n@A,0\n@B,1"),
+    // Words that only resemble a label or its negation.
+    (Refused, "drop", r#"{"no_captcha_whitelist":["@A"]}"#),
+    (NeedsColumn, "drop", r#"{"no_need_to_block":["@A"]}"#),
+    (Accepted, "drop", "ip,airport\n@A,DEL\n@B,DEL"),
     // Cells.
     (Refused, "drop", "ip,action\n@A,pass\n@B,drop"),
     (Refused, "drop", "ip,action\n@A,pass"),
