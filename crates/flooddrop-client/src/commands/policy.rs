@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 
 use super::Session;
 use super::policy_changes::{
-    apply_changes, format_changes, format_setting, list_changes, refuse_reversal, remove_nulls,
+    SettingChange, apply_changes, format_changes, format_setting, list_changes, refuse_reversal,
+    remove_nulls,
 };
 use super::site_names::SiteNames;
 use crate::arguments::{UsageError, WriteOptions, parse_duration, parse_path_segment};
@@ -18,6 +19,7 @@ use crate::client::{WriteMethod, parse_body};
 use crate::output::{format_properties, print_text};
 use crate::query::QueryParameters;
 
+const REPEAT_CONFIRMATION: &str = "An earlier attempt has saved the policy";
 const SET_HELP: &str = "Keys:
   mode                  enforce, or observe to only count
   threshold_pps         the excess over the baseline, per site, that is a flood
@@ -80,36 +82,42 @@ impl PolicyCommand {
                 .output
                 .print_result(&current, |policy| format_policy(session, policy.clone()));
         };
-        let policy = match &command.file {
-            Some(path) => json!(read_policy_file(path)?),
-            None => command.edit_policy(session, current.clone())?,
-        };
-        let changes = list_changes(&current, &policy).map_err(|error| match &command.file {
-            Some(path) => error.context(path.display().to_string()),
-            None => error.context(UsageError("invalid KEY=VALUE arguments".to_owned())),
-        })?;
-        if let Some(path) = command.file.as_ref().filter(|_| !command.force) {
-            refuse_reversal(session, path, &current, &policy, &changes)?;
-        }
         let tag = response
             .headers()
             .get("etag")
             .context("the policy has no ETag")?
             .to_str()?;
+        let file_policy = command.file.as_deref().map(read_policy_file).transpose()?;
+        let write = command.write.with_fingerprint(&json!({
+            "settings": command.settings, "site": command.site, "prefix": command.prefix, "file": file_policy,
+        }));
+        let changes = match command.compute_changes(session, &current, file_policy) {
+            // The first attempt may have caused `error`. No policy has revision 0, so this saves nothing.
+            Err(error) if write.has_idempotency_key() && !command.dry_run => {
+                let request = WriteMethod::PutIfMatch(&current, "0");
+                let reply = session
+                    .send_write("/v1/policy", request, &write)
+                    .or(Err(error))?;
+                return session.print_confirmation(&reply, REPEAT_CONFIRMATION);
+            }
+            result => result?,
+        };
         let body = apply_changes(current, &changes);
         let request = WriteMethod::PutIfMatch(&body, tag);
         if command.dry_run {
-            check_policy(session, request, command.write)?;
+            check_policy(session, request, write)?;
             return session
                 .output
                 .print_result(&json!({"changes": changes}), |_| {
                     format!("Nothing was saved.\n{}", format_changes(session, &changes))
                 });
         }
-        session.save_change(
-            "/v1/policy",
-            request,
-            &command.write,
+        let reply = session.send_write("/v1/policy", request, &write)?;
+        if reply["revision"].as_u64() < tag.trim_matches('"').parse().ok() {
+            return session.print_confirmation(&reply, REPEAT_CONFIRMATION);
+        }
+        session.print_confirmation(
+            &reply,
             if changes.is_empty() {
                 "Kept the policy"
             } else {
@@ -164,6 +172,26 @@ fn read_policy_file(path: &Path) -> Result<Policy> {
 }
 
 impl SetCommand {
+    fn compute_changes(
+        &self,
+        session: &Session,
+        current: &Value,
+        file_policy: Option<Policy>,
+    ) -> Result<Vec<SettingChange>> {
+        let policy = match file_policy {
+            Some(policy) => json!(policy),
+            None => self.edit_policy(session, current.clone())?,
+        };
+        let changes = list_changes(current, &policy).map_err(|error| match &self.file {
+            Some(path) => error.context(path.display().to_string()),
+            None => error.context(UsageError("invalid KEY=VALUE arguments".to_owned())),
+        })?;
+        if let Some(path) = self.file.as_ref().filter(|_| !self.force) {
+            refuse_reversal(session, path, current, &policy, &changes)?;
+        }
+        Ok(changes)
+    }
+
     fn edit_policy(&self, session: &Session, mut policy: Value) -> Result<Value> {
         let selector = match (&self.site, self.prefix) {
             (Some(name), _) => Some(("site", session.fetch_site(name)?["id"].take())),

@@ -172,7 +172,11 @@ impl UpdateCommand {
     /// Reads the rule again if it changes before the update is saved.
     fn execute(self, session: &Session) -> Result<()> {
         let deadline = Instant::now() + CONFLICT_TIMEOUT;
-        let mut edit = RuleSpecification::default();
+        // `--mode enforce` clears the mode, so this tells it from an omitted option.
+        let mut edit = RuleSpecification {
+            mode: Some(flooddrop_core::Mode::Enforce),
+            ..RuleSpecification::default()
+        };
         self.options.apply_options(self.action, &mut edit);
         let write = self.write.with_fingerprint(&json!({
             "id": self.id, "terms": self.terms, "action": self.action.get_name(), "edit": edit,

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Checks the name of a feed that an operator writes.
-pub(super) fn check_feed_name(name: &str) -> Result<(), Refusal> {
+pub fn check_feed_name(name: &str) -> Result<(), Refusal> {
     if name == CONTROL_FEED {
         return Err(
             RefusalKind::Invalid.with_message(format!("feed {name} is managed by the inventory"))

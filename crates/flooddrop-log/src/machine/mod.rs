@@ -24,6 +24,7 @@ pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
 pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
+pub use self::feeds::check_feed_name;
 pub use self::lost_changes::RenewalReport;
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;

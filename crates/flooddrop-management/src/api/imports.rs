@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use flooddrop_core::{Action, Origin};
 use flooddrop_log::{
-    CONTROL_FEED, Effect, FeedChangeCounts, Operation, Outcome, Refusal, RuleSpec,
-    merge_feed_entries, validate_name,
+    Effect, FeedChangeCounts, Operation, Outcome, Refusal, RuleSpec, check_feed_name,
+    merge_feed_entries,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -174,15 +174,6 @@ pub(super) async fn remove_feed(
         return Err(ErrorCode::NotFound.with_message(format!("no feed is named {name}")));
     }
     Ok(reply)
-}
-
-fn check_feed_name(name: &str) -> ApiResult<()> {
-    if name == CONTROL_FEED {
-        return Err(ErrorCode::InvalidRequest.with_message(format!(
-            "feed {name} follows from the inventory; change that and run init"
-        )));
-    }
-    Ok(validate_name("feed", name)?)
 }
 
 const fn get_feed_changes(outcome: Outcome) -> Option<FeedChangeCounts> {

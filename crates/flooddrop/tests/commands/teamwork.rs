@@ -149,11 +149,46 @@ fn output_has_site_names_defaults_and_scopes() {
 fn a_repeated_update_gets_its_first_outcome_and_undoes_no_later_change() {
     let fleet = Fleet::start();
     fleet.get_text("rule add 192.0.2.1");
-    let command = "rule update g1 --pps 5 --idempotency-key 2";
-    let expected = fleet.get_json(command);
-    fleet.get_text("rule update g1 --pps 7 --mode observe");
-    assert_eq!(fleet.get_json(command), expected);
+    fleet.get_text("policy set protected_prefixes+=10.0.0.0/24");
+    for (index, (command, later_command)) in [
+        (
+            "policy set protected_prefixes-=10.0.0.0/24",
+            "policy set rule_ttl_s=70",
+        ),
+        ("policy set threshold_pps=2M", "policy set threshold_pps=3M"),
+        (
+            "rule update g1 --pps 5",
+            "rule update g1 --pps 7 --mode observe",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let command = format!("{command} --idempotency-key {index}");
+        let expected = fleet.get_json(&command);
+        fleet.get_text(later_command);
+        assert_eq!(fleet.get_json(&command), expected);
+        fleet.assert_output(&command, "An earlier attempt");
+    }
+    assert_eq!(fleet.get_json("policy show")["threshold_pps"], 3_000_000);
     assert_eq!(fleet.get_json("rule show g1")["pps"], 7);
+    for (command, expected) in [
+        (
+            "policy set threshold_pps=4M --idempotency-key 1",
+            "different request",
+        ),
+        (
+            "rule update g1 --pps 5 --mode enforce --idempotency-key 2",
+            "different request",
+        ),
+        (
+            "policy set protected_prefixes-=10.0.0.0/24 --idempotency-key 3",
+            "not in the list",
+        ),
+    ] {
+        fleet.assert_error(command, expected);
+    }
+    fleet.assert_output("policy set threshold_pps=4M --idempotency-key 3", "Saved");
 }
 
 #[test]

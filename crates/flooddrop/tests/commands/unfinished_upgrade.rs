@@ -59,7 +59,7 @@ fn token_creation_and_rule_update_work_with_an_agent_of_the_previous_release() {
         }
         let reply = json!({
             "token": "secret", "id": "g1", "version": 1, "action": "drop",
-            "match": {"src_addr": "192.0.2.1"}, "expires_at_unix_ms": 9_000_000_000_000_u64,
+            "match": {"src_addr": "::ffff:192.0.2.1"}, "expires_at_unix_ms": 9_000_000_000_000_u64,
         });
         (200, reply)
     });
