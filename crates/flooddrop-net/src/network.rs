@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flooddrop_config::{ConfigError, Credentials, NodeConfig, format_dns_name};
 use flooddrop_core::{Endpoint, PeerIdentity, Role};
@@ -136,15 +136,18 @@ impl Network {
         let handshake = async {
             self.emulator.wait_for_handshake(endpoint.identity).await;
             let has_small_mtu = self.stalled_paths.contains_address(endpoint.address);
+            let start_time = Instant::now();
             let socket = connect_tcp(self.source_address, endpoint.address, has_small_mtu).await?;
             if service == Service::Log {
                 // An orderly close would go on retransmitting an abandoned proposal.
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
             }
             let handshake = connector.connect(name, CountingStream::from(socket));
-            (self
-                .stalled_paths
-                .monitor_handshake(endpoint.address, handshake))
+            (self.stalled_paths.monitor_handshake(
+                endpoint.address,
+                start_time.elapsed(),
+                handshake,
+            ))
             .await
         };
         let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
