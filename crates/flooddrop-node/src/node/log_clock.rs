@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flooddrop_core::MonotonicTime;
-use flooddrop_log::EncodedRule;
+use flooddrop_log::{EncodedRule, Setting};
 
 use super::Node;
 use crate::{Event, EventKind, PolicyChange};
@@ -40,6 +40,36 @@ impl Node {
         }
     }
 
+    /// Returns the log's offset, unless it puts the log's present in this server's future, as a
+    /// leader's fast clock does. Events then agree with this server's listings.
+    fn compute_event_clock_offset_ms(&self) -> u64 {
+        let (state, now) = (self.log.state(), self.clock.now);
+        let max_offset_ms = (self.clock.convert_to_unix_ms(now)).saturating_sub(state.time_ms());
+        if state.clock_offset_ms() < max_offset_ms + RESOLUTION_MS {
+            return state.clock_offset_ms();
+        }
+        self.compute_log_clock_offset_ms(now)
+    }
+
+    /// Converts the expiries in `events`, and makes them announce each change of the offset.
+    pub(super) fn convert_event_expiries(&mut self, events: &mut Vec<Event>) {
+        if events.is_empty() {
+            return;
+        }
+        let offset_ms = self.compute_event_clock_offset_ms();
+        let mut is_announced =
+            std::mem::replace(&mut self.event_clock_offset_ms, offset_ms) == offset_ms;
+        for announced_ms in events.iter_mut().filter_map(find_announced_offset) {
+            (*announced_ms, is_announced) = (offset_ms, true);
+        }
+        if !is_announced {
+            let change = PolicyChange::Setting(Setting::ClockOffset(offset_ms), None);
+            let (revision, kind) = (None, EventKind::Policy(change.into()));
+            events.insert(0, Event { revision, kind });
+        }
+        shift_event_expiries(events, offset_ms);
+    }
+
     pub(super) fn update_log_clock_offset(&mut self) {
         let offset_ms = self.compute_log_clock_offset_ms(self.clock.now);
         if std::mem::replace(&mut self.log_clock_offset_ms, offset_ms) != offset_ms {
@@ -48,8 +78,21 @@ impl Node {
     }
 }
 
+fn find_announced_offset(event: &mut Event) -> Option<&mut u64> {
+    match &mut event.kind {
+        EventKind::Snapshot {
+            clock_offset_ms, ..
+        } => Some(clock_offset_ms),
+        EventKind::Policy(change) => match &mut **change {
+            PolicyChange::Setting(Setting::ClockOffset(offset_ms), _) => Some(offset_ms),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 /// Converts the expiries of the global rules and the suppressions in `events`.
-pub(super) fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
+fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
     let shift_rule = |rule: &mut EncodedRule| {
         if !rule.decode_id().is_local() {
             *rule = shift_expiry(rule, offset_ms);

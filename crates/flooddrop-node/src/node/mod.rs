@@ -75,6 +75,8 @@ pub struct Node {
     log: LogClient,
     /// The last known lag of log time behind the wall clock.
     log_clock_offset_ms: u64,
+    /// The offset that the last event was converted with.
+    event_clock_offset_ms: u64,
     /// When the last batch or snapshot arrived, or else the start.
     log_update_time: MonotonicTime,
     fleet: FleetExchange,
@@ -175,6 +177,7 @@ impl Node {
             record_file: RecordFile::new(state.cursor().is_empty()),
             log: LogClient::new(client_config, state, now),
             log_clock_offset_ms: stored_offset.map_or(0, |(_, offset_ms)| offset_ms),
+            event_clock_offset_ms: 0,
             log_update_time: now,
             publisher: Publisher::default(),
             repair: Repair::default(),
@@ -405,7 +408,7 @@ impl Node {
 
     fn flush_events(&mut self) {
         let mut events = self.enforce(Enforcement::take_events);
-        log_clock::shift_event_expiries(&mut events, self.log.state().clock_offset_ms());
+        self.convert_event_expiries(&mut events);
         if let Some(tombstones) = self.enforcement.local_rules.take_unstored_tombstones() {
             let bytes = encode_value(&tombstones).into();
             self.queue_write(StorageCommand::WriteTombstones(bytes));
