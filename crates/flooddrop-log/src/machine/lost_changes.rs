@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
-use flooddrop_core::{Action, Digest, Revision, RuleId, StreamVerifier};
+use flooddrop_core::{Action, Digest, Match, Origin, Revision, RuleId, StreamVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use crate::attestation::Attestation;
 use crate::format::{decode, encode};
-use crate::{Command, Cursor, FormatError, LogState, compute_fingerprint};
+use crate::prefix_map::PrefixMap;
+use crate::{Command, Cursor, EncodedRule, FormatError, LogState, compute_fingerprint};
 
 /// Identifies the older state.
 #[derive(Serialize, Deserialize)]
@@ -31,8 +32,10 @@ pub struct RenewalReport {
     includes_older_state: bool,
     /// For each rule above version 1: its number minus that of the previous such rule, and its version.
     versions: Vec<(u64, u32)>,
-    /// The hashed matches of the allowlist entries that were created after the older state.
-    new_allowlist_hashes: Vec<u64>,
+    /// The allowlist entries that were updated, or created after the older state.
+    new_allowlist_matches: Vec<Match>,
+    /// The hashed actions and matches of the operator's other rules that were created after it.
+    new_rule_hashes: Vec<u64>,
 }
 
 impl RenewalReport {
@@ -47,14 +50,21 @@ impl RenewalReport {
             (distance, rule.decode_version())
         });
         let new_rules = state.rules().iter_after(query.last_rule_number);
+        let new_entries = state.rules().iter().filter(|rule| {
+            rule.is_allowlist_entry()
+                && (rule.decode_version() > 1 || rule.decode_id().number() > query.last_rule_number)
+        });
         Ok(encode(&Self {
             running_hash: *state.running_hash(),
             attestation: state.attestation().copied(),
             includes_older_state: state.includes_cursor(&query.cursor),
             versions: versions.collect(),
-            new_allowlist_hashes: new_rules
-                .filter(|rule| rule.is_allowlist_entry())
-                .map(|rule| compute_fingerprint(&rule.decode_match().1))
+            new_allowlist_matches: new_entries.map(|rule| rule.decode_match().1).collect(),
+            new_rule_hashes: new_rules
+                .filter(|rule| {
+                    rule.decode_origin() == Origin::Operator && !rule.is_allowlist_entry()
+                })
+                .map(|rule| compute_fingerprint(&rule.decode_match()))
                 .collect(),
         }))
     }
@@ -110,27 +120,19 @@ impl StateMachine {
         let time_ms = reported_times.fold(self.state.time_ms(), u64::max);
         let elapsed_ms = time_ms - self.state.time_ms();
         let versions = merge_versions(reports);
-        let hashes = reports.iter().flat_map(|it| &it.new_allowlist_hashes);
-        let new_allowlist_hashes: HashSet<_> = hashes.collect();
-        let has_unknown_renewals = reports.iter().any(|it| !it.includes_older_state);
+        let successors = Successors::new(reports);
         let rules = self.state.rules().clone_without_index();
         for encoded in rules.iter() {
             let lost_version = versions.get(&encoded.decode_id()).copied();
             let lost_version = lost_version.filter(|it| *it > encoded.decode_version());
-            if lost_version.is_none() && !encoded.is_allowlist_entry() {
+            if lost_version.is_none() && !successors.may_replace_rule(encoded) {
                 continue;
             }
             let mut rule = encoded.decode();
-            let may_be_replaced = rule.action == Action::Allow
-                && (has_unknown_renewals
-                    || new_allowlist_hashes.contains(&compute_fingerprint(&rule.matcher)));
-            match (
-                lost_version,
-                rule.expires_at_unix_ms.filter(|_| may_be_replaced),
-            ) {
+            match (lost_version, rule.expires_at_unix_ms) {
                 (Some(version), _) => rule.version = version.saturating_add(1),
                 (None, None) => continue,
-                // Servers may have applied this ID's expiry, but the traffic must stay allowed.
+                // Servers may have applied this ID's expiry, so the rule continues under another.
                 (None, Some(expiry_ms)) if expiry_ms <= time_ms => {
                     (rule.id, rule.version) = (self.allocate_rule_id(), 1);
                 }
@@ -147,6 +149,64 @@ impl StateMachine {
             ..Command::default()
         });
     }
+}
+
+/// The agents' newer rules, which may have taken over the traffic of an older one.
+#[derive(Default)]
+struct Successors<'a> {
+    rule_hashes: HashSet<u64>,
+    entries_by_source: PrefixMap<&'a Match>,
+    entries_without_source: Vec<&'a Match>,
+    all_entries: Vec<&'a Match>,
+    has_unknown_entries: bool,
+}
+
+impl<'a> Successors<'a> {
+    fn new(reports: &'a [RenewalReport]) -> Self {
+        let mut successors = Self::default();
+        for report in reports {
+            successors.rule_hashes.extend(&report.new_rule_hashes);
+            successors.has_unknown_entries |= !report.includes_older_state;
+        }
+        let matches = reports.iter().flat_map(|it| &it.new_allowlist_matches);
+        for (number, matcher) in (0..).zip(matches.collect::<HashSet<_>>()) {
+            successors.all_entries.push(matcher);
+            if let Some(source) = matcher.src_addr {
+                successors
+                    .entries_by_source
+                    .insert((source, number), matcher);
+            } else {
+                successors.entries_without_source.push(matcher);
+            }
+        }
+        successors
+    }
+
+    /// Returns whether a newer rule equals `rule`, or for an allowlist entry may overlap it.
+    fn may_replace_rule(&self, rule: &EncodedRule) -> bool {
+        let (action, matcher) = rule.decode_match();
+        if action != Action::Allow {
+            return self
+                .rule_hashes
+                .contains(&compute_fingerprint(&(action, matcher)));
+        }
+        self.has_unknown_entries
+            || match matcher.src_addr {
+                Some(source) => {
+                    let nearby = self.entries_by_source.iter_overlapping(source);
+                    let nearby = nearby.map(|(_, entry)| entry);
+                    may_overlap(&matcher, nearby.chain(&self.entries_without_source))
+                }
+                None => may_overlap(&matcher, self.all_entries.iter()),
+            }
+    }
+}
+
+/// Returns false only if `matcher` overlaps none of `candidates`, in bounded time.
+fn may_overlap<'a>(matcher: &Match, candidates: impl Iterator<Item = &'a &'a Match>) -> bool {
+    const MAX_COMPARISONS: usize = 1024;
+    (candidates.enumerate())
+        .any(|(index, other)| index >= MAX_COMPARISONS || matcher.overlaps(other))
 }
 
 /// Returns each rule's highest version in `reports`.

@@ -115,7 +115,7 @@ pub(super) fn list_newer_agents(
     base: &LogState,
 ) -> Vec<Endpoint> {
     let mut newer: Vec<_> = iter_token_voters(answers, base).collect();
-    newer.retain(|answer| answer.cursor.log_id == base.cursor().log_id);
+    newer.retain(|_| !base.cursor().is_empty());
     newer.sort_by_key(|answer| (answer.cursor.epoch, answer.cursor.revision));
     let find_endpoint = |server| agents.iter().find(|it| it.identity.server == server);
     let endpoints = newer.iter().rev().filter_map(|it| find_endpoint(it.agent));

@@ -9,7 +9,7 @@ use flooddrop_core::{Action, Author, Policy, RuleId, ServerId};
 use flooddrop_log::{Command, LogState, Operation, RefusalKind, Request, RuleSpec, Submission};
 
 use super::cluster::Cluster;
-use super::operator::{create_token, restore_backup, write_backup};
+use super::operator::{create_token, restore_backup, run_command, write_backup};
 use super::support::{Agent, build_rule, wait_until};
 use crate::recovery::{EpochSource, start_epoch};
 use crate::transport::ExportedState;
@@ -33,14 +33,15 @@ async fn has_rule(agent: &Agent, id: RuleId) -> bool {
         .await
 }
 
-/// Restores a backup whose rules 0 to 4 are all past their expiry in it. Since the backup, 2 and 3
-/// were renewed, and 4 was created again. Returns the address numbers of the restored rules.
+/// Restores a backup whose rules 0 to 6 are all past their expiry in it. Since the backup, 2 and 3
+/// were renewed, 4 and 5 were created again, and 6 was replaced by a wider entry.
+/// Returns the address numbers of the restored rules.
 async fn restore_expired_rules(is_agent_reachable: bool) -> Vec<u64> {
     use Action::{Allow, Drop};
     let mut cluster = Cluster::start(1).await;
     // On a busy machine, the rules can expire before their renewal.
     for ttl_s in [2, 8, 32] {
-        let actions = (0..).zip([Drop, Allow, Drop, Allow, Allow]);
+        let actions = (0..).zip([Drop, Allow, Drop, Allow, Allow, Drop, Allow]);
         let specs = actions.map(|(number, action)| build_spec(number, action, ttl_s));
         let first_id = save_rule(&cluster, Operation::Import(specs.collect())).await;
         let file = write_backup(&cluster, "backup").await;
@@ -53,7 +54,9 @@ async fn restore_expired_rules(is_agent_reachable: bool) -> Vec<u64> {
         if !is_renewed {
             continue;
         }
-        save_rule(&cluster, Operation::Create(build_spec(4, Allow, 3600))).await;
+        let wider = RuleSpec::new(Allow, "dst_addr=2001:db8::6/127".parse().unwrap());
+        let successors = vec![build_spec(4, Allow, 3600), build_spec(5, Drop, 3600), wider];
+        save_rule(&cluster, Operation::Import(successors)).await;
         let agent = cluster.agent.clone();
         let has_expired = async || (!has_rule(&agent, first_id).await).then_some(());
         wait_until("the first rule has expired", has_expired).await;
@@ -64,7 +67,7 @@ async fn restore_expired_rules(is_agent_reachable: bool) -> Vec<u64> {
             let mut rules = state.rules().iter();
             rules.any(|rule| rule.decode().matcher == build_rule(*number).matcher)
         };
-        return (0..5).filter(has_address).collect();
+        return (0..7).filter(has_address).collect();
     }
     panic!("the rules could not be renewed within 32 s");
 }
@@ -79,14 +82,14 @@ fn read_stored_state(cluster: &Cluster) -> LogState {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_omits_expired_rules_and_keeps_renewed_ones() {
-    assert_eq!(restore_expired_rules(true).await, [2, 3, 4]);
+    assert_eq!(restore_expired_rules(true).await, [2, 3, 4, 5, 6]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "expired rules were restored")]
 async fn known_bug_restore_that_reaches_no_agent_omits_expired_rules() {
     let numbers = restore_expired_rules(false).await;
-    assert_eq!(numbers, [2, 3, 4], "expired rules were restored");
+    assert_eq!(numbers, [2, 3, 4, 5, 6], "expired rules were restored");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -241,4 +244,23 @@ async fn agent_keeps_its_state_if_the_new_epoch_has_other_changes_under_its_revi
         .await
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_after_a_bootstrap_omits_an_expired_rule() {
+    let mut cluster = Cluster::start(1).await;
+    let id = save_rule(&cluster, Operation::Create(build_spec(0, Action::Drop, 2))).await;
+    let file = write_backup(&cluster, "backup").await;
+    let has_expired = async || (!has_rule(&cluster.agent, id).await).then_some(());
+    wait_until("the rule has expired", has_expired).await;
+    cluster.wipe_disks([0]).await;
+    cluster.start_replicas([0]).await;
+    run_command(&cluster, &["bootstrap"]).await.unwrap();
+    wait_until("the agent has adopted the log", async || {
+        let adoption = Operation::AdoptLog { unix_ms: 1 };
+        cluster.agent.submit_operation(adoption).await.ok()
+    })
+    .await;
+    restore_backup(&mut cluster, &file).await;
+    assert_eq!(read_stored_state(&cluster).rules().len(), 20);
 }
