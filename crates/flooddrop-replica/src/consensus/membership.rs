@@ -68,8 +68,17 @@ impl Member {
     async fn refresh_snapshot(&self) -> anyhow::Result<()> {
         let size = self.store.size();
         if size.bytes_after_snapshot >= MIN_REFRESH_BYTES.max(size.snapshot_bytes / 8) {
+            // openraft ignores the request while it builds a snapshot, which may be an older one.
+            let last_applied = self.metrics().last_applied;
+            let refresh = async {
+                self.build_snapshot().await?;
+                if self.metrics().snapshot < last_applied {
+                    self.build_snapshot().await?;
+                }
+                anyhow::Ok(())
+            };
             // After the timeout, the learner copies the entries instead.
-            if let Ok(result) = tokio::time::timeout(REFRESH_TIMEOUT, self.build_snapshot()).await {
+            if let Ok(result) = tokio::time::timeout(REFRESH_TIMEOUT, refresh).await {
                 result?;
             }
         }
