@@ -400,10 +400,12 @@ impl LogClient {
         self.fanout.ignores_probes = relay_route
             .and_then(|(connection, _)| self.upstreams.get_mut(connection))
             .is_some_and(|upstream| upstream.probe.has_failed());
+        // Only a tick or a record ends a divergence, and not a change or the loss of the upstream.
         self.fanout.diverged_from = self
             .upstreams
             .get_selected()
-            .and_then(|upstream| upstream.diverged_from);
+            .and_then(|upstream| upstream.diverged_from)
+            .or(self.fanout.diverged_from);
         let access = self.upstreams.get_direct_access();
         let advertisement = Advertisement {
             access,

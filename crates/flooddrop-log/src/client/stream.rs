@@ -149,6 +149,7 @@ impl LogClient {
         let result = self.state.verify_and_apply_record(&record, Some(&verifier));
         if result.is_ok() {
             self.next_verification_at = now + TICK_VERIFICATION_INTERVAL;
+            self.fanout.diverged_from = None;
         }
         let cursor = self.state.cursor();
         match result {
@@ -241,7 +242,7 @@ impl LogClient {
         self.maintenance.record_tick(now);
         self.leader_load.record_tick(now, &self.state);
         let was_connected = self.is_connected(now);
-        self.last_tick_at = Some(now);
+        (self.last_tick_at, self.fanout.diverged_from) = (Some(now), None);
         Ok(!was_connected)
     }
 }

@@ -67,8 +67,9 @@ impl StateMachine {
             .map(|batch| self.claim_batch_key(batch))
             .transpose()?;
         if let Some(reply) = self.find_first_reply(key, fingerprints) {
-            let may_be_repetition =
-                preconditions.has_variable_encoding(operation) && self.was_saved_below_level_3(key);
+            let may_be_repetition = preconditions.has_variable_encoding(operation)
+                && self.was_saved_below_level_3(key)
+                || self.has_created_equal_token(key, operation);
             return if may_be_repetition {
                 reply.map_err(Refusal::into_unknown_outcome)
             } else {
@@ -98,6 +99,21 @@ impl StateMachine {
         let outcome = cached.and_then(|cached| cached.reply.as_ref().ok());
         (outcome.zip(self.state.get_upgrade_position()))
             .is_some_and(|(outcome, (_, revision))| outcome.revision <= revision)
+    }
+
+    /// After a rotation of the operator token, the same request derives another secret.
+    fn has_created_equal_token(&self, key: u64, operation: &Operation) -> bool {
+        let Operation::CreateToken(spec) = operation else {
+            return false;
+        };
+        let cached = self.replies_by_idempotency_key.get(key);
+        self.has_level_3()
+            && cached.is_some_and(|cached| cached.reply.is_ok())
+            && self.state.tokens().get(&spec.name).is_some_and(|token| {
+                let other = &token.spec;
+                (other.access, &other.prefixes, other.ttl)
+                    == (spec.access, &spec.prefixes, spec.ttl)
+            })
     }
 
     fn find_first_reply(&self, key: u64, fingerprints: [u64; 2]) -> Option<Reply> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use flooddrop_core::FeatureLevel;
 use flooddrop_log::{
     BatchKey, Command, Operation, Preconditions, RefusalKind, Request, RuleSpec, StateMachine,
+    TokenAccess, TokenSpec, TokenVerifier,
 };
 
 use crate::fixture::*;
@@ -333,4 +334,28 @@ fn a_request_that_level_2_saved_is_refused_neither_before_nor_after_the_upgrade(
         });
         assert_eq!(refusals, [None, Some(RefusalKind::IdempotencyConflict)]);
     }
+}
+
+#[test]
+fn a_saved_token_creation_is_not_refused_when_its_retry_derives_another_secret() {
+    let mut fleet = Fleet::start(1, 1);
+    let requests = [("alice", "first"), ("alice", "rotated"), ("bob", "other")];
+    let refusals = requests.map(|(name, secret)| {
+        let creation = Operation::CreateToken(TokenSpec {
+            name: name.into(),
+            verifier: TokenVerifier::from_secret(secret),
+            access: TokenAccess::Operator,
+            prefixes: Vec::new(),
+            ttl: None,
+        });
+        execute_with_key(&mut fleet, "key", creation, &Preconditions::default())
+    });
+    assert_eq!(
+        refusals,
+        [
+            None,
+            Some(RefusalKind::Unavailable),
+            Some(RefusalKind::IdempotencyConflict)
+        ]
+    );
 }

@@ -202,6 +202,29 @@ fn agents_ahead_of_a_restored_or_new_log_keep_their_state_until_adoption() {
 }
 
 #[test]
+fn a_divergence_is_reported_until_the_log_has_the_agents_changes_again() {
+    let mut fleet = Fleet::start(1, 4);
+    let (genesis, older) = (build_genesis(build_policy()), fleet.copy_leader_machine());
+    fleet.execute_operation(0, build_import(5)).unwrap();
+    fleet.wait_until_current(CATCH_UP_TIMEOUT);
+    let newer = fleet.copy_leader_machine();
+    let count_diverged = |fleet: &Fleet| {
+        let statuses = fleet
+            .iter_running_clients()
+            .map(|it| it.get_status(fleet.now));
+        statuses.filter(|it| it.diverged_from.is_some()).count()
+    };
+    fleet.restart_replicas(&genesis, &older, 1);
+    fleet.wait_until(CATCH_UP_TIMEOUT, |fleet| count_diverged(fleet) == 4);
+    fleet.network.servers_without_wan = (0..4).map(get_agent_id).collect();
+    fleet.run_for(CATCH_UP_TIMEOUT);
+    assert_eq!(count_diverged(&fleet), 4);
+    fleet.network.servers_without_wan.clear();
+    fleet.restart_replicas(&genesis, &newer, 2);
+    fleet.wait_until(CATCH_UP_TIMEOUT, |fleet| count_diverged(fleet) == 0);
+}
+
+#[test]
 fn a_recovery_that_lost_nothing_continues_the_stream() {
     let mut fleet = Fleet::start(1, 6);
     fleet.execute_operation(0, build_create(1)).unwrap();
