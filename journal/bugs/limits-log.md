@@ -15,9 +15,9 @@
 - **Release 0.1.0 agents at feature level 1** keep that release's withdrawals. Released code cannot be changed; the upgrade ends it.
 - **A cut-off server keeps its rules past their expiry,** as it must. It cannot know a newer allowlist entry.
 - **A compromised agent or replica:** the promises assume that hosts do not lie.
-- **A fleet restored from another's backup, keys and addresses** is that fleet by every identifier that exists. A restore keeps a revocation that most answering agents report, or two that are ahead of the rest, so that one agent can neither hide nor forge one. It prints one that a single agent reports.
+- **A fleet restored from another's backup, keys and addresses** is that fleet by every identifier that exists: a restore that told them apart would refuse the recovery of a fleet that has only its backups. Agents' answers are unsigned, but arrive over mutual TLS. A restore keeps a revocation that most answering agents report, or two that are ahead of the rest, so that one agent can neither hide nor forge one. It prints one that a single agent reports.
 - **An entry that panics:** none is known, and skipping one would let replicas differ. `entry_that_panics_ends_the_replicas_and_a_backup_omits_it` tests the recovery.
-- **Unread frames** are bounded by bytes (`MAX_UNREAD_BYTES` in `flooddrop-net`).
+- **Unread frames** are bounded by bytes (`unread_events_are_bounded_in_bytes`).
 - **An agent that vanished once without a log line** was not reproduced. An independent test saw SIGHUP have that effect.
 
 ## Full tables
@@ -37,9 +37,9 @@ Every agent ended with the same number of rules, and the one that was asked had 
 
 ## The 5 s deadline
 
-None of these was measured again.
-
-- **Saturated machines** (3,600 subscribers at 3,000 writes/s, or 1,000 agents on one VM) measure the test host.
-- **Three leaders that fail in a row, 600 ms per fsync, or replicas that run a fifth of the time:** each election needs two syncs and two round trips, so no consensus protocol bounds these.
-- **Paths with an MTU under 1,280 bytes** are below IPv6's minimum.
+- **3,600 subscribers that reconnect at 3,000 writes/s** took 5.3 to 5.5 s on one 32-core VM. That was neither measured again nor traced, and the VM was 42% idle, so saturation is not shown to be the cause. No quick test reproduces it.
+- **1,000 agents on one VM** measure the test host (`test-fleet-on-one-vm.md`).
+- **Leaders that fail in a row, or slow disks.** An entry that two of four followers hold is saved if the failed leader had synced it, and otherwise is not. They cannot tell, and enforcing an unsaved rule breaks P1, so only a new leader's commit decides it. That takes three syncs in sequence, and any leader can fail before the last. So no bound holds for every disk and every run of failures (`known_bug_last_commit_of_a_leader_arrives_while_every_later_leader_fails`, `known_bug_saved_rules_arrive_in_time_after_an_election_on_slow_disks`). `leaders-fail-in-a-row.md` shortened each election. Followers could infer the commit when three of them hold the entry; that was not tried.
+- **Replicas that run a fifth of the time** delay writes, but the deadline starts when a write is saved. In one run each, with five replicas stopped for 400 ms of every 500, no write took over 0.5 s without a WAN delay. With an emulated round trip of 200 ms, two of three writes failed after 9 s. The emulator delays a frame only once its process has read it, which adds a pause that a real network would not.
+- **Paths with an MTU under 1,280 bytes:** see `small-mtu-stalls-connections.md`.
 - **2.5 s with paused relays** is within the deadline.

@@ -108,6 +108,32 @@ async fn election_completes_although_its_syncs_outlast_the_election_timeout() {
     cluster.check_replicas().await;
 }
 
+/// The candidate's vote, the voters' votes and the first entry are synced in sequence.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the saved rules arrive within 5 s")]
+async fn known_bug_saved_rules_arrive_in_time_after_an_election_on_slow_disks() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_replicas(0..3).await;
+    let cuts = (0..3).map(|index| Cut {
+        inside: vec![Selector::Server(
+            cluster.load_config(index).node.identity.server,
+        )],
+        outside: None,
+        direction: Direction::Both,
+    });
+    cluster.fleet.set_conditions(&Conditions {
+        cuts: cuts.collect(),
+        ..Conditions::default()
+    });
+    cluster.start_replicas(0..3).await;
+    for host in &cluster.hosts {
+        host.disk.set_sync_delay(Duration::from_secs(3));
+    }
+    cluster.fleet.set_conditions(&Conditions::default());
+    let state = tokio::time::timeout(Duration::from_secs(5), cluster.fleet.fetch_state());
+    assert!(state.await.is_ok(), "the saved rules arrive within 5 s");
+}
+
 /// Checks that rules are saved again while `leader` is partitioned, then heals the partition.
 async fn check_failover(cluster: &Cluster, leader: usize) {
     let has_lost_lease = async || (!cluster.get_status(leader).await.is_leader).then_some(());

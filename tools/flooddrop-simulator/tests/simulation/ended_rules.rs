@@ -98,6 +98,29 @@ fn known_bug_proposal_that_was_appended_before_an_outage_is_committed_after_it()
     assert_eq!(delay, None, "no rule is published 30 s after its proposal");
 }
 
+/// The followers have the same entries as in the test above, but here they must not discard them.
+#[test]
+fn proposal_that_only_the_failed_leader_knew_as_committed_survives_an_outage() {
+    let mut fleet = start_fleet();
+    let leader = fleet.find_leader().unwrap();
+    fleet.submit_operation(0, build_proposal());
+    fleet.run_for(fleet.config().wan_rtt * 5 / 4);
+    let followers = fleet.config().replicas().filter(|host| *host != leader);
+    fleet.inject_fault(Fault::Partition(Cut {
+        is_one_way: true,
+        ..Cut::between([leader], followers.chain(6..18))
+    }));
+    let is_published = |fleet: &Simulation| !fleet.list_automatic_ids(0, false).is_empty();
+    fleet.run_until(SECOND, is_published).unwrap();
+    fleet.inject_fault(Fault::PowerLoss(leader));
+    inject_replica_faults(&mut fleet, Fault::Suspend);
+    fleet.run_for(30 * SECOND);
+    assert!(!has_global_rule(&fleet));
+    inject_replica_faults(&mut fleet, Fault::Resume);
+    fleet.run_until(5 * SECOND, has_global_rule).unwrap();
+    assert_eq!(fleet.get_status(0).log.diverged_from, None);
+}
+
 #[test]
 fn suppression_that_ran_out_during_an_outage_stays_ended_after_a_restart() {
     let wipe_disk: fn(_) -> _ = |host| Fault::DamageDisk(host, DiskFault::Wipe);

@@ -46,6 +46,28 @@ fn reconnected_site_catches_up_while_every_leader_fails() {
 }
 
 #[test]
+#[should_panic(expected = "the saved withdrawal is late")]
+fn known_bug_last_commit_of_a_leader_arrives_while_every_later_leader_fails() {
+    let mut fleet = start_fleet();
+    let leader = fleet.find_leader().unwrap();
+    let id = fleet.save_idle_rule();
+    fleet.run_for(SECOND);
+    fleet.submit_operation(17, Operation::Withdraw(id));
+    // The followers receive the entry, and only host 17's site hears that it was committed.
+    fleet.run_for(fleet.config().wan_rtt * 5 / 4);
+    let unreachable = select_followers(&fleet, 4).into_iter().chain(0..6);
+    fleet.inject_fault(Fault::Partition(Cut {
+        is_one_way: true,
+        ..Cut::between([leader], unreachable)
+    }));
+    fleet
+        .run_until(SECOND, |fleet| !fleet.enforces_rule(17, id))
+        .unwrap();
+    run_without_leader(&mut fleet, 5 * SECOND);
+    assert!(!fleet.enforces_rule(0, id), "the saved withdrawal is late");
+}
+
+#[test]
 fn wiped_site_passes_its_barrier_while_every_leader_fails() {
     let mut fleet = start_fleet();
     let id = fleet.save_idle_rule();
