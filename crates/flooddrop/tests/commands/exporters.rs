@@ -173,3 +173,55 @@ pub(crate) fn run_during_flood(
         }
     });
 }
+
+/// Reports 100 kpps of HTTPS to one victim for `duration_ms`, and with `has_flood` a reflection too.
+fn report_victim_traffic(fleet: &Fleet, sequence: &mut u32, duration_ms: u64, has_flood: bool) {
+    for _ in 0..duration_ms / 20 {
+        for index in 0..if has_flood { 26 } else { 1 } {
+            *sequence += 1;
+            let port = 1024 + *sequence * 7919 % 60_000;
+            let fields = match index {
+                0 => format!("protocol=tcp tcp_flags=A src_port={port} dst_port=443"),
+                _ => format!("protocol=udp src_port=123 dst_port={port}"),
+            };
+            let source = format!("{}.{}.0.1", 11 + *sequence % 89, *sequence % 251);
+            let terms = format!("src_addr={source} dst_addr=198.18.0.1 {fields} length=468 ttl=50");
+            let header = PacketHeader::try_from(&terms.parse::<Match>().unwrap()).unwrap();
+            let mut packet = Vec::new();
+            build_ip(&header, &mut packet);
+            fleet.send_sflow(0, &build_datagram(packet, 468, *sequence, 2000));
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the pause prolonged the attack")]
+fn known_bug_pause_after_a_flood_does_not_prolong_its_attack() {
+    let (fleet, mut sequence) = (Fleet::start(), 0);
+    let manifest = fleet.read_manifest();
+    let mut nodes = manifest["nodes"].as_array().unwrap().iter();
+    let agent = nodes.find(|node| node["name"] == "site0-server0").unwrap();
+    let send_signal = |signal: &str| {
+        let script = format!("kill -{signal} {}", agent["pid"]);
+        let mut shell = std::process::Command::new("sh");
+        crate::expect_success(shell.args(["-c", &script]).output().unwrap());
+    };
+    let get_duration_ms =
+        || fleet.get_json("attacks --site site0")["attacks"][0]["duration_ms"].take();
+    for (duration_ms, has_flood) in [(3000, false), (2200, true), (2600, false)] {
+        report_victim_traffic(&fleet, &mut sequence, duration_ms, has_flood);
+    }
+    let expected_ms = get_duration_ms();
+    for signal in ["STOP", "CONT"] {
+        send_signal(signal);
+        report_victim_traffic(&fleet, &mut sequence, 1400, false);
+    }
+    assert_eq!(
+        get_duration_ms(),
+        expected_ms,
+        "the pause prolonged the attack"
+    );
+    // On a busy machine the attack can end before the pause, which must not fail the suite.
+    panic!("this run did not show that the pause prolonged the attack");
+}
