@@ -186,9 +186,11 @@ impl<'a> Successors<'a> {
     fn may_replace_rule(&self, rule: &EncodedRule) -> bool {
         let (action, matcher) = rule.decode_match();
         if action != Action::Allow {
-            return self
-                .rule_hashes
-                .contains(&compute_fingerprint(&(action, matcher)));
+            // A feed is normally renewed, so its rules stay if the agents cannot tell.
+            return self.has_unknown_entries && rule.decode().feed.is_some()
+                || self
+                    .rule_hashes
+                    .contains(&compute_fingerprint(&(action, matcher)));
         }
         self.has_unknown_entries
             || match matcher.src_addr {

@@ -264,3 +264,31 @@ async fn restore_after_a_bootstrap_omits_an_expired_rule() {
     restore_backup(&mut cluster, &file).await;
     assert_eq!(read_stored_state(&cluster).rules().len(), 20);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_restore_keeps_a_renewed_feed_that_the_first_one_lost() {
+    let mut cluster = Cluster::start(1).await;
+    let build_feed = |ttl_s| Operation::ReplaceFeed {
+        name: "blocklist".into(),
+        rules: vec![build_spec(0, Action::Drop, ttl_s)],
+    };
+    let older = write_backup(&cluster, "older").await;
+    cluster.agent.submit_operation(build_feed(8)).await.unwrap();
+    let newer = write_backup(&cluster, "newer").await;
+    cluster
+        .agent
+        .submit_operation(build_feed(3600))
+        .await
+        .unwrap();
+    let id = save_rule(&cluster, Operation::Create(build_spec(1, Action::Drop, 8))).await;
+    let has_expired = async || (!has_rule(&cluster.agent, id).await).then_some(());
+    wait_until("the feed's first TTL has passed", has_expired).await;
+    restore_backup(&mut cluster, &older).await;
+    wait_until("the agent has adopted the log", async || {
+        let adoption = Operation::AdoptLog { unix_ms: 1 };
+        cluster.agent.submit_operation(adoption).await.ok()
+    })
+    .await;
+    restore_backup(&mut cluster, &newer).await;
+    assert_eq!(read_stored_state(&cluster).rules().len(), 21);
+}
