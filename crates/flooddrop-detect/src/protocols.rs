@@ -84,12 +84,13 @@ const GRE_ZERO_BITS: u32 = 0x4f7e_0000;
 /// The second byte of RTCP (RFC 5761).
 const RTCP_PACKET_TYPES: RangeInclusive<u8> = 192..=223;
 /// The packets of a session that is already open.
-const STREAM_PAYLOADS: [PayloadPattern; 13] = [
+const STREAM_PAYLOADS: [PayloadPattern; 14] = [
     (u32::MAX, 0xff00_0000),    // IPsec NAT keepalive
     (0xffff_fff0, 0x0005_0010), // NetFlow 5
     (0xffff_ff80, 0x0009_0000), // NetFlow 9
     (0xffff_f800, 0x000a_0000), // IPFIX
     (u32::MAX, 5),              // sFlow
+    (0xfff8_0000, 0x3c30_0000), // syslog
     (0xc03f_ffff, 0x0000_6558), // Geneve
     (u32::MAX, 0x0800_0000),    // VXLAN
     (0xf8ff_0000, 0x30ff_0000), // GTP user data
@@ -103,9 +104,12 @@ const STREAM_PAYLOADS: [PayloadPattern; 13] = [
 /// The source port and payload of the handshake that a server sends to any address.
 const SERVER_HANDSHAKES: [(u16, PayloadPattern); 3] = [
     (443, (0xc0ff_ffff, 0xc000_0000)),  // QUIC
-    (443, (0xffff_fd00, 0x16fe_fd00)),  // DTLS
+    (443, DTLS_HANDSHAKE_PAYLOAD),      // DTLS
     (1194, (0xff00_0000, 0x4000_0000)), // OpenVPN
 ];
+const STUN_REQUEST_PAYLOAD: PayloadPattern = (0xffff_fe03, 0x0001_0000);
+const DTLS_HANDSHAKE_PAYLOAD: PayloadPattern = (0xffff_fd00, 0x16fe_fd00);
+const OPENVPN_PORT: u16 = 1194;
 const COAP_CONTENT_PAYLOAD: PayloadPattern = (0xc0ff_0000, 0x4045_0000);
 const DNS_RESPONSE_PAYLOAD: PayloadPattern = (0xfa78, 0x8000);
 /// The first 3 bytes of a TLS record with application data.
@@ -375,6 +379,24 @@ pub(crate) fn has_varying_prefix(header: &PacketHeader) -> bool {
 /// Returns whether `header` opens a session with a full datagram, as a QUIC Initial does.
 pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
     header.is_opening_packet() && header.length > MIN_FULL_LENGTH
+}
+
+fn has_openvpn_opcode(header: &PacketHeader, opcodes: [u32; 2]) -> bool {
+    is_udp_to(header, &[OPENVPN_PORT]) && opcodes.contains(&(header.payload_prefix >> 27))
+}
+
+/// Returns whether `header` may follow the server's first reply in a DTLS, IKE or `OpenVPN` handshake.
+pub(crate) fn continues_handshake(header: &PacketHeader) -> bool {
+    has_udp_payload(header, &[DTLS_HANDSHAKE_PAYLOAD])
+        || (is_udp_to(header, &[NAT_TRAVERSAL_PORT]) && header.payload_prefix == 0)
+        || has_openvpn_opcode(header, [4, 5]) // Control and acknowledgement.
+}
+
+/// Returns whether `header` is any message of such a handshake, or the STUN request before it.
+pub(crate) fn is_udp_handshake(header: &PacketHeader) -> bool {
+    continues_handshake(header)
+        || has_udp_payload(header, &[STUN_REQUEST_PAYLOAD])
+        || has_openvpn_opcode(header, [7, 10]) // A client's reset, versions 2 and 3.
 }
 
 /// Returns whether the payload begins with an `IPsec` security parameter index, which is random.

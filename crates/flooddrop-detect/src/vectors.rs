@@ -12,9 +12,12 @@ use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::port_ranges::{add_port_range, extract_port_runs, has_other_ports};
 use crate::prefix_set::{PrefixSet, cover_addresses};
-use crate::protocols::{PacketKind, find_defect, is_reflected, is_reply, is_unrequested_reply};
+use crate::protocols::{
+    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_reflected, is_reply,
+    is_unrequested_reply,
+};
 use crate::score::{SHAPE_DIMENSIONS, has_random_lengths};
-use crate::statistics::{Headers, count_values, find_mode, thin_evenly};
+use crate::statistics::{Headers, count_values, find_mode, get_percent, thin_evenly};
 
 /// The most baseline headers that a vector is compared with.
 const MAX_REFERENCE_COUNT: usize = 1536;
@@ -342,7 +345,17 @@ impl<'a> Vector<'a> {
             });
         parts
             .into_iter()
-            .flat_map(|part| part.split_by(70, |header| find_defect(header).is_some()))
+            .flat_map(|part| {
+                // Two SYN floods together could span the clients' values of every field.
+                let is_foreign_syn = |header: &PacketHeader| {
+                    is_syn(header)
+                        && (find_defect(header).is_some()
+                            || get_ttl_band(header) == HIGHEST_TTL_BAND)
+                };
+                let has_no_clients = get_percent(&part.headers, is_foreign_syn) >= 95;
+                let min_percent = if has_no_clients { 20 } else { 70 };
+                part.split_by(min_percent, |header| find_defect(header).is_some())
+            })
             .collect()
     }
 }

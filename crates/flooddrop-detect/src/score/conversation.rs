@@ -100,6 +100,24 @@ impl VectorSample<'_> {
             * u64::from(has_one_stack)
     }
 
+    /// The headers belong to UDP handshakes that their clients continue after the host has answered.
+    /// At a busy service they are too few to change the counted mix.
+    pub(super) fn measure_continued_handshakes(&self) -> u64 {
+        if self.measure_dominance(protocols::is_udp_handshake) < 100 {
+            return 0;
+        }
+        let (continued, opening): (Vec<&PacketHeader>, Vec<_>) =
+            (self.headers.iter().chain(&self.siblings))
+                .copied()
+                .filter(|header| protocols::is_udp_handshake(header))
+                .partition(|header| {
+                    protocols::is_in_session(header) && protocols::continues_handshake(header)
+                });
+        // Bots that replay one message get answers too.
+        let is_replayed = continued.iter().map(|header| header.length).all_equal();
+        100 * u64::from(continued.len() >= opening.len() && !is_replayed)
+    }
+
     /// The headers are one kind of packet without the rest of its exchange.
     pub(super) fn measure_one_sided(&self) -> u64 {
         let control = self.measure_dominance(|header| {

@@ -64,7 +64,7 @@ pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
 }
 
 /// Returns whether `headers` are GRE of nearly one medium length. A tunnel carries short and full packets.
-fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
+pub(super) fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
     headers.iter().all(|header| {
         header.protocol == protocol::GRE
             && (MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&header.length)
@@ -293,7 +293,10 @@ impl VectorSample<'_> {
             first.protocol == protocol::UDP,
             self.baseline.is_starting_up,
         );
-        if protocols::has_fixed_length(first) || self.is_fixed_length_service() {
+        if protocols::has_fixed_length(first)
+            || get_percent(headers, protocols::has_fixed_length) > 50
+            || self.is_fixed_length_service()
+        {
             return 0;
         }
         if get_percent(headers, protocols::is_long_syn) >= 95

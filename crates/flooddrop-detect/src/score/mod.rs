@@ -217,7 +217,12 @@ impl Score {
                 multiply_strengths([out_of_range, sample.compare_with_clients().1.max(35)]),
             ),
             (Signal::SeparateSenders, sample.measure_separate_senders()),
-            (Signal::MixChange, sample.measure_device_connections()),
+            (
+                Signal::MixChange,
+                sample
+                    .measure_device_connections()
+                    .max(sample.measure_continued_handshakes()),
+            ),
             (Signal::SmallSample, 100 - sample.measure_size()),
         ] {
             score.set_strength(signal, strength);

@@ -6,7 +6,7 @@ use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
 use itertools::Itertools;
 
-use super::fields::{has_random_windows, measure_constancy};
+use super::fields::{has_narrow_tunnel_lengths, has_random_windows, measure_constancy};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
@@ -432,8 +432,19 @@ impl VectorSample<'_> {
                     PARAMETERS.deployment_population,
                 ]
                 .map(|ramp| ramp.scale_value(population));
+                // Dozens of new tunnels do not all carry packets of one medium length.
+                let is_generated = has_narrow_tunnel_lengths(self.headers)
+                    && self
+                        .siblings
+                        .iter()
+                        .all(|header| has_narrow_tunnel_lengths(&[self.first, header]))
+                    && !self.baseline.is_starting_up;
+                let generated = multiply_strengths([
+                    PARAMETERS.deployment_population.scale_value(3 * population),
+                    self.measure_unknown_senders(),
+                ]) * u64::from(is_generated);
                 multiply_strengths([
-                    hundreds.midpoint(dozens),
+                    hundreds.midpoint(dozens).max(generated),
                     PARAMETERS.header_count.scale_value(4 * self.header_count()),
                 ])
             }

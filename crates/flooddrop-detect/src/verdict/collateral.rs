@@ -1,13 +1,13 @@
 //! How much legitimate traffic a counted candidate matches, and whether the limits allow that.
 
-use flooddrop_core::Field;
+use flooddrop_core::{Connection, Field};
 use itertools::Itertools;
 
 use super::{CountedCandidate, MIN_PLATEAU_MS};
 use crate::candidate::Mitigation;
 use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
-use crate::protocols::{CLIENT_SYN_WINDOWS, is_unrequested_reply};
+use crate::protocols::{CLIENT_SYN_WINDOWS, has_flood_evidence, is_unrequested_reply};
 use crate::query::MAX_COUNTEREXAMPLE_COUNT;
 use crate::recent::SECOND_WINDOW;
 use crate::score::Signal;
@@ -96,7 +96,15 @@ impl CountedCandidate<'_> {
         let is_unwanted = candidate.score.has_invalid_packets()
             || candidate.score.get_strength(Signal::PortScatter) > 50
             || !examples.is_empty() && examples.iter().all(is_unrequested_reply);
-        let pps = MAX_PRECURSOR_PPS.min(self.get_excess(SECOND_WINDOW).packets / 100);
+        // No service loses a packet to a rule that matches only closed ports.
+        let is_closed = (candidate.selector.shapes.iter())
+            .all(|shape| shape.connection == Some(Connection::Closed.into()));
+        let max_pps = if is_closed {
+            u64::MAX
+        } else {
+            MAX_PRECURSOR_PPS
+        };
+        let pps = max_pps.min(self.get_excess(SECOND_WINDOW).packets / 100);
         scale_count(self.sum_baseline(self.site_baseline), pps, self.site_pps)
             * u64::from(is_unwanted && candidate.attempt_count >= 2)
     }
@@ -105,9 +113,13 @@ impl CountedCandidate<'_> {
     pub(super) fn exceeds_budget(&self) -> bool {
         let victim_count = self.sum_baseline(&self.counts.victim_baseline);
         let spent = victim_count.saturating_mul(self.spent_collateral_ppm);
+        let precursors = self.count_precursor_samples().saturating_mul(PPM);
+        // Packets on random ports may be legitimate, so only those that are evidence each exceed the site's limit.
+        let is_evident = (self.candidate.example_headers.iter()).all(has_flood_evidence);
         let budget = (victim_count * PARAMETERS.victim_collateral_ppm)
-            .max(self.count_precursor_samples() * PPM)
-            .min(self.sum_baseline(self.site_baseline) * PARAMETERS.site_collateral_ppm);
+            .max(precursors)
+            .min(self.sum_baseline(self.site_baseline) * PARAMETERS.site_collateral_ppm)
+            .max(precursors * u64::from(is_evident));
         self.count_certain_matches() * PPM > budget.saturating_sub(spent)
     }
 

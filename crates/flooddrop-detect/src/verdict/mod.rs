@@ -247,7 +247,7 @@ impl CountedCandidate<'_> {
             Signal::NoConnection,
             Signal::NoSession,
             Signal::Malformed,
-            Signal::OutOfRange,
+            Signal::NewShape,
         ];
         itertools::iproduct!(own, later).any(|(first, later)| {
             (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)
