@@ -20,4 +20,4 @@ All runs are in virtual time, on generated and model-labelled traffic.
 | Overload limits that dropped clients after the flood's rules had arrived | [Fixed](overload_limit_below_normal_rate.md). A crowd that takes a server over `overload_pps` is still limited, as configured |
 | A rule at 68% of the threshold | It stays: a rate is estimated from a few dozen samples, and P4 must hold at exactly the threshold. No rule is made at half of it |
 | Margins that pass 0.7% of a flood | They stay: without them, the unsampled edge of a service is dropped |
-| 240 site-hours of surges without a rule | Not run |
+| 240 site-hours of surges without a rule | Only 13.3 were run: 399 surges of 120 s from seed 9,200,000, half without connection state, before the last changes to the score. None missed a target |

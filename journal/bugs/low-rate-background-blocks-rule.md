@@ -3,6 +3,6 @@
 - **Found by** an independent test with generated workloads.
 - **Symptom.** After 1,500 packets/s of monlist replies at a site with 600,000, 3 Mpps of them got no rule.
 - **Cause.** [The allowance for a precursor](low_rate_precursor_blocks_rule.md) was capped at 0.08% of the site.
-- **Fix.** That cap does not apply to invalid packets and unrequested replies. A rule for closed ports may match up to 1% of its flood.
-- **Cost and limits.** Unless the port is `closed`, a steady flow of over 2,000 packets/s that no field separates still blocks the rule, since it may be a service.
+- **Fix.** A rule for `closed` ports takes nothing from a service, so it may match up to 1% of its flood.
+- **Cost and limits.** At other ports, and without connection state, a steady flow over the site's limit still blocks the rule if no field separates it. Lifting the cap for all unrequested replies dropped slow flows of SIP, STUN and RDP. `known_bug_reflection_with_the_lengths_of_requested_replies_is_dropped` shows that limit.
 - **Tests.** `every_scenario_file_passes` with `reflection-after-precursor.toml`.

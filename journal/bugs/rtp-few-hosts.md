@@ -3,6 +3,6 @@
 - **Found by** an independent test of the change that caused it.
 - **Symptom.** 12 hosts with RTP headers and ever new ports flooded UDP port 443 without a rule.
 - **Cause.** [RTP was exempt](rtp-trunk-dropped.md) from `flow_churn` at any port.
-- **Fix.** Below port 1024, it is exempt only where the victim has received RTP, or without a baseline.
+- **Fix.** Below port 1024, it is exempt only where the victim has received RTP, or without a baseline. At port 443 it also is unless its lengths are random: the first attempt dropped WebRTC from a few NAT gateways there.
 - **Cost and limits.** Gateways that begin to send to a new service on such a port get a rule that names them, as in 0.2.0, unless they are `established`.
 - **Tests.** `rtp_from_a_few_hosts_at_a_reserved_port_is_dropped`.

@@ -84,13 +84,12 @@ const GRE_ZERO_BITS: u32 = 0x4f7e_0000;
 /// The second byte of RTCP (RFC 5761).
 const RTCP_PACKET_TYPES: RangeInclusive<u8> = 192..=223;
 /// The packets of a session that is already open.
-const STREAM_PAYLOADS: [PayloadPattern; 14] = [
+const STREAM_PAYLOADS: [PayloadPattern; 13] = [
     (u32::MAX, 0xff00_0000),    // IPsec NAT keepalive
     (0xffff_fff0, 0x0005_0010), // NetFlow 5
     (0xffff_ff80, 0x0009_0000), // NetFlow 9
     (0xffff_f800, 0x000a_0000), // IPFIX
     (u32::MAX, 5),              // sFlow
-    (0xfff8_0000, 0x3c30_0000), // syslog
     (0xc03f_ffff, 0x0000_6558), // Geneve
     (u32::MAX, 0x0800_0000),    // VXLAN
     (0xf8ff_0000, 0x30ff_0000), // GTP user data
@@ -109,6 +108,8 @@ const SERVER_HANDSHAKES: [(u16, PayloadPattern); 3] = [
 ];
 const STUN_REQUEST_PAYLOAD: PayloadPattern = (0xffff_fe03, 0x0001_0000);
 const DTLS_HANDSHAKE_PAYLOAD: PayloadPattern = (0xffff_fd00, 0x16fe_fd00);
+/// The priorities from `<0` to `<7`.
+const SYSLOG_PAYLOAD: PayloadPattern = (0xfff8_0000, 0x3c30_0000);
 const OPENVPN_PORT: u16 = 1194;
 const COAP_CONTENT_PAYLOAD: PayloadPattern = (0xc0ff_0000, 0x4045_0000);
 const DNS_RESPONSE_PAYLOAD: PayloadPattern = (0xfa78, 0x8000);
@@ -228,9 +229,15 @@ pub(crate) fn find_defect(header: &PacketHeader) -> Option<Defect> {
     let joins_two_services = header.get_tcp_flags().is_some()
         && header.src_port < min_client_port
         && header.dst_port < 1024;
+    // A QUIC server's unconnected socket may have any port.
+    let may_be_served = match header.connection() {
+        Connection::Established => true,
+        Connection::New => has_udp_payload(header, &[SHORT_HEADER_PAYLOAD]),
+        Connection::Closed | Connection::Unknown => false,
+    };
     let has_invalid_port = joins_two_services
         || (header.has_field(Field::SrcPort) && header.src_port.min(header.dst_port) == 0)
-        || (is_udp_to(header, &TCP_ONLY_PORTS) && header.connection() != Connection::Established);
+        || (is_udp_to(header, &TCP_ONLY_PORTS) && !may_be_served);
     let has_no_window = header.tcp_window == 0 && !header.is_unknown(Field::TcpWindow);
     let is_fragmented_tcp = header.protocol == TCP && header.fragment() != Fragment::None;
     [
@@ -379,6 +386,15 @@ pub(crate) fn has_varying_prefix(header: &PacketHeader) -> bool {
 /// Returns whether `header` opens a session with a full datagram, as a QUIC Initial does.
 pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
     header.is_opening_packet() && header.length > MIN_FULL_LENGTH
+}
+
+/// Returns whether `header` is syslog from the port of that protocol, which has no replies.
+pub(crate) fn is_from_syslog(header: &PacketHeader) -> bool {
+    header.src_port == 514 && has_udp_payload(header, &[SYSLOG_PAYLOAD])
+}
+
+pub(crate) fn is_dns_query(header: &PacketHeader) -> bool {
+    is_udp_to(header, &[53])
 }
 
 fn has_openvpn_opcode(header: &PacketHeader, opcodes: [u32; 2]) -> bool {

@@ -13,7 +13,7 @@ use crate::parameters::PARAMETERS;
 use crate::port_ranges::{add_port_range, extract_port_runs, has_other_ports};
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{
-    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_reflected, is_reply,
+    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_dns_query, is_reflected, is_reply,
     is_unrequested_reply,
 };
 use crate::score::{SHAPE_DIMENSIONS, has_random_lengths};
@@ -247,7 +247,12 @@ impl<'a> Vector<'a> {
                 counts.iter().filter(|count| *count >= min_count).count() * 100
                     >= counts.len() * min_percent
             });
-        let min_count = splits.map_or(usize::MAX, |(min_count, _)| min_count);
+        let mut min_count = splits.map_or(usize::MAX, |(min_count, _)| min_count);
+        // Without a baseline, one steady resolver among far busier sources would hide their onset.
+        if baseline.is_starting_up && is_dns_query(self.headers[0]) {
+            let median_count = counts.iter().sorted_unstable().nth(counts.len() / 2);
+            min_count = min_count.max(median_count.map_or(0, |count| count / 2));
+        }
         self.split_by_labels(
             &counts.iter().map(|count| *count >= min_count).collect_vec(),
             1,

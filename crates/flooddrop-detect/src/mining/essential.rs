@@ -5,7 +5,7 @@ use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use super::fitting::Fitter;
-use crate::dimension::Dimension;
+use crate::dimension::{Bounds, Dimension};
 use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
 use crate::score::{has_random_payloads, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
@@ -14,6 +14,9 @@ use crate::statistics::{Headers, count_headers, count_values, find_mode, get_per
 const MAX_VALUE_SHARE: f64 = 0.005;
 /// The ports below this hold 0.8% of a flood on random ports, so cuts among them add few rules.
 const FIRST_UNRESERVED_PORT: u16 = 512;
+
+/// FTP, SSH, SMTP, DNS, HTTP, POP3 and IMAP; HTTPS and SMTPS; mail submission; IMAPS and POP3S.
+const COMMON_TCP_PORTS: [Bounds; 4] = [(0, 143), (443, 465), (587, 587), (993, 995)];
 
 /// The first payload byte of a protocol with message types has at most this many values.
 const MAX_MESSAGE_TYPE_COUNT: usize = 32;
@@ -86,6 +89,24 @@ pub(super) fn exclude_client_windows(shapes: Vec<Match>, flood: &Headers) -> Vec
     let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
     (CLIENT_SYN_WINDOWS.map(u128::from).into_iter()).fold(shapes, |shapes, window| {
         windows.subtract_bounds(&shapes, (window, window))
+    })
+}
+
+/// Removes the ports of common services from the `shapes` of a flood of the clients' own SYNs on random
+/// ports. Such a service may be too quiet to be sampled, and none of those clients could connect.
+/// If much of the flood goes to reserved ports, the clients' sampled SYNs decide instead.
+pub(super) fn exclude_common_tcp_ports(shapes: Vec<Match>, fitter: &Fitter) -> Vec<Match> {
+    let flood = fitter.flood;
+    let is_copy = |header: &PacketHeader| {
+        PacketKind::from_header(header) == PacketKind::Syn && is_client_syn(header)
+    };
+    let is_costly = get_percent(flood, |header| header.dst_port < 1024) >= 10;
+    if get_percent(flood, is_copy) <= 20 || is_costly && !fitter.lacks_client_syns {
+        return shapes;
+    }
+    let ports = FloodDistribution::from_field(Field::DstPort, flood);
+    (COMMON_TCP_PORTS.into_iter()).fold(shapes, |shapes, bounds| {
+        ports.subtract_bounds(&shapes, bounds)
     })
 }
 

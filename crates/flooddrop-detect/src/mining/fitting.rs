@@ -9,8 +9,8 @@ use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use super::essential::{
-    add_large_icmp, exclude_client_windows, exclude_essential_traffic, exclude_padded_message,
-    exclude_service_ports,
+    add_large_icmp, exclude_client_windows, exclude_common_tcp_ports, exclude_essential_traffic,
+    exclude_padded_message, exclude_service_ports,
 };
 use super::exclusion::exclude_services;
 use super::shape::{
@@ -105,6 +105,7 @@ impl Fitter<'_> {
         if self.has_scattered_ports && selector.sources.is_empty() {
             let site = [&self.elsewhere[..], &self.at_victim].concat();
             draft.shapes = exclude_service_ports(draft.shapes, self.flood, &site);
+            draft.shapes = exclude_common_tcp_ports(draft.shapes, self);
         }
         if !self.has_scattered_ports
             && selector.sources.is_empty()

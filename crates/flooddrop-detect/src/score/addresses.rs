@@ -1,5 +1,7 @@
 //! The signals of addresses that contradict what the baseline knows about them.
 
+use std::collections::HashSet;
+
 use flooddrop_core::{Field, PacketHeader, Prefix};
 use itertools::Itertools;
 
@@ -113,8 +115,11 @@ impl VectorSample<'_> {
             count_values(addresses.map(|address| address >> BLOCK_BIT_COUNT)).len()
         });
         let is_divided = current_count >= usual_count + PARAMETERS.min_reference_count;
-        // A service that moves next to its old prefix has clients that return.
+        // The clients of a service that moves next to its old prefix return, or are in its usual networks.
+        let get_network = |header: &PacketHeader| header.src_addr >> 120;
+        let known: HashSet<_> = (self.reference.service.iter().copied().map(get_network)).collect();
         let is_random = self.measure_unique_sources() > 50
+            && self.measure_dominance(|header| !known.contains(&get_network(header))) > 50
             && PARAMETERS.spoofed_population.scale_value(population) > 50;
         let networks = if is_divided || is_random {
             parents

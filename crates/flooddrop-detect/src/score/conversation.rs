@@ -3,6 +3,7 @@
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
+use super::fields::has_random_lengths;
 use super::sample::{VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
@@ -115,7 +116,11 @@ impl VectorSample<'_> {
                 });
         // Bots that replay one message get answers too.
         let is_replayed = continued.iter().map(|header| header.length).all_equal();
-        100 * u64::from(continued.len() >= opening.len() && !is_replayed)
+        100 * u64::from(
+            (1..=continued.len()).contains(&opening.len())
+                && !is_replayed
+                && !has_random_lengths(&continued),
+        )
     }
 
     /// The headers are one kind of packet without the rest of its exchange.

@@ -193,8 +193,7 @@ impl VectorSample<'_> {
     /// The senders keep their ports, and their DNS queries are half as long again as the victim's
     /// longest. EDNS options add less.
     pub(super) fn measure_unusual_queries(&self) -> u64 {
-        let is_query =
-            |header: &PacketHeader| (header.protocol, header.dst_port) == (protocol::UDP, 53);
+        let is_query = protocols::is_dns_query;
         if !is_query(self.first) || self.senders.long_flows == 0 {
             return 0;
         }
@@ -378,13 +377,7 @@ impl VectorSample<'_> {
         measure_values(1).max(if kind == PacketKind::Syn {
             100 * u64::from(has_random_windows(self.headers) && !has_random_windows(usual))
         } else {
-            // Windows advertises a few scaled windows, whatever its buffer holds.
-            let is_windows_client = |header: &PacketHeader| {
-                protocols::get_ttl_band(header) == 3
-                    && header.src_port >= FIRST_EPHEMERAL_PORT
-                    && u128::from(header.tcp_window) <= MAX_SCALED_WINDOW
-            };
-            measure_values(16) * u64::from(get_percent(self.headers, is_windows_client) < 98)
+            measure_values(16)
         })
     }
 

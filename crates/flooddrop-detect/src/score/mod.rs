@@ -286,7 +286,7 @@ impl Score {
             !has_generated_field && !has_spoofed_sources && !sample.has_unrequested_replies();
         // Resolvers use a new port for every query, and without a baseline all of them are new.
         let has_churn = self.has_any(&[Signal::FlowChurn])
-            && (has_generated_field || !protocols::is_single_exchange(sample.first));
+            && (has_generated_field || !protocols::is_dns_query(sample.first));
         !(sample.is_tcp() && sample.reference.service.is_empty())
             && (!may_be_service && self.has_any(&[Signal::Reflection, Signal::Portless])
                 || has_churn

@@ -6,7 +6,9 @@ use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
 use itertools::Itertools;
 
-use super::fields::{has_narrow_tunnel_lengths, has_random_windows, measure_constancy};
+use super::fields::{
+    has_narrow_tunnel_lengths, has_random_lengths, has_random_windows, measure_constancy,
+};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
@@ -53,6 +55,7 @@ impl VectorSample<'_> {
             && count_values(service.iter().map(|header| header.dst_port)).len() * 4
                 < ports.iter().dedup().count().min(service.len())
             && self.vector.has_scattered_ports()
+            && self.measure_unique_sources() <= 50
             && self.measure_port_scatter() == 0;
         let has_reference = service.len() >= PARAMETERS.min_reference_count && !is_other_service;
         // A service may have sessions for one type of message and none for another.
@@ -100,12 +103,17 @@ impl VectorSample<'_> {
         ])
     }
 
-    /// Returns whether segments between random ports all have the same length and flags. The
-    /// transfers of many peers have several segment sizes, and acknowledgements.
+    /// Returns whether segments of one length and flags go to random ports, including reserved ones,
+    /// which no transfer is assigned.
     fn has_scattered_copies(&self) -> bool {
         let get_shape = |header: &PacketHeader| (header.length, header.tcp_flags);
         self.vector.has_scattered_ports()
             && !self.baseline.is_starting_up
+            && (self.headers.iter().map(|header| header.dst_port))
+                .filter(|port| *port < 1024)
+                .unique()
+                .count()
+                >= 2
             && get_percent(self.headers, |header| {
                 get_shape(header) == get_shape(self.first)
             }) >= 98
@@ -175,6 +183,7 @@ impl VectorSample<'_> {
             && self.select_at_victim(is_fragment).is_empty();
         multiply_strengths([
             self.measure_dominance(is_fragment),
+            self.measure_unknown_senders(),
             self.large_crowd,
             100 - self.established,
         ]) * u64::from(is_unusual && self.stream_data == 0)
@@ -292,7 +301,9 @@ impl VectorSample<'_> {
         let listed =
             self.measure_share(|header| protocols::is_reflected(header) && !is_in_session(header));
         // Many servers that answer from one port are reflectors even if the tables do not list it.
-        let unlisted = if !self.reference.service.is_empty() {
+        let unlisted = if !self.reference.service.is_empty()
+            || self.measure_dominance(protocols::is_from_syslog) == 100
+        {
             0
         } else if !self.vector.is_reply() {
             multiply_strengths([85, self.measure_replies_to_one_port()])
@@ -332,6 +343,7 @@ impl VectorSample<'_> {
     /// Returns whether `IPsec` gateways send both short and full packets, as a tunnel carries them.
     fn has_tunneled_data(&self) -> bool {
         self.measure_dominance(protocols::is_gateway_data) == 100
+            && !has_random_lengths(self.headers)
             && self.has_short_packets()
             && get_percent(self.headers, |header| {
                 header.length >= protocols::MIN_FULL_LENGTH
@@ -463,15 +475,20 @@ impl VectorSample<'_> {
         {
             return false;
         }
-        let flows = (self.headers.iter()).map(|header| (header.src_addr, header.dst_port));
-        let change_count = count_values(flows).len() - sources.len();
         let mut repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
-        if 2 * change_count <= self.headers.len() - sources.len() + 2 {
+        if self.keeps_destination_ports() {
             repeat_count += self.count_other_source_ports();
         } else if self.stream_data <= 50 && !self.has_short_packets() {
             return false;
         }
         repeat_count >= 3 + sources.len() / 16
+    }
+
+    /// Returns whether the sources that repeat mostly return to the same port, or too few repeat.
+    fn keeps_destination_ports(&self) -> bool {
+        let flows = (self.headers.iter()).map(|header| (header.src_addr, header.dst_port));
+        let source_count = self.senders.sources.len();
+        2 * (count_values(flows).len() - source_count) <= self.headers.len() - source_count + 2
     }
 
     /// Counts the source ports from which hosts outside the vector send to its destination sockets,
@@ -490,21 +507,17 @@ impl VectorSample<'_> {
             .count()
     }
 
-    /// Returns whether hosts with one source port are peers or clients. If they send only large
-    /// datagrams of no known stream, hosts with other source ports must use their destinations too.
+    /// Returns whether hosts with one source port are players or peers.
     fn has_peer_senders(&self) -> bool {
-        let is_amplified = self.stream_data <= 50
-            && self.measure_dominance(|header| header.length >= MIN_AMPLIFIED_LENGTH) == 100;
         let are_players = self.has_short_packets()
+            && self.first.src_port >= 1024
+            && self.keeps_destination_ports()
             && count_values(self.headers.iter().map(|header| header.dst_port)).len()
                 >= PARAMETERS.min_reference_count
             && get_percent(self.headers, protocols::is_reflected) < 5
             && self.measure_dominance(|header| header.length < MIN_AMPLIFIED_LENGTH) == 100
             && self.has_port_range(Field::DstPort, MAX_SERVICE_PORT_SPAN);
-        are_players
-            || self.has_shared_ports()
-                && (!is_amplified
-                    || self.count_other_source_ports() >= PARAMETERS.min_reference_count / 2)
+        are_players || self.has_shared_ports()
     }
 
     /// Hosts with one stack return to another port each time. A relay may use as many ports, so this

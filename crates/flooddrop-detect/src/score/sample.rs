@@ -17,6 +17,8 @@ use crate::volume::scale_count;
 const PAIRS_PER_RANDOM_COLLISION: u64 = 12_000;
 /// The servers of one application answer from ports that are at most this far apart.
 const MAX_SERVER_PORT_SPAN: u128 = 1024;
+/// This many headers repeat a flow about six times if there are 30,000 sessions.
+const MIN_SESSION_HEADER_COUNT: usize = 600;
 /// A uniform sample of 16 subnets exceeds this once in about 100 times.
 const MAX_UNIFORM_CHI_SQUARED: usize = 30;
 
@@ -316,6 +318,7 @@ impl<'a> VectorSample<'a> {
         self.first.protocol == protocol::UDP
             && self.vector.has_scattered_ports()
             && self.crowd == 100
+            && (self.senders.long_flows > 0 || self.headers.len() < MIN_SESSION_HEADER_COUNT)
             && self.has_port_range(Field::SrcPort, MAX_SERVER_PORT_SPAN)
     }
 

@@ -2,7 +2,7 @@
 
 use flooddrop_core::{Field, PacketHeader, protocol};
 
-use super::fields::measure_constancy;
+use super::fields::{has_random_lengths, measure_constancy};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, HIGHEST_TTL_BAND, get_ttl_band};
@@ -25,7 +25,7 @@ impl VectorSample<'_> {
             .saturating_sub(2 * usual_percent.unwrap_or(100))
     }
 
-    /// Returns whether the packets are RTP, at unreserved ports or where the victim has received it before.
+    /// Returns whether the packets are RTP, at the ports of media or where the victim has received it before.
     fn is_rtp_service(&self) -> bool {
         let is_rtp = |header: &PacketHeader| protocols::get_rtp_sequence_number(header).is_some();
         let is_service = |header: &PacketHeader| self.vector.shares_service(header);
@@ -33,6 +33,8 @@ impl VectorSample<'_> {
         self.measure_dominance(is_rtp) == 100
             && (self.baseline.is_starting_up
                 || self.measure_dominance(|header| header.dst_port >= 1024) == 100
+                // Media servers use port 443 to pass firewalls.
+                || (self.first.dst_port == 443 && !has_random_lengths(self.headers))
                 || get_percent(&self.select_at_victim(is_service), is_rtp) > 40)
     }
 

@@ -7,7 +7,7 @@ use super::{CountedCandidate, MIN_PLATEAU_MS};
 use crate::candidate::Mitigation;
 use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
-use crate::protocols::{CLIENT_SYN_WINDOWS, has_flood_evidence, is_unrequested_reply};
+use crate::protocols::{CLIENT_SYN_WINDOWS, is_unrequested_reply};
 use crate::query::MAX_COUNTEREXAMPLE_COUNT;
 use crate::recent::SECOND_WINDOW;
 use crate::score::Signal;
@@ -89,6 +89,12 @@ impl CountedCandidate<'_> {
         }
     }
 
+    /// No service loses a packet to such a rule.
+    fn matches_only_closed_ports(&self) -> bool {
+        (self.candidate.selector.shapes.iter())
+            .all(|shape| shape.connection == Some(Connection::Closed.into()))
+    }
+
     /// Returns how many matching baseline samples may be the vector's own, from before its flood. That
     /// needs packets that are evidence by themselves, and samples that mining has failed to exclude.
     fn count_precursor_samples(&self) -> u64 {
@@ -96,10 +102,7 @@ impl CountedCandidate<'_> {
         let is_unwanted = candidate.score.has_invalid_packets()
             || candidate.score.get_strength(Signal::PortScatter) > 50
             || !examples.is_empty() && examples.iter().all(is_unrequested_reply);
-        // No service loses a packet to a rule that matches only closed ports.
-        let is_closed = (candidate.selector.shapes.iter())
-            .all(|shape| shape.connection == Some(Connection::Closed.into()));
-        let max_pps = if is_closed {
+        let max_pps = if self.matches_only_closed_ports() {
             u64::MAX
         } else {
             MAX_PRECURSOR_PPS
@@ -114,12 +117,10 @@ impl CountedCandidate<'_> {
         let victim_count = self.sum_baseline(&self.counts.victim_baseline);
         let spent = victim_count.saturating_mul(self.spent_collateral_ppm);
         let precursors = self.count_precursor_samples().saturating_mul(PPM);
-        // Packets on random ports may be legitimate, so only those that are evidence each exceed the site's limit.
-        let is_evident = (self.candidate.example_headers.iter()).all(has_flood_evidence);
         let budget = (victim_count * PARAMETERS.victim_collateral_ppm)
             .max(precursors)
             .min(self.sum_baseline(self.site_baseline) * PARAMETERS.site_collateral_ppm)
-            .max(precursors * u64::from(is_evident));
+            .max(precursors * u64::from(self.matches_only_closed_ports()));
         self.count_certain_matches() * PPM > budget.saturating_sub(spent)
     }
 

@@ -240,6 +240,7 @@ impl CountedCandidate<'_> {
             &self.candidate.example_headers,
             &other.candidate.example_headers,
         );
+        let score = self.candidate.score;
         // The first fragments of any transfer have one length, which may score as a flood.
         let signals = [
             Signal::PortScatter,
@@ -247,13 +248,14 @@ impl CountedCandidate<'_> {
             Signal::NoConnection,
             Signal::NoSession,
             Signal::Malformed,
-            Signal::NewShape,
+            Signal::OutOfRange,
         ];
         itertools::iproduct!(own, later).any(|(first, later)| {
             (first.fragment(), later.fragment()) == (Fragment::First, Fragment::Later)
                 && first.protocol == later.protocol
         }) && other.has_grown()
-            && self.candidate.score.has_any(&signals)
+            && (score.has_any(&signals)
+                || score.has_any(&[Signal::NewShape]) && score.has_any(&[Signal::UnusualStacks]))
     }
 
     /// Decides on this candidate, which is one of `all`.
