@@ -130,8 +130,10 @@ fn flood_at_the_unused_half_of_a_services_network_is_dropped() {
     let flood = "dst_addr = '2001:db8:78::/45'; src_addr = ['3fff:5:6::/56', '3fff:900:1::/48']";
     let start_site = || start_site_with_service(&[QUIC, service]);
     assert_flood_is_dropped(&mut start_site(), 1000, &[QUIC, flood]);
-    let moved = "dst_addr = '2001:db8:78::/45'; src_addr = '2400::/6'";
-    assert_flow_passes(&mut start_site(), &[QUIC, service, moved]);
+    let moved = "dst_addr = '2001:db8:78::/45'";
+    for clients in [service, "src_addr = '2400::/6'"] {
+        assert_flow_passes(&mut start_site(), &[QUIC, clients, moved]);
+    }
 }
 
 #[test]
@@ -143,6 +145,20 @@ fn rtp_from_a_few_hosts_at_a_reserved_port_is_dropped() {
     assert_flow_passes(&mut start_site(6000, false), &[RTP, hosts]);
     let mut site = start_site_with_service(&[RTP, "dst_port = 443"]);
     assert_flow_passes(&mut site, &[RTP, hosts]);
+}
+
+#[test]
+#[should_panic(expected = "is dropped by []")]
+fn known_bug_copies_of_calls_from_a_few_hosts_at_port_443_are_dropped() {
+    let hosts = "dst_port = 443; src_addr = { over = '64.0.0.0/3', count = 12 }";
+    assert_flood_is_dropped(&mut start_site(6000, false), 1000, &[RTP, hosts]);
+}
+
+#[test]
+#[should_panic(expected = "is dropped by []")]
+fn known_bug_varied_queries_that_flood_from_a_sites_start_are_dropped() {
+    let hosts = "src_addr = { over = '64.0.0.0/3', count = 25 }";
+    assert_flood_is_dropped(&mut TestSite::new(2), 3000, &[DNS, hosts]);
 }
 
 #[test]
