@@ -484,11 +484,13 @@ impl VectorSample<'_> {
         repeat_count >= 3 + sources.len() / 16
     }
 
-    /// Returns whether the sources that repeat mostly return to the same port, or too few repeat.
+    /// Returns whether a fifth of the repeats of a source go to the same port, or there are too few.
+    /// A busy peer has sessions at several ports.
     fn keeps_destination_ports(&self) -> bool {
         let flows = (self.headers.iter()).map(|header| (header.src_addr, header.dst_port));
         let source_count = self.senders.sources.len();
-        2 * (count_values(flows).len() - source_count) <= self.headers.len() - source_count + 2
+        let flow_count = count_values(flows).len();
+        flow_count - source_count <= 4 * (self.headers.len() - flow_count + 1)
     }
 
     /// Counts the source ports from which hosts outside the vector send to its destination sockets,
