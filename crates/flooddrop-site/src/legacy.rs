@@ -3,6 +3,8 @@
 use crate::fragment::PayloadFragment;
 use crate::wire::{Contact, FleetId, Header, Message, encode};
 
+/// The largest datagram of version 1.
+pub(crate) const MAX_LEGACY_DATAGRAM_BYTES: usize = 1400;
 /// The index of [`Message::Unicast`] in version 1, where it had no fragments.
 const UNICAST_TAG: u8 = 2;
 

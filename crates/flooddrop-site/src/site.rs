@@ -12,7 +12,7 @@ use crate::exchange::{Context, Exchange, Inbox, create_exchange};
 use crate::fragment::{
     ALL_FRAGMENTS, MAX_SUMMARY_BYTES, PayloadFragment, ReassemblyTable, split_payload,
 };
-use crate::legacy::{LegacyPeer, LegacyVersion};
+use crate::legacy::{LegacyPeer, LegacyVersion, MAX_LEGACY_DATAGRAM_BYTES};
 use crate::membership::Membership;
 use crate::round_clock::RoundClock;
 use crate::transport::{Transmit, Transport};
@@ -103,7 +103,11 @@ impl<S: MergeableSummary> Site<S> {
         self.context.are_events_deferred = false;
         if let Err(cause) = self.dispatch_datagram(datagram) {
             self.context.transport.counters.record_refusal(cause);
-            if cause == RefusalCause::UnknownVersion {
+            if matches!(
+                cause,
+                RefusalCause::UnknownVersion | RefusalCause::Malformed
+            ) && datagram.len() <= MAX_LEGACY_DATAGRAM_BYTES
+            {
                 self.legacy_datagram = self.decode_legacy_datagram(datagram);
             }
         }

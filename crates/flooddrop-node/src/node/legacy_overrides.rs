@@ -10,6 +10,7 @@ use flooddrop_core::{MonotonicTime, Revision};
 use flooddrop_site::{DatagramSize, LegacyVersion};
 
 use super::Node;
+use crate::Override;
 use crate::format::{decode_value, encode_value};
 use crate::message::RepairItem;
 use crate::overrides::{OverrideRegister, RegisterVersion};
@@ -24,28 +25,38 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The operator sets an override on a server of each release. A later clear must have seen both.
 const OVERRIDE_FETCH_DELAYS_S: [u64; 4] = [1, 8, 30, 120];
 
-/// The earliest times of the remaining requests. Each answers a datagram of an earlier release.
 #[derive(Debug, Default)]
-pub(super) struct LegacyFetch(VecDeque<MonotonicTime>);
+pub(super) struct LegacyFetch {
+    /// The earliest times of the remaining requests. Each answers a datagram of an earlier release.
+    request_times: VecDeque<MonotonicTime>,
+    /// Whether a fetched override may come into force. Otherwise it is kept only beside one of this
+    /// release with the same target, so a fetch cannot undo a clear.
+    adds_targets: bool,
+}
 
 impl LegacyFetch {
     pub(super) fn at_start(now: MonotonicTime) -> Self {
-        Self([now; REQUESTS_PER_FETCH].into())
+        Self {
+            request_times: [now; REQUESTS_PER_FETCH].into(),
+            adds_targets: true,
+        }
     }
 
     pub(super) fn after_override(now: MonotonicTime) -> Self {
-        let times = OVERRIDE_FETCH_DELAYS_S.map(|delay_s| now + Duration::from_secs(delay_s));
-        Self(
-            times
-                .into_iter()
-                .flat_map(|time| [time; REQUESTS_PER_FETCH])
-                .collect(),
-        )
+        let times = OVERRIDE_FETCH_DELAYS_S
+            .map(|delay_s| [now + Duration::from_secs(delay_s); REQUESTS_PER_FETCH]);
+        Self {
+            request_times: times.concat().into(),
+            adds_targets: false,
+        }
     }
 
     fn take_due_request(&mut self, now: MonotonicTime) -> bool {
-        let is_due = self.0.pop_front_if(|time| *time <= now).is_some();
-        if is_due && let Some(time) = self.0.front_mut() {
+        let is_due = self
+            .request_times
+            .pop_front_if(|time| *time <= now)
+            .is_some();
+        if is_due && let Some(time) = self.request_times.front_mut() {
             *time = (*time).max(now + REQUEST_INTERVAL);
         }
         is_due
@@ -86,7 +97,17 @@ impl Node {
         let Some((peer, payload)) = self.site.take_legacy_datagram() else {
             return;
         };
-        if let Some(items) = decode_reply(peer.version, &payload) {
+        if let Some(mut items) = decode_reply(peer.version, &payload) {
+            let overrides = &self.enforcement.modes.overrides;
+            let is_in_force = |fetched: &Override| {
+                overrides
+                    .iter_set()
+                    .any(|own| (own.scope, own.target) == (fetched.scope, fetched.target))
+            };
+            items.retain(|item| {
+                self.legacy_fetch.adds_targets
+                    || matches!(item, RepairItem::Override((_, register), _) if !register.is_set || is_in_force(&register.value))
+            });
             self.apply_repair_items(items, Duration::ZERO);
         }
         if self.legacy_fetch.take_due_request(self.clock.now) {

@@ -56,6 +56,19 @@ fn wait_for_overrides(fleet: &Fleet, agent: usize, expected_targets: &[&str]) {
 #[ignore = "needs the released binary; run .ci/upgrade"]
 fn site_override_survives_an_upgrade_that_reimages_every_server() {
     run_with_released_fleet(|fleet| {
+        // Cleared overrides fill the datagram that carries `all`.
+        let rule = serde_json::json!({"action": "drop", "match": {"src_addr": "192.0.2.9"}});
+        for _ in 0..80 {
+            let reply = fleet.retry_request("POST", "/v1/rules", Some(&rule));
+            let id = reply["id"].as_str().unwrap();
+            for (method, path) in [
+                ("PUT", "overrides/site"),
+                ("DELETE", "overrides/site"),
+                ("DELETE", "rules"),
+            ] {
+                fleet.call_api(0, method, &format!("/v1/{path}/{id}"), None);
+            }
+        }
         fleet.call_api(0, "PUT", OVERRIDE_PATH, None).unwrap();
         for agent in 0..SERVERS_PER_SITE {
             wait_for_overrides(fleet, agent, &["all"]);
@@ -70,21 +83,28 @@ fn site_override_survives_an_upgrade_that_reimages_every_server() {
 #[test]
 #[ignore = "needs the released binary; run .ci/upgrade"]
 fn cleared_override_does_not_return_with_an_upgraded_server() {
-    // A server's other overrides travel in the same reply as this one.
-    const MARKER_PATH: &str = "/v1/overrides/site/trust-disk";
     run_with_released_fleet(|fleet| {
         for agent in [0, 1] {
             upgrade_agent(fleet, agent, Disk::Intact, || ());
         }
-        for (agent, path) in [(2, OVERRIDE_PATH), (2, MARKER_PATH), (0, OVERRIDE_PATH)] {
-            fleet.call_api(agent, "PUT", path, None).unwrap();
+        for agent in [2, 0] {
+            fleet.call_api(agent, "PUT", OVERRIDE_PATH, None).unwrap();
         }
-        wait_for_overrides(fleet, 0, &["all", "trust-disk"]);
+        // Of two overrides with one target, the old release's is listed.
+        let get_author = |agent| {
+            list_items(fleet, agent, "overrides")
+                .first()
+                .map(|entry| entry["author"]["server"].clone())
+        };
+        assert!(get_author(2).is_some_and(|server| !server.is_null()));
+        fleet.wait_for_recovery("agent 0 has fetched the override of agent 2", || {
+            get_author(0) == get_author(2)
+        });
         upgrade_agent(fleet, 2, Disk::Intact, || {
             fleet.call_api(0, "DELETE", OVERRIDE_PATH, None).unwrap();
         });
         for agent in [2, 1, 0] {
-            wait_for_overrides(fleet, agent, &["trust-disk"]);
+            wait_for_overrides(fleet, agent, &[]);
         }
     });
 }
@@ -124,5 +144,22 @@ fn upgraded_agent_withdraws_a_local_rule_of_the_old_release() {
                 list_local_ids().all(|other| other != id)
             });
         });
+    });
+}
+
+#[test]
+#[ignore = "needs the released binary; run .ci/upgrade"]
+fn fetch_during_an_upgrade_revives_no_cleared_override() {
+    run_with_released_fleet(|fleet| {
+        upgrade_agent(fleet, 0, Disk::Intact, || ());
+        for (agent, method) in [(0, "PUT"), (0, "DELETE"), (2, "PUT")] {
+            fleet.call_api(agent, method, OVERRIDE_PATH, None).unwrap();
+        }
+        // The first fetch is due after 1 s.
+        sleep_ms(3000);
+        assert_eq!(
+            fleet.retry_request("GET", "/v1/overrides", None)["overrides"],
+            serde_json::json!([])
+        );
     });
 }
