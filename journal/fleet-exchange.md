@@ -33,8 +33,12 @@ One 32-core VM, release build without LTO, loaded by the other runs.
 | Simulator (evenly spaced samples), no fault, 21 sites of 6, 100 seeds: median / maximum | Spread flood 1,309 / 1,463 ms; one site's finding 356 / 477 ms |
 | The same, 300 sites of 3, 8 seeds | Spread flood 1,043 / 1,168 ms |
 
-The seven outages meet their deadlines at 12 sites of 3 on two seeds. The worst of 100 with outages, and outages other than the log's
-at 300 sites, have ignored tests that have not run to the end.
+The seven outages meet their deadlines at 12 sites of 3 on two seeds. The two ignored tests ran once at 7e07499, in virtual time:
+
+| Test | Worst spread flood | Worst time for one site's finding | Result |
+| --- | --- | --- | --- |
+| 21 sites of 6, 100 seeds for each outage | 1,989 ms, with the aggregators paused | 517 ms | Passes |
+| 300 sites of 3, 8 seeds for each outage | 1,994 ms, the same | 805 ms with two of each site's three servers paused as relays; otherwise 567 ms | Fails: that outage misses the target of 750 ms, though not P4's 3 s |
 
 ## Load
 

@@ -99,6 +99,7 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | P2 omitted a restore; P3 omitted divergence, held rules, slow disks and a fleet-wide reconnect | `guarantees.md` lists them. The reasons are above |
 | Batches are atomic, or take effect in parts | [Fixed in the code](blocklist-feed-gap.md): a replacement is atomic at any size |
 | An alert counted the allowlist against `rule_limit` | [Fixed in the code](rule-table-alert-counts-allowlist.md) |
+| A site drops a distributed flood from 50 samples a second, or may miss it | [Partly fixed](flood-below-every-threshold-passes.md). P4 is unchanged, and the rest are open bugs |
 | P4 holds from an MTU of 576 bytes, but `mesh` needed 1,280 | [Fixed in the code](mesh-needs-large-mtu.md) |
 | A restart after a change of the inventory | Fixed in the code: none is needed |
 | The operator's limit is `rule_limit`, or 99% of it | Both apply, to different counts. `guarantees.md` names both |

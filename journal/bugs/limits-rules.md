@@ -9,6 +9,13 @@
 | A site drops its 8,192 largest floods; imports take four keys for each count | These bound memory and the size of a summary. Refusals are reported |
 | A small flood beside a far larger one with no rule is mined late | The shared headers are bounded. Its alert and its overload limit no longer wait (`second_inseparable_flood_unreported.md`) |
 
+Two leads of an independent test, explained by reading the code:
+
+| subject | why it stays |
+| --- | --- |
+| 1% to 6% of one second passes when an automatic rule that was set to observe and back expires | It is the operator's rule by then, so it ends at its TTL, and the first update ended its local copy. The flood is detected again well within 3 s |
+| After a suppression has run out during an outage of the log, a site without the flood gets no global rule for it | The log refuses the proposal until its own time has passed `suppress_s`; it cannot trust an agent's clock. Each site that receives the flood makes its own rule |
+
 Two failures of the promise check were never reproduced, and so have no test of their own:
 
 - A second rule dropped a victim's normal traffic after three restarts in a fleet that was seconds old. `restart-resets-site-rate.md` fixes a cause that fits, but that is inferred.
@@ -22,6 +29,6 @@ The other seven had stopped failing with earlier changes, and their causes are u
 | subject | why it stays |
 | --- | --- |
 | The simulator ends its 12 s limit on stale rules at the append | The commit has no bound (`proposal-survives-restart-of-replicas.md`) |
-| The promise check withdraws no rule that has a prefix or a range | That would suppress its other victims, and exempt them from P4. The simulator's `withdrawal` tests cover such rules. The check also omits the kernel filter, staged rules and named tokens |
+| The promise check withdraws a rule with a prefix or a range only in its test of many sites, without concurrent faults | Elsewhere that would suppress the other floods' victims, and exempt them from P4. The check also omits the kernel filter, staged rules and named tokens |
 | The site tests' smaller summaries, 77 results under loss, the held service at 2% of the threshold, and two detector inputs | Not restored. Each old value contradicts a later design decision, as the reviews in `../promise-check.md` record |
 | Three simultaneous promise checks once answered no write for 20 s | Not reproduced or explained. `check_availability` fails any run in which it recurs |

@@ -57,6 +57,16 @@ impl Suspect {
                 .any(|(left, right)| left.overlaps(right))
     }
 
+    /// Like [`Self::is_variant_of`], but `other` may name other sources, as anycast divides a botnet.
+    pub(crate) fn shares_vector(&self, other: &Self) -> bool {
+        let mut any_source = self.clone();
+        for shape in &mut any_source.selector.shapes {
+            let [destination, _] = shape.get_address_ranges();
+            shape.set_address_ranges([destination, None]);
+        }
+        any_source.is_variant_of(other)
+    }
+
     /// Returns the size on the wire, in bytes.
     pub fn get_encoded_size(&self) -> usize {
         postcard::serialized_size(self).unwrap_or(MAX_ENCODED_BYTES + 1)

@@ -58,7 +58,7 @@ impl Miner<'_> {
                     .collect_vec();
                 // A key that another vector confirms says nothing about this one.
                 let is_same_vector =
-                    |other: &&Suspect| other.is_challenged || other.is_variant_of(best);
+                    |other: &&Suspect| other.is_challenged || other.shares_vector(best);
                 let is_pooled = best.has_rule || suspects.iter().all(is_same_vector);
                 if let Some(candidate) = self.adopt_suspect(best, matched, is_pooled) {
                     headers.retain(|header| !candidate.selector.matches(header));

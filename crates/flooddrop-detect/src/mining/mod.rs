@@ -22,7 +22,7 @@ use self::shape::{ORDERED_FIELDS, build_signature, remove_state, restrict_length
 use crate::candidate::{
     CHALLENGED_FLAGS, Candidate, MAX_RULES_PER_CANDIDATE, Mitigation, Selector,
 };
-use crate::client_syns::{is_syn, select_client_syns};
+use crate::client_syns::{is_syn, remove_flood_syns, select_client_syns};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
@@ -258,9 +258,16 @@ impl Miner<'_> {
                 .copied()
                 .filter(is_legitimate),
         );
-        let (at_victim, elsewhere): (Vec<_>, _) = legitimate
+        let (mut at_victim, elsewhere): (Vec<_>, _) = legitimate
             .filter(|header| header.family() == flood[0].family())
             .partition(is_to_victim);
+        // Without a baseline, the victim of an older SYN flood would be cut out as a service.
+        if self.baseline.is_starting_up
+            && selector.destinations.len() > 1
+            && get_percent(flood, is_syn) >= 90
+        {
+            remove_flood_syns(&mut at_victim);
+        }
         let mut packet_score = candidate.score;
         packet_score.set_strength(Signal::FlowChurn, 0);
         // Such a verdict is about these senders, and says nothing about others with the same packets.
