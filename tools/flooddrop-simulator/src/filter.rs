@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict,
+    Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict, tcp_flags,
 };
 
 /// What one server enforces.
@@ -35,6 +35,20 @@ impl ReferenceFilter {
     pub fn drops_header(&self, header: &PacketHeader) -> bool {
         self.build_sample(header, 1, false)
             .is_some_and(|sample| sample.verdict == Verdict::Drop)
+    }
+
+    /// Returns whether `header` is dropped, or is a SYN that the kernel filter would challenge.
+    pub(crate) fn may_stop_header(&self, header: &PacketHeader) -> bool {
+        let id = self
+            .build_sample(header, 1, false)
+            .and_then(|sample| sample.rule);
+        let is_challenged = id
+            .map(|id| &self.rules[&id])
+            .is_some_and(|(rule, is_observed)| rule.action == Action::Challenge && !is_observed);
+        self.drops_header(header)
+            || is_challenged
+                && header.get_tcp_flags() == Some(tcp_flags::SYN)
+                && self.get_mode(header) == Mode::Enforce
     }
 
     /// Returns `None` for an allowlisted header. A filter may name any of several matching rules:

@@ -137,3 +137,15 @@ fn stalled_disk_does_not_stop_filtering() {
     assert_eq!((reply.status, is_dropped), (201, true));
     assert!(timeout_count > 0);
 }
+
+#[test]
+fn first_reply_of_a_restarted_agent_has_its_rules_without_peers_or_log() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    fleet
+        .create_client(0)
+        .create_rule(&build_drop_rule("198.18.0.1"));
+    fleet.stop_replica();
+    fleet.stop_agent(1);
+    fleet.restart_agent(0);
+    assert!(fleet.create_client(0).drops_destination("198.18.0.1"));
+}

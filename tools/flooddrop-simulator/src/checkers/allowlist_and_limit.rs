@@ -65,7 +65,8 @@ fn check_allowlist(history: &History, host: usize, log: &FinalLog) -> CheckResul
                 src_addr: source.bits(),
                 ..*probe
             });
-            if headers.any(|header| entry.matcher.matches(&header) && filter.drops_header(&header))
+            if headers
+                .any(|header| entry.matcher.matches(&header) && filter.may_stop_header(&header))
             {
                 return Err(format!("dropped traffic of allowlist entry {}", entry.id));
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::{Match, MonotonicTime, Origin, RuleId};
-use flooddrop_log::{Change, Suppression};
+use flooddrop_log::{Change, Setting, Suppression};
 
 use super::{CheckResult, FinalLog, check_filters, describe_moment};
 use crate::{AppliedBatch, History, ReferenceFilter};
@@ -46,6 +46,7 @@ fn check_no_suppressed_copy(
     append_times: &[MonotonicTime],
     first_times: &BTreeMap<RuleId, MonotonicTime>,
 ) -> CheckResult {
+    let mut is_level_1 = true;
     let mut suppress_duration = Duration::ZERO;
     let mut suppressions = BTreeMap::<RuleId, (&Match, MonotonicTime)>::new();
     for (applied, &append_time) in log
@@ -60,11 +61,12 @@ fn check_no_suppressed_copy(
                 ..
             }
             | Change::Suppress(entry)
-                if !is_auxiliary(entry) =>
+                if !(is_level_1 && is_auxiliary(entry)) =>
             {
                 suppressions.insert(entry.id, (&entry.matcher, append_time + suppress_duration));
             }
             Change::EndSuppression(id) => _ = suppressions.remove(id),
+            Change::Setting(Setting::FeatureLevel(_)) => is_level_1 = false,
             Change::Policy(policy, _) => suppress_duration = policy.suppress_duration,
             _ => {}
         }

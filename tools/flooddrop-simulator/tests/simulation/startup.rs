@@ -2,7 +2,7 @@
 
 use flooddrop_core::{Action, Author};
 use flooddrop_log::Operation;
-use flooddrop_node::{EnforcementLevel, OverrideScope, OverrideTarget};
+use flooddrop_node::{EnforcementLevel, EventKind, OverrideScope, OverrideTarget};
 use flooddrop_simulator::traffic::{Flood, Vector, build_trusted_source};
 use flooddrop_simulator::{
     Cut, DiskFault, Fault, FleetConfig, PlantedBug, Promise, Simulation, check_promises,
@@ -372,5 +372,23 @@ fn quorum_that_has_heard_of_a_lost_withdrawal_restores_no_drop_rule() {
             None
         );
         assert_eq!(fleet.get_status(host).enforcement, EnforcementLevel::Local);
+    }
+}
+
+#[test]
+fn restarted_server_has_an_event_for_each_change_of_its_downtime() {
+    for host in 0..5 {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            site_count: 1,
+            wan_rtt: SECOND / 1000,
+            ..FleetConfig::default()
+        });
+        fleet.inject_fault(Fault::Kill(host));
+        let id = fleet.save_idle_rule();
+        fleet.inject_fault(Fault::Restart(host));
+        fleet.run_for(3 * SECOND);
+        let batches = &fleet.history().batches[usize::from(host)];
+        let mut events = batches.iter().flat_map(|batch| &batch.events);
+        assert!(events.any(|event| matches!(&event.kind, EventKind::Create(created) if created.rule.decode_id() == id)), "host {host}");
     }
 }

@@ -11,7 +11,7 @@ use crate::fleet::{Fleet, SITE_COUNT, sleep_ms};
 use crate::record::Disk;
 use crate::traffic::{FLOOD_PPS, IPV6_VICTIM};
 use crate::workload::start_custom_flood;
-use crate::writer::withdraw_selected_rule;
+use crate::writer::{withdraw_automatic_rule, withdraw_selected_rule};
 
 pub(crate) const SCENARIOS: &[Scenario] = &[
     |fleet, replicas, _| {
@@ -25,7 +25,6 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
             random,
         );
     },
-    withdraw_prefix_rule,
     lower_fleet_threshold,
     |fleet, replicas, _| {
         flood_without_majority(
@@ -38,6 +37,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
     |fleet, _, random| {
         withdraw_during_flood(fleet, Ipv4Addr::new(192, 0, 2, 129), SPREAD_OUT_PPS, random);
     },
+    withdraw_prefix_rule,
 ];
 
 /// 5% of the default threshold, which is the lowest rate at which a site must import a match.
@@ -79,9 +79,7 @@ fn withdraw_during_flood(
 ) {
     let flood = start_custom_flood(fleet, victim, 0, &site_pps);
     sleep_past_drop_deadline();
-    withdraw_selected_rule(fleet, &flood, random, |rule| {
-        rule.covers_destination(victim)
-    });
+    withdraw_automatic_rule(fleet, &flood, random);
     wait_for_suppression(fleet, victim);
 }
 
