@@ -4,7 +4,7 @@ use flooddrop_core::{Action, FeatureLevel, Match, Rule, RuleId};
 use flooddrop_log::{Operation, RuleSpec};
 use flooddrop_node::EventKind;
 use flooddrop_simulator::traffic::build_victim;
-use flooddrop_simulator::{Fault, FleetConfig, Simulation};
+use flooddrop_simulator::{Cut, Fault, FleetConfig, Simulation};
 
 use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
@@ -53,8 +53,9 @@ fn expiry_is_on_the_wall_clock_after_an_outage_of_the_log() {
     }
     // This process gets no tick, so it has only the stored offset.
     fleet.inject_fault(Fault::Kill(0));
+    fleet.inject_fault(Fault::Partition(Cut::around([0])));
     fleet.inject_fault(Fault::Restart(0));
-    fleet.run_for(SECOND / 8);
+    fleet.run_for(SECOND * 301 / 1000);
     let listed = fleet.call_node(0, |node, now| node.get_rule(now, id));
     assert_lifetime_of_a_minute(&listed.flatten().unwrap().rule.decode());
 }
