@@ -103,8 +103,14 @@ fn cleared_override_does_not_return_with_an_upgraded_server() {
         upgrade_agent(fleet, 2, Disk::Intact, || {
             fleet.call_api(0, "DELETE", OVERRIDE_PATH, None).unwrap();
         });
+        sleep_ms(3000);
         for agent in [2, 1, 0] {
-            wait_for_overrides(fleet, agent, &[]);
+            let reply = fleet.get_json(agent, "/v1/overrides").unwrap();
+            assert_eq!(
+                reply["overrides"],
+                Value::Array(Vec::new()),
+                "agent {agent}"
+            );
         }
     });
 }

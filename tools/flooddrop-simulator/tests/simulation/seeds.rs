@@ -66,6 +66,13 @@ fn fixed_seeds_keep_every_promise() {
 }
 
 #[test]
+#[should_panic(expected = "the repeated flood passes")]
+fn known_bug_syn_flood_that_repeats_one_from_the_first_second_is_dropped() {
+    let broken_promises = list_broken_promises(84_008_977, None);
+    assert_eq!(broken_promises, [], "the repeated flood passes");
+}
+
+#[test]
 fn equal_seeds_give_equal_histories() {
     for seed in 0..4 {
         assert!(
