@@ -297,7 +297,12 @@ fn api_outside_loopback_is_served_only_with_tls() {
     let authority =
         Certificate::from_pem(&std::fs::read(fleet.directory.path().join("ca.pem")).unwrap())
             .unwrap();
-    let tls_config = TlsConfig::builder().root_certs([authority].into()).build();
+    #[expect(deprecated, reason = "the provider that the nodes use")]
+    let provider = rustls::crypto::ring::default_provider();
+    let tls_config = TlsConfig::builder()
+        .root_certs([authority].into())
+        .unversioned_rustls_crypto_provider(provider.into())
+        .build();
     client.http = ureq::Agent::config_builder()
         .proxy(None)
         .tls_config(tls_config)

@@ -1,7 +1,7 @@
 //! One signed webhook request. The signature follows the Standard Webhooks specification.
 
 use std::net::IpAddr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use base64::Engine;
@@ -92,7 +92,11 @@ impl WebhookMessage {
 }
 
 fn create_client(url: &str, proxy: Option<ureq::Proxy>) -> ureq::Agent {
-    let tls_config = TlsConfig::builder().root_certs(ROOT_CERTIFICATES.clone());
+    #[expect(deprecated, reason = "the provider that the nodes use")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let tls_config = TlsConfig::builder()
+        .root_certs(ROOT_CERTIFICATES.clone())
+        .unversioned_rustls_crypto_provider(provider);
     ureq::Agent::config_builder()
         .timeout_global(Some(REQUEST_TIMEOUT))
         .http_status_as_error(false)
