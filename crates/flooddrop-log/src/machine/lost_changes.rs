@@ -4,9 +4,10 @@
 //! since stays ended. No revision and no version of a live rule is issued twice.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use flooddrop_core::{Action, Digest, Match, Origin, Revision, RuleId, StreamVerifier};
+use flooddrop_core::{Action, Digest, Match, Mode, Origin, Revision, Rule, RuleId, StreamVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
@@ -28,47 +29,114 @@ pub struct RenewalReport {
     running_hash: Digest,
     /// Proves the log time, so that no agent can make rules expire early.
     attestation: Option<Attestation>,
-    /// False if an earlier restore has made the agent lose rules of the older state.
+    /// False if the agent has adopted a log without rules of the older state, and restarted since.
     includes_older_state: bool,
     /// For each rule above version 1: its number minus that of the previous such rule, and its version.
     versions: Vec<(u64, u32)>,
     /// The allowlist entries that were updated, or created after the older state.
     new_allowlist_matches: Vec<Match>,
-    /// The hashed actions and matches of the operator's other rules that were created after it.
+    /// [`hash_effect`] of the operator's other rules that were created after it, or updated and are
+    /// staged. For the latter, also the hash of the ID.
     new_rule_hashes: Vec<u64>,
 }
 
-impl RenewalReport {
-    /// Returns the encoded answer of an agent with `state` to [`StateMachine::encode_renewal_query`].
-    pub fn answer_query(state: &LogState, query: &[u8]) -> Result<Bytes, FormatError> {
+/// What an agent gave up when it adopted a restored or new log. A later restore of a newer backup
+/// needs it to tell a renewed rule from an expired one. It is not stored.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AbandonedChanges {
+    /// Without their rules.
+    states: Vec<LogState>,
+    rules: BTreeMap<RuleId, EncodedRule>,
+}
+
+impl AbandonedChanges {
+    /// Records that `adopted`, which has diverged from `previous`, has replaced it.
+    pub(crate) fn record_adoption(&mut self, previous: &LogState, adopted: &LogState) {
+        self.states.push(previous.clone_without_rules());
+        let rules = previous.rules().iter();
+        (self.rules).extend(rules.map(|rule| (rule.decode_id(), rule.clone())));
+        // From here on, the adopted log renews or ends the rules that it has.
+        (self.rules).retain(|id, rule| {
+            adopted.rules().get(*id).is_none() && !is_expired(rule, adopted.time_ms())
+        });
+    }
+}
+
+fn is_expired(rule: &EncodedRule, time_ms: u64) -> bool {
+    (rule.decode().expires_at_unix_ms).is_some_and(|expiry_ms| expiry_ms <= time_ms)
+}
+
+/// Returns whether `rule` only counts, or applies only at some sites.
+fn is_staged(rule: &Rule) -> bool {
+    rule.mode == Mode::Observe || !rule.sites.is_empty()
+}
+
+/// Hashes what `rule` does to packets.
+fn hash_effect(rule: &Rule) -> u64 {
+    if is_staged(rule) {
+        compute_fingerprint(&(rule.action, &rule.matcher, rule.mode, &rule.sites))
+    } else {
+        hash_unstaged_effect(rule)
+    }
+}
+
+fn hash_unstaged_effect(rule: &Rule) -> u64 {
+    compute_fingerprint(&(rule.action, &rule.matcher))
+}
+
+/// A copy of what an agent needs for a [`RenewalReport`], which another thread can scan.
+pub struct RenewalSource {
+    pub(crate) state: LogState,
+    pub(crate) abandoned: Arc<AbandonedChanges>,
+}
+
+impl RenewalSource {
+    /// Returns the encoded answer to [`StateMachine::encode_renewal_query`].
+    pub fn answer_query(&self, query: &[u8]) -> Result<Bytes, FormatError> {
         let query: RenewalQuery = decode(query)?;
-        let mut previous_number = 0;
-        let rules = state.rules().iter();
-        let versions = rules.filter(|rule| rule.decode_version() > 1).map(|rule| {
-            let number = rule.decode_id().number();
-            let distance = number - std::mem::replace(&mut previous_number, number);
-            (distance, rule.decode_version())
-        });
-        let new_rules = state.rules().iter_after(query.last_rule_number);
-        let new_entries = state.rules().iter().filter(|rule| {
-            rule.is_allowlist_entry()
-                && (rule.decode_version() > 1 || rule.decode_id().number() > query.last_rule_number)
-        });
-        Ok(encode(&Self {
+        let state = &self.state;
+        let abandoned_rules = self.abandoned.rules.values();
+        let mut rules: Vec<_> = abandoned_rules
+            .filter(|rule| !is_expired(rule, state.time_ms()))
+            .chain(state.rules().iter())
+            .collect();
+        rules.sort_by_key(|rule| rule.decode_id());
+        let mut report = RenewalReport {
             running_hash: *state.running_hash(),
             attestation: state.attestation().copied(),
-            includes_older_state: state.includes_cursor(&query.cursor),
-            versions: versions.collect(),
-            new_allowlist_matches: new_entries.map(|rule| rule.decode_match().1).collect(),
-            new_rule_hashes: new_rules
-                .filter(|rule| {
-                    rule.decode_origin() == Origin::Operator && !rule.is_allowlist_entry()
-                })
-                .map(|rule| compute_fingerprint(&rule.decode_match()))
-                .collect(),
-        }))
+            includes_older_state: (self.abandoned.states.iter().chain([state]))
+                .any(|state| state.includes_cursor(&query.cursor)),
+            versions: Vec::new(),
+            new_allowlist_matches: Vec::new(),
+            new_rule_hashes: Vec::new(),
+        };
+        let mut previous_number = 0;
+        for encoded in rules {
+            let (number, version) = (encoded.decode_id().number(), encoded.decode_version());
+            let is_new = number > query.last_rule_number;
+            if version > 1 {
+                let distance = number - std::mem::replace(&mut previous_number, number);
+                report.versions.push((distance, version));
+            } else if !is_new {
+                continue;
+            }
+            if encoded.is_allowlist_entry() {
+                report.new_allowlist_matches.push(encoded.decode_match().1);
+            } else if encoded.decode_origin() == Origin::Operator {
+                let rule = encoded.decode();
+                let hashes = &mut report.new_rule_hashes;
+                if is_new {
+                    hashes.push(hash_effect(&rule));
+                } else if is_staged(&rule) {
+                    hashes.extend([hash_effect(&rule), compute_fingerprint(&rule.id)]);
+                }
+            }
+        }
+        Ok(encode(&report))
     }
+}
 
+impl RenewalReport {
     /// Decodes an answer. Returns `None` unless a replica has signed its log time.
     pub fn decode_verified(answer: &[u8], verifier: &dyn StreamVerifier) -> Option<Self> {
         let report: Self = decode(answer).ok()?;
@@ -102,7 +170,7 @@ impl StateMachine {
         }
     }
 
-    /// Returns the query of [`RenewalReport::answer_query`].
+    /// Returns the query of [`RenewalSource::answer_query`].
     pub fn encode_renewal_query(&self) -> Bytes {
         encode(&RenewalQuery {
             cursor: self.state.cursor(),
@@ -129,6 +197,7 @@ impl StateMachine {
                 continue;
             }
             let mut rule = encoded.decode();
+            let is_staged_since = successors.has_staged_rule(&rule);
             match (lost_version, rule.expires_at_unix_ms) {
                 (Some(version), _) => rule.version = version.saturating_add(1),
                 (None, None) => continue,
@@ -138,7 +207,9 @@ impl StateMachine {
                 }
                 (None, Some(_)) => rule.version = rule.version.saturating_add(1),
             }
-            if let Some(expiry_ms) = &mut rule.expires_at_unix_ms {
+            if let Some(expiry_ms) = &mut rule.expires_at_unix_ms
+                && !is_staged_since
+            {
                 *expiry_ms = expiry_ms.saturating_add(elapsed_ms);
             }
             self.commit_rule(&rule);
@@ -182,15 +253,24 @@ impl<'a> Successors<'a> {
         successors
     }
 
-    /// Returns whether a newer rule equals `rule`, or for an allowlist entry may overlap it.
+    /// Returns whether a newer rule does all that `rule` does.
+    fn has_effect(&self, rule: &Rule) -> bool {
+        [hash_effect(rule), hash_unstaged_effect(rule)]
+            .iter()
+            .any(|hash| self.rule_hashes.contains(hash))
+    }
+
+    /// Returns whether an update has staged `rule`, so that its later lifetime is not for dropping.
+    fn has_staged_rule(&self, rule: &Rule) -> bool {
+        self.rule_hashes.contains(&compute_fingerprint(&rule.id)) && !self.has_effect(rule)
+    }
+
+    /// Returns whether a newer rule has the effect of `rule`, or for an allowlist entry may overlap it.
     fn may_replace_rule(&self, rule: &EncodedRule) -> bool {
         let (action, matcher) = rule.decode_match();
         if action != Action::Allow {
-            // A feed is normally renewed, so its rules stay if the agents cannot tell.
-            return self.has_unknown_entries && rule.decode().feed.is_some()
-                || self
-                    .rule_hashes
-                    .contains(&compute_fingerprint(&(action, matcher)));
+            // If the agents cannot tell, the rule ends at its expiry: it must not be revived.
+            return !self.rule_hashes.is_empty() && self.has_effect(&rule.decode());
         }
         self.has_unknown_entries
             || match matcher.src_addr {

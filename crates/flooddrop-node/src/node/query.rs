@@ -2,7 +2,7 @@
 
 use flooddrop_core::{Endpoint, Match, MonotonicTime, RuleId};
 use flooddrop_detect::MatchEstimate;
-use flooddrop_log::{LogState, Suppression};
+use flooddrop_log::{LogState, RenewalSource, Suppression};
 use flooddrop_site::{DatagramSize, SiteCounters};
 
 use super::Node;
@@ -138,6 +138,11 @@ impl Node {
     /// only at [`EnforcementLevel::Full`].
     pub const fn log_state(&self) -> &LogState {
         self.log.state()
+    }
+
+    /// Returns what answers a restore's query about renewed rules.
+    pub fn copy_renewal_source(&self) -> RenewalSource {
+        self.log.copy_renewal_source()
     }
 
     /// Returns the site's members, this server included, in ascending order of ID.

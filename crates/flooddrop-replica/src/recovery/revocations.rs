@@ -317,7 +317,12 @@ pub(super) fn add_revocations(
         // A change of epoch skips the rule IDs of the lost log, which overrides may still name.
         let unix_ms = config.node.emulation.read_unix_ms();
         let level = agent_level.max(config.initial_policy.get_required_level());
-        let mut creation = Command::create_log(build_genesis(config), unix_ms, level);
+        // Log time omits this outage too, or a later restore would take live rules as expired.
+        let agent_times = answers.iter().map(|answer| answer.time_ms);
+        let time_ms =
+            (agent_times.filter(|it| *it > 0).max()).map_or(unix_ms, |it| it.min(unix_ms));
+        let mut creation = Command::create_log(build_genesis(config), time_ms, level);
+        creation.clock_offset_ms = unix_ms - time_ms;
         creation.epoch = epoch - 1;
         machine.apply(&creation);
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flooddrop_config::AgentSettings;
-use flooddrop_core::{Action, Author, Policy, RuleId, ServerId};
+use flooddrop_core::{Action, Author, Mode, Policy, RuleId, ServerId, SiteId};
 use flooddrop_log::{Command, LogState, Operation, RefusalKind, Request, RuleSpec, Submission};
 
 use super::cluster::Cluster;
@@ -31,6 +31,37 @@ async fn has_rule(agent: &Agent, id: RuleId) -> bool {
     agent
         .inspect_client(move |client, _| client.state().rules().get(id).is_some())
         .await
+}
+
+async fn wait_for_expiry(cluster: &Cluster, id: RuleId) {
+    let has_expired = async || (!has_rule(&cluster.agent, id).await).then_some(());
+    wait_until("the rule has expired", has_expired).await;
+}
+
+async fn adopt_log(cluster: &Cluster) {
+    wait_until("the agent has adopted the log", async || {
+        let adoption = Operation::AdoptLog { unix_ms: 1 };
+        cluster.agent.submit_operation(adoption).await.ok()
+    })
+    .await;
+}
+
+async fn bootstrap_after_outage(cluster: &mut Cluster, outage: Duration) {
+    cluster.wipe_disks([0]).await;
+    tokio::time::sleep(outage).await;
+    cluster.start_replicas([0]).await;
+    run_command(cluster, &["bootstrap"]).await.unwrap();
+    adopt_log(cluster).await;
+}
+
+/// Returns those of `address_numbers` that have a rule in the restored state.
+fn list_restored_addresses(cluster: &Cluster, address_numbers: std::ops::Range<u64>) -> Vec<u64> {
+    let state = read_stored_state(cluster);
+    let has_address = |number: &u64| {
+        let mut rules = state.rules().iter();
+        rules.any(|rule| rule.decode().matcher == build_rule(*number).matcher)
+    };
+    address_numbers.filter(has_address).collect()
 }
 
 /// Restores a backup whose rules 0 to 6 are all past their expiry in it. Since the backup, 2 and 3
@@ -62,12 +93,7 @@ async fn restore_expired_rules(is_agent_reachable: bool) -> Vec<u64> {
         wait_until("the first rule has expired", has_expired).await;
         (agent.ignores_queries).store(!is_agent_reachable, Ordering::Relaxed);
         restore_backup(&mut cluster, &file).await;
-        let state = read_stored_state(&cluster);
-        let has_address = |number: &u64| {
-            let mut rules = state.rules().iter();
-            rules.any(|rule| rule.decode().matcher == build_rule(*number).matcher)
-        };
-        return (0..7).filter(has_address).collect();
+        return list_restored_addresses(&cluster, 0..7);
     }
     panic!("the rules could not be renewed within 32 s");
 }
@@ -251,16 +277,8 @@ async fn restore_after_a_bootstrap_omits_an_expired_rule() {
     let mut cluster = Cluster::start(1).await;
     let id = save_rule(&cluster, Operation::Create(build_spec(0, Action::Drop, 2))).await;
     let file = write_backup(&cluster, "backup").await;
-    let has_expired = async || (!has_rule(&cluster.agent, id).await).then_some(());
-    wait_until("the rule has expired", has_expired).await;
-    cluster.wipe_disks([0]).await;
-    cluster.start_replicas([0]).await;
-    run_command(&cluster, &["bootstrap"]).await.unwrap();
-    wait_until("the agent has adopted the log", async || {
-        let adoption = Operation::AdoptLog { unix_ms: 1 };
-        cluster.agent.submit_operation(adoption).await.ok()
-    })
-    .await;
+    wait_for_expiry(&cluster, id).await;
+    bootstrap_after_outage(&mut cluster, Duration::ZERO).await;
     restore_backup(&mut cluster, &file).await;
     assert_eq!(read_stored_state(&cluster).rules().len(), 20);
 }
@@ -281,14 +299,83 @@ async fn second_restore_keeps_a_renewed_feed_that_the_first_one_lost() {
         .await
         .unwrap();
     let id = save_rule(&cluster, Operation::Create(build_spec(1, Action::Drop, 8))).await;
-    let has_expired = async || (!has_rule(&cluster.agent, id).await).then_some(());
-    wait_until("the feed's first TTL has passed", has_expired).await;
+    wait_for_expiry(&cluster, id).await;
     restore_backup(&mut cluster, &older).await;
-    wait_until("the agent has adopted the log", async || {
-        let adoption = Operation::AdoptLog { unix_ms: 1 };
-        cluster.agent.submit_operation(adoption).await.ok()
-    })
-    .await;
+    adopt_log(&cluster).await;
     restore_backup(&mut cluster, &newer).await;
     assert_eq!(read_stored_state(&cluster).rules().len(), 21);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn outage_before_a_bootstrap_does_not_count_toward_a_restored_ttl() {
+    const TTL_S: u64 = 12;
+    let mut cluster = Cluster::start(1).await;
+    let spec = build_spec(0, Action::Drop, TTL_S);
+    save_rule(&cluster, Operation::Create(spec)).await;
+    let file = write_backup(&cluster, "backup").await;
+    bootstrap_after_outage(&mut cluster, Duration::from_secs(TTL_S)).await;
+    restore_backup(&mut cluster, &file).await;
+    assert_eq!(list_restored_addresses(&cluster, 0..1), [0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_does_not_enforce_an_expired_rule_that_was_staged_since() {
+    let mut cluster = Cluster::start(1).await;
+    let specs = (0..5).map(|number| build_spec(number, Action::Drop, 8));
+    let first_id = save_rule(&cluster, Operation::Import(specs.collect())).await;
+    let file = write_backup(&cluster, "backup").await;
+    let build_staged = |number, mode, sites| RuleSpec {
+        mode,
+        sites,
+        ..build_spec(number, Action::Drop, 3600)
+    };
+    let updated_id = RuleId::Global(first_id.number() + 1);
+    let update = Operation::Update(updated_id, build_staged(1, Mode::Observe, vec![]));
+    save_rule(&cluster, update).await;
+    wait_for_expiry(&cluster, first_id).await;
+    let successors = vec![
+        build_staged(2, Mode::Observe, vec![]),
+        build_staged(3, Mode::Enforce, vec![SiteId(0)]),
+        build_staged(4, Mode::Enforce, vec![]),
+    ];
+    save_rule(&cluster, Operation::Import(successors)).await;
+    restore_backup(&mut cluster, &file).await;
+    assert_eq!(list_restored_addresses(&cluster, 0..5), [4]);
+}
+
+/// Restores a backup without the feeds, and then one whose feeds 0 and 1 are past their expiry in
+/// it. Only feed 1 was renewed. Returns the numbers of the restored feeds.
+async fn restore_lost_feeds(is_agent_restarted: bool) -> Vec<u64> {
+    let mut cluster = Cluster::start(1).await;
+    let import_feed = async |cluster: &Cluster, number, ttl_s| {
+        let operation = Operation::ReplaceFeed {
+            name: format!("feed{number}").into(),
+            rules: vec![build_spec(number, Action::Drop, ttl_s)],
+        };
+        cluster.agent.submit_operation(operation).await.unwrap();
+    };
+    let older = write_backup(&cluster, "older").await;
+    import_feed(&cluster, 0, 8).await;
+    import_feed(&cluster, 1, 8).await;
+    let newer = write_backup(&cluster, "newer").await;
+    import_feed(&cluster, 1, 3600).await;
+    let id = save_rule(&cluster, Operation::Create(build_spec(2, Action::Drop, 8))).await;
+    wait_for_expiry(&cluster, id).await;
+    restore_backup(&mut cluster, &older).await;
+    adopt_log(&cluster).await;
+    (cluster.agent.is_restarted).store(is_agent_restarted, Ordering::Relaxed);
+    restore_backup(&mut cluster, &newer).await;
+    list_restored_addresses(&cluster, 0..2)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_restore_omits_an_expired_feed() {
+    assert_eq!(restore_lost_feeds(false).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "restored feeds: []")]
+async fn known_bug_second_restore_after_a_restart_of_the_agents_keeps_a_renewed_feed() {
+    let numbers = restore_lost_feeds(true).await;
+    assert!(numbers == [1], "restored feeds: {numbers:?}");
 }

@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use flooddrop_config::NodeConfig;
 use flooddrop_core::MonotonicTime;
-use flooddrop_log::{
-    ClientConfig, ClientEvent, LogClient, LogState, Operation, RenewalReport, Reply, Request,
-};
+use flooddrop_log::{ClientConfig, ClientEvent, LogClient, LogState, Operation, Reply, Request};
 use flooddrop_net::{LinkDriver, Listener, Network, Service};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -26,6 +24,8 @@ pub(crate) struct Agent {
     token: Arc<str>,
     /// Whether the agent closes the replicas' connections without reporting its revocations.
     pub(crate) ignores_queries: Arc<AtomicBool>,
+    /// Whether it answers them as a new process would, from only the stored state.
+    pub(crate) is_restarted: Arc<AtomicBool>,
 }
 
 impl Agent {
@@ -38,7 +38,7 @@ impl Agent {
             seed: rand::random(),
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
         };
-        let mut client = LogClient::new(config, LogState::default(), MonotonicTime::ZERO);
+        let mut client = LogClient::new(config.clone(), LogState::default(), MonotonicTime::ZERO);
         client.set_members(MonotonicTime::ZERO, [node.get_endpoint()]);
         let network = Network::new(node, &credentials).unwrap();
         let (inputs, receiver) = mpsc::unbounded_channel();
@@ -46,14 +46,17 @@ impl Agent {
             inputs,
             token: token.into(),
             ignores_queries: Arc::default(),
+            is_restarted: Arc::default(),
         };
         tokio::spawn(run_client(
             client,
+            config,
             // Only the first agent of a fleet gets the port.
             network.listen(node.peer_address).ok(),
             LinkDriver::new(network, Service::Log),
             receiver,
             Arc::clone(&agent.ignores_queries),
+            Arc::clone(&agent.is_restarted),
         ));
         agent
     }
@@ -87,10 +90,12 @@ impl Agent {
 
 async fn run_client(
     mut client: LogClient,
+    config: ClientConfig,
     mut listener: Option<Listener>,
     mut links: LinkDriver,
     mut inputs: mpsc::UnboundedReceiver<Input>,
     ignores_queries: Arc<AtomicBool>,
+    is_restarted: Arc<AtomicBool>,
 ) {
     let origin = Instant::now();
     let read_clock = || MonotonicTime::ZERO + origin.elapsed();
@@ -108,9 +113,13 @@ async fn run_client(
             Some(connection) = async { Some(listener.as_mut()?.accept().await) } => if !ignores_queries.load(Ordering::Relaxed) {
                 let state = client.state();
                 let tokens: Vec<_> = state.iter_unrevoked_tokens().collect();
-                let copy = state.clone_without_index();
+                let source = if is_restarted.load(Ordering::Relaxed) {
+                    LogClient::new(config.clone(), state.clone(), read_clock()).copy_renewal_source()
+                } else {
+                    client.copy_renewal_source()
+                };
                 connection.send_json_and_answer(&(state.cursor(), state.revoked_servers(), tokens, state.time_ms()), move |query| {
-                    RenewalReport::answer_query(&copy, query).ok()
+                    source.answer_query(query).ok()
                 });
             },
             event = links.next_event() => client.handle_link_event(read_clock(), event),
