@@ -16,7 +16,6 @@ use crate::arguments::WriteOptions;
 use crate::format::format_text;
 use crate::query::QueryParameters;
 
-const MAPPED_CONFIRMATION: &str = ",\"confirm_mapped\":true";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Above the 10 s in which an agent answers a write, and the wait of `watch`.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -150,22 +149,7 @@ impl Client {
             }
             _ => format!("\nTo retry without applying it twice, add --idempotency-key {key}"),
         };
-        match self.read_response(result, &retry_hint) {
-            // An agent of 0.2.0 accepts IPv4-mapped addresses, but not their confirmation.
-            Err(error)
-                if error.to_string().contains("unknown field `confirm_mapped`")
-                    && body.contains(MAPPED_CONFIRMATION) =>
-            {
-                let body = &body.replace(MAPPED_CONFIRMATION, "");
-                let write = match write {
-                    WriteMethod::Put(_) => WriteMethod::Put(body),
-                    WriteMethod::PutIfMatch(_, tag) => WriteMethod::PutIfMatch(body, tag),
-                    _ => WriteMethod::Post(body),
-                };
-                self.send_write(path, write, options)
-            }
-            response => parse_body(&response?),
-        }
+        parse_body(&self.read_response(result, &retry_hint)?)
     }
 
     fn build_url(&self, path: &str) -> String {

@@ -17,8 +17,10 @@ impl FeatureLevel {
     pub const V2: Self = Self(2);
     /// Adds the preconditions of writes, keys of whole batches and a protected control allowlist.
     pub const V3: Self = Self(3);
+    /// Adds the rule quota of tokens with prefixes.
+    pub const V4: Self = Self(4);
     /// The highest level that this release supports. A new log starts at it.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns level 2 if `is_required`, and otherwise level 1.
     pub const fn select_v2_if(is_required: bool) -> Self {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use flooddrop_config::{ConfigError, Credentials, NodeConfig, format_dns_name};
 use flooddrop_core::{Endpoint, PeerIdentity, Role};
-use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
+use rustls::{AlertDescription, Error as TlsError, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -33,8 +33,8 @@ pub enum Service {
     Raft,
     /// Status queries.
     Query,
-    /// An agent's log position and revoked servers, as one JSON frame, for a replica that recovers.
-    /// Version 2 adds its named tokens and log time, and then answers one query for its renewed rules.
+    /// An agent's log position, revoked servers, named tokens and log time, as one JSON frame, for a
+    /// replica that recovers. The agent then answers one query for its renewed rules.
     Revocations,
     /// The exchange of suspected floods between sites.
     Exchange,
@@ -53,16 +53,27 @@ impl Service {
     pub(crate) const fn alpn_names(self) -> &'static [&'static [u8]] {
         match self {
             Self::Log => &[b"flooddrop-log/1"],
-            // Version N says that entries may have feature level N. Version 3 also adds messages.
-            Self::Raft => &[
-                b"flooddrop-raft/3",
-                b"flooddrop-raft/2",
-                b"flooddrop-raft/1",
-            ],
+            // Version N says that the replica supports feature level N.
+            Self::Raft => &[b"flooddrop-raft/4", b"flooddrop-raft/3"],
             Self::Query => &[b"flooddrop-query/1"],
-            Self::Revocations => &[b"flooddrop-revocations/2", b"flooddrop-revocations/1"],
+            // Version 3 says that the agent supports feature level 4.
+            Self::Revocations => &[b"flooddrop-revocations/3", b"flooddrop-revocations/2"],
             Self::Exchange => &[b"flooddrop-exchange/1"],
         }
+    }
+}
+
+/// Replaces the error of a handshake that found no common ALPN name with its cause and remedy.
+fn explain_version_mismatch(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(
+            TlsError::NoApplicationProtocol
+            | TlsError::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => io::Error::new(
+            io::ErrorKind::Unsupported,
+            "the peer has no wire version in common with this release; only adjacent releases run side by side, so upgrade 0.1.0 and 0.2.0 to 0.3.0 and run `flooddrop upgrade finish` first",
+        ),
+        _ => error,
     }
 }
 
@@ -153,6 +164,7 @@ impl Network {
         let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
             .await
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            .map_err(explain_version_mismatch)
             .inspect_err(|error| {
                 let peer = format_args!("{} ({})", endpoint.identity, endpoint.address);
                 self.failures
@@ -169,7 +181,9 @@ impl Network {
     pub(crate) async fn accept_socket(&self, socket: TcpStream) -> io::Result<Connection> {
         let acceptor = TlsAcceptor::from(self.tls.peer_server.clone());
         let socket = CountingStream::from(socket);
-        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
+            .await?
+            .map_err(explain_version_mismatch)?;
         let session = stream.get_ref().1;
         let peer = session
             .peer_certificates()

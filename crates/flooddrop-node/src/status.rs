@@ -59,7 +59,7 @@ pub enum NodeWarning {
     SmallMtu,
     /// Part of the site runs another release.
     #[error(
-        "part of this site runs another release and detects separately; set a site override on a server of each release"
+        "part of this site runs another release and detects separately; only adjacent releases run side by side, so 0.1.0 and 0.2.0 must upgrade through 0.3.0"
     )]
     MixedVersions,
     /// No server of the site hears an aggregator.

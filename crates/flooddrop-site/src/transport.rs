@@ -15,7 +15,6 @@ use crate::MAX_SITE_SERVERS;
 use crate::authentication::{Keyring, TAG_BYTES};
 use crate::config::{SiteConfig, SiteError, SiteKey};
 use crate::counters::{RefusalCause, SiteCounters};
-use crate::legacy::{self, LegacyDatagram, LegacyPeer};
 use crate::replay::ReplayWindow;
 use crate::wire::{
     Contact, FleetId, Header, MAX_DATAGRAM_BYTES, MembershipMessage, Message, SessionId,
@@ -124,29 +123,13 @@ impl Transport {
     }
 
     pub(crate) fn send_message(&mut self, recipient: Contact, message: &Message<'_>) {
-        self.send_datagram(recipient, |header, fleet| {
-            encode(&(WIRE_VERSION, header, fleet, message))
-        });
-    }
-
-    pub(crate) fn send_legacy_message(&mut self, recipient: LegacyPeer, payload: &[u8]) {
-        self.send_datagram(recipient.contact, |header, fleet| {
-            legacy::encode_unicast(recipient.version, header, fleet, payload)
-        });
-    }
-
-    fn send_datagram(
-        &mut self,
-        recipient: Contact,
-        encode_content: impl FnOnce(Header, FleetId) -> Vec<u8>,
-    ) {
         let header = Header {
             sender: self.local_server,
             sender_contact: self.local_contact,
             recipient_session: recipient.session,
             sequence: self.counters.datagrams_sent,
         };
-        let mut payload = encode_content(header, self.fleet);
+        let mut payload = encode(&(WIRE_VERSION, header, self.fleet, message));
         self.keyring.append_tag(&mut payload);
         debug_assert!(payload.len() <= MAX_DATAGRAM_BYTES);
         self.counters.datagrams_sent += 1;
@@ -208,24 +191,6 @@ impl Transport {
 
     fn is_other_fleet(&self, fleet: FleetId) -> bool {
         fleet != self.fleet && ![fleet, self.fleet].contains(&FleetId::UNKNOWN)
-    }
-
-    /// Authenticates and decodes a datagram of an earlier release. Its message is kept only if it names
-    /// the local session, within which it can be a replay.
-    pub(crate) fn accept_legacy_datagram<'a>(
-        &self,
-        datagram: &'a [u8],
-    ) -> Option<LegacyDatagram<'a>> {
-        let (content, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        if !self.keyring.verify_tag(content, tag) {
-            return None;
-        }
-        let mut decoded = legacy::decode_datagram(content)?;
-        if decoded.header.recipient_session != self.local_contact.session {
-            decoded.unicast = None;
-        }
-        (!self.is_revoked(decoded.header.sender) && !self.is_other_fleet(decoded.fleet))
-            .then_some(decoded)
     }
 
     fn decode_datagram<'a>(

@@ -1,8 +1,8 @@
 //! `adopt-log`: makes diverged agents take the log's state, without reviving revoked access.
 //!
 //! The replicas repeat the revocations that enough agents report. Any other is known only to the
-//! diverged agents, and only until they adopt the log. The agent repeats those itself, unless it runs
-//! an earlier release or the request was retried.
+//! diverged agents, and only until they adopt the log. The agent repeats those itself, unless the request
+//! was retried.
 
 use anyhow::Result;
 use serde_json::Value;
@@ -19,16 +19,12 @@ struct AccessState {
 }
 
 impl AccessState {
-    fn fetch(session: &Session, has_tokens: bool) -> Result<Self> {
+    fn fetch(session: &Session) -> Result<Self> {
         let fetch_list =
             |name: &str| anyhow::Ok(session.client.get_json(&format!("/v1/{name}"))?[name].take());
         Ok(Self {
             revocations: fetch_list("revocations")?,
-            tokens: if has_tokens {
-                fetch_list("tokens")?
-            } else {
-                Value::Null
-            },
+            tokens: fetch_list("tokens")?,
         })
     }
 
@@ -94,9 +90,8 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
     let is_diverged = get_items(&status["alerts"])
         .iter()
         .any(|alert| alert["code"] == "log_diverged");
-    let has_tokens = status["version"] != "0.1.0";
     let previous = is_diverged
-        .then(|| AccessState::fetch(session, has_tokens))
+        .then(|| AccessState::fetch(session))
         .transpose()?;
     let adopt_and_revoke = || {
         let reply = session.send_write("/v1/log/adopt", WriteMethod::PostEmpty, options)?;
@@ -110,14 +105,14 @@ pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()>
             print_revocation(&format!("the host {}", format_text(name)));
         }
         if let Some(previous) = &previous {
-            let mut adopted = AccessState::fetch(session, has_tokens)?;
+            let mut adopted = AccessState::fetch(session)?;
             adopted.remove_tokens(&reply["restored_tokens"]);
             for (description, path, write) in previous.list_missing_revocations(&adopted) {
                 let mut options = options.clone();
                 options.part.clone_from(&path);
                 if let Err(error) = session.send_write(&path, write, &options) {
                     // The leader may have repeated the same revocation meanwhile.
-                    let current = AccessState::fetch(session, has_tokens)?;
+                    let current = AccessState::fetch(session)?;
                     let missing = previous.list_missing_revocations(&current);
                     if missing.iter().any(|(_, other, _)| *other == path) {
                         return Err(error.context(format!("cannot revoke {description}")));

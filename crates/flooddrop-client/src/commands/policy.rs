@@ -132,8 +132,7 @@ impl PolicyCommand {
     }
 }
 
-/// Fails if the agent would refuse `request`. With a read-only token, or an agent of 0.2.0,
-/// the command still shows the changes.
+/// Fails if the agent would refuse `request`. With a read-only token, the command still shows the changes.
 fn check_policy(
     session: &Session,
     request: WriteMethod<'_>,
@@ -141,11 +140,7 @@ fn check_policy(
 ) -> Result<()> {
     options.is_dry_run = true;
     match session.client.send_write("/v1/policy", request, &options) {
-        Err(error)
-            if ["read-only", "dry_run"]
-                .iter()
-                .any(|cause| error.to_string().contains(cause)) =>
-        {
+        Err(error) if error.to_string().contains("read-only") => {
             eprintln!("warning: the agent has not checked the change: {error}");
             Ok(())
         }

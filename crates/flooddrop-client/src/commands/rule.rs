@@ -232,15 +232,7 @@ impl UpdateCommand {
         {
             body["keep_expiry"] = true.into();
         }
-        let save_rule =
-            |body: &Value| session.send_write(&path, WriteMethod::PutIfMatch(body, &tag), write);
-        let reply = match save_rule(&body) {
-            // During an upgrade, an agent of 0.2.0 takes only the remaining lifetime.
-            Err(error) if error.to_string().contains("unknown field `keep_expiry`") => {
-                save_rule(&json!(specification))?
-            }
-            result => result?,
-        };
+        let reply = session.send_write(&path, WriteMethod::PutIfMatch(&body, &tag), write)?;
         if reply["version"]
             .as_u64()
             .is_some_and(|saved| saved < version.into())

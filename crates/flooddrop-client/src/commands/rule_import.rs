@@ -1,6 +1,5 @@
 //! `rule import` and `allow import`.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -22,8 +21,6 @@ use crate::rule_file::{
 const IMPORT_PATH: &str = "/v1/rules/import";
 /// Just below the API's limit on a request body.
 const MAX_PART_BYTES: usize = 31_900_000;
-/// The refusals of `feed` by a log below feature level 3, and by an agent of 0.2.0.
-const FEED_REFUSALS: [&str; 2] = ["an import into feeds needs", "unknown field `feed`"];
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ImportCommand {
@@ -69,17 +66,7 @@ impl ImportCommand {
                 &self.replace_feed(session, name, rules, self.dry_run)?,
             );
         }
-        let summary = match self.add_parts(session, &self.build_parts(session, &rules, "")?) {
-            Err(error)
-                if FEED_REFUSALS
-                    .iter()
-                    .any(|text| error.to_string().contains(text)) =>
-            {
-                self.add_feeds_separately(session, rules)?
-            }
-            result => result?,
-        };
-        match summary {
+        match self.add_parts(session, &self.build_parts(session, &rules)?)? {
             Some(summary) => self.print_summary(session, &summary),
             None => session.output.print_result(&json!({"rule_count": 0}), |_| {
                 "No entries to import.".to_owned()
@@ -87,12 +74,11 @@ impl ImportCommand {
         }
     }
 
-    /// Returns the parts that have rules to save. `key_suffix` extends the idempotency key.
+    /// Returns the parts that have rules to save.
     fn build_parts<'a>(
         &self,
         session: &Session,
         rules: &'a [RuleSpecification],
-        key_suffix: &str,
     ) -> Result<Vec<ImportPart<'a>>> {
         let is_permanent =
             |rule: &ListedRule| rule.expires_at_unix_ms.is_none() && rule.feed.is_none();
@@ -111,7 +97,7 @@ impl ImportCommand {
         let mut parts = Vec::new();
         for (index, (rules, content)) in split_rules(rules)?.into_iter().enumerate() {
             let rules: Vec<_> = rules.iter().filter(|rule| !is_skipped(rule)).collect();
-            let write = self.write.for_part(format_args!("{index}{key_suffix}"));
+            let write = self.write.for_part(index);
             let write =
                 write.with_fingerprint(&json!([content, self.skip_existing, self.options.ttl]));
             parts.extend((!rules.is_empty()).then_some(ImportPart { rules, write }));
@@ -124,7 +110,7 @@ impl ImportCommand {
             return Ok(None);
         };
         if self.dry_run || parts.len() > 1 {
-            self.check_parts(session, parts, 0)?;
+            self.check_parts(session, parts)?;
         }
         let reply = if self.dry_run {
             json!({"rule_count": parts.iter().map(|part| part.rules.len()).sum::<usize>()})
@@ -138,82 +124,6 @@ impl ImportCommand {
         )))
     }
 
-    /// Below feature level 3 the log can only replace a feed, so this refuses unless that ends no rule.
-    fn add_feeds_separately(
-        &self,
-        session: &Session,
-        rules: Vec<RuleSpecification>,
-    ) -> Result<Option<ImportSummary>> {
-        let (mut others, mut feeds) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for rule in rules {
-            match rule.feed.clone() {
-                Some(_) if rule.has_expired() => {}
-                Some(name) => feeds.entry(name).or_default().push(rule),
-                None => others.push(rule),
-            }
-        }
-        let is_limited = |rule: &RuleSpecification| rule.action.as_deref() != Some("allow");
-        let (parts, mut limited_count) = (self.build_parts(session, &others, "/without-feeds")?, 0);
-        // Each step has a feed and its rules, except that of the rules outside feeds.
-        let mut steps = vec![(None, others.clone())];
-        for (name, rules) in feeds {
-            let changes = self
-                .replace_feed(session, &name, rules.clone(), true)?
-                .reply["changes"]
-                .take();
-            if changes["added"] != 0 {
-                ensure!(
-                    changes["removed"] == 0 && changes["updated"] == 0,
-                    "feed {name} has other rules than the file, and adding to it needs `flooddrop upgrade finish`; nothing was saved"
-                );
-                limited_count += get_count(&changes["added"])
-                    .min(rules.iter().filter(|rule| is_limited(rule)).count() as u64);
-                steps.push((Some(name), rules));
-            }
-        }
-        self.check_parts(session, &parts, limited_count)?;
-        // No drop rule may take effect before the allowlist entries that exempt traffic from it.
-        steps
-            .sort_by_key(|(_, rules)| (rules.iter().any(is_limited), rules.iter().all(is_limited)));
-        let mut total: Option<ImportSummary> = None;
-        for (name, rules) in steps {
-            let saved_count = total.as_ref().map_or(0, |total| total.rule_count);
-            let result = match name {
-                Some(name) => self.extend_feed(session, &name, rules).map(Some),
-                None => self.add_parts(session, &parts),
-            };
-            let hint = self.format_resumption_hint();
-            if let Some(mut summary) =
-                result.with_context(|| format!("only {saved_count} entries were saved; {hint}"))?
-            {
-                summary.rule_count += saved_count;
-                summary.reply = json!({"rule_count": summary.rule_count, "revision": summary.reply["revision"]});
-                total = Some(summary);
-            }
-        }
-        Ok(total)
-    }
-
-    /// Replaces a feed that had only some of `rules`, and counts the added ones.
-    fn extend_feed(
-        &self,
-        session: &Session,
-        name: &str,
-        rules: Vec<RuleSpecification>,
-    ) -> Result<ImportSummary> {
-        let summary = self.replace_feed(session, name, rules, self.dry_run)?;
-        let changes = &summary.reply["changes"];
-        ensure!(
-            changes["removed"] == 0,
-            "feed {name} was refreshed during the import, which has undone that; refresh it again"
-        );
-        Ok(ImportSummary {
-            rule_count: get_count(&changes["added"]),
-            details: String::new(),
-            ..summary
-        })
-    }
-
     fn format_resumption_hint(&self) -> String {
         format!(
             "to resume, repeat the command with --idempotency-key {}",
@@ -222,13 +132,7 @@ impl ImportCommand {
     }
 
     /// Sends each part as a dry run. Only one request is atomic, so several are checked first.
-    /// `limited_count` further rules must fit under `rule_limit`.
-    fn check_parts(
-        &self,
-        session: &Session,
-        parts: &[ImportPart],
-        mut limited_count: u64,
-    ) -> Result<()> {
+    fn check_parts(&self, session: &Session, parts: &[ImportPart]) -> Result<()> {
         // A repeat with the same key does not save again the parts that the first attempt saved.
         let is_repeat = self.write.has_idempotency_key() && parts.len() > 1;
         let has_feeds = parts
@@ -243,6 +147,7 @@ impl ImportCommand {
                 .as_mut()
                 .is_some_and(|existing| existing.contains_rule(rule))
         };
+        let mut limited_count = 0;
         for part in parts {
             if !(is_repeat && part.rules.iter().all(|rule| is_saved(rule))) {
                 // An allowlist entry does not count, and a feed gets no second copy of an entry.

@@ -175,7 +175,6 @@ fn print_remote_rules(session: &Session, filter: &RuleFilter) -> Result<()> {
     let query = filter
         .build_query()
         .with_optional("limit", filter.search.limit);
-    // An agent of the first release lacks this endpoint.
     let reply = fetch_fleet_rules(session, &query)
         .inspect_err(|error| eprintln!("warning: cannot search the other sites: {error}"))
         .unwrap_or_default();

@@ -96,7 +96,7 @@ fn print_suppressions(session: &Session, withdrawn_ids: &HashSet<Value>) -> Resu
 }
 
 /// Returns the result for each of `ids`. An overloaded agent refuses a batch, but keeps connections
-/// for single withdrawals. An agent of 0.2.0 searches the other sites for a local rule only in those.
+/// for single withdrawals.
 fn send_withdrawals(
     session: &Session,
     ids: &[RuleId],
@@ -113,18 +113,16 @@ fn send_withdrawals(
             &write.for_part(id),
         )
     };
-    let convert_result = |(id, result): (&RuleId, &Value)| match result["error"].as_str() {
+    let convert_result = |result: &Value| match result["error"].as_str() {
         None => Ok(result.clone()),
-        Some("not_found") if id.is_local() => send_single(id),
         Some(code) => bail!("{} ({code})", format_text(&result["message"])),
     };
     match session.send_write("/v1/rules/batch", WriteMethod::Post(&body), write) {
         Err(error) if error.to_string().ends_with("(overloaded)") => {
             Ok(ids.iter().map(send_single).collect())
         }
-        reply => Ok(ids
+        reply => Ok(get_items(&reply?["results"])
             .iter()
-            .zip(get_items(&reply?["results"]))
             .map(convert_result)
             .collect()),
     }

@@ -129,14 +129,11 @@ impl Node {
             }
             return;
         }
-        let (now, log) = (self.clock.now, &mut self.log);
-        let Some(reply) = self.withdrawals.handle_reply(now, log, id, reply) else {
-            return;
-        };
+        let reply = self.withdrawals.complete_reply(id, reply);
         // The caller must find its write in the filter.
         if reply.is_ok() && !self.is_ready() {
             self.held_replies
-                .push_back((now + ENFORCEMENT_TIMEOUT, id, reply));
+                .push_back((self.clock.now + ENFORCEMENT_TIMEOUT, id, reply));
             return;
         }
         self.flush_events();

@@ -6,7 +6,6 @@ use flooddrop_core::{Author, MonotonicTime, ServerId};
 use flooddrop_log::{Request, RequestId};
 
 use super::Node;
-use super::legacy_overrides::LegacyFetch;
 use crate::enforcement::Enforcement;
 use crate::overrides::find_derived_match;
 use crate::{
@@ -68,9 +67,6 @@ impl Node {
             .overrides
             .set_override(value, self.build_override_stamp())?;
         self.begin_input(now);
-        if scope == OverrideScope::Site {
-            self.legacy_fetch = LegacyFetch::after_override(now);
-        }
         if target == OverrideTarget::TrustDisk {
             if scope == OverrideScope::Site {
                 let overrides = &mut self.enforcement.modes.overrides;

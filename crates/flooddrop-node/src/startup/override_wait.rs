@@ -10,7 +10,7 @@ use crate::site_view::SiteView;
 
 /// A server that hears no peer for this long is cut off. It has probed its peers twice by then.
 const JOIN_TIMEOUT: Duration = Duration::from_millis(300);
-/// The same with an empty disk. Servers of an earlier release probe it only every 500 ms.
+/// The same with an empty disk. If its seeds are down, other servers probe it only every 500 ms.
 const EMPTY_DISK_JOIN_TIMEOUT: Duration = Duration::from_millis(700);
 /// The longest wait of a server that hears peers.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(800);

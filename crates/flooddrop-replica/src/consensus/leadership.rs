@@ -54,8 +54,8 @@ impl Member {
         let leader = self
             .metrics()
             .current_leader
-            .filter(|leader| self.is_ready() && peers.is_upgraded(leader.server))
-            .context("this replica is not ready, or its leader runs an earlier release")?;
+            .filter(|_| self.is_ready())
+            .context("this replica is not ready, or knows no leader")?;
         let request = peers
             .get_peer(leader.server)?
             .send_request(&Request::YieldLeadership);

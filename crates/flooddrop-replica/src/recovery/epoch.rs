@@ -10,8 +10,8 @@ use futures_util::future::{join_all, try_join_all};
 use super::decision::{Base, RecoveryReport, choose_base};
 use super::renewals::fetch_renewals;
 use super::revocations::{
-    MissingRevocations, add_revocations, count_complete_answers, fetch_revocations,
-    find_latest_epoch, list_newer_agents, list_queried_agents, mark_forked_answers,
+    MissingRevocations, add_revocations, fetch_revocations, find_latest_epoch, list_newer_agents,
+    list_queried_agents, mark_forked_answers,
 };
 use crate::consensus::decode_machine;
 use crate::storage::Identity;
@@ -82,7 +82,7 @@ pub(crate) async fn start_epoch(
         Some(Base::Empty) => Vec::new(),
         _ => fetch_revocations(peers.network(), &agents).await,
     };
-    let complete_answer_count = count_complete_answers(&revocations);
+    let complete_answer_count = revocations.len();
     let reports = suspend_replicas(&participants).await?;
     source.check_reports(&reports)?;
     let exported = match (source, choose_base(&reports)) {
@@ -111,13 +111,8 @@ pub(crate) async fn start_epoch(
     mark_forked_answers(&mut revocations, &machine);
     let newer_agents = list_newer_agents(&revocations, &agents, machine.state());
     let renewals = fetch_renewals(peers, &newer_agents, &machine).await?;
-    let missing_revocations = add_revocations(
-        &mut machine,
-        epoch,
-        &mut revocations,
-        &renewals,
-        peers.config(),
-    )?;
+    let missing_revocations =
+        add_revocations(&mut machine, epoch, &revocations, &renewals, peers.config())?;
     let expired_rule_count = rule_count.saturating_sub(machine.state().rules().len());
     let is_changed = machine.state().cursor() != cursor;
     let state = if is_changed {

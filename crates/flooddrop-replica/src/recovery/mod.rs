@@ -2,7 +2,6 @@
 //!
 //! `journal/replica-recovery.md` has the safety argument.
 
-mod agent_history;
 mod decision;
 mod epoch;
 mod lifecycle;

@@ -74,7 +74,7 @@ async fn replace_unlisted_leaders(lifecycle: &Lifecycle, peers: &Peers) {
     let has_unlisted_leader = |peer: &&Peer| {
         peer.get_live_position().is_some_and(|position| {
             let leader = position.last_log_id.leader_id.node_id.server;
-            peers.get_peer(leader).is_err() && peers.is_upgraded(peer.server())
+            peers.get_peer(leader).is_err()
         })
     };
     loop {

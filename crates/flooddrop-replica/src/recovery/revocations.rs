@@ -18,10 +18,8 @@ use flooddrop_log::{
 };
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
-use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use super::agent_history::AgentHistory;
 use super::renewals::receive_frame;
 use crate::inventory::build_genesis;
 use crate::service::ServiceHandle;
@@ -38,14 +36,8 @@ const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
 const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
-/// An agent's frame. Version 1 lacks the tokens and the log time.
-#[derive(Default, Deserialize)]
-struct RevocationsFrame(
-    Cursor,
-    BTreeSet<ServerId>,
-    #[serde(default)] Option<HashSet<TokenVerifier>>,
-    #[serde(default)] u64,
-);
+/// An agent's position, revoked servers, unrevoked tokens and log time.
+type RevocationsFrame = (Cursor, BTreeSet<ServerId>, HashSet<TokenVerifier>, u64);
 
 /// The revoked servers as of one agent's position in the log.
 #[derive(Default)]
@@ -57,9 +49,9 @@ pub(super) struct AgentRevocations {
     is_forked: bool,
     revoked_servers: BTreeSet<ServerId>,
     /// See [`LogState::iter_unrevoked_tokens`].
-    tokens: Option<HashSet<TokenVerifier>>,
-    /// Replaces the fields that an earlier release does not report.
-    history: Option<AgentHistory>,
+    tokens: HashSet<TokenVerifier>,
+    /// Whether the agent runs the previous release.
+    is_outdated: bool,
 }
 
 impl AgentRevocations {
@@ -67,25 +59,12 @@ impl AgentRevocations {
         !self.is_forked && base.includes_cursor(&self.cursor)
     }
 
-    /// Returns the feature level of the agent's release, until the history has been applied.
     const fn get_supported_level(&self) -> FeatureLevel {
-        match self.tokens {
-            Some(_) => FeatureLevel::LATEST,
-            None => FeatureLevel::select_v2_if(!self.cursor.is_empty()),
+        if self.is_outdated {
+            FeatureLevel::V3
+        } else {
+            FeatureLevel::LATEST
         }
-    }
-
-    fn apply_history(&mut self, base: &LogState) {
-        let Some(history) = self.history.take() else {
-            return;
-        };
-        let changes = history.collect_changes_after(base.cursor());
-        if self.cursor.is_empty() {
-            (self.cursor, self.revoked_servers) = (changes.cursor, changes.revoked_servers);
-        }
-        let specs = base.tokens().values().map(|token| &token.spec);
-        let unrevoked = specs.filter(|spec| !changes.revoked_tokens.contains(&*spec.name));
-        self.tokens = Some(unrevoked.map(|spec| spec.verifier).collect());
     }
 }
 
@@ -103,12 +82,7 @@ pub(super) fn mark_forked_answers(answers: &mut [AgentRevocations], base: &State
     }
 }
 
-/// Counts the agents that have reported both their revoked hosts and their tokens.
-pub(super) fn count_complete_answers(answers: &[AgentRevocations]) -> usize {
-    answers.iter().filter(|it| it.tokens.is_some()).count()
-}
-
-/// Returns the agents of this release that have changes which `base` lacks, the newest first.
+/// Returns the agents that have changes which `base` lacks, the newest first.
 pub(super) fn list_newer_agents(
     answers: &[AgentRevocations],
     agents: &BTreeSet<Endpoint>,
@@ -147,28 +121,18 @@ async fn query_agent(network: &Network, endpoint: Endpoint) -> Option<AgentRevoc
         QUERY_TIMEOUT,
         network.connect(endpoint, Service::Revocations),
     );
-    let result = match connection.await.ok()? {
-        Ok(mut connection) => receive_frame(&mut connection.receiver, QUERY_TIMEOUT).await,
-        Err(error) => Err(error),
-    };
-    let RevocationsFrame(cursor, revoked_servers, tokens, time_ms) = match result {
-        Ok(frame) => serde_json::from_slice(&frame).unwrap_or_default(),
-        Err(error) if error.kind() == std::io::ErrorKind::TimedOut => return None,
-        // Release 0.1.0 refuses the service at once.
-        Err(_) => RevocationsFrame::default(),
-    };
-    let history = match tokens {
-        Some(_) => None,
-        None => AgentHistory::fetch(network, endpoint).await,
-    };
-    (!cursor.is_empty() || history.is_some()).then_some(AgentRevocations {
+    let mut connection = connection.await.ok()?.ok()?;
+    let frame = receive_frame(&mut connection.receiver, QUERY_TIMEOUT).await;
+    let (cursor, revoked_servers, tokens, time_ms): RevocationsFrame =
+        serde_json::from_slice(&frame.ok()?).ok()?;
+    (!cursor.is_empty()).then_some(AgentRevocations {
         agent: endpoint.identity.server,
         cursor,
         time_ms,
         is_forked: false,
         revoked_servers,
         tokens,
-        history,
+        is_outdated: connection.is_peer_outdated,
     })
 }
 
@@ -196,24 +160,19 @@ fn count_votes<'a>(
     (report_count > 0).then_some(report_count >= MIN_INDEPENDENT_CONFIRMATIONS)
 }
 
-/// Returns the answers that list tokens, and have changes that `base` lacks.
+/// Returns the answers that have changes that `base` lacks.
 fn iter_token_voters<'a>(
     answers: &'a [AgentRevocations],
     base: &LogState,
 ) -> impl Iterator<Item = &'a AgentRevocations> {
-    answers
-        .iter()
-        .filter(|answer| answer.tokens.is_some() && !answer.is_included_in(base))
+    answers.iter().filter(|answer| !answer.is_included_in(base))
 }
 
 fn select_revocations(
-    answers: &mut [AgentRevocations],
+    answers: &[AgentRevocations],
     base: &LogState,
     min_confirmations: usize,
 ) -> MissingRevocations {
-    for answer in &mut *answers {
-        answer.apply_history(base);
-    }
     let listed = answers.iter().flat_map(|answer| &answer.revoked_servers);
     let servers = &listed.copied().collect::<BTreeSet<_>>() - base.revoked_servers();
     let server_votes = servers.into_iter().map(|server| {
@@ -238,10 +197,7 @@ fn select_revocations(
             })
         });
         let result = count_votes(voters, base, min_confirmations, |answer| {
-            !answer
-                .tokens
-                .iter()
-                .any(|tokens| tokens.contains(&spec.verifier))
+            !answer.tokens.contains(&spec.verifier)
         });
         (result, Operation::RevokeToken(spec.name.clone()))
     });
@@ -260,7 +216,7 @@ fn select_revocations(
 fn select_lost_tokens(answers: &[AgentRevocations], base: &LogState) -> Option<Vec<TokenVerifier>> {
     let voters: Vec<_> = iter_token_voters(answers, base).collect();
     let mut report_counts = HashMap::<_, usize>::new();
-    for verifier in voters.iter().flat_map(|answer| &answer.tokens).flatten() {
+    for verifier in voters.iter().flat_map(|answer| &answer.tokens) {
         *report_counts.entry(*verifier).or_default() += 1;
     }
     report_counts.retain(|_, count| *count == voters.len());
@@ -284,14 +240,14 @@ fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operat
 pub(super) fn add_revocations(
     machine: &mut StateMachine,
     epoch: u64,
-    answers: &mut [AgentRevocations],
+    answers: &[AgentRevocations],
     renewals: &[RenewalReport],
     config: &ReplicaConfig,
 ) -> anyhow::Result<MissingRevocations> {
     let base = machine.state();
     // With no answer, a token that `base` lists as lost may have been restored and revoked since.
-    let has_unverified_tokens = count_complete_answers(answers) == 0
-        && base.iter_unrevoked_tokens().count() > base.tokens().len();
+    let has_unverified_tokens =
+        answers.is_empty() && base.iter_unrevoked_tokens().count() > base.tokens().len();
     let levels = answers.iter().map(AgentRevocations::get_supported_level);
     let agent_level = levels.min().unwrap_or(FeatureLevel::LATEST);
     let missing = select_revocations(answers, base, 1);
@@ -374,15 +330,11 @@ pub(crate) async fn monitor_diverged_agents(
                 Err(error) => tracing::warn!(%error, "cannot ask agents for their revocations"),
             }
         }
-        let mut answers = fetch_revocations(peers.network(), &agents).await;
+        let answers = fetch_revocations(peers.network(), &agents).await;
         let state = service.run_job(|server, _| server.state().clone_without_rules());
         let state = state.await?;
-        for answer in &mut answers {
-            // Its revisions cannot be compared with those that this epoch has added.
-            answer.history = None;
-        }
         let min_confirmations = MIN_INDEPENDENT_CONFIRMATIONS.min(agents.len().saturating_sub(1));
-        for operation in select_revocations(&mut answers, &state, min_confirmations).confirmed {
+        for operation in select_revocations(&answers, &state, min_confirmations).confirmed {
             if let Operation::RevokeToken(name) = &operation
                 && base_tokens.get(name) != state.tokens().get(name)
                 && iter_token_voters(&answers, &state)

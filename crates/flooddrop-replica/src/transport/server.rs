@@ -27,15 +27,12 @@ pub(crate) async fn serve_connection(
         peer,
         sender,
         receiver,
-        is_peer_outdated,
         ..
     } = connection;
     let (queue, mut queued_messages) = mpsc::channel(MAX_QUEUED_REPLIES);
     let send_progress = || {
-        if !is_peer_outdated {
-            // The replies in a full queue show progress too.
-            drop(queue.try_send(encode_value(&(0_u64, Ok::<_, String>(Response::Progress)))));
-        }
+        // The replies in a full queue show progress too.
+        drop(queue.try_send(encode_value(&(0_u64, Ok::<_, String>(Response::Progress)))));
     };
     let report_progress = || {
         lifecycle.context().health.record_transfer();

@@ -7,7 +7,6 @@ mod mistakes;
 mod overload;
 mod reconfigured_agents;
 mod teamwork;
-mod unfinished_upgrade;
 
 use std::fs;
 use std::path::Path;

@@ -87,19 +87,8 @@ fn cleared_override_does_not_return_with_an_upgraded_server() {
         for agent in [0, 1] {
             upgrade_agent(fleet, agent, Disk::Intact, || ());
         }
-        for agent in [2, 0] {
-            fleet.call_api(agent, "PUT", OVERRIDE_PATH, None).unwrap();
-        }
-        // Of two overrides with one target, the old release's is listed.
-        let get_author = |agent| {
-            list_items(fleet, agent, "overrides")
-                .first()
-                .map(|entry| entry["author"]["server"].clone())
-        };
-        assert!(get_author(2).is_some_and(|server| !server.is_null()));
-        fleet.wait_for_recovery("agent 0 has fetched the override of agent 2", || {
-            get_author(0) == get_author(2)
-        });
+        fleet.call_api(2, "PUT", OVERRIDE_PATH, None).unwrap();
+        wait_for_overrides(fleet, 0, &["all"]);
         upgrade_agent(fleet, 2, Disk::Intact, || {
             fleet.call_api(0, "DELETE", OVERRIDE_PATH, None).unwrap();
         });
@@ -150,22 +139,5 @@ fn upgraded_agent_withdraws_a_local_rule_of_the_old_release() {
                 list_local_ids().all(|other| other != id)
             });
         });
-    });
-}
-
-#[test]
-#[ignore = "needs the released binary; run .ci/upgrade"]
-fn fetch_during_an_upgrade_revives_no_cleared_override() {
-    run_with_released_fleet(|fleet| {
-        upgrade_agent(fleet, 0, Disk::Intact, || ());
-        for (agent, method) in [(0, "PUT"), (0, "DELETE"), (2, "PUT")] {
-            fleet.call_api(agent, method, OVERRIDE_PATH, None).unwrap();
-        }
-        // The first fetch is due after 1 s.
-        sleep_ms(3000);
-        assert_eq!(
-            fleet.retry_request("GET", "/v1/overrides", None)["overrides"],
-            serde_json::json!([])
-        );
     });
 }

@@ -241,47 +241,6 @@ fn late_drop_is_caught() {
     });
 }
 
-/// The flood passes at 20.1 s, just after another victim's withdrawal has ended their shared rule.
-fn build_record_with_covering_withdrawal() -> Record {
-    let (mut record, mut wide_rule) = (build_record(), build_rule(1));
-    wide_rule.addresses.dst_addr = Some("198.18.0.0/17".into());
-    record.level_1_end_ms = u64::MAX;
-    record.writes[1].operation = Operation::Suppress { id: "l1".into() };
-    record.writes[1].source = Ipv4Addr::new(198, 18, 17, 1);
-    let event = &mut record.agents[0][0].events[1];
-    (event.kind, event.rule) = ("withdraw".into(), Some(wide_rule.clone()));
-    get_observation(&mut record, 1).rules = vec![wide_rule];
-    get_observation(&mut record, 2)
-        .passed
-        .push(Probe::Flood(VICTIM));
-    record
-}
-
-#[test]
-fn only_the_end_of_a_shared_rule_at_level_1_restarts_the_time_to_drop() {
-    let planted_bugs: [fn(&mut Record); 7] = [
-        |record| record.level_1_end_ms = 19_000,
-        |record| record.writes[1].acknowledgement = None,
-        |record| record.writes[1].source = Ipv4Addr::new(198, 18, 204, 1),
-        |record| record.agents[0][0].events[1].kind = "expire".into(),
-        |record| get_observation(record, 1).passed.push(Probe::Flood(VICTIM)),
-        |record| get_observation(record, 3).passed.push(Probe::Flood(VICTIM)),
-        |record| {
-            let mut own_rule = build_rule(1);
-            own_rule.addresses.dst_addr = Some(VICTIM.to_string());
-            get_observation(record, 1).rules.push(own_rule);
-        },
-    ];
-    for (index, plant_bug) in planted_bugs.into_iter().enumerate() {
-        let list_violations =
-            |record: &Record| run_checker(timeliness::check_time_to_drop, record).violations;
-        let mut record = build_record_with_covering_withdrawal();
-        assert_eq!(list_violations(&record), [""; 0]);
-        plant_bug(&mut record);
-        assert_ne!(list_violations(&record), [""; 0], "planted bug {index}");
-    }
-}
-
 #[test]
 fn late_allowlist_is_caught() {
     assert_caught(filtering::check_allowlist, |record| {

@@ -250,9 +250,6 @@ pub(crate) struct Record {
     pub(crate) floods: Vec<Flood>,
     /// The recoveries, alerts and verdicts that a scenario expected, and did not get in time.
     pub(crate) failed_expectations: Vec<String>,
-    /// When an upgrade ended feature level 1, or 0 if the log never had that level.
-    #[serde(default)]
-    pub(crate) level_1_end_ms: u64,
 }
 
 impl Record {

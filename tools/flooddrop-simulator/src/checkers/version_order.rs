@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::{Match, MonotonicTime, Origin, RuleId};
-use flooddrop_log::{Change, Setting, Suppression};
+use flooddrop_log::Change;
 
 use super::{CheckResult, FinalLog, check_filters, describe_moment};
 use crate::{AppliedBatch, History, ReferenceFilter};
@@ -30,13 +30,6 @@ pub(super) fn check_version_order(history: &History, log: &FinalLog) -> CheckRes
     check_rules_expire(history)
 }
 
-/// At feature level 1, an agent ends a rule that overlaps a withdrawn one by withdrawing it too. As at
-/// level 2, its other destinations may stay dropped.
-fn is_auxiliary(suppression: &Suppression) -> bool {
-    let reason = suppression.author.reason.as_deref().unwrap_or_default();
-    !suppression.id.is_local() && reason.starts_with("overlaps the withdrawn rule")
-}
-
 /// A withdrawn automatic rule must not survive or return as a local rule with another ID. Before
 /// the log ends its suppression, only a rule that first appears `suppress_s` after the append is new.
 fn check_no_suppressed_copy(
@@ -46,7 +39,6 @@ fn check_no_suppressed_copy(
     append_times: &[MonotonicTime],
     first_times: &BTreeMap<RuleId, MonotonicTime>,
 ) -> CheckResult {
-    let mut is_level_1 = true;
     let mut suppress_duration = Duration::ZERO;
     let mut suppressions = BTreeMap::<RuleId, (&Match, MonotonicTime)>::new();
     for (applied, &append_time) in log
@@ -60,13 +52,10 @@ fn check_no_suppressed_copy(
                 suppression: Some(entry),
                 ..
             }
-            | Change::Suppress(entry)
-                if !(is_level_1 && is_auxiliary(entry)) =>
-            {
+            | Change::Suppress(entry) => {
                 suppressions.insert(entry.id, (&entry.matcher, append_time + suppress_duration));
             }
             Change::EndSuppression(id) => _ = suppressions.remove(id),
-            Change::Setting(Setting::FeatureLevel(_)) => is_level_1 = false,
             Change::Policy(policy, _) => suppress_duration = policy.suppress_duration,
             _ => {}
         }

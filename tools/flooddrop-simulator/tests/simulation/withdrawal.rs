@@ -1,20 +1,11 @@
 //! A withdrawal lets the named traffic pass, and floods to other destinations stay dropped.
 
-use flooddrop_core::{FeatureLevel, Match, RuleId};
-use flooddrop_log::{Operation, Proposal, RefusalKind};
+use flooddrop_core::{Match, RuleId};
+use flooddrop_log::{Operation, Proposal};
 use flooddrop_simulator::traffic::{Flood, THRESHOLD_PPS, Vector, build_victim};
 use flooddrop_simulator::{FleetConfig, Simulation};
 
 use crate::fixture::{SECOND, Script, start_custom_fleet};
-
-const LEVELS: [FeatureLevel; 2] = [FeatureLevel::V2, FeatureLevel::V1];
-
-fn start_fleet_at_level(feature_level: FeatureLevel) -> Simulation {
-    start_custom_fleet(FleetConfig {
-        feature_level,
-        ..FleetConfig::default()
-    })
-}
 
 /// Starts a flood at site 0 that has a rule of its own, and one at site 1 that only a /17 rule
 /// drops. That rule covers the first rule if `is_covering`, and otherwise only overlaps it.
@@ -45,8 +36,8 @@ fn assert_only_named_flood_passes(fleet: &mut Simulation, [named_flood, other_fl
     assert_eq!(fleet.run_until(12 * SECOND, is_violated), None);
 }
 
-fn check_withdrawal(level: FeatureLevel, is_covering: bool, is_local: bool) {
-    let mut fleet = start_fleet_at_level(level);
+fn check_withdrawal(is_covering: bool, is_local: bool) {
+    let mut fleet = start_custom_fleet(FleetConfig::default());
     let floods = start_floods_under_wide_rule(&mut fleet, is_covering);
     let rules = &fleet.find_filter(0).unwrap().rules;
     let mut ids = fleet.list_automatic_ids(0, is_local).into_iter();
@@ -64,32 +55,19 @@ fn check_withdrawal(level: FeatureLevel, is_covering: bool, is_local: bool) {
 
 #[test]
 fn withdrawal_under_a_covering_rule_keeps_other_floods_dropped() {
-    for level in LEVELS {
-        check_withdrawal(level, true, true);
-    }
+    check_withdrawal(true, true);
 }
 
 #[test]
 fn withdrawal_ends_a_wider_rule_that_only_overlaps_it() {
-    for level in LEVELS {
-        for is_local in [false, true] {
-            check_withdrawal(level, false, is_local);
-        }
+    for is_local in [false, true] {
+        check_withdrawal(false, is_local);
     }
 }
 
 #[test]
 fn wider_local_rule_is_split_without_a_gap() {
-    check_split_without_a_gap(FeatureLevel::V2);
-}
-
-#[test]
-fn wider_local_rule_is_split_without_a_gap_at_level_1() {
-    check_split_without_a_gap(FeatureLevel::V1);
-}
-
-fn check_split_without_a_gap(level: FeatureLevel) {
-    let mut fleet = start_fleet_at_level(level);
+    let mut fleet = start_custom_fleet(FleetConfig::default());
     let [named_flood, other_flood] = start_floods_under_wide_rule(&mut fleet, true);
     fleet.run_for(4 * SECOND);
     let matcher = Match::from_destination(build_victim(0));
@@ -109,48 +87,24 @@ fn check_split_without_a_gap(level: FeatureLevel) {
 
 #[test]
 fn carpet_bombing_is_dropped_around_a_suppressed_address() {
-    for level in LEVELS {
-        let mut fleet = start_fleet_at_level(level);
-        let matcher = Match::from_destination(build_victim(20));
-        fleet
-            .execute_operation(0, Operation::Suppress(RuleId::Local(1), matcher))
-            .unwrap();
-        let mut floods: Vec<_> = (0..60)
-            .step_by(2)
-            .map(|index| {
-                fleet.start_flood(Flood {
-                    pps_per_site: THRESHOLD_PPS / 4,
-                    ..Flood::new(index, Vector::Ntp, [0])
-                })
+    let mut fleet = start_custom_fleet(FleetConfig::default());
+    let matcher = Match::from_destination(build_victim(20));
+    fleet
+        .execute_operation(0, Operation::Suppress(RuleId::Local(1), matcher))
+        .unwrap();
+    let mut floods: Vec<_> = (0..60)
+        .step_by(2)
+        .map(|index| {
+            fleet.start_flood(Flood {
+                pps_per_site: THRESHOLD_PPS / 4,
+                ..Flood::new(index, Vector::Ntp, [0])
             })
-            .collect();
-        let suppressed_flood = floods.remove(10);
-        fleet.run_for(3 * SECOND);
-        for host in 0..18 {
-            assert!(floods.iter().all(|flood| fleet.drops_flood(host, *flood)));
-            assert!(!fleet.drops_flood(host, suppressed_flood));
-        }
-    }
-}
-
-/// The log at level 1, like an agent of the first release, refuses only nested matches.
-#[test]
-fn variant_of_a_withdrawn_rule_is_refused_at_level_1() {
-    for is_local in [false, true] {
-        let mut fleet = start_fleet_at_level(FeatureLevel::V1);
-        let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
-        fleet.wait_until_dropped(0..18, flood, 2 * SECOND);
-        let id = fleet.list_automatic_ids(0, is_local)[0];
-        fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
-        fleet.run_for(SECOND);
-        let variant = format!(
-            "dst_addr={} src_addr=0.0.0.1-255.255.255.255",
-            build_victim(0)
-        );
-        let operation = Operation::Propose(Proposal::new(variant.parse().unwrap()));
-        let refusal = fleet.execute_operation(6, operation).unwrap_err();
-        assert_eq!(refusal.kind, RefusalKind::Suppressed);
-        // The example packet's suppression refuses it, which also shows that the level is 1.
-        assert!(!refusal.to_string().ends_with(&id.to_string()));
+        })
+        .collect();
+    let suppressed_flood = floods.remove(10);
+    fleet.run_for(3 * SECOND);
+    for host in 0..18 {
+        assert!(floods.iter().all(|flood| fleet.drops_flood(host, *flood)));
+        assert!(!fleet.drops_flood(host, suppressed_flood));
     }
 }

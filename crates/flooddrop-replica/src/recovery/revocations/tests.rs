@@ -64,57 +64,14 @@ fn agents_that_were_cut_off_do_not_outvote_two_that_have_a_revocation() {
                     ..base.cursor()
                 },
                 revoked_servers: is_listed.then_some(REVOKED_SERVER).into_iter().collect(),
+                tokens: base.iter_unrevoked_tokens().collect(),
                 ..AgentRevocations::default()
             });
-        let missing = select_revocations(&mut answers.collect::<Vec<_>>(), &base, 1);
+        let missing = select_revocations(&answers.collect::<Vec<_>>(), &base, 1);
         assert_eq!(
             (missing.confirmed.len(), missing.unconfirmed.len()),
             expected,
             "{agents:?}"
-        );
-    }
-}
-
-#[test]
-fn history_of_an_earlier_release_gives_the_revocations_after_the_backup() {
-    let base = build_base();
-    let revocations = [
-        Operation::SetRevoked(REVOKED_SERVER, true),
-        Operation::RevokeToken("alice".into()),
-    ];
-    for (notes, expected) in [
-        (
-            &[
-                (53, "token alice was revoked"),
-                (52, "server 5 was reinstated"),
-                (51, "server 5 was revoked"),
-                (50, "server 77 was revoked"),
-            ][..],
-            &revocations[..],
-        ),
-        (
-            &[
-                (50, "token bob was revoked"),
-                (2, "token alice was revoked"),
-                (1, "server 77 was revoked"),
-            ],
-            &[],
-        ),
-    ] {
-        let entries = notes.iter().map(|&(revision, message): &(u64, _)| {
-            let note = ("revocation", message, [None::<()>; 3]);
-            (revision, 0_u64, Some(revision), 3_u32, note)
-        });
-        let frame = postcard::to_vec(&(entries.collect::<Vec<_>>(), ServerId(0))).unwrap();
-        let mut history = AgentHistory(Vec::new());
-        history.append_page(&frame).unwrap();
-        let answer = AgentRevocations {
-            history: Some(history),
-            ..AgentRevocations::default()
-        };
-        assert_eq!(
-            select_revocations(&mut [answer], &base, 1).confirmed,
-            expected
         );
     }
 }
@@ -136,17 +93,13 @@ fn recover_machine(machine: &StateMachine, answers: &mut [AgentRevocations]) -> 
 #[test]
 fn replacement_log_has_the_level_of_the_oldest_agent() {
     let cursor = build_base().cursor();
-    let build_answer = |cursor, tokens| AgentRevocations {
+    let build_answer = |is_outdated| AgentRevocations {
         cursor,
-        tokens,
+        is_outdated,
         ..AgentRevocations::default()
     };
-    for (oldest, expected) in [
-        (build_answer(Cursor::default(), None), FeatureLevel::V1),
-        (build_answer(cursor, None), FeatureLevel::V2),
-        (build_answer(cursor, Some([].into())), FeatureLevel::V3),
-    ] {
-        let answers = &mut [oldest, build_answer(cursor, Some([].into()))];
+    for (is_outdated, expected) in [(true, FeatureLevel::V3), (false, FeatureLevel::V4)] {
+        let answers = &mut [build_answer(is_outdated), build_answer(false)];
         assert_eq!(
             recover_state(&StateMachine::default(), answers).feature_level(),
             expected
@@ -159,7 +112,7 @@ fn report_state(state: &LogState) -> AgentRevocations {
         cursor: state.cursor(),
         time_ms: state.time_ms(),
         revoked_servers: state.revoked_servers().clone(),
-        tokens: Some(state.iter_unrevoked_tokens().collect()),
+        tokens: state.iter_unrevoked_tokens().collect(),
         ..AgentRevocations::default()
     }
 }
@@ -180,7 +133,7 @@ fn token_that_a_leader_with_a_fast_clock_created_stays_revoked() {
         epoch: 9,
         ..Command::default()
     });
-    let missing = select_revocations(&mut [report_state(later.state())], backup.state(), 1);
+    let missing = select_revocations(&[report_state(later.state())], backup.state(), 1);
     assert_eq!(missing.confirmed, [revocation]);
 }
 
@@ -191,7 +144,7 @@ fn known_bug_second_restore_below_level_3_keeps_the_tokens_that_the_first_one_lo
     let mut newer = older.clone();
     apply_operation(&mut newer, &build_token_creation());
     let adopted = recover_state(&older, &mut [report_state(newer.state())]);
-    let missing = select_revocations(&mut [report_state(&adopted)], newer.state(), 1);
+    let missing = select_revocations(&[report_state(&adopted)], newer.state(), 1);
     assert!(
         missing.confirmed.is_empty(),
         "the second restore revoked the token"
@@ -273,7 +226,7 @@ fn restore_after_a_bootstrap_keeps_only_an_unrevoked_token() {
             apply_operation(&mut lost, &Operation::RevokeToken("alice".into()));
         }
         let adopted = recover_state(&StateMachine::default(), &mut [report_state(lost.state())]);
-        let missing = select_revocations(&mut [report_state(&adopted)], backup.state(), 1);
+        let missing = select_revocations(&[report_state(&adopted)], backup.state(), 1);
         assert_eq!(missing.confirmed.len(), usize::from(is_revoked));
     }
 }

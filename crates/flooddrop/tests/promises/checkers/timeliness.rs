@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
-use crate::record::{
-    Fault, FaultKind, Flood, Observation, Operation, Probe, Process, Record, Rule, Write,
-};
+use crate::record::{Fault, FaultKind, Observation, Probe, Record};
 
 /// Two elections at a 300 ms round trip, and two attempts of a client that time out.
 const REPLY_GAP_LIMIT_MS: u64 = 10_000;
@@ -65,48 +63,6 @@ pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
     }
 }
 
-/// At feature level 1, a withdrawal also ends a wider rule, which starts the 3 s of that rule's other
-/// floods again. Returns the start of the last one that did so to `flood` before `observation`, or 0.
-fn find_covering_withdrawal(
-    record: &Record,
-    process: &Process,
-    flood: &Flood,
-    observation: &Observation,
-) -> u64 {
-    let end_ms = record.level_1_end_ms.min(observation.time.end);
-    let has_ended_shared_rule = |write: &&Write| {
-        let is_shared = |rule: &Rule| {
-            rule.covers_destination(write.source) && rule.covers_destination(flood.victim)
-        };
-        let was_dropped_by_shared_rules = |time_ms| {
-            let mut observations = process.observations.iter();
-            observations
-                .rfind(|earlier| earlier.time.end < time_ms)
-                .is_some_and(|earlier| {
-                    let mut rules = earlier.rules.iter().filter(|rule| {
-                        rule.action == "drop" && rule.covers_destination(flood.victim)
-                    });
-                    !earlier.passed.contains(&Probe::Flood(flood.victim)) && rules.all(is_shared)
-                })
-        };
-        process.events.iter().any(|event| {
-            event.kind == "withdraw"
-                && (write.time.start..=observation.time.end).contains(&event.time_unix_ms)
-                && event.rule.as_ref().is_some_and(is_shared)
-                && was_dropped_by_shared_rules(event.time_unix_ms)
-        })
-    };
-    record
-        .writes
-        .iter()
-        .filter(|write| write.time.start <= end_ms && write.acknowledgement.is_some())
-        .filter(|write| matches!(write.operation, Operation::Suppress { .. }))
-        .filter(has_ended_shared_rule)
-        .map(|write| write.time.start)
-        .max()
-        .unwrap_or(0)
-}
-
 /// An agent of an attacked site drops the flood from 3 s after the flood started, the agent first
 /// enforced any rule or it was resumed, until the flood ends or its rule is withdrawn. No partition
 /// or fault of another node excuses it.
@@ -141,13 +97,7 @@ pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
                     .time
                     .start
                     .max(first_enforcing.time.start)
-                    .max(resumed_ms)
-                    .max(find_covering_withdrawal(
-                        record,
-                        process,
-                        flood,
-                        observation,
-                    ));
+                    .max(resumed_ms);
                 let is_passed = observation.passed.contains(&Probe::Flood(flood.victim));
                 let delay_ms = is_passed.then(|| observation.time.start.saturating_sub(start_ms));
                 report.max_delay_ms = report.max_delay_ms.max(delay_ms);

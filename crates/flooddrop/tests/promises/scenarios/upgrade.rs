@@ -8,7 +8,7 @@ use super::{
     Scenario, process, recovery, restart_nodes, sleep_past_drop_deadline, wait_until_ready,
 };
 use crate::fleet::{AGENTS, Fleet, SERVERS_PER_SITE};
-use crate::record::{Disk, Operation, read_clock_ms};
+use crate::record::{Disk, Operation};
 use crate::workload::{finish_phase, start_flood};
 use crate::writer::{send_write, withdraw_automatic_rule};
 
@@ -50,13 +50,10 @@ fn upgrade_agents(fleet: &Fleet, _: &[usize], random: &mut SmallRng) {
 }
 
 fn finish_upgrade(fleet: &Fleet, _: &[usize], _: &mut SmallRng) {
-    if fleet.retry_request("GET", "/v1/feature-level", None)["level"] == 1 {
-        fleet.lock_record().level_1_end_ms = read_clock_ms();
-    }
     fleet.wait_for_recovery("`upgrade finish` succeeds", || {
         fleet.run_command(&FINISH_ARGUMENTS)
     });
     let reply = fleet.retry_request("GET", "/v1/feature-level", None);
-    fleet.expect_condition(reply["level"] == 3, &format!("{reply} has level 3"));
+    fleet.expect_condition(reply["level"] == 4, &format!("{reply} has level 4"));
     sleep_past_drop_deadline();
 }
