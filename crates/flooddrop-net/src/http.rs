@@ -43,6 +43,12 @@ struct OpenConnection {
     idle_since: IdleSince,
 }
 
+impl Drop for OpenConnection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
 /// Returns the token of the header `Authorization: Bearer TOKEN`.
 pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers
@@ -55,7 +61,7 @@ pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
         .then_some(token.trim())
 }
 
-/// Serves `router` on `listener` until the runtime stops.
+/// Serves `router` on `listener` until the future is dropped, which closes its connections.
 pub async fn serve_http(
     listener: TcpListener,
     tls_config: Option<Arc<rustls::ServerConfig>>,
@@ -119,7 +125,7 @@ fn free_capacity(connections: &mut Vec<OpenConnection>, max_count: usize) -> boo
         .min()
         .filter(|(idle_since, _)| idle_since.elapsed() >= EVICTION_TIMEOUT);
     if let Some((_, index)) = longest_idle {
-        connections.swap_remove(index).task.abort();
+        connections.swap_remove(index);
     }
     longest_idle.is_some()
 }

@@ -10,7 +10,7 @@ use flooddrop_core::RequestKey;
 use flooddrop_net::host::register_termination_signals;
 use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
@@ -25,6 +25,7 @@ use crate::transport::{Peer, Peers, serve_connection};
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
 const MAX_QUERY_CONNECTIONS: usize = 1024;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 /// The workers encrypt the stream for up to 1,200 relays. More only cost memory.
 const MAX_WORKER_THREADS: usize = 8;
@@ -57,6 +58,8 @@ pub struct Replica {
     supervisor: JoinHandle<anyhow::Result<()>>,
     /// Dropping it ends the supervisor.
     shutdown_guard: oneshot::Sender<()>,
+    /// Closed once the last task or thread has released the data directory.
+    directory_release: Option<watch::Receiver<()>>,
 }
 
 impl Replica {
@@ -72,7 +75,13 @@ impl Replica {
         let path = &config.node.data_directory;
         let disk = DataDirectory::open(path)
             .with_context(|| format!("cannot open data_directory {}", path.display()))?;
-        Self::start_on_disk(config, Arc::new(disk), MIN_COMPACTION_BYTES, link_runtime).await
+        let directory_release = Some(disk.watch_release());
+        let replica =
+            Self::start_on_disk(config, Arc::new(disk), MIN_COMPACTION_BYTES, link_runtime).await?;
+        Ok(Self {
+            directory_release,
+            ..replica
+        })
     }
 
     pub(crate) async fn start_on_disk(
@@ -155,6 +164,7 @@ impl Replica {
             tasks,
             supervisor,
             shutdown_guard,
+            directory_release: None,
         })
     }
 
@@ -171,12 +181,23 @@ impl Replica {
         }
     }
 
-    /// Stops the replica. A leader first hands over, which spares the others an election timeout.
-    pub async fn shut_down(self) -> anyhow::Result<()> {
+    /// Stops the replica, and unlocks its data directory. A leader first hands over, which spares the
+    /// others an election timeout.
+    pub async fn shut_down(mut self) -> anyhow::Result<()> {
         if let Ok(member) = self.lifecycle.state().get_member() {
             member.transfer_leadership().await;
         }
-        self.stop_tasks().await
+        let directory_release = self.directory_release.take();
+        self.stop_tasks().await?;
+        if let Some(mut release) = directory_release {
+            // Aborted tasks and the disk's threads end a moment later.
+            drop(
+                timeout(RELEASE_TIMEOUT, release.changed())
+                    .await
+                    .context("data_directory is still in use after the shutdown")?,
+            );
+        }
+        Ok(())
     }
 
     pub(crate) async fn stop_tasks(mut self) -> anyhow::Result<()> {

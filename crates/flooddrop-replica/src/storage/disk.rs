@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use tokio::sync::watch;
+
 const LOG_FILE_NAME: &str = "replica.log";
 const TEMPORARY_FILE_NAME: &str = "replica.log.tmp";
 
@@ -30,6 +32,8 @@ pub(crate) trait DiskFile: Send {
 pub(crate) struct DataDirectory {
     path: PathBuf,
     handle: File,
+    /// Dropped after the lock has been released.
+    release_guard: watch::Sender<()>,
 }
 
 impl DataDirectory {
@@ -45,7 +49,20 @@ impl DataDirectory {
         Ok(Self {
             path: path.to_owned(),
             handle,
+            release_guard: watch::Sender::new(()),
         })
+    }
+
+    /// Returns a receiver that is closed once the directory is unlocked.
+    pub(crate) fn watch_release(&self) -> watch::Receiver<()> {
+        self.release_guard.subscribe()
+    }
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        // Closing would leave the lock with a child process that has not yet called exec.
+        drop(self.handle.unlock());
     }
 }
 
