@@ -73,7 +73,7 @@ fn history_of_an_interval_has_the_rules_that_were_live_throughout() {
     assert_eq!(collect_values(&page["live_rules"], "id"), expected);
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub(crate) fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         let (source, destination) = (entry.path(), destination.join(entry.file_name()));
@@ -86,7 +86,7 @@ fn copy_directory(source: &Path, destination: &Path) {
 }
 
 /// Permits further keys in the objects of `actual`.
-fn assert_includes(actual: &Value, expected: &Value) {
+pub(crate) fn assert_includes(actual: &Value, expected: &Value) {
     match expected {
         Value::Object(fields) => fields
             .iter()

@@ -86,7 +86,7 @@ fn new_features_are_refused_until_the_level_is_raised() {
     for operation in &operations {
         log.execute_operation(operation).unwrap();
     }
-    for level in [1, 4].map(FeatureLevel) {
+    for level in [1, 5].map(FeatureLevel) {
         assert_eq!(
             get_refusal_kind(log.execute_operation(&Operation::RaiseFeatureLevel(level))),
             RefusalKind::Invalid
@@ -97,12 +97,12 @@ fn new_features_are_refused_until_the_level_is_raised() {
 #[test]
 fn an_entry_of_a_later_release_does_not_decode() {
     let command = Command {
-        required_level: FeatureLevel(4),
+        required_level: FeatureLevel(5),
         ..Command::default()
     };
     assert_eq!(
         Command::decode(&command.encode()),
-        Err(FormatError::UnsupportedLevel(FeatureLevel(4)))
+        Err(FormatError::UnsupportedLevel(FeatureLevel(5)))
     );
     let submission =
         TestLog::new(build_policy()).prepare_submission(0, &Operation::ClearSuppression(None));

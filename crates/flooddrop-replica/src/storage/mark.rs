@@ -35,7 +35,7 @@ impl HighWaterMark {
         Self::open_with_boot_id(runtime_directory, read_boot_id())
     }
 
-    pub(super) fn open_with_boot_id(runtime_directory: &Path, boot_id: String) -> io::Result<Self> {
+    pub(crate) fn open_with_boot_id(runtime_directory: &Path, boot_id: String) -> io::Result<Self> {
         fs::create_dir_all(runtime_directory)?;
         let file = File::options()
             .read(true)

@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::cluster::Cluster;
 use super::operator::run_command;
 use crate::consensus::replay_log;
-use crate::storage::{SimulatedDisk, read_log};
+use crate::storage::{HighWaterMark, SimulatedDisk, read_log};
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -64,7 +64,7 @@ async fn check_released_state(cluster: &Cluster) {
 
 #[test]
 fn released_log_replays_to_the_same_hash() {
-    for commit in ["f28fe41", "dc55135"] {
+    for commit in ["f28fe41", "dc55135", "cf64eae"] {
         let directory = get_fixture_path("..").join(commit);
         let config =
             ReplicaConfig::load(&directory.join("init/hosts/iad-log/replica.toml")).unwrap();
@@ -120,6 +120,42 @@ async fn backup_of_the_second_release_is_restored_whole() {
         (rule_count, state.tokens().len(), state.feature_level().0),
         (9, 1, 2)
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_the_third_release_is_restored_whole() {
+    let mut cluster = provision_released_fleet("cf64eae");
+    cluster.start_replicas([0]).await;
+    let path = get_fixture_path("../cf64eae/log.backup");
+    run_command(&cluster, &["restore", path.to_str().unwrap()])
+        .await
+        .unwrap();
+    let state = cluster.fleet.fetch_state().await;
+    let rules = state.rules().iter().map(flooddrop_log::EncodedRule::decode);
+    let rule_count = rules
+        .filter(|rule| rule.feed.as_deref() != Some(flooddrop_log::CONTROL_FEED))
+        .count();
+    assert_eq!(
+        (rule_count, state.tokens().len(), state.feature_level().0),
+        (6, 1, 3)
+    );
+}
+
+#[test]
+fn released_mark_validates_its_log() {
+    let directory = get_fixture_path("../cf64eae");
+    let config = ReplicaConfig::load(&directory.join("init/hosts/iad-log/replica.toml")).unwrap();
+    let disk = SimulatedDisk::from_bytes(fs::read(directory.join("replica.log")).unwrap());
+    let (log, _) = read_log(&disk, config.node.fleet_id).unwrap();
+    let runtime_directory = tempfile::tempdir().unwrap();
+    fs::copy(
+        directory.join("replica.mark"),
+        runtime_directory.path().join("replica.mark"),
+    )
+    .unwrap();
+    let boot_id = "cdde1fcb-c45a-48a4-bc2a-f6d6e2e39210\n".to_owned();
+    let mark = HighWaterMark::open_with_boot_id(runtime_directory.path(), boot_id).unwrap();
+    assert!(mark.validates_log(&log.unwrap()));
 }
 
 /// `.ci/host-faults` also runs this with a clock that reads 1970.

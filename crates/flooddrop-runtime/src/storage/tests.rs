@@ -20,10 +20,14 @@ const NOW: MonotonicTime = MonotonicTime::ZERO;
 
 fn open_fixture(site: SiteId) -> Node {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/f28fe41");
-    let mut stored = load_stored_state(&directory, &directory);
+    open_node(&directory, &directory, site)
+}
+
+fn open_node(data_directory: &Path, runtime_directory: &Path, site: SiteId) -> Node {
+    let mut stored = load_stored_state(data_directory, runtime_directory);
     assert!(stored.tombstones.is_some());
     // The mark is of another boot, so it is taken without the check of its boot ID.
-    stored.mark = read_valid_records(&directory.join(MARK_FILE))
+    stored.mark = read_valid_records(&runtime_directory.join(MARK_FILE))
         .into_iter()
         .nth(1);
     let identity = PeerIdentity {
@@ -76,6 +80,17 @@ fn data_of_the_first_release_is_enforced_without_the_log() {
         ),
     ];
     assert_eq!(overrides, expected);
+}
+
+#[test]
+fn mark_and_baseline_of_the_third_release_open_whole() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../flooddrop-replica/tests/fixtures/cf64eae/flood");
+    let node = open_node(&directory.join("agent"), &directory, SiteId(0));
+    assert!(node.is_ready());
+    assert_eq!(node.counters().unusable_records, 0);
+    assert_eq!(node.log_state().revision(), Revision(8));
+    assert!(node.get_status(NOW).has_baseline);
 }
 
 #[test]

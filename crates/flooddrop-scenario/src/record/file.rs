@@ -97,7 +97,7 @@ fn decode_records<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::HostRecord;
+    use crate::record::{AgentRecord, HostRecord};
 
     fn encode_example_records() -> Vec<u8> {
         let directory = tempfile::tempdir().unwrap();
@@ -109,6 +109,16 @@ mod tests {
         writer.append_record(102.5, &HostRecord::End).unwrap();
         writer.flush_records().unwrap();
         fs::read(path).unwrap()
+    }
+
+    #[test]
+    fn records_of_the_third_release_open_whole() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../flooddrop-replica/tests/fixtures/cf64eae/flood/records");
+        let host_records = read_records(&directory.join("127.0.0.1.0.records"), 0.0).unwrap();
+        assert!(matches!(host_records.last(), Some((_, HostRecord::End))));
+        let path = directory.join("site0-server0.0.records");
+        assert!(read_records::<AgentRecord>(&path, 0.0).unwrap().len() > 30);
     }
 
     #[test]

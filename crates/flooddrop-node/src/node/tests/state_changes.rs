@@ -297,25 +297,6 @@ fn override_disables_an_updated_automatic_rule_together_with_its_local_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the cleared override stays cleared")]
-fn known_bug_cleared_override_returns_with_an_upgraded_server() {
-    let upgraded = restore_node(SiteId(0), 1, Some(encode_released_override(true, 7)));
-    let mut nodes = [create_node(0), upgraded];
-    let (scope, target) = (OverrideScope::Site, OverrideTarget::DisableAll);
-    let now = MonotonicTime::from_millis(60_000);
-    nodes[0]
-        .set_override(now, scope, target, Author::default())
-        .unwrap();
-    nodes[0].clear_override(now, scope, target).unwrap();
-    repair_node(&mut nodes, 0, 1, || true);
-    assert_eq!(
-        nodes[0].iter_overrides().count(),
-        0,
-        "the cleared override stays cleared"
-    );
-}
-
-#[test]
 fn outage_before_a_withdrawal_does_not_count_toward_its_suppression() {
     let (mut node, mut machine) = (create_node(0), create_machine(1));
     submit_operation(&mut machine, &Operation::Withdraw(RuleId::Global(1)));
