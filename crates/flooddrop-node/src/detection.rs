@@ -39,7 +39,7 @@ pub(crate) struct Detection {
     share: Option<(u64, u64)>,
     /// The wall-clock start of each ongoing attack, by its ID.
     attack_start_times: BTreeMap<u64, u64>,
-    next_baseline_write: MonotonicTime,
+    pub(crate) next_baseline_write: MonotonicTime,
 }
 
 impl Detection {
@@ -129,12 +129,11 @@ impl Detection {
         AttackNotification { kind, report }
     }
 
-    pub(crate) fn is_baseline_write_due(&self, now: MonotonicTime) -> bool {
-        now >= self.next_baseline_write
+    pub(crate) fn schedule_baseline_write(&mut self, now: MonotonicTime) {
+        self.next_baseline_write = now + BASELINE_WRITE_INTERVAL;
     }
 
-    pub(crate) fn build_baseline_write(&mut self, clock: &Clock) -> StorageCommand {
-        self.next_baseline_write = clock.now + BASELINE_WRITE_INTERVAL;
+    pub(crate) fn build_baseline_write(&self, clock: &Clock) -> StorageCommand {
         let baseline = self.detector.export_baseline(clock.get_corrected_time());
         StorageCommand::WriteBaseline(baseline.into())
     }

@@ -16,9 +16,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(15);
 const MAX_ATTEMPTS: u8 = 3;
 /// A reply states remaining lifetimes, so a late one would extend them.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(500);
-/// After this many rounds of the same mismatch, a server fetches only once per `SLOW_ROUNDS`.
-const FAST_ROUNDS: u64 = 3;
-const SLOW_ROUNDS: u64 = 3;
+/// While a mismatch is this young, every round starts a fetch.
+const FAST_REPAIR_DURATION: Duration = Duration::from_millis(125);
+/// The interval between fetches afterwards, however many rounds run.
+const SLOW_REPAIR_INTERVAL: Duration = Duration::from_millis(150);
 /// An ID takes up to 10 bytes, and the rest of a request up to 48.
 const IDS_PER_REQUEST: usize = (DATAGRAM_PAYLOAD_BYTES - 48) / 10;
 const MAX_ITEM_BYTES: usize = DATAGRAM_PAYLOAD_BYTES - 16;
@@ -38,7 +39,10 @@ pub(crate) struct Repair {
     fetch: Option<Fetch>,
     /// This server's digest and the newest one, when they last differed.
     mismatch: (Digest, Digest),
-    mismatch_round_count: u64,
+    mismatch_start_time: MonotonicTime,
+    /// The fetches that this mismatch has started, and the earliest time of the next slow one.
+    fetch_count: u64,
+    next_slow_fetch_time: MonotonicTime,
 }
 
 /// A request's nonce is the time of sending, in wrapping milliseconds.
@@ -62,18 +66,18 @@ impl Repair {
         let random = Some(control.random_holder.1).filter(differs);
         let mismatch = (digest, control.newest_holder.1.digest);
         if mismatch != self.mismatch {
-            (self.mismatch, self.mismatch_round_count) = (mismatch, 0);
+            (self.mismatch, self.mismatch_start_time) = (mismatch, now);
+            (self.fetch_count, self.next_slow_fetch_time) = (0, now);
         }
-        self.mismatch_round_count += 1;
-        let holder = match self.mismatch_round_count {
-            ..=FAST_ROUNDS => newest,
-            count if count % (2 * SLOW_ROUNDS) == 0 => newest.or(random),
-            count if count % SLOW_ROUNDS == 0 || newest.is_none() => random.or(newest),
-            _ => None,
+        let (holder, send_time) = match (newest, random) {
+            _ if now - self.mismatch_start_time < FAST_REPAIR_DURATION => (newest, now),
+            (None, _) => (random, now),
+            _ if self.fetch_count % 2 == 1 => (random.or(newest), self.next_slow_fetch_time),
+            _ => (newest, self.next_slow_fetch_time),
         };
         self.fetch = holder.map(|holder| Fetch {
             peer: holder.claim.server,
-            send_time: now,
+            send_time: send_time.max(now),
             attempt_count: 0,
         });
     }
@@ -85,9 +89,13 @@ impl Repair {
     /// Returns the peer to which a request is due, and the size of its datagrams.
     pub(crate) fn poll_request(&mut self, now: MonotonicTime) -> Option<(ServerId, DatagramSize)> {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.send_time <= now)?;
+        if fetch.attempt_count == 0 {
+            self.fetch_count += 1;
+            self.next_slow_fetch_time = now + SLOW_REPAIR_INTERVAL;
+        }
         fetch.attempt_count += 1;
         fetch.send_time = now + RETRY_INTERVAL * u32::from(fetch.attempt_count);
-        let has_failed = fetch.attempt_count > 1 || self.mismatch_round_count > 1;
+        let has_failed = fetch.attempt_count > 1 || self.fetch_count > 1;
         let request = (fetch.peer, DatagramSize::after_failures(has_failed.into()));
         self.fetch
             .take_if(|fetch| fetch.attempt_count == MAX_ATTEMPTS);

@@ -1,13 +1,16 @@
 //! What the last merged round says about the site.
 
-use flooddrop_core::{Admission, Endpoint, ServerId};
+use std::time::Duration;
+
+use flooddrop_core::{Admission, Endpoint, MonotonicTime, ServerId};
 
 use crate::SiteStatus;
 use crate::summary::ControlSummary;
 
-const MAX_MISSED_ROUNDS: u64 = 10;
-/// About 10 to 20 s, which is longer than any change of aggregators.
-const MAX_ROUNDS_WITHOUT_AGGREGATOR: u64 = 200;
+/// These take a quiet site less than the shortest suspension that a server corrects its clock for.
+const MAX_MISSED_ROUNDS: u64 = 7;
+/// Longer than any change of aggregators.
+const MAX_AGGREGATOR_OUTAGE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct SiteView {
@@ -17,13 +20,14 @@ pub(crate) struct SiteView {
     pub(crate) received_admissions: Vec<Admission>,
     pub(crate) status: SiteStatus,
     pub(crate) control: ControlSummary,
-    /// The consecutive rounds in which no server heard an aggregator.
-    pub(crate) rounds_without_aggregator: u64,
+    /// The first and the last of the consecutive rounds in which no server heard an aggregator.
+    pub(crate) aggregator_outage: Option<(MonotonicTime, MonotonicTime)>,
 }
 
 impl SiteView {
     pub(crate) fn record_round(
         &mut self,
+        now: MonotonicTime,
         round: u64,
         control: ControlSummary,
         contributor_count: usize,
@@ -39,16 +43,13 @@ impl SiteView {
             totals: control.totals,
             alert_flags: control.alert_flags,
         };
-        self.rounds_without_aggregator = if control.has_aggregator {
-            0
-        } else {
-            self.rounds_without_aggregator + 1
-        };
+        let outage_start = self.aggregator_outage.map_or(now, |(start, _)| start);
+        self.aggregator_outage = (!control.has_aggregator).then_some((outage_start, now));
         self.control = control;
     }
 
-    pub(crate) const fn lacks_aggregator(&self) -> bool {
-        self.rounds_without_aggregator > MAX_ROUNDS_WITHOUT_AGGREGATOR
+    pub(crate) fn lacks_aggregator(&self) -> bool {
+        (self.aggregator_outage).is_some_and(|(start, end)| end - start > MAX_AGGREGATOR_OUTAGE)
     }
 
     /// Returns whether this server missed many rounds before `round`, as a suspended one does.

@@ -117,6 +117,10 @@ impl RecordFile {
         self.retry_time.get_or_insert(now + RETRY_INTERVAL);
     }
 
+    pub(crate) const fn get_retry_time(&self) -> Option<MonotonicTime> {
+        self.retry_time
+    }
+
     /// Returns the write that repairs the file after a failure, once it is due.
     pub(crate) fn poll_retry(
         &mut self,

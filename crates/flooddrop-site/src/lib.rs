@@ -24,6 +24,7 @@ pub use config::{ExchangeKind, SiteConfig, SiteError, SiteKey};
 pub use counters::{RefusalCause, SiteCounters};
 pub use datagram_size::DatagramSize;
 pub use fragment::{DATAGRAM_PAYLOAD_BYTES, MAX_SUMMARY_BYTES};
+pub use round_clock::RoundTrigger;
 pub use site::{Site, SiteEvent};
 pub use transport::Transmit;
 pub use wire::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES, peek_sender};

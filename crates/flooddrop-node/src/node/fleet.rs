@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flooddrop_core::{LinkEvent, MonotonicTime};
+use flooddrop_site::RoundTrigger;
 
 use super::Node;
 use crate::FleetLayout;
@@ -30,7 +31,7 @@ impl Node {
                 .detector
                 .add_key_states(self.clock.get_corrected_time(), states)
         {
-            self.site.request_round(now);
+            self.site.request_round(now, RoundTrigger::Query);
         }
         self.finish_input();
     }

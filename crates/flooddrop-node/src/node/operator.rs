@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flooddrop_core::{Author, MonotonicTime, ServerId};
 use flooddrop_log::{Request, RequestId};
+use flooddrop_site::RoundTrigger;
 
 use super::Node;
 use crate::enforcement::Enforcement;
@@ -103,7 +104,8 @@ impl Node {
         self.apply_overrides();
         if scope == OverrideScope::Site {
             self.send_override_write(target);
-            self.site.request_round(self.clock.now);
+            self.site
+                .request_round(self.clock.now, RoundTrigger::Override);
         }
         self.finish_input();
     }

@@ -314,7 +314,7 @@ impl Simulation {
                     });
                     if server.extra_round_count > 0 {
                         server.extra_round_count -= 1;
-                        site.request_round(now);
+                        site.request_round(now, flooddrop_site::RoundTrigger::Query);
                     } else if server.postpones_rounds {
                         site.postpone_round(now);
                     }
