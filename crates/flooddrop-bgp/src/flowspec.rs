@@ -8,6 +8,7 @@ use flooddrop_core::{
 };
 
 use crate::RouteError;
+use crate::message::convert_length;
 
 /// The numeric fields that FlowSpec can match.
 pub const FLOWSPEC_FIELDS: [Field; 7] = [
@@ -20,9 +21,10 @@ pub const FLOWSPEC_FIELDS: [Field; 7] = [
     Field::Fragment,
 ];
 
-/// The longest NLRI, without its length. A longer one needs a two-byte length (RFC 8955,
-/// section 4.1), which several implementations get wrong, and a wrong length resets the session.
-pub(crate) const MAX_NLRI_BYTES: usize = 239;
+/// The most terms in one component. FRR has room for five: 8.4.4 writes a sixth past its array, and
+/// resets the session at a seventh. This also keeps an NLRI below the 240 bytes from which its
+/// length takes two bytes (RFC 8955, section 4.1), which some implementations get wrong.
+pub(crate) const MAX_TERM_COUNT: usize = 5;
 
 /// Component types (RFC 8955, section 4.2.2).
 mod component {
@@ -116,30 +118,81 @@ impl FlowSpecMatch {
             if source.family() != self.dst_addr.family() {
                 return Err(RouteError::SourceFamily(source));
             }
-            encode_prefix(component::SOURCE, source, &mut body);
+            if source.length() > 0 {
+                encode_prefix(component::SOURCE, source, &mut body);
+            }
         }
         // An NLRI lists its components in ascending order of type.
         let mut components = BTreeMap::new();
         for (&field, ranges) in &self.ranges {
             let component_type = get_component_type(field)?;
             validate_ranges(field, ranges)?;
-            let terms = match field {
-                Field::Fragment => build_fragment_terms(ranges),
-                _ => build_numeric_terms(ranges),
-            };
-            components.insert(component_type, terms);
+            components.insert(
+                component_type,
+                (field.name(), build_range_terms(field, ranges)),
+            );
         }
         if let Some(alternatives) = &self.tcp_flags {
-            components.insert(component::TCP_FLAGS, build_flag_terms(alternatives)?);
+            validate_flags(alternatives)?;
+            components.insert(
+                component::TCP_FLAGS,
+                ("tcp_flags", build_flag_terms(alternatives)),
+            );
         }
-        for (component_type, terms) in components {
+        for (component_type, (name, terms)) in components {
+            if terms.len() > MAX_TERM_COUNT {
+                return Err(RouteError::TooManyTerms(name, terms.len()));
+            }
             encode_terms(component_type, &terms, &mut body);
         }
-        match u8::try_from(body.len()) {
-            Ok(length) if body.len() <= MAX_NLRI_BYTES => Ok([&[length], &body[..]].concat()),
-            _ => Err(RouteError::TooLong(body.len())),
-        }
+        Ok([&[convert_length(body.len())], &body[..]].concat())
     }
+
+    /// Returns matches that together match the same packets, and of which none has
+    /// [`RouteError::TooManyTerms`]. Their number is a product over the conditions, so take only as
+    /// many as the route cap allows.
+    pub fn split_conditions(&self) -> impl Iterator<Item = Self> {
+        let first = Self {
+            src_addr: self.src_addr,
+            ..Self::new(self.dst_addr)
+        };
+        let mut parts: Box<dyn Iterator<Item = Self>> = Box::new(std::iter::once(first));
+        for (&field, ranges) in &self.ranges {
+            let chunks = split_alternatives(ranges, |chunk| build_range_terms(field, chunk));
+            parts = Box::new(parts.flat_map(move |part| {
+                chunks.clone().into_iter().map(move |chunk| {
+                    let mut part = part.clone();
+                    part.ranges.insert(field, chunk.to_vec());
+                    part
+                })
+            }));
+        }
+        if let Some(alternatives) = &self.tcp_flags {
+            let chunks = split_alternatives(alternatives, build_flag_terms);
+            parts = Box::new(parts.flat_map(move |part| {
+                chunks.clone().into_iter().map(move |chunk| Self {
+                    tcp_flags: Some(chunk.to_vec()),
+                    ..part.clone()
+                })
+            }));
+        }
+        parts
+    }
+}
+
+/// Splits `alternatives` into the longest chunks that have at most [`MAX_TERM_COUNT`] terms.
+fn split_alternatives<T>(
+    mut alternatives: &[T],
+    build_terms: impl Fn(&[T]) -> Vec<Term>,
+) -> Vec<&[T]> {
+    let mut chunks = Vec::new();
+    while !alternatives.is_empty() {
+        let length = (2..=alternatives.len())
+            .take_while(|&length| build_terms(&alternatives[..length]).len() <= MAX_TERM_COUNT)
+            .last();
+        chunks.extend(alternatives.split_off(..length.unwrap_or(1)));
+    }
+    chunks
 }
 
 const fn get_component_type(field: Field) -> Result<u8, RouteError> {
@@ -180,14 +233,21 @@ fn encode_prefix(component_type: u8, prefix: Prefix, output: &mut Vec<u8>) {
     output.extend(&prefix.bits().to_be_bytes()[..prefix.length().div_ceil(8).into()]);
 }
 
-fn build_numeric_terms(ranges: &[ValueRange]) -> Vec<Term> {
+fn build_range_terms(field: Field, ranges: &[ValueRange]) -> Vec<Term> {
+    if field == Field::Fragment {
+        return build_fragment_terms(ranges);
+    }
     let mut terms = Vec::new();
-    for range in ranges {
-        if range.is_exact() {
-            terms.push((operator::EQUAL, range.min));
+    for &ValueRange { min, max } in ranges {
+        if min == max {
+            terms.push((operator::EQUAL, min));
+        } else if min == 0 {
+            terms.push((operator::LESS_OR_EQUAL, max));
         } else {
-            terms.push((operator::GREATER_OR_EQUAL, range.min));
-            terms.push((operator::AND | operator::LESS_OR_EQUAL, range.max));
+            terms.push((operator::GREATER_OR_EQUAL, min));
+            if max < field.max_value() {
+                terms.push((operator::AND | operator::LESS_OR_EQUAL, max));
+            }
         }
     }
     terms
@@ -221,18 +281,25 @@ fn build_fragment_terms(ranges: &[ValueRange]) -> Vec<Term> {
     terms
 }
 
-fn build_flag_terms(alternatives: &[TcpFlagsMatch]) -> Result<Vec<Term>, RouteError> {
+fn validate_flags(alternatives: &[TcpFlagsMatch]) -> Result<(), RouteError> {
     if alternatives.is_empty() {
         return Err(RouteError::EmptyCondition("tcp_flags"));
     }
+    if alternatives
+        .iter()
+        .any(|flags| flags.mask == 0 || flags.value & !flags.mask != 0)
+    {
+        return Err(RouteError::InvalidTcpFlags);
+    }
+    Ok(())
+}
+
+fn build_flag_terms(alternatives: &[TcpFlagsMatch]) -> Vec<Term> {
     let mut terms = Vec::new();
     for &TcpFlagsMatch { value, mask } in alternatives {
-        if mask == 0 || value & !mask != 0 {
-            return Err(RouteError::InvalidTcpFlags);
-        }
         push_bitmask_terms(value.into(), (mask & !value).into(), &mut terms);
     }
-    Ok(terms)
+    terms
 }
 
 /// Every value of `terms` must fit in two bytes.

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use flooddrop_core::{Family, Field, Prefix, ValueRange};
 
-use crate::flowspec::{FlowSpecMatch, MAX_NLRI_BYTES};
+use crate::flowspec::{FlowSpecMatch, MAX_TERM_COUNT};
 use crate::message::AddressFamily;
 
 /// Why a route cannot be encoded.
@@ -30,9 +30,9 @@ pub enum RouteError {
     /// An alternative of `tcp_flags` has an empty mask, or a flag outside its mask.
     #[error("each tcp_flags alternative needs a mask that has every flag of its value")]
     InvalidTcpFlags,
-    /// The route does not fit in one UPDATE.
-    #[error("the route has {0} bytes, but at most {MAX_NLRI_BYTES} are allowed")]
-    TooLong(usize),
+    /// A condition needs [`FlowSpecMatch::split_conditions`].
+    #[error("the condition on {0} has {1} terms, but some routers accept only {MAX_TERM_COUNT}")]
+    TooManyTerms(&'static str, usize),
 }
 
 /// What a router does with the packets that a FlowSpec route matches.

@@ -38,7 +38,7 @@ const BLACKHOLE: u32 = 0xffff_029a;
 /// The `traffic-rate-bytes` community, with its informational AS number 0 (RFC 8955, section 7.1).
 const TRAFFIC_RATE_BYTES: [u8; 4] = [0x80, 0x06, 0, 0];
 
-/// `MAX_NLRI_BYTES` keeps every value below 256 bytes, so none needs the extended length.
+/// `MAX_TERM_COUNT` keeps every value below 256 bytes, so none needs the extended length.
 fn encode_attribute(header: [u8; 2], value: &[u8], output: &mut Vec<u8>) {
     output.extend(header);
     output.push(convert_length(value.len()));
