@@ -10,3 +10,4 @@
 - **Tests:** `slow_links.rs` of `flooddrop-log`, and `the_driver_reports_bytes_that_complete_no_frame`.
 
 The same cause was reported as slow-link-repeats-download.
+- **Seen again.** One run took 17.2 s. Of six repeats on a busy 32-core VM, five took 7.3 to 8.1 s and sent 6 to 7 MB, and one took 15.5 s and sent 14 MB, twice the snapshot's size.

@@ -408,6 +408,14 @@ pub(crate) fn continues_handshake(header: &PacketHeader) -> bool {
         || has_openvpn_opcode(header, [4, 5]) // Control and acknowledgement.
 }
 
+/// Returns whether `header` begins an IKE message that exceeds the MTU, as one with certificates does.
+/// RFC 3948 makes its payload begin with four zero bytes.
+pub(crate) fn is_fragmented_ike(header: &PacketHeader) -> bool {
+    header.fragment() == Fragment::First
+        && is_udp_to(header, &[NAT_TRAVERSAL_PORT])
+        && header.payload_prefix == 0
+}
+
 /// Returns whether `header` is any message of such a handshake, or the STUN request before it.
 pub(crate) fn is_udp_handshake(header: &PacketHeader) -> bool {
     continues_handshake(header)

@@ -69,3 +69,15 @@ fn every_scenario_file_passes() {
         assert_case_passes(&format!("files {}", entry.unwrap().path().display()));
     }
 }
+
+#[test]
+#[should_panic(expected = "NoFalseRule")]
+fn known_bug_fragmented_ike_without_sessions_gets_no_rule() {
+    assert_case_passes("files tests/known-bugs/fragmented-ike-without-sessions.toml");
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
+    assert_case_passes("files tests/known-bugs/ramped-syn-flood.toml --seed 91 --count 2");
+}

@@ -359,7 +359,9 @@ impl VectorSample<'_> {
             && self.first.protocol == protocol::UDP
             && self.first.length >= 500
             && self.senders.sources.len() >= 4;
-        let points = if get_percent(self.headers, has_payload) <= 50 {
+        let points = if get_percent(self.headers, has_payload) <= 50
+            || get_percent(self.headers, protocols::is_fragmented_ike) > 50
+        {
             0
         } else if get_percent(self.headers, protocols::has_filler) > 50 {
             u64::from(MAX_GENERATED_POINTS) - FIELD_POINTS

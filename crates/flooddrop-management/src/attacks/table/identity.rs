@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use flooddrop_core::convert_to_millis;
+use flooddrop_core::{Prefix, convert_to_millis};
 use flooddrop_detect::AttackEventKind;
 
 use super::entry::{
@@ -168,7 +168,7 @@ impl AttackRecordTable {
                         .is_none_or(|deadline| now <= deadline)
                     || self.is_active_at_peer(now, entry) && entry.includes_report(report))
         };
-        if let Some(index) = self.entries.iter().position(is_resumed) {
+        if let Some(index) = self.find_closest_entry(report.victim, is_resumed) {
             let entry = &mut self.entries[index];
             detection.missed_packets = entry.record.get_dropped_packets();
             (entry.detection, entry.unconfirmed_since) = (Some(detection), Some(now));
@@ -188,6 +188,19 @@ impl AttackRecordTable {
             is_recorded: false,
             ..TrackedAttack::new(report.clone(), now, Delivery::None)
         });
+    }
+
+    /// Returns the index of the oldest entry that meets `predicate`, among those whose victim is closest
+    /// in size to `victim`. An address and its prefix can each have an attack.
+    fn find_closest_entry(
+        &self,
+        victim: Prefix,
+        predicate: impl Fn(&TrackedAttack) -> bool,
+    ) -> Option<usize> {
+        let indexes = (0..self.entries.len()).filter(|index| predicate(&self.entries[*index]));
+        indexes.min_by_key(|index| {
+            (self.entries[*index].record.victim.length()).abs_diff(victim.length())
+        })
     }
 
     /// Returns false once every attack has ended, and the site knows that it was announced.
@@ -357,8 +370,8 @@ impl AttackRecordTable {
             .collect();
         candidates.sort_by_key(|peer| (peer.get_start_time(), peer.state.id));
         for peer in &candidates {
-            let is_superseded = |entry| self.is_superseded(now, entry, peer);
-            if let Some(index) = self.entries.iter().position(is_superseded) {
+            let is_superseded = |entry: &_| self.is_superseded(now, entry, peer);
+            if let Some(index) = self.find_closest_entry(peer.state.key.victim, is_superseded) {
                 self.adopt_identity(now, index, peer);
             }
         }

@@ -1,4 +1,5 @@
 mod delays;
+mod nested;
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
