@@ -20,7 +20,9 @@ mod tls;
 
 pub use connection::{Connection, FrameReceiver, FrameSender};
 pub use driver::LinkDriver;
-pub use emulation::{Conditions, Cut, Direction, Emulator, Selector};
+pub use emulation::{
+    Conditions, Cut, Direction, Emulator, Location, Region, Selector, iter_site_placements,
+};
 pub use http::{ReservedConnection, find_bearer_token, serve_http};
 pub use listener::Listener;
 pub use network::{Network, Service};

@@ -20,9 +20,8 @@ pub(crate) fn read_clock() -> Duration {
         .unwrap_or_default()
 }
 
-/// Replaces this process with `program`, which the kernel kills if the driver dies.
-pub(crate) fn execute_as_child(program: &OsStr, arguments: &[OsString]) -> Result<()> {
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+/// Raises the limit of open files to its maximum.
+pub(crate) fn raise_file_limit() -> Result<()> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(
         Resource::Nofile,
@@ -31,6 +30,13 @@ pub(crate) fn execute_as_child(program: &OsStr, arguments: &[OsString]) -> Resul
             maximum,
         },
     )?;
+    Ok(())
+}
+
+/// Replaces this process with `program`, which the kernel kills if the driver dies.
+pub(crate) fn execute_as_child(program: &OsStr, arguments: &[OsString]) -> Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    raise_file_limit()?;
     Err(Command::new(program).args(arguments).exec())
         .with_context(|| format!("cannot run {}", program.display()))
 }

@@ -6,6 +6,8 @@ use flooddrop_config::{ConfigError, write_file_atomically};
 use flooddrop_core::{PeerIdentity, Role, ServerId, SiteId};
 use serde::{Deserialize, Serialize};
 
+use super::Location;
+
 /// A set of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,8 +70,12 @@ impl Cut {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Conditions {
-    /// The round trip added between any two sites.
+    /// The round trip added between two sites, unless both have a location.
     pub wan_rtt_ms: f64,
+    /// The location of each site, by its number.
+    // Nodes of release 0.3.0, which take part in tests of the upgrade, refuse this key.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub site_locations: Vec<Location>,
     /// The fraction of site datagrams that are lost.
     pub datagram_loss: f64,
     /// The partitions in force. They drop datagrams, and stall connections without closing them.
@@ -77,6 +83,15 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// Returns the round trip added between a node at `site` and one at `other_site`.
+    pub fn compute_rtt_ms(&self, site: SiteId, other_site: SiteId) -> f64 {
+        match [site, other_site].map(|site| self.site_locations.get(usize::from(site.0))) {
+            _ if site == other_site => 0.0,
+            [Some(location), Some(other_location)] => location.compute_rtt_ms(*other_location),
+            _ => self.wan_rtt_ms,
+        }
+    }
+
     /// Returns whether a cut blocks what `sender` sends to `receiver`.
     pub fn is_blocked(&self, sender: PeerIdentity, receiver: PeerIdentity) -> bool {
         self.cuts.iter().any(|cut| match cut.direction {

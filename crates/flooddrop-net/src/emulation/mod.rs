@@ -4,6 +4,7 @@
 
 mod conditions;
 mod link;
+mod world_map;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 
 pub use self::conditions::{Conditions, Cut, Direction, Selector};
 pub(crate) use self::link::EmulatedLink;
+pub use self::world_map::{Location, Region, iter_site_placements};
 use crate::host::{FileVersion, read_file_version};
 
 const RELOAD_INTERVAL: Duration = Duration::from_millis(10);
@@ -96,11 +98,9 @@ impl Emulator {
     }
 
     fn get_one_way_delay(&self, peer: PeerIdentity) -> Duration {
-        if peer.site == self.local.site {
-            return Duration::ZERO;
-        }
         self.query_conditions(|conditions| {
-            Duration::try_from_secs_f64(conditions.wan_rtt_ms / 2000.0).unwrap_or_default()
+            let rtt_ms = conditions.compute_rtt_ms(self.local.site, peer.site);
+            Duration::try_from_secs_f64(rtt_ms / 2000.0).unwrap_or_default()
         })
     }
 

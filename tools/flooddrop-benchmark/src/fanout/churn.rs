@@ -40,6 +40,26 @@ pub(crate) fn build_victim_prefix() -> Prefix {
     Prefix::new(Family::V4, FIRST_VICTIM << 96, 15)
 }
 
+/// Draws a reflection rule. The victim's index is log-uniform, which approximates Zipf(1).
+pub(crate) fn generate_spec(random: &mut SmallRng) -> RuleSpec {
+    let victim_bit_count = random.random_range(0..=17);
+    let address = FIRST_VICTIM + random.random_range(0..1_u128 << victim_bit_count);
+    let mut matcher = Match::from_destination(Prefix::new(Family::V4, address << 96, 32));
+    matcher.set_range(
+        Field::Protocol,
+        Some(ValueRange::exact(protocol::UDP.into())),
+    );
+    matcher.set_range(
+        Field::SrcPort,
+        Some(ValueRange::exact(random.random_range(1..=65_535))),
+    );
+    matcher.set_range(
+        Field::Length,
+        Some(ValueRange::new(random.random_range(100..1400), 1500)),
+    );
+    RuleSpec::new(Action::Drop, matcher)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct SavedWrite {
     pub(crate) key: u64,
@@ -102,7 +122,7 @@ impl ChurnWriter {
         while self.idle_keys.len() < rule_count {
             let previous_count = self.idle_keys.len();
             for _ in 0..(rule_count - previous_count).min(PRELOAD_BATCH_LENGTH) {
-                let spec = self.generate_spec();
+                let spec = generate_spec(&mut self.random);
                 self.send_write(read_clock(), Write::Create(spec))?;
             }
             self.collect_records()?;
@@ -133,14 +153,14 @@ impl ChurnWriter {
             while self.receive_reply(time.saturating_sub(read_clock()))? {}
             if flood_interval.is_some_and(|interval| time >= last_flood_at + interval) {
                 last_flood_at = time;
-                let matcher = self.generate_spec().matcher;
+                let matcher = generate_spec(&mut self.random).matcher;
                 self.send_write(time, Write::Propose(matcher))?;
             }
             // The subscribers report the victims when they receive an allowlist entry.
             if victims_at.take_if(|due| *due <= time).is_some() {
                 let spec = RuleSpec {
                     action: Action::Allow,
-                    ..self.generate_spec()
+                    ..generate_spec(&mut self.random)
                 };
                 self.send_write(time, Write::Create(spec))?;
             }
@@ -156,7 +176,7 @@ impl ChurnWriter {
     }
 
     fn generate_operator_write(&mut self, index: usize) -> Write {
-        let spec = self.generate_spec();
+        let spec = generate_spec(&mut self.random);
         if index.is_multiple_of(3) || self.idle_keys.is_empty() {
             return Write::Create(spec);
         }
@@ -174,7 +194,7 @@ impl ChurnWriter {
     fn generate_proposal(&mut self, index: usize, time: Duration, ttl: Duration) -> Option<Write> {
         let (_, matcher) = match index % 3 {
             0 => {
-                let matcher = self.generate_spec().matcher;
+                let matcher = generate_spec(&mut self.random).matcher;
                 self.due_renewals.push_back((time + ttl / 2, matcher));
                 self.due_renewals.back().cloned()
             }
@@ -182,26 +202,6 @@ impl ChurnWriter {
             _ => None,
         }?;
         Some(Write::Propose(matcher))
-    }
-
-    /// Draws a reflection rule. The victim's index is log-uniform, which approximates Zipf(1).
-    fn generate_spec(&mut self) -> RuleSpec {
-        let victim_bit_count = self.random.random_range(0..=17);
-        let address = FIRST_VICTIM + self.random.random_range(0..1_u128 << victim_bit_count);
-        let mut matcher = Match::from_destination(Prefix::new(Family::V4, address << 96, 32));
-        matcher.set_range(
-            Field::Protocol,
-            Some(ValueRange::exact(protocol::UDP.into())),
-        );
-        matcher.set_range(
-            Field::SrcPort,
-            Some(ValueRange::exact(self.random.random_range(1..=65_535))),
-        );
-        matcher.set_range(
-            Field::Length,
-            Some(ValueRange::new(self.random.random_range(100..1400), 1500)),
-        );
-        RuleSpec::new(Action::Drop, matcher)
     }
 
     fn send_write(&mut self, scheduled_at: Duration, write: Write) -> Result<()> {

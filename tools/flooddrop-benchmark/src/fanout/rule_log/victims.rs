@@ -1,6 +1,6 @@
 //! Proposals as large as a detector's, and the victims that every site reports at once.
 
-use flooddrop_core::{Evidence, EvidenceFactor, Family, Match, PacketHeader, Prefix};
+use flooddrop_core::{Evidence, EvidenceFactor, Family, Field, Match, PacketHeader, Prefix};
 use flooddrop_log::{Operation, Proposal};
 
 /// Returns the prefix of the common victims, which no other write uses.
@@ -18,7 +18,11 @@ pub(super) fn build_victim_proposal(index: u16) -> Operation {
 }
 
 pub(super) fn build_proposal(matcher: Match) -> Operation {
+    let get_minimum = |field| matcher.get_range(field).map_or(0, |range| range.min);
     let header = PacketHeader {
+        protocol: get_minimum(Field::Protocol).try_into().unwrap_or_default(),
+        src_port: get_minimum(Field::SrcPort).try_into().unwrap_or_default(),
+        length: get_minimum(Field::Length).try_into().unwrap_or_default(),
         dst_addr: matcher.dst_addr.map_or(0, |prefix| prefix.bits()),
         ..PacketHeader::default()
     };
