@@ -1,12 +1,12 @@
 //! One site's open-loop writes, their outcomes, and the check that the log holds each saved one.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_core::{Field, RuleId, ValueRange};
+use flooddrop_core::{Field, Match, Prefix, RuleId, ValueRange};
 use flooddrop_log::{LogState, Operation, RefusalKind, Reply, Request, RequestId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -68,6 +68,8 @@ pub(super) struct Writer {
     withdrawable_keys: VecDeque<u64>,
     /// Unique to the site, so that no other site's rule supersedes its floods.
     flood_port: u16,
+    /// Each is used once, so that no rule of this site replaces another.
+    flood_destinations: HashSet<Option<Prefix>>,
     pending: HashMap<RequestId, WriteRecord>,
     pub(super) records: Vec<WriteRecord>,
     /// The least version of each rule that a saved write implies, or `None` if it was withdrawn.
@@ -82,6 +84,7 @@ impl Writer {
             load: Load::default(),
             withdrawable_keys: VecDeque::new(),
             flood_port: site + 1,
+            flood_destinations: HashSet::new(),
             pending: HashMap::new(),
             records: Vec::new(),
             expected_versions: HashMap::new(),
@@ -109,8 +112,7 @@ impl Writer {
         while let Some(schedule) = self.load.schedules.iter_mut().find(is_due) {
             let (kind, scheduled_at) = (schedule.kind, schedule.times.start);
             schedule.times.start += schedule.interval;
-            let Some((request, key)) = self.generate_request(kind, connection.client.state())
-            else {
+            let Some((request, key)) = self.generate_request(kind) else {
                 continue;
             };
             let record = WriteRecord {
@@ -126,11 +128,7 @@ impl Writer {
     }
 
     /// Returns `None` for a withdrawal if the site has no rule left.
-    fn generate_request(
-        &mut self,
-        kind: WriteKind,
-        state: &LogState,
-    ) -> Option<(Request, Option<u64>)> {
+    fn generate_request(&mut self, kind: WriteKind) -> Option<(Request, Option<u64>)> {
         let spec = generate_spec(&mut self.random);
         let (write, key) = match kind {
             WriteKind::Create => (Write::Create(spec), None),
@@ -150,7 +148,7 @@ impl Writer {
                     matcher.set_range(Field::SrcPort, port);
                     matcher
                 });
-                let is_new = |matcher: &_| state.rules().iter_overlapping(matcher).next().is_none();
+                let is_new = |matcher: &Match| self.flood_destinations.insert(matcher.dst_addr);
                 (Write::Propose(matchers.find(is_new)?), None)
             }
             WriteKind::Import(rule_count) => {
