@@ -287,8 +287,8 @@ async fn a_one_way_cut_stalls_one_direction_until_it_heals() {
     };
     Conditions {
         wan_rtt_ms: 100.0,
-        datagram_loss: 0.0,
         cuts: vec![cut],
+        ..Conditions::default()
     }
     .save(&conditions_file)
     .unwrap();
