@@ -105,8 +105,8 @@ mod tests {
                 longitude,
             });
         // They are 5,570 km apart.
-        assert_eq!(london.compute_rtt_ms(new_york).round(), 86.0);
-        assert_eq!(london.compute_rtt_ms(london).round(), 2.0);
+        assert!((85.0..86.0).contains(&london.compute_rtt_ms(new_york)));
+        assert!((2.0..2.1).contains(&london.compute_rtt_ms(london)));
     }
 
     #[test]

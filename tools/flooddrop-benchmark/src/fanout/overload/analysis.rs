@@ -21,8 +21,8 @@ pub(super) struct Measurements {
     arrival_times: BTreeMap<u64, [Duration; SERVER_PERCENTS.len()]>,
     activities: BTreeMap<u64, Activity>,
     server_count: usize,
-    /// One for each second of `times`.
-    samples: Vec<Sample>,
+    /// One for each second of `times`, by the time at which it was due.
+    samples: BTreeMap<Duration, Sample>,
     pub(super) times: Range<Duration>,
     pub(super) fault_times: Range<Duration>,
 }
@@ -49,7 +49,7 @@ impl Measurements {
     /// Checks that equal revisions have equal hashes. Only the servers marked `true` are timed.
     pub(super) fn new(
         servers: Vec<(bool, ServerRecords)>,
-        samples: Vec<Sample>,
+        samples: BTreeMap<Duration, Sample>,
         times: Range<Duration>,
         fault_times: Range<Duration>,
     ) -> Result<Self> {
@@ -130,8 +130,7 @@ impl Measurements {
     }
 
     pub(super) fn compute_usage(&self, times: &Range<Duration>) -> Usage {
-        let [first, last] = [times.start, times.end]
-            .map(|time| &self.samples[self.samples.partition_point(|sample| sample.time < time)]);
+        let [first, last] = [times.start, times.end].map(|time| &self.samples[&time]);
         let duration_s = last.time.saturating_sub(first.time).as_secs_f64();
         let compute_rates = |get_count: fn(&Sample, usize) -> f64| {
             (0..first.queues.len())

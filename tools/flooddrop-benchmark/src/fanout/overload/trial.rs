@@ -281,7 +281,7 @@ impl Trial {
             }))
         })?;
 
-        let mut samples = Vec::new();
+        let mut samples = BTreeMap::new();
         for time in (start.as_secs()..=times.end.as_secs()).map(Duration::from_secs) {
             sleep_until(time);
             match self {
@@ -293,7 +293,7 @@ impl Trial {
                 _ if time == fault_start => fleet.set_cuts(cuts.clone())?,
                 _ => {}
             }
-            samples.push(fleet.take_sample()?);
+            samples.insert(time, fleet.take_sample()?);
         }
         fleet.set_cuts(Vec::new())?;
         fleet.wait_until_current(all_sites.clone(), revision)?;
