@@ -15,6 +15,7 @@ use super::upstream_set::{Route, UpstreamSet};
 use crate::format::{decode, encode};
 use crate::message::{Authentication, ReplyMessage, RequestMessage, hash_reply_fields};
 use crate::preconditions::hash_idempotency_key;
+use crate::quota::Quota;
 use crate::request::Priority;
 use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL};
 use crate::token::sign_message;
@@ -199,6 +200,10 @@ pub(super) struct PendingRequests {
     /// The position that each held outcome waits for.
     saved: BTreeMap<(Revision, RequestId), Cursor>,
     windows: BTreeMap<Priority, SendWindow>,
+    /// The new floods that pass a throttled window.
+    flood_quota: Quota<()>,
+    /// The time of the last [`Self::send_requests`], which precedes each reply.
+    last_polled_at: MonotonicTime,
     route: Option<Route>,
     /// When coalesced requests were last sent, and whether more are waiting.
     last_flush_at: MonotonicTime,
@@ -221,6 +226,8 @@ impl PendingRequests {
             requests: BTreeMap::new(),
             saved: BTreeMap::new(),
             windows: BTreeMap::new(),
+            flood_quota: Quota::default(),
+            last_polled_at: MonotonicTime::ZERO,
             last_flush_at: MonotonicTime::ZERO,
             needs_flush: false,
             route: None,
@@ -285,6 +292,13 @@ impl PendingRequests {
             .windows
             .entry(priority)
             .or_insert_with(|| SendWindow::new(priority));
+        let is_new_flood = || {
+            matches!(&operation, Operation::Propose(proposal)
+                if state.find_covering_rule(&proposal.matcher, proposal.action).is_none())
+        };
+        if window.is_throttled(now) && !(is_new_flood() && self.flood_quota.take_token(now, ())) {
+            return Err(window.build_overload_refusal());
+        }
         window
             .usage
             .add_request("this agent", byte_count, priority)?;
@@ -321,6 +335,7 @@ impl PendingRequests {
         upstreams: &mut UpstreamSet,
         current_state: Option<&LogState>,
     ) {
+        self.last_polled_at = now;
         if now - self.last_flush_at >= SEND_INTERVAL {
             (self.last_flush_at, self.needs_flush) = (now, false);
         }
@@ -435,10 +450,18 @@ impl PendingRequests {
                 ..
             })
         );
+        let is_overloaded =
+            matches!(&message.reply, Err(refusal) if refusal.kind == RefusalKind::Overloaded);
+        window.update_throttle(self.last_polled_at, is_overloaded);
         // An earlier route may answer a request that waits for its retransmission.
         if !window.unsent.remove(&(request.needs_current_position, id)) && !is_redundant {
             window.add_reply_credit();
         }
+        if is_overloaded && request.priority != Priority::Urgent {
+            let priority = request.priority;
+            self.refuse_unsent_requests(priority);
+        }
+        let request = self.requests.get_mut(&id)?;
         let is_operator = request.priority != Priority::Automatic;
         let is_committed = !message.authentication_codes.is_empty();
         let is_conflict =
@@ -460,6 +483,25 @@ impl PendingRequests {
         request.held_reply = Some((revision, message.reply));
         self.saved.insert((revision, id), message.cursor);
         None
+    }
+
+    /// Refuses the requests of `priority` that wait for the send window, as the leader would.
+    fn refuse_unsent_requests(&mut self, priority: Priority) {
+        let Some(window) = self.windows.get_mut(&priority) else {
+            return;
+        };
+        let refusal = window.build_overload_refusal();
+        for (_, id) in window.take_backlog() {
+            if let Some(request) = self.requests.get_mut(&id) {
+                let refusal = match request.route {
+                    Some(_) => refusal.clone().into_unknown_outcome(),
+                    None => refusal.clone(),
+                };
+                request.held_reply = Some((Revision::default(), Err(refusal)));
+                self.saved
+                    .insert((Revision::default(), id), Cursor::default());
+            }
+        }
     }
 
     /// Returns a held reply that `state` includes, so that a caller reads its own write.

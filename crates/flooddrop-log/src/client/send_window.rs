@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flooddrop_core::MonotonicTime;
+
 use super::{REQUEST_TIMEOUT, RequestId};
 use crate::request::Priority;
 use crate::usage::Usage;
+use crate::{Refusal, RefusalKind};
 
 /// What a new route is sent before it has answered. Sending the whole backlog stalls both ends,
 /// which causes the next failover; see `journal/overload.md`.
@@ -18,6 +21,15 @@ const MAX_ROTATION_AGE: Duration = Duration::from_millis(700);
 /// The window grows by this factor in each round trip.
 const CREDIT_PER_REPLY: usize = 4;
 
+/// After the leader has refused a request as overload, this agent refuses the excess itself for so
+/// long. The leader's refusals would otherwise take the bandwidth that it lacks.
+const THROTTLE_DURATION: Duration = Duration::from_secs(3);
+/// The fewest unanswered requests that a throttled agent allows. The leader queues as many for each
+/// of 300 sites on a 20 Mbit/s link.
+const MIN_THROTTLED_REQUESTS: f64 = 4.0;
+/// Longer than a round trip, and no longer than a request may wait at the leader.
+const THROUGHPUT_PERIOD: Duration = Duration::from_millis(750);
+
 /// Whether a request must wait until this server is current, and its ID.
 pub(super) type UnsentKey = (bool, RequestId);
 
@@ -28,6 +40,10 @@ pub(super) struct SendWindow {
     pub(super) unsent: BTreeSet<UnsentKey>,
     /// How many more may be sent.
     credit: usize,
+    /// The most unanswered requests, and when that limit ends.
+    throttle: Option<(f64, MonotonicTime)>,
+    /// The replies other than overload, with exponential decay, and the time of that count.
+    recent_replies: (f64, MonotonicTime),
 }
 
 impl SendWindow {
@@ -37,6 +53,8 @@ impl SendWindow {
             usage: Usage::default(),
             unsent: BTreeSet::new(),
             credit: 0,
+            throttle: None,
+            recent_replies: (0.0, MonotonicTime::ZERO),
         };
         window.reset_credit();
         window
@@ -52,6 +70,38 @@ impl SendWindow {
     /// Grows the window after a reply. The request's own credit returns with [`Self::remove_request`].
     pub(super) const fn add_reply_credit(&mut self) {
         self.credit = self.credit.saturating_add(CREDIT_PER_REPLY - 1);
+    }
+
+    /// Returns whether the leader would probably refuse one more request.
+    pub(super) fn is_throttled(&self, now: MonotonicTime) -> bool {
+        (self.throttle)
+            .is_some_and(|(limit, end)| now < end && self.usage.request_count() as f64 >= limit)
+    }
+
+    pub(super) fn build_overload_refusal(&self) -> Refusal {
+        RefusalKind::Overloaded.with_message(format!(
+            "the rule log is overloaded, and {} requests of this agent are pending; retry later",
+            self.usage.request_count()
+        ))
+    }
+
+    /// Removes the unsent requests. Each takes a credit, which [`Self::remove_request`] returns.
+    pub(super) fn take_backlog(&mut self) -> BTreeSet<UnsentKey> {
+        self.credit = self.credit.saturating_sub(self.unsent.len());
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// Adapts the throttle to a reply. A refusal lowers it to what the leader has recently taken in
+    /// [`THROUGHPUT_PERIOD`], and each other reply raises it by one.
+    pub(super) fn update_throttle(&mut self, now: MonotonicTime, is_overloaded: bool) {
+        let (count, counted_at) = self.recent_replies;
+        let count = count * (-(now - counted_at).div_duration_f64(THROUGHPUT_PERIOD)).exp();
+        self.recent_replies = (count + f64::from(!is_overloaded), now);
+        if is_overloaded && self.priority != Priority::Urgent {
+            self.throttle = Some((count.max(MIN_THROTTLED_REQUESTS), now + THROTTLE_DURATION));
+        } else if let Some((limit, _)) = &mut self.throttle {
+            *limit += 1.0;
+        }
     }
 
     /// Forgets a request that was answered or has timed out.

@@ -35,8 +35,8 @@ impl LogServer {
     /// Returns a follower's requests, for the leader's [`Self::handle_forwarded_requests`]. Losing
     /// them is safe: their senders repeat them or time out.
     pub fn poll_forwarded_requests(&mut self) -> Option<Bytes> {
-        (self.leader_since.is_none() && self.admission.has_queued_requests())
-            .then(|| encode(&self.admission.dequeue_submissions(usize::MAX)))
+        (self.leader_since.is_none() && self.admission.count_queued_requests() > 0)
+            .then(|| encode(&self.admission.take_forwarded_submissions()))
     }
 
     /// Queues another replica's [`Self::poll_forwarded_requests`], if this one leads.

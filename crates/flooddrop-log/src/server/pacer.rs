@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 
-use crate::request::Priority;
+use super::admission::WriteKind;
 use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL, TICK_INTERVAL};
 
-/// The longest interval once [`FULL_BATCH_LENGTH`] requests are queued.
-const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The cost of a batch this long is mostly that of its changes, so it gains nothing by waiting.
-const FULL_BATCH_LENGTH: usize = 1024;
+/// The interval while requests wait for the egress budget. Shorter commands make shorter bursts.
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(50);
 /// An urgent request is expedited if no other arrived in this time. More frequent ones are churn.
 const MIN_EXPEDITED_SPACING: Duration = Duration::from_millis(100);
 /// New floods' rules get a command at once from a token bucket of this size, which gains one token
@@ -26,9 +24,15 @@ const ARRIVAL_PAUSE: Duration = Duration::from_millis(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Batching may always add this fraction of the commit latency.
 const COMMIT_LATENCY_DIVISOR: u32 = 2;
-/// Batches are at least this far apart for each relay: three times the CPU time of one send. It
-/// bounds their rate at the start of a burst, before the measured operation rate has risen.
-const MIN_INTERVAL_PER_RELAY: Duration = Duration::from_micros(75);
+
+/// The requests that wait for a command.
+#[derive(Clone, Copy)]
+pub(super) enum Backlog {
+    /// Only those since the last command, of which this many are operators'.
+    Arrivals(usize),
+    /// Also some that the last command had no room for.
+    Deferred,
+}
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -39,7 +43,6 @@ pub(super) struct Pacer {
     last_arrival_at: Option<MonotonicTime>,
     operation_rate_per_s: f64,
     pub(super) commit_latency: Duration,
-    pub(super) relay_count: usize,
     /// Set for a probe, and for as long as operations then arrive until the end of each batch.
     ignores_pauses: bool,
     next_probe_at: MonotonicTime,
@@ -51,8 +54,7 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    /// `queued_count` is the number of operators' requests that are ready.
-    pub(super) fn get_next_command_time(&self, queued_count: usize) -> MonotonicTime {
+    pub(super) fn get_next_command_time(&self, backlog: Backlog) -> MonotonicTime {
         let Some(last_command_at) = self.last_command_at else {
             return MonotonicTime::ZERO;
         };
@@ -60,7 +62,16 @@ impl Pacer {
         let deadlines = [
             self.has_isolated_urgent_request.then_some(last_command_at),
             self.has_new_flood.then_some(token_time),
-            (queued_count > 0).then(|| self.last_batch_at + self.get_batch_interval(queued_count)),
+            match backlog {
+                Backlog::Arrivals(0) => None,
+                Backlog::Arrivals(count) => {
+                    Some(self.last_batch_at + self.get_batch_interval(count))
+                }
+                // Without a WAN the budget is free again after each commit.
+                Backlog::Deferred => Some(
+                    last_command_at + self.commit_latency.clamp(ARRIVAL_PAUSE, BACKLOG_INTERVAL),
+                ),
+            },
         ];
         deadlines
             .into_iter()
@@ -77,30 +88,19 @@ impl Pacer {
             .last_arrival_at
             .filter(|_| !self.ignores_pauses)
             .map_or(Duration::MAX, |time| time + pause - self.last_batch_at);
-        let limit = if queued_count >= FULL_BATCH_LENGTH {
-            FULL_BATCH_INTERVAL
-        } else {
-            TICK_INTERVAL
-        };
-        let interval = TICK_INTERVAL
+        TICK_INTERVAL
             .mul_f64(load.powi(3))
             .min(until_pause)
             .max(self.commit_latency / COMMIT_LATENCY_DIVISOR)
-            .max(MIN_INTERVAL_PER_RELAY.mul_f64(self.relay_count as f64));
-        interval.min(limit)
+            .min(TICK_INTERVAL)
     }
 
-    pub(super) fn record_arrival(
-        &mut self,
-        now: MonotonicTime,
-        priority: Priority,
-        is_new_flood: bool,
-    ) {
-        if priority != Priority::Automatic {
+    pub(super) fn record_arrival(&mut self, now: MonotonicTime, kind: WriteKind) {
+        if !matches!(kind, WriteKind::NewFlood | WriteKind::Renewal) {
             self.last_arrival_at = Some(now);
         }
-        self.has_new_flood |= is_new_flood;
-        if priority == Priority::Urgent {
+        self.has_new_flood |= kind == WriteKind::NewFlood;
+        if kind == WriteKind::Urgent {
             let previous = self.last_urgent_arrival_at.replace(now);
             self.has_isolated_urgent_request |=
                 previous.is_none_or(|time| now - time >= MIN_EXPEDITED_SPACING);
@@ -142,19 +142,19 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Returns how long the next command waits at full churn, after `priorities` have arrived.
-    fn get_interval(priorities: &[Priority], queued_count: usize) -> Duration {
+    /// Returns how long the next command waits at full churn, after `kinds` have arrived.
+    fn get_interval(kinds: &[WriteKind], backlog: Backlog) -> Duration {
         let mut pacer = Pacer {
             commit_latency: Duration::from_millis(200),
             ..Pacer::default()
         };
         let mut now = MonotonicTime::ZERO;
-        for priority in [Priority::Routine; 50].iter().chain(priorities) {
+        for kind in [WriteKind::SingleRule; 50].iter().chain(kinds) {
             now += Duration::from_millis(50);
             pacer.record_command(now, 200);
-            pacer.record_arrival(now, *priority, false);
+            pacer.record_arrival(now, *kind);
         }
-        pacer.get_next_command_time(queued_count) - now
+        pacer.get_next_command_time(backlog) - now
     }
 
     /// Returns the batches and operations in 10 s without a WAN, from a writer that sends 16
@@ -166,12 +166,12 @@ mod tests {
             let now = MonotonicTime::ZERO + Duration::from_millis(time_ms);
             if time_ms >= next_write_ms && (queued_count == 0 || !waits_for_replies) {
                 (queued_count, next_write_ms) = (queued_count + 16, time_ms + 5);
-                pacer.record_arrival(now, Priority::Routine, false);
+                pacer.record_arrival(now, WriteKind::SingleRule);
             }
             if waits_for_replies && queued_count > 0 {
                 next_write_ms = time_ms + 5;
             }
-            if now >= pacer.get_next_command_time(queued_count) {
+            if now >= pacer.get_next_command_time(Backlog::Arrivals(queued_count)) {
                 pacer.record_command(now, queued_count);
                 batch_count += 1;
                 operation_count += std::mem::take(&mut queued_count);
@@ -193,26 +193,16 @@ mod tests {
     }
 
     #[test]
-    fn the_start_of_a_burst_is_batched_for_a_large_fleet() {
-        let (mut pacer, now) = (Pacer::default(), MonotonicTime::ZERO);
-        pacer.record_command(now, 1);
-        pacer.record_arrival(now, Priority::Routine, false);
-        assert_eq!(pacer.get_next_command_time(1), now);
-        pacer.relay_count = 600;
-        assert_eq!(
-            pacer.get_next_command_time(1) - now,
-            Duration::from_millis(45)
-        );
-    }
-
-    #[test]
     fn churn_is_batched_and_a_single_withdrawal_is_expedited() {
-        assert_eq!(get_interval(&[], 1), TICK_INTERVAL);
-        assert_eq!(get_interval(&[], FULL_BATCH_LENGTH), FULL_BATCH_INTERVAL);
+        assert_eq!(get_interval(&[], Backlog::Arrivals(1)), TICK_INTERVAL);
+        assert_eq!(get_interval(&[], Backlog::Deferred), BACKLOG_INTERVAL);
         assert_eq!(
-            get_interval(&[Priority::Urgent], FULL_BATCH_LENGTH),
+            get_interval(&[WriteKind::Urgent], Backlog::Deferred),
             Duration::ZERO
         );
-        assert_eq!(get_interval(&[Priority::Urgent; 2], 1), TICK_INTERVAL);
+        assert_eq!(
+            get_interval(&[WriteKind::Urgent; 2], Backlog::Arrivals(1)),
+            TICK_INTERVAL
+        );
     }
 }

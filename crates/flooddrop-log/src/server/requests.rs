@@ -3,10 +3,11 @@
 use flooddrop_core::{FeatureLevel, MonotonicTime, PeerIdentity, RequestKey};
 
 use super::LogServer;
-use super::admission::ReplyAddress;
+use super::admission::{ReplyAddress, WriteKind, refuse_overload};
 use super::proposals::ProposalRoute;
 use crate::format::encode;
 use crate::message::{Authentication, ReplyMessage, RequestMessage, hash_reply_fields};
+use crate::request::Priority;
 use crate::{Operation, Outcome, Refusal, RefusalKind, Reply, Submission};
 
 /// The longest operation that is decoded without a token.
@@ -46,6 +47,11 @@ impl LogServer {
         let is_behind = !self.state().cursor().has_reached(&submission.seen_cursor);
         if !submission.is_proposal() && (is_behind || cached_reply.is_some()) {
             reply = reply.map_err(Refusal::into_unknown_outcome);
+        }
+        if self.leader_since.is_some()
+            && matches!(&reply, Err(refusal) if refusal.kind == RefusalKind::Overloaded)
+        {
+            return self.admission.defer_refusal(request_id, address);
         }
         self.send_reply(now, &[address], request_id, &reply, None);
     }
@@ -114,6 +120,12 @@ impl LogServer {
         let is_pending = self.admission.is_pending(request_id);
         self.statistics.duplicate_request_count +=
             u64::from(is_pending || self.machine.get_cached_reply(request_id).is_some());
+        if operation.needs_operator_token()
+            && let Some(reply) = self.machine.get_cached_reply(request_id)
+            && self.machine.check_submission_age(&submission).is_ok()
+        {
+            return reply.clone().map(Some);
+        }
         // A replica of the first release would skip the operation, and so compute another state.
         operation.check_feature_level(self.state().feature_level())?;
         if self.state().feature_level() < FeatureLevel::V3 {
@@ -126,7 +138,13 @@ impl LogServer {
             }
             self.state().check_control_entry(&operation)?;
         }
-        let (mut pending_rule, mut is_new_flood) = (None, false);
+        let mut pending_rule = None;
+        let mut kind = match (priority, &operation) {
+            (Priority::Urgent, _) => WriteKind::Urgent,
+            (Priority::Automatic, _) => WriteKind::Renewal,
+            (_, Operation::Create(_) | Operation::Update(..)) => WriteKind::SingleRule,
+            _ => WriteKind::Import,
+        };
         match operation {
             Operation::Propose(proposal) if !is_pending => {
                 match self.route_proposal(now, proposal, &mut submission)? {
@@ -135,7 +153,9 @@ impl LogServer {
                         return Ok(Some(outcome));
                     }
                     ProposalRoute::Consensus(rule) => {
-                        is_new_flood = rule.as_ref().is_none_or(|rule| rule.version == 1);
+                        if rule.as_ref().is_none_or(|rule| rule.version == 1) {
+                            kind = WriteKind::NewFlood;
+                        }
                         pending_rule = rule;
                     }
                 }
@@ -146,12 +166,27 @@ impl LogServer {
             _ => {}
         }
         self.admission
-            .admit_request(now, address, priority, submission)?;
-        self.pacer.record_arrival(now, priority, is_new_flood);
+            .admit_request(now, address, kind, submission)?;
+        self.pacer.record_arrival(now, kind);
         if let Some(rule) = pending_rule {
             self.pending_rules.insert_request(now, request_id, *rule);
         }
         Ok(None)
+    }
+
+    /// Sends the refusals for overload that the budget of the current command allows.
+    pub(super) fn send_deferred_refusals(&mut self, now: MonotonicTime) {
+        for (request_id, address) in self.admission.take_refusals() {
+            // Another copy of the request may have been admitted, before or since.
+            let refusal = if self.machine.get_cached_reply(request_id).is_some()
+                || self.admission.is_pending(request_id)
+            {
+                refuse_overload().into_unknown_outcome()
+            } else {
+                refuse_overload()
+            };
+            self.send_reply(now, &[address], request_id, &Err(refusal), None);
+        }
     }
 
     /// An earlier release stops at the entry of this request, so one that would fail gets no entry.

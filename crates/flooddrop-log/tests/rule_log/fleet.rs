@@ -114,6 +114,7 @@ pub(crate) struct Fleet {
     pub(crate) max_required_level: FeatureLevel,
     /// The key of replicas that start from now on.
     pub(crate) signer: Arc<dyn StreamSigner>,
+    pub(crate) commit_latency: Duration,
     /// Limits the throughput of consensus.
     pub(crate) commit_time_per_byte: Duration,
     /// The leader's entries, with the times at which a majority has them.
@@ -155,6 +156,7 @@ impl Fleet {
             leader_index: 0,
             max_required_level: FeatureLevel::V1,
             signer: Arc::new(SimulatedStreamKey::default()),
+            commit_latency: WAN_DELAY * 2,
             commit_time_per_byte: Duration::ZERO,
             uncommitted_entries: VecDeque::new(),
             unapplied_entries: Default::default(),
@@ -392,8 +394,12 @@ impl Fleet {
                     .back()
                     .map_or(now, |(time, _)| *time);
                 let duration = self.commit_time_per_byte.mul_f64(entry.len() as f64);
-                self.uncommitted_entries
-                    .push_back((previous_time.max(now + WAN_DELAY * 2) + duration, entry));
+                let raft_bytes = entry.len() * (REPLICA_COUNT - 1);
+                let sent_at = self.network.reserve_egress(now, identity, raft_bytes);
+                self.uncommitted_entries.push_back((
+                    previous_time.max(sent_at + self.commit_latency) + duration,
+                    entry,
+                ));
             }
             assert!(
                 replica.poll_timeout() > now,

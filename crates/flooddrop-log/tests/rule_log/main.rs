@@ -3,6 +3,7 @@
 mod agreement;
 mod capacity;
 mod clock_offset;
+mod egress;
 mod failover;
 mod feature_level;
 mod feeds;

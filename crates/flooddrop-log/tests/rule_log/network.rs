@@ -4,10 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, ServerId};
+use flooddrop_core::{
+    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, ServerId,
+};
 
 pub(crate) const WAN_DELAY: Duration = Duration::from_millis(100);
 const SITE_DELAY: Duration = Duration::from_millis(1);
+
+/// The TLS, TCP and IP headers of a frame.
+const FRAME_OVERHEAD_BYTES: usize = 80;
 
 /// One end of a connection.
 type Socket = (PeerIdentity, ConnectionId);
@@ -35,6 +40,10 @@ pub(crate) struct Network {
     pub(crate) wan_byte_count: usize,
     pub(crate) corrupt_frame: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
     pub(crate) wan_handshake_count: usize,
+    /// The rate of each replica's egress link, which has one unbounded FIFO queue.
+    pub(crate) egress_bytes_per_s: Option<f64>,
+    egress_idle_times: BTreeMap<ServerId, MonotonicTime>,
+    pub(crate) max_egress_delay: Duration,
 }
 
 fn get_delay(from: PeerIdentity, to: PeerIdentity) -> Duration {
@@ -48,6 +57,26 @@ fn get_delay(from: PeerIdentity, to: PeerIdentity) -> Duration {
 impl Network {
     pub(crate) fn is_running(&self, server: ServerId) -> bool {
         !self.paused_servers.contains(&server) && !self.dead_servers.contains(&server)
+    }
+
+    /// Queues a frame on the egress link of `sender`, and returns when it has left.
+    pub(crate) fn reserve_egress(
+        &mut self,
+        now: MonotonicTime,
+        sender: PeerIdentity,
+        frame_bytes: usize,
+    ) -> MonotonicTime {
+        let Some(bytes_per_s) = self
+            .egress_bytes_per_s
+            .filter(|_| sender.role == Role::Replica)
+        else {
+            return now;
+        };
+        let duration_s = (frame_bytes + FRAME_OVERHEAD_BYTES) as f64 / bytes_per_s;
+        let idle_time = self.egress_idle_times.entry(sender.server).or_default();
+        *idle_time = now.max(*idle_time) + Duration::from_secs_f64(duration_s);
+        self.max_egress_delay = self.max_egress_delay.max(*idle_time - now);
+        *idle_time
     }
 
     fn push_event(
@@ -109,7 +138,8 @@ impl Network {
                     frame = corrupt_frame(frame);
                 }
                 if let Some(&remote) = self.remote_sockets.get(&(sender, connection)) {
-                    self.push_event(now, sender, remote, LinkEvent::Frame(remote.1, frame));
+                    let sent_at = self.reserve_egress(now, sender, frame.len());
+                    self.push_event(sent_at, sender, remote, LinkEvent::Frame(remote.1, frame));
                 }
             }
             // The marker travels behind the frames, and `take_due_events` returns it to the sender.

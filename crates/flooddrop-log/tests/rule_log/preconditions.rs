@@ -75,11 +75,11 @@ fn a_leader_that_has_not_replayed_its_log_gives_no_definite_refusal() {
 fn no_saved_write_is_refused_as_overload_after_a_change_of_leader() {
     for is_committed in [true, false] {
         let mut fleet = Fleet::start(2, 1);
-        let ids: Vec<_> = (0..2000)
+        let ids: Vec<_> = (0..4000)
             .map(|index| fleet.submit_operation(0, build_create(index)))
             .collect();
         fleet.wait_until(Duration::from_secs(1), |fleet| {
-            fleet.replicas[0].get_statistics().pending_request_count == 2000
+            fleet.replicas[0].get_statistics().pending_request_count == 4000
         });
         // The leader has the requests, but its replies are lost.
         fleet.network.servers_without_wan.insert(get_agent_id(0));
@@ -92,8 +92,8 @@ fn no_saved_write_is_refused_as_overload_after_a_change_of_leader() {
             is_committed
         );
         fleet.elect_leader(0);
-        // 10,000 operations a second, of the 40,000 that the other site offers.
-        fleet.commit_time_per_byte = Duration::from_micros(2);
+        // 2,500 operations a second, so that the first site's fair share is overloaded too.
+        fleet.commit_time_per_byte = Duration::from_micros(8);
         for step in 0..500 {
             (0..400).for_each(|index| _ = fleet.submit_operation(1, build_create(index)));
             if step == 250 {

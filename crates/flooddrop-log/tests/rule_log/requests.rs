@@ -377,10 +377,12 @@ fn slow_consensus_holds_back_and_then_refuses_routine_writes() {
     assert_eq!(delay, Duration::ZERO, "the withdrawal took over 1 s");
     let statistics = fleet.replicas[0].get_statistics();
     assert!(statistics.saved_request_count > 20_000, "{statistics:?}");
-    assert!(
-        statistics.refusal_counts[&RefusalKind::Overloaded] > 50_000,
-        "{statistics:?}"
-    );
+    let replies = fleet.agents[0].replies.values();
+    let refusals = replies.filter_map(|reply| reply.as_ref().err());
+    let overload_count = refusals
+        .filter(|refusal| refusal.kind == RefusalKind::Overloaded)
+        .count();
+    assert!(overload_count > 50_000, "{overload_count} refusals");
 }
 
 #[test]

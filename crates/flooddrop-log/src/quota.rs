@@ -1,0 +1,44 @@
+//! The share of new floods' rules and of an operator's single rules that is urgent at each site.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flooddrop_core::MonotonicTime;
+
+/// One holder gets at most 20 writes a second.
+const MIN_INTERVAL: Duration = Duration::from_millis(50);
+/// All holders together get 400 writes a second, which is a fifth of a 20 Mbit/s link.
+const INTERVAL_PER_HOLDER: Duration = Duration::from_micros(2500);
+/// A holder can spend the quota of this time at once.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+
+/// A token bucket for each holder, at a rate that falls with the number of active holders.
+pub(crate) struct Quota<Holder> {
+    /// When each active holder's bucket is full again.
+    full_times: BTreeMap<Holder, MonotonicTime>,
+}
+
+impl<Holder> Default for Quota<Holder> {
+    fn default() -> Self {
+        Self {
+            full_times: BTreeMap::new(),
+        }
+    }
+}
+
+impl<Holder: Ord> Quota<Holder> {
+    /// Spends one write of the quota of `holder`, and returns whether it had one.
+    pub(crate) fn take_token(&mut self, now: MonotonicTime, holder: Holder) -> bool {
+        let interval = MIN_INTERVAL.max(INTERVAL_PER_HOLDER.mul_f64(self.full_times.len() as f64));
+        let full_time = self.full_times.entry(holder).or_insert(now);
+        let has_token = *full_time < now + BURST_DURATION;
+        if has_token {
+            *full_time = now.max(*full_time) + interval;
+        }
+        has_token
+    }
+
+    pub(crate) fn remove_idle_holders(&mut self, now: MonotonicTime) {
+        self.full_times.retain(|_, full_time| *full_time > now);
+    }
+}

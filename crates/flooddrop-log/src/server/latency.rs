@@ -1,0 +1,116 @@
+//! The leader's view of its queues: how long commands take to commit, and then to reach subscribers.
+//!
+//! The commit alone shows a link's shared FIFO queue. Where Raft has priority or a queue of its own,
+//! only the subscribers' acknowledgements show that the stream is congested.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flooddrop_core::MonotonicTime;
+
+/// A stream that lags this much is cut off or slow by itself, and must not slow the others.
+const MAX_DELIVERY_LATENCY: Duration = Duration::from_secs(2);
+/// Log time has this resolution, and a rate needs a round trip above zero.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// Assumed before the first commit, so that a new leader starts at its least rate.
+const INITIAL_COMMIT_LATENCY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+struct LatencyFilter {
+    /// The path's own latency: the least since the last probe.
+    minimum: Option<Duration>,
+    /// The lesser of two samples counts, so that one slow sync or a stalled thread is no congestion.
+    last_samples: [Duration; 2],
+    /// The first sample of this log time or a later one replaces `minimum`.
+    probe_time_ms: Option<u64>,
+}
+
+impl LatencyFilter {
+    fn record_sample(&mut self, time_ms: u64, latency: Duration) {
+        let probe = self.probe_time_ms.take_if(|probe_ms| time_ms >= *probe_ms);
+        (self.minimum, self.last_samples) = match self.minimum {
+            Some(minimum) if probe.is_none() => {
+                (Some(minimum.min(latency)), [self.last_samples[1], latency])
+            }
+            _ => (Some(latency), [latency; 2]),
+        };
+    }
+
+    fn get_latency(&self) -> Duration {
+        self.last_samples[0].min(self.last_samples[1])
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Latencies {
+    commit: LatencyFilter,
+    /// From the commit to the median subscriber's acknowledgement.
+    delivery: LatencyFilter,
+    /// The log time and the local time of each recent commit.
+    recent_commits: VecDeque<(u64, MonotonicTime)>,
+}
+
+impl Latencies {
+    pub(super) fn record_commit(&mut self, now: MonotonicTime, time_ms: u64, latency: Duration) {
+        self.commit.record_sample(time_ms, latency);
+        self.recent_commits.push_back((time_ms, now));
+        let is_old = |(_, time): &mut (u64, MonotonicTime)| now - *time > MAX_DELIVERY_LATENCY;
+        while self.recent_commits.pop_front_if(is_old).is_some() {}
+    }
+
+    /// Samples each stream's last acknowledged log time, and when that acknowledgement arrived.
+    pub(super) fn record_deliveries(
+        &mut self,
+        acknowledgements: impl Iterator<Item = (u64, MonotonicTime)>,
+    ) {
+        let measure_latency = |(time_ms, arrived_at): (u64, MonotonicTime)| {
+            let commits = &self.recent_commits;
+            let index = commits.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms);
+            Some((arrived_at - commits[index.ok()?].1, time_ms))
+        };
+        let mut samples: Vec<_> = acknowledgements.filter_map(measure_latency).collect();
+        if let Some(last_index) = samples.len().checked_sub(1) {
+            let (_, &mut (latency, time_ms), _) = samples.select_nth_unstable(last_index / 2);
+            self.delivery.record_sample(time_ms, latency);
+        } else {
+            self.delivery = LatencyFilter::default();
+        }
+    }
+
+    /// Says that no write of the leader's own is queued ahead of the command with `time_ms`.
+    pub(super) const fn start_probe(&mut self, time_ms: u64) {
+        self.commit.probe_time_ms = Some(time_ms);
+        self.delivery.probe_time_ms = Some(time_ms);
+    }
+
+    pub(super) const fn is_probing(&self) -> bool {
+        self.commit.probe_time_ms.is_some() || self.delivery.probe_time_ms.is_some()
+    }
+
+    /// Returns the time from a command to its acknowledgement. `oldest_command_age` shows a slow
+    /// commit before it has happened.
+    pub(super) fn get_round_trip(&self, oldest_command_age: Duration) -> Duration {
+        let commit_latency =
+            (self.commit.minimum).map_or(INITIAL_COMMIT_LATENCY, |_| self.commit.get_latency());
+        let delivery_latency = (self.delivery.minimum)
+            .map_or(self.get_min_commit_latency(), |_| {
+                self.delivery.get_latency()
+            });
+        (commit_latency.max(oldest_command_age) + delivery_latency).max(MIN_ROUND_TRIP)
+    }
+
+    fn get_min_commit_latency(&self) -> Duration {
+        self.commit.minimum.unwrap_or(INITIAL_COMMIT_LATENCY)
+    }
+
+    /// Returns the round trip without queues. Without acknowledgements, delivery is taken to last as
+    /// long as a commit.
+    pub(super) fn get_path_latency(&self) -> Duration {
+        let commit_latency = self.get_min_commit_latency();
+        commit_latency + self.delivery.minimum.unwrap_or(commit_latency)
+    }
+
+    pub(super) fn get_queueing_delay(&self) -> Duration {
+        (self.get_round_trip(Duration::ZERO)).saturating_sub(self.get_path_latency())
+    }
+}

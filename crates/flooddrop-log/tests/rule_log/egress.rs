@@ -1,0 +1,187 @@
+//! The egress budget, with Raft, the stream and replies in one FIFO queue on each replica's link.
+
+use std::time::Duration;
+
+use flooddrop_core::{MonotonicTime, RuleId};
+use flooddrop_log::{Operation, Proposal, RefusalKind, RequestId};
+
+use crate::fixture::*;
+use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
+
+const SITE_COUNT: usize = 16;
+/// The last site has no load, and sends only urgent writes.
+const QUIET_SITE: usize = SITE_COUNT - 1;
+const STEP: Duration = Duration::from_millis(10);
+const MAX_URGENT_LATENCY: Duration = Duration::from_millis(700);
+const MAX_ONSET_LATENCY: Duration = Duration::from_secs(1);
+
+/// What happened to the writes of one period of load.
+#[derive(Debug, Default)]
+pub(crate) struct LoadReport {
+    pub(crate) saved_count: usize,
+    pub(crate) refused_count: usize,
+    /// From each urgent write to its reply, which follows its batch.
+    pub(crate) max_urgent_latency: Duration,
+}
+
+pub(crate) struct LoadedFleet {
+    pub(crate) fleet: Fleet,
+    write_count: u32,
+    unanswered: Vec<(usize, RequestId)>,
+    urgent_writes: Vec<(MonotonicTime, RequestId)>,
+}
+
+impl LoadedFleet {
+    pub(crate) fn start(egress_mbit_per_s: f64) -> Self {
+        let mut fleet = Fleet::start(SITE_COUNT, 1);
+        for replica in &mut fleet.replicas {
+            replica.set_replicas((0..REPLICA_COUNT).map(build_replica_endpoint).collect());
+        }
+        let policy = flooddrop_core::Policy {
+            rule_limit: 1_000_000,
+            ..build_policy()
+        };
+        let operation = Operation::SetPolicy {
+            policy: policy.into(),
+            if_match: None,
+        };
+        fleet.execute_operation(0, operation).unwrap();
+        fleet.network.egress_bytes_per_s = Some(egress_mbit_per_s * 125_000.0);
+        Self {
+            fleet,
+            write_count: 0,
+            unanswered: Vec::new(),
+            urgent_writes: Vec::new(),
+        }
+    }
+
+    /// Offers `writes_per_s` from all sites but one, which sends an urgent write every 130 ms.
+    pub(crate) fn run_load(
+        &mut self,
+        duration_s: u32,
+        writes_per_s: u32,
+        build_write: fn(u32) -> Operation,
+    ) -> LoadReport {
+        let mut report = LoadReport::default();
+        for step in 0..duration_s * 100 {
+            for _ in 0..writes_per_s / 100 {
+                self.write_count += 1;
+                let site = self.write_count as usize % QUIET_SITE;
+                let id = self
+                    .fleet
+                    .submit_operation(site, build_write(self.write_count));
+                self.unanswered.push((site, id));
+            }
+            if step % 13 == 0 {
+                self.write_count += 1;
+                let operation = [build_withdrawal, build_flood, build_create][step as usize % 3];
+                let id = self
+                    .fleet
+                    .submit_operation(QUIET_SITE, operation(self.write_count));
+                self.urgent_writes.push((self.fleet.now, id));
+            }
+            self.fleet.run_for(STEP);
+            let (now, agents) = (self.fleet.now, &mut self.fleet.agents);
+            self.urgent_writes.retain(|(sent_at, id)| {
+                report.max_urgent_latency = report.max_urgent_latency.max(now - *sent_at);
+                let reply = agents[QUIET_SITE].replies.remove(id);
+                assert!(
+                    !matches!(&reply, Some(Err(refusal)) if refusal.kind != RefusalKind::NotFound),
+                    "{reply:?}"
+                );
+                reply.is_none()
+            });
+            if step % 10 == 9 {
+                self.unanswered.retain(|(site, id)| {
+                    match agents[*site]
+                        .replies
+                        .remove(id)
+                        .map(|reply| reply.map_err(|refusal| refusal.kind))
+                    {
+                        None => return true,
+                        Some(Ok(_) | Err(RefusalKind::NotFound)) => report.saved_count += 1,
+                        Some(Err(RefusalKind::Overloaded)) => report.refused_count += 1,
+                        Some(Err(kind)) => panic!("a write failed as {kind:?}"),
+                    }
+                    false
+                });
+            }
+        }
+        report
+    }
+}
+
+/// It crosses the link like any withdrawal, but needs no rule.
+fn build_withdrawal(index: u32) -> Operation {
+    Operation::Withdraw(RuleId::Global(u64::from(index) << 32))
+}
+
+fn build_flood(index: u32) -> Operation {
+    let mut matcher = build_host_match(index % (1 << 17));
+    let port = flooddrop_core::ValueRange::exact(index >> 17);
+    matcher.set_range(
+        flooddrop_core::Field::Protocol,
+        Some(flooddrop_core::ValueRange::exact(17)),
+    );
+    matcher.set_range(flooddrop_core::Field::SrcPort, Some(port));
+    Operation::Propose(Proposal::new(matcher))
+}
+
+/// Runs tenfold overload on a link of 20 Mbit/s, which carries about 2,500 writes a second.
+fn check_overload(build_write: fn(u32) -> Operation) {
+    let mut loaded = LoadedFleet::start(20.0);
+    assert_eq!(loaded.run_load(2, 1000, build_write).refused_count, 0);
+    // The leader finds the link's limit only by exceeding it once.
+    let onset = loaded.run_load(4, 25_000, build_write);
+    assert!(onset.max_urgent_latency < MAX_ONSET_LATENCY, "{onset:?}");
+    let overload = loaded.run_load(4, 25_000, build_write);
+    assert!(
+        overload.max_urgent_latency <= MAX_URGENT_LATENCY,
+        "{overload:?}"
+    );
+    assert!(overload.saved_count > 4 * 1500, "{overload:?}");
+    loaded.run_load(4, 1000, build_write);
+    let recovery = loaded.run_load(1, 1000, build_write);
+    assert!(
+        recovery.refused_count == 0 && loaded.unanswered.len() < 550,
+        "{recovery:?}"
+    );
+}
+
+#[test]
+fn tenfold_overload_of_creations_delays_no_urgent_write_and_ends_with_its_cause() {
+    check_overload(build_create);
+}
+
+#[test]
+fn tenfold_overload_of_proposals_delays_no_other_sites_flood() {
+    check_overload(build_flood);
+}
+
+#[test]
+fn more_withdrawals_than_the_link_carries_leave_its_queue_short() {
+    let mut loaded = LoadedFleet::start(20.0);
+    let report = loaded.run_load(5, 10_000, build_withdrawal);
+    assert!(report.max_urgent_latency < MAX_ONSET_LATENCY, "{report:?}");
+    assert_eq!(report.refused_count, 0);
+    assert!(loaded.fleet.network.max_egress_delay < Duration::from_millis(400));
+}
+
+#[test]
+fn a_fast_link_takes_a_tenfold_burst_without_a_refusal() {
+    let mut loaded = LoadedFleet::start(1000.0);
+    loaded.run_load(2, 3000, build_create);
+    let report = loaded.run_load(3, 30_000, build_create);
+    assert!(
+        report.refused_count == 0 && report.saved_count > 70_000,
+        "{report:?}"
+    );
+}
+
+#[test]
+fn a_longer_path_to_the_majority_is_no_overload() {
+    let mut loaded = LoadedFleet::start(1000.0);
+    loaded.run_load(3, 10_000, build_create);
+    loaded.fleet.commit_latency += Duration::from_millis(150);
+    assert_eq!(loaded.run_load(6, 10_000, build_create).refused_count, 0);
+}
