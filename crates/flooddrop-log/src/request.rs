@@ -1,6 +1,7 @@
 //! What agents ask of the log.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -311,11 +312,20 @@ pub enum Operation {
         /// The entries of each feed.
         feeds: BTreeMap<Arc<str>, Vec<RuleSpec>>,
     },
+    /// Blackholes an address at the sites' routers, or replaces the TTL of its blackhole.
+    AddBlackhole {
+        /// The address.
+        address: IpAddr,
+        /// The time from this write to the end.
+        ttl: Duration,
+    },
+    /// Ends the blackhole of an address.
+    RemoveBlackhole(IpAddr),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 16;
+    pub(crate) const VARIANT_COUNT: u32 = 18;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -339,6 +349,9 @@ impl Operation {
             }
             Self::ImportWithFeeds { .. } if level < FeatureLevel::V3 => {
                 return refuse_feature("an import into feeds", FeatureLevel::V3);
+            }
+            Self::AddBlackhole { .. } | Self::RemoveBlackhole(_) if level < FeatureLevel::V4 => {
+                return refuse_feature("a blackhole", FeatureLevel::V4);
             }
             _ if level >= FeatureLevel::V2 => None,
             Self::Propose(proposal) => find_level_2_feature(proposal.action, &proposal.matcher),

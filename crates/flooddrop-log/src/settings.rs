@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use flooddrop_core::{Endpoint, FeatureLevel, Policy, Revision, RuleId, ServerId, SiteId};
@@ -9,7 +10,9 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::Lineage;
-use crate::{Cursor, EpochTail, NamedToken, Suppression, TokenVerifier};
+use crate::{
+    Blackhole, BlackholeEndCause, Cursor, EpochTail, NamedToken, Suppression, TokenVerifier,
+};
 
 /// Each adds up to 14 KB to a snapshot.
 const MAX_EPOCH_TAILS: usize = 8;
@@ -30,7 +33,7 @@ impl SiteSizes {
     }
 }
 
-/// A change to one of the settings that feature levels 2 and 3 added.
+/// A change to one of the settings that feature level 2 or a later one added.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Setting {
     /// The feature level was raised.
@@ -45,6 +48,10 @@ pub enum Setting {
     ClockOffset(u64),
     /// The previous epoch ended with these positions. Needs feature level 3.
     EpochEnded(Arc<EpochTail>),
+    /// A blackhole was added, or got a new TTL. Needs feature level 4.
+    BlackholeAdded(Arc<Blackhole>),
+    /// The blackhole of this address ended. Needs feature level 4.
+    BlackholeEnded(IpAddr, BlackholeEndCause),
 }
 
 /// The sentence that history shows.
@@ -65,6 +72,19 @@ impl fmt::Display for Setting {
             }
             Self::TokenCreated(token) => write!(formatter, "token {} was created", token.spec.name),
             Self::TokenRevoked(name) => write!(formatter, "token {name} was revoked"),
+            Self::BlackholeAdded(blackhole) => {
+                let ttl_ms =
+                    (blackhole.expires_at_unix_ms).saturating_sub(blackhole.created_at_unix_ms);
+                write!(
+                    formatter,
+                    "{} was blackholed for {} s",
+                    blackhole.address,
+                    ttl_ms.div_ceil(1000)
+                )
+            }
+            Self::BlackholeEnded(address, cause) => {
+                write!(formatter, "the blackhole of {address} {cause}")
+            }
             Self::EpochEnded(tail) => write!(
                 formatter,
                 "the recovery kept the changes up to revision {}",
@@ -94,7 +114,7 @@ pub(crate) struct Settings {
 }
 
 /// At feature level 1 only `policy_revision` is encoded. At level 2, [`LEVEL_2_MARKER`] takes its
-/// position, and the struct follows. From level 3 on, `level_3` follows that.
+/// position, and the struct follows. From level 3 on, `level_3` follows that, and so on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ExtendedSettings {
     pub(crate) policy_revision: Revision,
@@ -103,6 +123,8 @@ pub(crate) struct ExtendedSettings {
     pub(crate) tokens: Arc<TokenTable>,
     #[serde(skip)]
     pub(crate) level_3: Level3Settings,
+    #[serde(skip)]
+    pub(crate) level_4: Level4Settings,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,6 +138,11 @@ pub(crate) struct Level3Settings {
     pub(crate) token_epochs: Arc<BTreeMap<Arc<str>, u64>>,
     /// Those of the last ended epochs, newest first.
     pub(crate) epoch_tails: Vec<Arc<EpochTail>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Level4Settings {
+    pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
 }
 
 /// The named tokens by name.
@@ -154,6 +181,12 @@ impl ExtendedSettings {
                 self.level_3.epoch_tails.insert(0, Arc::clone(tail));
                 self.level_3.epoch_tails.truncate(MAX_EPOCH_TAILS);
             }
+            Setting::BlackholeAdded(blackhole) => {
+                (self.level_4.blackholes).insert(blackhole.address, Arc::clone(blackhole));
+            }
+            Setting::BlackholeEnded(address, _) => {
+                self.level_4.blackholes.remove(address);
+            }
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);
                 Arc::make_mut(&mut self.level_3.token_epochs).remove(name);
@@ -173,8 +206,16 @@ fn serialize_extended<S: Serializer>(
         settings.policy_revision.serialize(serializer)
     } else if settings.feature_level == FeatureLevel::V2 {
         (LEVEL_2_MARKER, settings).serialize(serializer)
-    } else {
+    } else if settings.feature_level == FeatureLevel::V3 {
         (LEVEL_2_MARKER, settings, &settings.level_3).serialize(serializer)
+    } else {
+        (
+            LEVEL_2_MARKER,
+            settings,
+            &settings.level_3,
+            &settings.level_4,
+        )
+            .serialize(serializer)
     }
 }
 
@@ -203,9 +244,13 @@ fn deserialize_extended<'de, D: Deserializer<'de>>(
                 let level_3 = sequence.next_element()?;
                 settings.level_3 = level_3.ok_or_else(|| Error::invalid_length(2, &self))?;
             }
+            if settings.feature_level >= FeatureLevel::V4 {
+                let level_4 = sequence.next_element()?;
+                settings.level_4 = level_4.ok_or_else(|| Error::invalid_length(3, &self))?;
+            }
             Ok(settings)
         }
     }
 
-    deserializer.deserialize_tuple(3, SettingsVisitor)
+    deserializer.deserialize_tuple(4, SettingsVisitor)
 }

@@ -1,6 +1,7 @@
 //! The state that every server holds, and how a change alters it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use crate::cursor::Relation;
 use crate::format::append_value;
 use crate::settings::Settings;
 use crate::{
-    AppliedChange, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression, TokenTable,
-    TokenVerifier,
+    AppliedChange, Blackhole, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression,
+    TokenTable, TokenVerifier,
 };
 
 /// Few enough that what they access stays in the level 1 cache.
@@ -71,6 +72,11 @@ impl LogState {
     /// Returns the suppressions in force, by the ID of the withdrawn rule.
     pub const fn suppressions(&self) -> &BTreeMap<RuleId, Suppression> {
         &self.settings.suppressions
+    }
+
+    /// Returns the blackholes, by address. Check [`Blackhole::is_live`] before announcing one.
+    pub const fn blackholes(&self) -> &BTreeMap<IpAddr, Arc<Blackhole>> {
+        &self.settings.extended.level_4.blackholes
     }
 
     /// Returns the servers whose credentials are revoked.

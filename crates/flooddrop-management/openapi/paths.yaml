@@ -400,6 +400,56 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Overloaded" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/blackholes:
+    get:
+      operationId: listBlackholes
+      summary: List the addresses to which the sites' routers drop all traffic
+      responses:
+        "200":
+          description: Found
+          content: { application/json: { schema: { $ref: "#/components/schemas/BlackholeList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/blackholes/{address}:
+    put:
+      operationId: addBlackhole
+      summary: Blackhole a protected address, or replace the TTL of its blackhole
+      description: Refused if an allowlist entry can match a packet that crosses a router to the address. A later such entry ends the blackhole.
+      parameters:
+        - { name: address, in: path, required: true, schema: { type: string }, example: 198.18.0.1 }
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BlackholeRequest" } } }
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: removeBlackhole
+      summary: End a blackhole
+      parameters:
+        - { name: address, in: path, required: true, schema: { type: string }, example: 198.18.0.1 }
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/revocations:
     get:
       operationId: listRevocations

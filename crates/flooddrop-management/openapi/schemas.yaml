@@ -537,6 +537,26 @@ FeedReply:
     rule_count: { type: integer }
     changes: { type: object, properties: { added: { type: integer }, updated: { type: integer }, removed: { type: integer } } }
     revision: { type: integer, description: Absent after a dry run }
+BlackholeRequest:
+  type: object
+  additionalProperties: false
+  required: [ttl_s]
+  properties:
+    ttl_s: { type: number, exclusiveMinimum: 0 }
+BlackholeList:
+  type: object
+  required: [blackholes]
+  properties:
+    blackholes:
+      type: array
+      items:
+        type: object
+        required: [address, created_at_unix_ms, expires_at_unix_ms, author]
+        properties:
+          address: { type: string }
+          created_at_unix_ms: { type: integer }
+          expires_at_unix_ms: { type: integer }
+          author: { $ref: "#/components/schemas/Author" }
 TokenRequest:
   type: object
   additionalProperties: false

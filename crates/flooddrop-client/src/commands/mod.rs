@@ -3,6 +3,7 @@
 mod adoption;
 mod allow;
 mod attacks;
+mod blackhole;
 mod existing_rules;
 mod explain;
 mod feed;
@@ -66,6 +67,12 @@ pub enum ClientCommand {
         after_help = "Example:\n  flooddrop allow add 192.0.2.0/24 --reason monitoring"
     )]
     Allow(allow::AllowCommand),
+    /// Make the routers drop all traffic to one address, to save the sites' other traffic
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop blackhole add 198.18.0.1 --ttl 15m"
+    )]
+    Blackhole(blackhole::BlackholeCommand),
     /// Show or change thresholds, protected prefixes and the mode
     #[command(
         subcommand,
@@ -128,6 +135,7 @@ impl ClientCommand {
             Self::Token(command) => command.execute(session),
             Self::Upgrade(command) => command.execute(session),
             Self::Allow(command) => command.execute(session),
+            Self::Blackhole(command) => command.execute(session),
             Self::Policy(command) => command.execute(session),
             Self::Suppression(command) => command.execute(session),
             Self::Override(command) => command.execute(session),

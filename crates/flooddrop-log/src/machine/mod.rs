@@ -1,6 +1,7 @@
 //! The deterministic state machine that every replica runs.
 
 mod authorization;
+mod blackholes;
 mod capacity;
 mod clock_offset;
 mod derived_rules;
@@ -20,6 +21,7 @@ use flooddrop_core::{Author, FeatureLevel, Rule, RuleId};
 use serde::{Deserialize, Serialize};
 
 pub use self::authorization::MAX_TOKENS;
+pub use self::blackholes::{Blackhole, BlackholeEndCause};
 pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
 pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
@@ -237,6 +239,7 @@ impl StateMachine {
         }
         self.expire_rules();
         self.expire_suppressions();
+        self.expire_blackholes();
         let replies = command
             .submissions
             .iter()
@@ -435,6 +438,8 @@ impl StateMachine {
                     .map_or(Effect::Applied, Effect::TokenCreated),
                 ..self.create_token(spec, author)?
             }),
+            Operation::AddBlackhole { address, ttl } => self.add_blackhole(*address, *ttl, author),
+            Operation::RemoveBlackhole(address) => self.remove_blackhole(*address, author),
             Operation::RevokeToken(name) => self.revoke_token(name, author),
             Operation::SetInventory {
                 site_sizes,
@@ -502,6 +507,7 @@ impl StateMachine {
         if rule.expires_at_unix_ms.is_some() {
             self.update_clock_offset();
         }
+        self.end_allowlisted_blackholes(rule);
         let build_change = if rule.version == 1 {
             Change::Create
         } else {

@@ -301,6 +301,7 @@ impl StateMachine {
         if self.has_level_2() && policy.protected_prefixes != self.state.policy().protected_prefixes
         {
             self.withdraw_unprotected_rules(policy, author);
+            self.end_unprotected_blackholes(policy, author);
         }
         self.commit_change(Change::Policy(Arc::clone(policy), author.clone()));
         Ok(self.build_outcome(None))

@@ -79,6 +79,11 @@ fn build_every_operation() -> Vec<Operation> {
             ttl: Some(Duration::from_secs(1)),
         }),
         Operation::RevokeToken("a".into()),
+        Operation::AddBlackhole {
+            address: [198, 18, 9, 9].into(),
+            ttl: Duration::from_secs(1),
+        },
+        Operation::RemoveBlackhole([198, 18, 9, 9].into()),
         Operation::SetInventory {
             site_sizes: SiteSizes {
                 generation: 1,

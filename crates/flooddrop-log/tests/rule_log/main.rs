@@ -1,6 +1,7 @@
 //! Tests of the rule log through its public API.
 
 mod agreement;
+mod blackholes;
 mod capacity;
 mod clock_offset;
 mod egress;

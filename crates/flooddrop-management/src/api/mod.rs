@@ -4,6 +4,7 @@ mod admission;
 mod assets;
 mod attacks;
 mod auth;
+mod blackholes;
 mod body;
 mod breadth;
 mod error;
@@ -113,6 +114,11 @@ fn build_router(api: Arc<Api>) -> Router {
         .route(
             "/v1/suppressions/{id}",
             delete(log_state::clear_suppression),
+        )
+        .route("/v1/blackholes", get(blackholes::list_blackholes))
+        .route(
+            "/v1/blackholes/{address}",
+            put(blackholes::add_blackhole).delete(blackholes::remove_blackhole),
         )
         .route("/v1/revocations", get(log_state::list_revocations))
         .route(

@@ -1,6 +1,7 @@
 //! History entries that consist of a sentence.
 
 use flooddrop_core::{Author, Match, RuleId};
+use flooddrop_log::Setting;
 use flooddrop_node::PolicyChange;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +80,16 @@ impl Note {
                 Self::new("log", format!("the log's replicas are {addresses:?}"))
             }
             PolicyChange::Setting(setting, author) => {
-                Self::new("log", setting.to_string()).with_author(author.as_deref())
+                let address = match setting {
+                    Setting::BlackholeAdded(blackhole) => Some(blackhole.address),
+                    Setting::BlackholeEnded(address, _) => Some(*address),
+                    _ => None,
+                };
+                let entry_type = address.map_or("log", |_| "blackhole");
+                Self {
+                    matcher: address.map(|address| Match::from_destination(address.into())),
+                    ..Self::new(entry_type, setting.to_string()).with_author(author.as_deref())
+                }
             }
             PolicyChange::Adoption(author) => {
                 let message = "diverged servers were told to adopt the log".to_owned();

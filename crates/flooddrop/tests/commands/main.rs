@@ -1,5 +1,6 @@
 //! The operator's commands against a running local fleet, and `analyze`.
 
+mod blackholes;
 mod exporters;
 mod files;
 mod imports;
