@@ -114,10 +114,15 @@ impl LogState {
         Ok(())
     }
 
-    /// Returns the feeds in the order of their names. It decodes every rule.
-    pub fn list_feeds(&self) -> Vec<FeedSummary> {
+    /// Returns the feeds of the rules that pass `is_included`, in the order of their names.
+    pub fn list_feeds(&self, is_included: impl Fn(&EncodedRule) -> bool) -> Vec<FeedSummary> {
         let mut feeds = BTreeMap::<_, FeedSummary>::new();
-        for rule in self.rules().iter().map(EncodedRule::decode) {
+        for rule in self
+            .rules()
+            .iter()
+            .filter(|rule| is_included(rule))
+            .map(EncodedRule::decode)
+        {
             if let Some(name) = rule.feed {
                 let summary = feeds.entry(Arc::clone(&name)).or_default();
                 *summary = FeedSummary {

@@ -353,6 +353,12 @@ impl Operation {
             Self::AddBlackhole { .. } | Self::RemoveBlackhole(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a blackhole", FeatureLevel::V4);
             }
+            Self::CreateToken(spec)
+                if level < FeatureLevel::V4
+                    && let Some(feature) = spec.find_level_4_feature() =>
+            {
+                return refuse_feature(feature, FeatureLevel::V4);
+            }
             _ if level >= FeatureLevel::V2 => None,
             Self::Propose(proposal) => find_level_2_feature(proposal.action, &proposal.matcher),
             Self::Create(spec) | Self::Update(_, spec) => spec.find_level_2_feature(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Author, Digest, Match, Prefix, Signature};
+use flooddrop_core::{Author, Digest, Match, Prefix, Signature, implement_extended_serde};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ const MAX_PREFIXES_IN_REFUSAL: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenAccess {
-    /// Read everything.
+    /// Read.
     ReadOnly,
     /// Write too.
     Operator,
@@ -82,6 +82,7 @@ pub(crate) fn sign_message(secret: &str, message: &[u8]) -> Signature {
 
 /// A named token as an operator requests it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TokenSpec {
     /// The name that history records.
     pub name: Arc<str>,
@@ -89,31 +90,55 @@ pub struct TokenSpec {
     pub verifier: TokenVerifier,
     /// What the token may do.
     pub access: TokenAccess,
-    /// If not empty, the token changes only rules whose `dst_addr` lies in one of these.
+    /// If not empty, the token reads and changes only rules whose `dst_addr` lies in one of these.
     pub prefixes: Vec<Prefix>,
     /// The time from the creation to the expiry. `None` is no expiry.
     pub ttl: Option<Duration>,
+    /// The most live rules and allowlist entries whose last author is the token. See
+    /// [`Self::get_rule_quota`].
+    pub rule_quota: Option<u32>,
 }
+
+implement_extended_serde!(
+    TokenSpec,
+    leading: [name, verifier, access, prefixes],
+    carrier: ttl,
+    trailing: [],
+    added: [rule_quota]
+);
 
 impl TokenSpec {
     /// The most `prefixes`.
     pub const MAX_PREFIXES: usize = 256;
+    /// The quota of a token with `prefixes`: 1% of the default `rule_limit`.
+    pub const DEFAULT_RULE_QUOTA: u32 = 1000;
+
+    /// Returns the quota that applies from feature level 4 on.
+    pub fn get_rule_quota(&self) -> Option<u32> {
+        let has_default = self.access == TokenAccess::Operator && !self.prefixes.is_empty();
+        (self.rule_quota).or(has_default.then_some(Self::DEFAULT_RULE_QUOTA))
+    }
+
+    /// Names what a log below feature level 4 cannot store.
+    pub(crate) fn find_level_4_feature(&self) -> Option<&'static str> {
+        if self.access == TokenAccess::ReadOnly && !self.prefixes.is_empty() {
+            Some("a read-only token with prefixes")
+        } else {
+            self.rule_quota.map(|_| "rule_quota")
+        }
+    }
 
     /// Checks everything that does not depend on the log's state.
     pub fn validate(&self) -> Result<(), Refusal> {
         validate_name("token", &self.name)?;
-        let message = if self.prefixes.len() > Self::MAX_PREFIXES {
-            format!(
+        if self.prefixes.len() > Self::MAX_PREFIXES {
+            return Err(RefusalKind::Invalid.with_message(format!(
                 "prefixes has {} entries, but the limit is {}",
                 self.prefixes.len(),
                 Self::MAX_PREFIXES
-            )
-        } else if self.access == TokenAccess::ReadOnly && !self.prefixes.is_empty() {
-            "prefixes confines only writes, but access is read_only".to_owned()
-        } else {
-            return validate_ttl(self.ttl);
-        };
-        Err(RefusalKind::Invalid.with_message(message))
+            )));
+        }
+        validate_ttl(self.ttl)
     }
 }
 
@@ -129,6 +154,9 @@ pub struct NamedToken {
 }
 
 impl NamedToken {
+    /// Precedes the destination in a refusal of [`Self::check_destination`].
+    pub const REFUSAL_SEPARATOR: &str = ", but the request concerns ";
+
     /// Returns the wall-clock time at which the token expires.
     pub fn get_expiry_unix_ms(&self) -> Option<u64> {
         let ttl_ms = flooddrop_core::convert_to_millis(self.spec.ttl?);
@@ -162,9 +190,10 @@ impl NamedToken {
         let mut list: Vec<_> = named.iter().map(Prefix::to_string).collect();
         list.extend((!others.is_empty()).then(|| format!("and {} more", others.len())));
         Err(RefusalKind::Unauthorized.with_message(format!(
-            "token {} is confined to {}, but the request concerns {}",
+            "token {} is confined to {}{}{}",
             self.spec.name,
             list.join(", "),
+            Self::REFUSAL_SEPARATOR,
             matcher
                 .dst_addr
                 .map_or("every destination".to_owned(), |prefix| prefix.to_string())

@@ -58,7 +58,7 @@ Author:
   required: [site, server]
   properties:
     site: { $ref: "#/components/schemas/Count" }
-    server: { $ref: "#/components/schemas/Count" }
+    server: { type: [integer, "null"], description: Null for a token with prefixes }
     user: { type: [string, "null"] }
     reason: { type: [string, "null"] }
 Evidence:
@@ -211,9 +211,10 @@ Event:
     policy: { $ref: "#/components/schemas/Policy" }
 EventPage:
   type: object
-  required: [events, last_sequence, started_at_unix_ms]
+  required: [events, next_after, last_sequence, started_at_unix_ms]
   properties:
     events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+    next_after: { type: integer, description: The next request's after }
     last_sequence: { $ref: "#/components/schemas/Count" }
     started_at_unix_ms: { $ref: "#/components/schemas/Count" }
 Attack:
@@ -374,7 +375,7 @@ Status:
     server: { $ref: "#/components/schemas/Count" }
     site: { $ref: "#/components/schemas/Count" }
     enforcement: { enum: [none, local, full] }
-    token_name: { type: [string, "null"] }
+    token: { type: object, description: Only for a token with prefixes; an item of TokenList }
     mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
     log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
     rule_count: { $ref: "#/components/schemas/Count" }
@@ -566,6 +567,10 @@ TokenRequest:
     access: { enum: [read_only, operator] }
     prefixes: { type: array, minItems: 1, maxItems: 256, items: { type: string } }
     ttl_s: { type: number, exclusiveMinimum: 0, default: 7776000 }
+    rule_quota:
+      type: integer
+      minimum: 0
+      description: The most live rules and allowlist entries. The default is 1000 with prefixes
 TokenReply:
   type: object
   required: [name, token, ttl_s, revision]
@@ -573,6 +578,7 @@ TokenReply:
     name: { type: string }
     token: { type: string, description: The secret. It is not stored }
     ttl_s: { type: integer }
+    rule_quota: { type: [integer, "null"] }
     revision: { type: integer }
 TokenList:
   type: object
@@ -586,6 +592,8 @@ TokenList:
           name: { type: string }
           access: { enum: [read_only, operator] }
           prefixes: { type: array, items: { type: string } }
+          rule_quota: { type: [integer, "null"] }
+          rule_count: { type: integer }
           created_at_unix_ms: { type: integer }
           expires_at_unix_ms: { type: integer }
           author: { $ref: "#/components/schemas/Author" }

@@ -17,6 +17,7 @@ mod api;
 mod attack_record;
 mod attacks;
 mod blocking;
+mod confinement;
 mod events;
 #[cfg(test)]
 mod fixtures;

@@ -9,6 +9,7 @@ use flooddrop_node::EnforcedRule;
 use flooddrop_runtime::{AgentContext, ControlStopped};
 use serde::{Deserialize, Serialize};
 
+use crate::confinement::Confinement;
 use crate::status::get_enforced_revision;
 
 /// A search takes at most this many rules from the control thread at a time.
@@ -49,9 +50,16 @@ pub(crate) enum Term {
         unix_ms: u64,
     },
     Global,
+    /// A peer of release 0.3.0 refuses this term.
+    Confinement(Confinement),
 }
 
 impl Term {
+    /// Returns the term that selects the rules of `confinement`, unless those are all.
+    pub(crate) fn from_confinement(confinement: &Confinement) -> Option<Self> {
+        (confinement.is_confined()).then(|| Self::Confinement(confinement.clone()))
+    }
+
     pub(crate) fn parse_word(word: &str) -> Result<Self, ValueError> {
         Ok(
             if let Some((name, text)) = word.split_once('=').filter(|(name, value)| {
@@ -97,6 +105,7 @@ impl Term {
             Self::Feed(name) => rule.decode().feed.as_deref() == Some(name),
             Self::CreatedBefore { unix_ms } => rule.decode().created_at_unix_ms < *unix_ms,
             Self::Global => !rule.decode_id().is_local(),
+            Self::Confinement(confinement) => confinement.includes_rule(rule),
         }
     }
 }

@@ -95,6 +95,13 @@ impl Client {
         client
     }
 
+    pub(crate) fn with_url(&self, url: String) -> Self {
+        Self {
+            url,
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn with_token(&self, token: &str) -> Self {
         self.with_header("authorization", &format!("Bearer {token}"))
     }

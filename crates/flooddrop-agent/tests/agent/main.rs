@@ -2,6 +2,7 @@
 
 mod adoption;
 mod client;
+mod confined_tokens;
 mod controls;
 mod data_planes;
 mod fleet;

@@ -48,6 +48,11 @@ impl ExplainCommand {
 fn format_explanation(session: &Session, reply: &Value) -> String {
     let (rule, id) = (&reply["rule"], format_text(&reply["rule"]["id"]));
     let cause = match reply["reason"].as_str() {
+        Some(reason) if rule.is_null() && reason != "no_rule" => {
+            format!(
+                "a rule that also applies to other destinations than this token's matches ({reason})"
+            )
+        }
         Some("drop_rule") => format!("rule {id} matches"),
         Some("allowlisted") => format!("allowlist entry {id} matches"),
         Some("rate_limited") => format!("up to the rate limit of rule {id}"),

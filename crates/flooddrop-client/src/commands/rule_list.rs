@@ -366,6 +366,7 @@ fn describe_host(session: &Session, author: &Value) -> String {
     let mut hosts = get_items(&site["hosts"]).iter();
     match hosts.find(|host| host["server"] == author["server"]) {
         Some(host) => [&host["name"], &site["name"]].map(format_text).join(" at "),
+        None if author["server"].is_null() => format_text(&site["name"]),
         None => format!("server {} at site {}", author["server"], author["site"]),
     }
 }

@@ -76,6 +76,9 @@ fn collect_status(client: &Client) -> Result<Value> {
             limited.with("origin", "automatic").with("group", true),
         ),
     ] {
+        if path.starts_with("/v1/fleet") && status.get("token").is_some() {
+            continue;
+        }
         status[key] = client
             .query_json(path, &query)
             .unwrap_or_else(|error| json!({"error": format!("{path}: {error:#}")}));
@@ -120,6 +123,35 @@ fn format_status(status: &Value, site_limit: usize) -> String {
         .join("\n\n")
 }
 
+/// Returns what a token with prefixes sees in place of the fleet and the server.
+fn list_token_properties(status: &Value) -> Vec<(&'static str, String)> {
+    let (token, attacks) = (&status["token"], &status["attacks"]);
+    let unreachable = join_items(&attacks["unreachable_sites"], ", ", format_text);
+    vec![
+        (
+            "Attacks",
+            match attacks["active_count"].as_u64() {
+                None => String::new(),
+                Some(0) if unreachable.is_empty() => "none".to_owned(),
+                Some(0) => "none at the reachable sites".to_owned(),
+                Some(count) => format!("{count} ONGOING"),
+            },
+        ),
+        ("Unreachable", unreachable),
+        ("Token", format_text(&token["name"])),
+        ("Prefixes", join_items(&token["prefixes"], " ", format_text)),
+        ("Rule quota", format_text(&token["rule_quota"])),
+        (
+            "This server",
+            format!(
+                "{}, revision {}",
+                format_server_state(status),
+                status["revision"]
+            ),
+        ),
+    ]
+}
+
 fn format_overview(status: &Value) -> String {
     let [name, site, revision, rule_count] =
         ["name", "site_name", "revision", "rule_count"].map(|key| format_text(&status[key]));
@@ -147,7 +179,7 @@ fn format_overview(status: &Value) -> String {
             format!("{count}, whose traffic passes undetected: flooddrop suppression list"),
         ));
     }
-    properties.extend([
+    let server_properties = [
         (
             "This server",
             format!(
@@ -161,7 +193,11 @@ fn format_overview(status: &Value) -> String {
             "Data planes",
             format_attached(join_items(&status["data_planes"], ", ", format_text)),
         ),
-    ]);
+    ];
+    match status.get("token") {
+        Some(_) => drop(properties.splice(..0, list_token_properties(status))),
+        None => properties.extend(server_properties),
+    }
     properties.extend(
         get_items(&status["alerts"])
             .iter()

@@ -15,7 +15,7 @@ use crate::format::{format_duration, format_text, format_time, get_remaining_tim
 pub(super) enum TokenCommand {
     /// Create a token and print it, once. Needs the token that `init` wrote
     #[command(
-        after_help = "Examples:\n  flooddrop token create alice > alice.token\n  flooddrop token create customer-7 --prefix 203.0.113.0/24 --ttl 30d\n  flooddrop token create prometheus --read-only"
+        after_help = "Examples:\n  flooddrop token create alice > alice.token\n  flooddrop token create customer-7 --prefix 203.0.113.0/24 --rule-quota 50 --ttl 30d\n  flooddrop token create prometheus --read-only"
     )]
     Create {
         /// Who holds the token
@@ -24,14 +24,12 @@ pub(super) enum TokenCommand {
         /// Permit no change
         #[arg(long)]
         read_only: bool,
-        /// Permit changes only to rules for destinations in these prefixes
-        #[arg(
-            long = "prefix",
-            value_name = "PREFIX",
-            value_delimiter = ',',
-            conflicts_with = "read_only"
-        )]
+        /// Permit reading and changing only what concerns destinations in these prefixes
+        #[arg(long = "prefix", value_name = "PREFIX", value_delimiter = ',')]
         prefixes: Vec<Prefix>,
+        /// The most live rules and allowlist entries of the token [default with --prefix: 1000]
+        #[arg(long, value_name = "COUNT")]
+        rule_quota: Option<u32>,
         /// Expire after this long
         #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "90d")]
         ttl: Duration,
@@ -59,6 +57,7 @@ impl TokenCommand {
                 name,
                 read_only,
                 prefixes,
+                rule_quota,
                 ttl,
                 write,
             } => {
@@ -66,6 +65,9 @@ impl TokenCommand {
                 let mut body = json!({"name": name, "access": access, "ttl_s": ttl.as_secs_f64()});
                 if !prefixes.is_empty() {
                     body["prefixes"] = json!(prefixes);
+                }
+                if let Some(quota) = rule_quota {
+                    body["rule_quota"] = quota.into();
                 }
                 let reply = session.send_write("/v1/tokens", WriteMethod::Post(&body), &write)?;
                 eprintln!(
@@ -79,7 +81,7 @@ impl TokenCommand {
             Self::List => session.print_list(
                 "tokens",
                 "No named tokens.",
-                ["NAME", "ACCESS", "CREATED", "EXPIRES", "PREFIXES"],
+                ["NAME", "ACCESS", "CREATED", "EXPIRES", "RULES", "PREFIXES"],
                 |token| {
                     let expiry = &token["expires_at_unix_ms"];
                     let has_expired = get_remaining_time(expiry) == Some(Duration::ZERO);
@@ -91,6 +93,10 @@ impl TokenCommand {
                             "expired".to_owned()
                         } else {
                             format_time(expiry)
+                        },
+                        match token["rule_quota"].as_u64() {
+                            Some(quota) => format!("{} of {quota}", token["rule_count"]),
+                            None => format_text(&token["rule_count"]),
                         },
                         join_items(&token["prefixes"], " ", format_text),
                     ]

@@ -39,5 +39,6 @@ pub(super) fn watch_events(session: &Session) -> Result<()> {
                 format!("{time}  {kind:<8}  {details}")
             })?;
         }
+        sequence = page.get("next_after").cloned().unwrap_or(sequence);
     }
 }

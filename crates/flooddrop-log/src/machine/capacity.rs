@@ -1,11 +1,12 @@
-//! The rule limit, its reserve for automatic rules, the quota of each site and the allowlist's limit.
+//! The rule limit, its reserve for automatic rules, the quotas of sites and tokens, and the allowlist's limit.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use flooddrop_core::{Action, Author, Origin, Policy, Rule, RuleId, SiteId};
+use flooddrop_core::{Action, Author, FeatureLevel, Origin, Policy, Rule, RuleId, SiteId};
 
 use super::StateMachine;
-use crate::{MAX_TOKENS, Refusal, RefusalKind, RuleSpec, TokenVerifier};
+use crate::{EncodedRule, MAX_TOKENS, Refusal, RefusalKind, RuleSpec, TokenVerifier};
 
 /// The most allowlist entries. They do not count toward the policy's `rule_limit`.
 pub const MAX_ALLOWLIST_ENTRIES: usize = 200_000;
@@ -22,8 +23,9 @@ impl StateMachine {
         self.state.set_lost_tokens(tokens);
     }
 
-    /// Checks that the state can still be sent once `specs` have replaced the rules `replaced_ids`.
-    pub(super) fn check_rule_bytes<'a>(
+    /// Checks that the state can still be sent, and that the author's token keeps its quota, once
+    /// `specs` have replaced the rules `replaced_ids`.
+    pub(super) fn check_rule_usage<'a>(
         &self,
         specs: impl IntoIterator<Item = &'a RuleSpec>,
         replaced_ids: impl IntoIterator<Item = RuleId>,
@@ -34,11 +36,15 @@ impl StateMachine {
         }
         let estimate_bytes =
             |spec| postcard::serialized_size(&(spec, author)).unwrap_or(0) + RULE_OVERHEAD_BYTES;
-        let added: usize = specs.into_iter().map(estimate_bytes).sum();
-        let replaced = replaced_ids
+        let (added_count, added) = specs.into_iter().fold((0, 0), |(count, bytes), spec| {
+            (count + 1, bytes + estimate_bytes(spec))
+        });
+        let replaced: Vec<_> = replaced_ids
             .into_iter()
-            .filter_map(|id| self.state.rules().get(id));
-        let removed: usize = replaced.map(|rule| rule.bytes().len()).sum();
+            .filter_map(|id| self.state.rules().get(id))
+            .collect();
+        self.check_rule_quota(added_count, &replaced, author)?;
+        let removed: usize = replaced.iter().map(|rule| rule.bytes().len()).sum();
         if added > removed && self.rule_bytes + added - removed > MAX_RULE_BYTES {
             return Err(RefusalKind::RuleLimit.with_message(format!(
                 "the log's rules take {} bytes, and {added} more would exceed the limit of {MAX_RULE_BYTES}",
@@ -46,6 +52,43 @@ impl StateMachine {
             )));
         }
         Ok(())
+    }
+
+    /// A change that does not raise the token's count always fits, even above its quota.
+    fn check_rule_quota(
+        &self,
+        added_count: usize,
+        replaced: &[&EncodedRule],
+        author: &Author,
+    ) -> Result<(), Refusal> {
+        let token = author
+            .token
+            .as_ref()
+            .and_then(|name| self.state.tokens().get(name));
+        let Some((name, quota)) = token
+            .and_then(|token| Some((&token.spec.name, token.spec.get_rule_quota()?)))
+            .filter(|_| self.state.feature_level() >= FeatureLevel::V4)
+        else {
+            return Ok(());
+        };
+        let is_own = |rule: &&&EncodedRule| rule.decode().author.token == author.token;
+        let increase = added_count.saturating_sub(replaced.iter().filter(is_own).count());
+        let count = self.counts.by_token.get(name).copied().unwrap_or(0);
+        if increase > 0 && count + increase > quota as usize {
+            return Err(RefusalKind::RuleLimit.with_message(format!(
+                "token {name} has {count} rules, and {increase} more would exceed its rule_quota of {quota}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Keeps no zero entries, so that `counts` equals the map rebuilt from a snapshot.
+fn adjust_count<K: Ord + Clone>(counts: &mut BTreeMap<K, usize>, key: &K, difference: isize) {
+    let count = counts.entry(key.clone()).or_default();
+    *count = count.saturating_add_signed(difference);
+    if *count == 0 {
+        counts.remove(key);
     }
 }
 
@@ -55,8 +98,9 @@ pub(super) struct RuleCounts {
     /// The operator's drop and rate-limit rules.
     operator: usize,
     automatic: usize,
-    /// Has no zero entries, so that it equals the map rebuilt from a snapshot.
     automatic_by_site: BTreeMap<SiteId, usize>,
+    /// The rules and allowlist entries that each named token wrote last.
+    by_token: BTreeMap<Arc<str>, usize>,
 }
 
 impl RuleCounts {
@@ -69,15 +113,14 @@ impl RuleCounts {
     }
 
     fn adjust_counts(&mut self, rule: &Rule, difference: isize) {
+        if let Some(name) = &rule.author.token {
+            adjust_count(&mut self.by_token, name, difference);
+        }
         let count = match (rule.action, rule.origin) {
             (Action::Allow, _) => &mut self.allowlist,
             (_, Origin::Operator) => &mut self.operator,
             (_, Origin::Automatic) => {
-                let site_count = self.automatic_by_site.entry(rule.author.site).or_default();
-                *site_count = site_count.saturating_add_signed(difference);
-                if *site_count == 0 {
-                    self.automatic_by_site.remove(&rule.author.site);
-                }
+                adjust_count(&mut self.automatic_by_site, &rule.author.site, difference);
                 &mut self.automatic
             }
         };
@@ -160,8 +203,6 @@ impl RuleCounts {
 
 #[cfg(test)]
 mod tests {
-    use flooddrop_core::FeatureLevel;
-
     use super::*;
     use crate::{Command, Genesis};
 

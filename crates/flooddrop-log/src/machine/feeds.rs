@@ -82,7 +82,7 @@ impl StateMachine {
         let actions = specs.clone().map(|spec| spec.action);
         self.counts
             .check_operator_rules(self.state.policy(), actions, None)?;
-        self.check_rule_bytes(specs, None, author)?;
+        self.check_rule_usage(specs, None, author)?;
         let mut first_rule = None;
         for (spec, feed) in &added {
             first_rule = first_rule.or(self.insert_operator_rule(spec, *feed, author).rule);

@@ -22,7 +22,7 @@ impl StateMachine {
         spec.validate()?;
         self.counts
             .check_operator_rules(self.state.policy(), [spec.action].into_iter(), None)?;
-        self.check_rule_bytes([spec], None, author)?;
+        self.check_rule_usage([spec], None, author)?;
         Ok(self.insert_operator_rule(spec, None, author))
     }
 
@@ -33,7 +33,7 @@ impl StateMachine {
             specs.iter().map(|spec| spec.action),
             None,
         )?;
-        self.check_rule_bytes(specs, None, author)?;
+        self.check_rule_usage(specs, None, author)?;
         let mut first_rule = None;
         for spec in specs {
             first_rule = first_rule.or(self.insert_operator_rule(spec, None, author).rule);
@@ -58,7 +58,7 @@ impl StateMachine {
                 removed.clone().filter_map(|id| self.get_live_rule(id).ok()),
             )?;
             let (added, updated) = (difference.added.iter().copied(), difference.updated.iter());
-            self.check_rule_bytes(
+            self.check_rule_usage(
                 added.chain(updated.clone().map(|(_, spec)| *spec)),
                 removed.chain(updated.map(|(id, _)| *id)),
                 author,
@@ -122,7 +122,7 @@ impl StateMachine {
             [spec.action].into_iter(),
             [previous.clone()],
         )?;
-        self.check_rule_bytes([spec], [id], author)?;
+        self.check_rule_usage([spec], [id], author)?;
         let mut rule = self.build_next_version(&previous, spec, None, author);
         if keeps_expiry {
             rule.expires_at_unix_ms = previous.expires_at_unix_ms;

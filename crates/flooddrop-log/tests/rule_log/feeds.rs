@@ -50,7 +50,7 @@ fn replacing_a_feed_writes_only_the_difference_and_leaves_other_rules() {
         replace_feed(&mut log, "bots", (2..103).map(build_drop_spec)),
         [3, 0, 2]
     );
-    let feeds = log.state().list_feeds();
+    let feeds = log.state().list_feeds(|_| true);
     let counts: Vec<_> = feeds
         .iter()
         .map(|feed| (&*feed.name, feed.rule_count))

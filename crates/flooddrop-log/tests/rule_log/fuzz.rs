@@ -77,6 +77,7 @@ fn build_every_operation() -> Vec<Operation> {
             access: TokenAccess::Operator,
             prefixes: Vec::new(),
             ttl: Some(Duration::from_secs(1)),
+            rule_quota: None,
         }),
         Operation::RevokeToken("a".into()),
         Operation::AddBlackhole {

@@ -32,7 +32,7 @@ fn assert_leader_commits_inventory(fleet: &mut Fleet) {
     fleet.replicas[0].set_site_sizes(build_site_sizes());
     fleet.replicas[0].set_control_allowlist((0..ENTRY_COUNT).map(build_host_match).collect());
     fleet.wait_until(Duration::from_secs(2), |fleet| {
-        let feeds = fleet.leader_state().list_feeds();
+        let feeds = fleet.leader_state().list_feeds(|_| true);
         feeds
             .iter()
             .any(|feed| (&*feed.name, feed.rule_count) == (CONTROL_FEED, ENTRY_COUNT as usize))

@@ -347,6 +347,7 @@ fn a_saved_token_creation_is_not_refused_when_its_retry_derives_another_secret()
             access: TokenAccess::Operator,
             prefixes: Vec::new(),
             ttl: None,
+            rule_quota: None,
         });
         execute_with_key(&mut fleet, "key", creation, &Preconditions::default())
     });

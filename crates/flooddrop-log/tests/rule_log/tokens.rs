@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use flooddrop_core::{
-    Action, Digest, Mode, RuleId, ServerId, Signature, SimulatedStreamKey, StreamSigner,
+    Action, Digest, FeatureLevel, Mode, RuleId, ServerId, Signature, SimulatedStreamKey,
+    StreamSigner,
 };
 use flooddrop_log::{
     Command, MAX_TOKENS, Operation, Proposal, RefusalKind, Reply, Request, RuleSpec, TokenAccess,
@@ -22,6 +23,7 @@ fn build_spec() -> TokenSpec {
         access: TokenAccess::Operator,
         prefixes: Vec::new(),
         ttl: None,
+        rule_quota: None,
     }
 }
 
@@ -294,4 +296,99 @@ fn a_confined_token_ends_no_wider_rule_through_an_updated_automatic_rule() {
         assert_unauthorized(&mut fleet, operation);
     }
     assert!(fleet.leader_state().rules().get(wider_id).is_some());
+}
+
+fn execute_as_token(log: &mut TestLog, operation: &Operation) -> Reply {
+    let mut submission = log.prepare_submission(0, operation);
+    submission.author.token = Some("on-call".into());
+    let submissions = vec![submission];
+    log.apply_command(&Command {
+        submissions,
+        ..Command::default()
+    })
+    .remove(0)
+}
+
+#[test]
+fn quota_counts_every_way_to_gain_a_rule() {
+    let mut log = TestLog::new(build_policy());
+    let spec = TokenSpec {
+        rule_quota: Some(3),
+        ..build_spec()
+    };
+    log.execute_operation(&Operation::CreateToken(spec))
+        .unwrap();
+    let build_feed = |indexes: std::ops::Range<_>| Operation::ReplaceFeed {
+        name: "bots".into(),
+        rules: indexes.map(build_drop_spec).collect(),
+    };
+    let operators_id = get_rule_id(log.execute_operation(&build_create(9)));
+    let own_id = get_rule_id(execute_as_token(&mut log, &build_create(1)));
+    execute_as_token(&mut log, &build_feed(2..4)).unwrap();
+    let allow_spec = RuleSpec {
+        action: Action::Allow,
+        ..build_drop_spec(5)
+    };
+    for operation in [
+        build_create(5),
+        Operation::Create(allow_spec),
+        Operation::Import(vec![build_drop_spec(5)]),
+        Operation::Update(operators_id, build_drop_spec(5)),
+        build_feed(2..5),
+        Operation::ImportWithFeeds {
+            rules: Vec::new(),
+            feeds: [("bots".into(), vec![build_drop_spec(5)])].into(),
+        },
+    ] {
+        let refusal_kind = get_refusal_kind(execute_as_token(&mut log, &operation));
+        assert_eq!(refusal_kind, RefusalKind::RuleLimit, "{operation:?}");
+    }
+    for operation in [
+        Operation::Update(own_id, build_drop_spec(6)),
+        build_feed(7..9),
+        Operation::Withdraw(own_id),
+        build_create(5),
+    ] {
+        execute_as_token(&mut log, &operation).unwrap();
+    }
+}
+
+#[test]
+fn token_above_its_default_quota_keeps_its_rules_at_level_4() {
+    let mut log = TestLog::with_level(build_policy(), FeatureLevel::V3);
+    let spec = TokenSpec {
+        prefixes: vec!["198.18.0.0/15".parse().unwrap()],
+        ..build_spec()
+    };
+    for unavailable in [
+        TokenSpec {
+            rule_quota: Some(5),
+            ..spec.clone()
+        },
+        TokenSpec {
+            access: TokenAccess::ReadOnly,
+            ..spec.clone()
+        },
+    ] {
+        let refusal = log
+            .execute_operation(&Operation::CreateToken(unavailable))
+            .unwrap_err();
+        assert!(
+            refusal.message.contains("needs feature level 4"),
+            "{refusal}"
+        );
+    }
+    log.execute_operation(&Operation::CreateToken(spec))
+        .unwrap();
+    let rule = RuleSpec::new(Action::Drop, NARROW_MATCH.parse().unwrap());
+    let import = Operation::Import(vec![rule.clone(); 1001]);
+    let id = get_rule_id(execute_as_token(&mut log, &import));
+    log.execute_operation(&Operation::RaiseFeatureLevel(FeatureLevel::V4))
+        .unwrap();
+    execute_as_token(&mut log, &Operation::Update(id, rule.clone())).unwrap();
+    let refusal_kind = get_refusal_kind(execute_as_token(&mut log, &Operation::Create(rule)));
+    assert_eq!(
+        (refusal_kind, log.state().rules().len()),
+        (RefusalKind::RuleLimit, 1001)
+    );
 }

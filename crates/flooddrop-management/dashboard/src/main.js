@@ -13,6 +13,7 @@ import { searchRemoteRules, searchRules } from "./rules.js";
 import { bindForm, buildLink, fillForm, getRoute } from "./route.js";
 import { loadServers } from "./sites.js";
 import { loadSuppressions } from "./suppressions.js";
+import { refreshTokenOverview } from "./token-overview.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 /** A site's details cost one connection to each of its servers. */
@@ -81,9 +82,15 @@ async function pollStatus(signal) {
       /** @type {Status} */
       const status = await fetchJson("v1/status");
       refreshTimes.status = performance.now();
-      updateChildren(getElement("server-name"), `${status.name} · ${status.version}`);
+      const { token } = status;
+      updateChildren(
+        getElement("server-name"),
+        token?.name ?? `${status.name} · ${status.version}`,
+      );
+      for (const element of document.querySelectorAll(".fleet-only"))
+        element.toggleAttribute("hidden", token !== undefined);
       if (getViewName() === "overview") {
-        await refreshOverview(status);
+        await (token ? refreshTokenOverview(token) : refreshOverview(status));
         refreshTimes.overview = performance.now();
       }
       lastFailure = "";

@@ -118,7 +118,14 @@ export interface HistoryEntry {
   author?: Author | null;
 }
 
+export interface Token {
+  name: string;
+  prefixes: string[];
+}
+
 export interface Status {
+  /** Set only for a token with prefixes, whose status has nothing of the server but its site. */
+  token?: Token;
   name: string;
   version: string;
   rule_count: number;

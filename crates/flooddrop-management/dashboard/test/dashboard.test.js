@@ -66,6 +66,32 @@ test("sign-in refuses a wrong token and accepts the read-only one", async (conte
   await page.getByRole("row", { name: /site1-server1 .*current/ }).waitFor();
 });
 
+test("a token with prefixes shows only its own attacks and rules", async (context) => {
+  /** @type {(path: string, body: object) => Promise<{token: string}>} */
+  const postJson = async (path, body) => {
+    const headers = { Authorization: `Bearer ${ownFleet.token}` };
+    const request = { method: "POST", headers, body: JSON.stringify(body) };
+    return (await fetch(`${ownFleet.apiUrl}/v1/${path}`, request)).json();
+  };
+  const ownFleet = await startFleet(FLOODDROP, 2, 1);
+  const [page, flood] = [await browser.newPage(), new AbortController()];
+  context.after(() => Promise.all([flood.abort(), page.close(), ownFleet.stopFleet()]));
+  const prefixes = ["198.18.0.0/28"];
+  const { token } = await postJson("tokens", { name: "shop", access: "read_only", prefixes });
+  for (const dst_addr of ["198.18.0.9", "198.18.7.9"])
+    await postJson("rules", { action: "drop", match: { dst_addr } });
+  await page.goto(`${ownFleet.apiUrl}/#token=${token}`);
+  await page.getByText("No attack on 198.18.0.0/28.").waitFor();
+  assert.equal(await page.getByRole("heading", { name: "Sites" }).count(), 0);
+  void reportFlood(ownFleet.remoteSflowAddress, flood.signal);
+  await page.getByText("1 attack on 198.18.0.0/28.").waitFor();
+  await page.locator("#attacks").getByRole("link").first().click();
+  await page.getByRole("dialog").getByText("attack started").waitFor();
+  await page.goto(`${ownFleet.apiUrl}/#rules`);
+  await page.getByRole("row", { name: "198.18.0.9" }).waitFor();
+  assert.equal(await page.getByRole("row", { name: "198.18.7.9" }).count(), 0);
+});
+
 /** @param {string} source */
 async function createRule(source, mode = "enforce") {
   const response = await fetch(`${fleet.apiUrl}/v1/rules`, {

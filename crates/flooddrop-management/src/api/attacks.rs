@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use flooddrop_core::{PacketHeader, Prefix, SiteId};
@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, QueryString, check_interval, get_page_length};
+use super::reader::Reader;
 use super::state::Api;
 use crate::attack_record::{AttackRecord, AttackSearch, parse_attack_id, sort_attacks};
+use crate::confinement::Confinement;
 use crate::history::{Category, HistorySearch, Subject};
 use crate::query::{AttackAnswer, HistoryAnswer, PeerQuery};
 use crate::view::AttackView;
@@ -62,6 +64,7 @@ struct IncompleteSite {
 #[derive(Default)]
 struct AttackCollector {
     search: AttackSearch,
+    confinement: Confinement,
     records: Vec<AttackRecord>,
     active_count: usize,
     unreachable_sites: Vec<String>,
@@ -116,10 +119,10 @@ impl AttackCollector {
     }
 
     async fn search_all_sites(&mut self, api: &Api) -> ApiResult<()> {
-        let search = self.search;
+        let query = PeerQuery::build_attack_search(self.search, &self.confinement);
         let mut answers = api
             .fleet
-            .map_sites(|site| search_one_site(api, site, search))
+            .map_sites(|site| search_one_site(api, site, &query))
             .await?;
         while let Some((site_name, answer)) = answers.next().await {
             match answer {
@@ -133,11 +136,10 @@ impl AttackCollector {
 }
 
 /// Merges the answers of several servers. Of each attack it keeps the latest record.
-async fn search_one_site(api: &Api, site: SiteId, search: AttackSearch) -> ApiResult<AttackAnswer> {
-    let query = PeerQuery::SearchAttacks(search);
+async fn search_one_site(api: &Api, site: SiteId, query: &PeerQuery) -> ApiResult<AttackAnswer> {
     let answers: Vec<AttackAnswer> = api
         .fleet
-        .sample_site(site, SEARCHED_SERVER_COUNT, &query)
+        .sample_site(site, SEARCHED_SERVER_COUNT, query)
         .await?;
     let start_times = answers.iter().map(|answer| answer.complete_since_unix_ms);
     let complete_since_unix_ms = start_times.min().unwrap_or(0);
@@ -155,6 +157,7 @@ async fn search_one_site(api: &Api, site: SiteId, search: AttackSearch) -> ApiRe
 
 pub(super) async fn list_attacks(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<AttackParameters>,
 ) -> ApiResult {
     check_interval(parameters.since_unix_ms, parameters.until_unix_ms)?;
@@ -167,16 +170,20 @@ pub(super) async fn list_attacks(
         until_unix_ms: parameters.until_unix_ms,
         limit: page_length + 1,
     };
-    let is_search =
+    let has_conditions =
         search.address.is_some() || search.since_unix_ms.or(search.until_unix_ms).is_some();
+    // The sites' reports have only their first attacks, which may all be other customers'.
+    let is_search = has_conditions || reader.confinement.is_confined();
     let mut collector = AttackCollector {
         search,
+        confinement: reader.confinement,
         ..AttackCollector::default()
     };
     if let Some(name) = &parameters.site {
         let site = api.fleet.find_site(name).await?;
         if is_search {
-            collector.add_answer(site.name, search_one_site(&api, site.id, search).await?);
+            let query = PeerQuery::build_attack_search(search, &collector.confinement);
+            collector.add_answer(site.name, search_one_site(&api, site.id, &query).await?);
         } else {
             collector.add_records(
                 api.fleet
@@ -190,6 +197,7 @@ pub(super) async fn list_attacks(
         collector.add_recent_attacks(&api).await?;
     }
     collector.truncate_records();
+    collector.incomplete_sites.retain(|_| has_conditions);
     let directory = api.fleet.get_directory().await?;
     let records = collector.records.iter().take(page_length);
     let list = AttackList {
@@ -204,7 +212,7 @@ pub(super) async fn list_attacks(
     Ok(Json(list).into_response())
 }
 
-async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
+async fn find_attack(api: &Api, reader: &Reader, id: &str) -> ApiResult<AttackRecord> {
     let (site, number) =
         parse_attack_id(id).map_err(|message| ErrorCode::NotFound.with_message(message))?;
     let query = PeerQuery::SearchAttacks(AttackSearch {
@@ -218,6 +226,7 @@ async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
         .search_site(site, query, has_record)
         .await?
         .records;
+    records.retain(|record| reader.confinement.includes_attack(record));
     records.pop().ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!("attack {id} is unknown or no longer retained"))
     })
@@ -225,11 +234,12 @@ async fn find_attack(api: &Api, id: &str) -> ApiResult<AttackRecord> {
 
 pub(super) async fn get_attack(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult {
     let (record, directory) = (
-        find_attack(&api, &id).await?,
+        find_attack(&api, &reader, &id).await?,
         api.fleet.get_directory().await?,
     );
     Ok(Json(AttackView::with_site_name(&record, &directory)).into_response())
@@ -241,7 +251,7 @@ pub(super) async fn search_attack_history(
     site: SiteId,
     search: HistorySearch,
 ) -> ApiResult<HistoryAnswer> {
-    let query = PeerQuery::History(Box::new(search));
+    let query = PeerQuery::build_history_search(search);
     let has_entries = |answer: &HistoryAnswer| !answer.entries.is_empty();
     Ok(api.fleet.search_site(site, query, has_entries).await?)
 }
@@ -280,12 +290,15 @@ async fn collect_headers(
 
 pub(super) async fn export_evidence(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult {
-    let record = find_attack(&api, &id).await?;
+    let record = find_attack(&api, &reader, &id).await?;
     let mut capture = Vec::new();
-    write_pcap(&mut capture, collect_headers(&api, &record).await?).map_err(|error| {
+    let mut packets = collect_headers(&api, &record).await?;
+    packets.retain(|(_, header)| reader.confinement.includes_header(header));
+    write_pcap(&mut capture, packets).map_err(|error| {
         ErrorCode::Unavailable.with_message(format!(
             "cannot encode the evidence of attack {id}: {error}"
         ))

@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use flooddrop_config::Access;
-use flooddrop_core::{Author, Match, Revision};
+use flooddrop_core::{Author, Revision};
 use flooddrop_log::{
     NamedToken, Operation, Outcome, REQUEST_TIMEOUT, Refusal, RefusalKind, Reply, StateMachine,
     TokenAccess, derive_token_secret, find_token,
@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::error::{ApiError, ApiResult, ErrorCode};
 use super::parameters::QueryString;
+use super::reader::{Reader, redact_refusal};
 use super::state::Api;
 
 /// The hexadecimal digits of a named token.
@@ -80,10 +81,11 @@ pub(super) async fn require_token(
     let is_protected = ["/v1", "/metrics"]
         .iter()
         .any(|prefix| request.uri().path().starts_with(prefix));
-    if is_protected {
-        check_token(&api, request.headers(), Access::ReadOnly).await?;
+    if !is_protected {
+        return Ok(next.run(request).await);
     }
-    Ok(next.run(request).await)
+    let (_, token) = check_token(&api, request.headers(), Access::ReadOnly).await?;
+    Reader::new(token).handle_request(request, next).await
 }
 
 #[derive(Deserialize)]
@@ -98,7 +100,7 @@ struct AuthorParameters {
 pub(super) struct OperatorRequest {
     api: Arc<Api>,
     token: Arc<str>,
-    named_token: Option<Arc<NamedToken>>,
+    pub(super) reader: Reader,
     pub(super) idempotency_key: Option<String>,
     pub(super) author: Author,
     deadline: OnceLock<Instant>,
@@ -163,7 +165,7 @@ impl FromRequestParts<Arc<Api>> for OptionalDryRun {
         let operator = OperatorRequest {
             api: Arc::clone(api),
             token,
-            named_token,
+            reader: Reader::new(named_token),
             idempotency_key,
             author,
             deadline: OnceLock::new(),
@@ -188,20 +190,13 @@ impl OperatorRequest {
         Ok(revision)
     }
 
-    /// Refuses a token that is confined to prefixes. The log does so for what it stores itself.
-    pub(super) fn require_all_destinations(&self) -> ApiResult<()> {
-        Ok(self
-            .named_token
-            .iter()
-            .try_for_each(|token| token.check_destination(&Match::default()))?)
-    }
-
     /// Returns what the log would answer to `operation`, by this server's copy of its state.
     pub(super) async fn simulate_operation(&self, operation: Operation) -> ApiResult<Reply> {
         let author = self.author.clone();
         self.api
             .scan_log_state(move |state| {
                 StateMachine::simulate_operation(state.clone(), &operation, author)
+                    .map_err(redact_refusal)
             })
             .await
     }
@@ -240,6 +235,7 @@ impl OperatorRequest {
     ) -> impl Future<Output = Reply> + use<> {
         let deadline = self.get_deadline();
         let queued = match &request.preconditions.refusal {
+            _ if let Err(refusal) = self.reader.check_specs(&request.operation) => Err(refusal),
             Some(refusal) if request.idempotency_key.is_none() => Err(refusal.clone()),
             _ => Ok(timeout_at(deadline, self.api.context.control.submit_request(request)).await),
         };
@@ -261,6 +257,7 @@ impl OperatorRequest {
             reply
                 .map_err(|error| RefusalKind::Unavailable.with_message(error.to_string()))?
                 .inspect_err(count_refusal)
+                .map_err(redact_refusal)
         }
     }
 }

@@ -4,14 +4,16 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use flooddrop_core::{Prefix, RuleId, ServerId};
 use flooddrop_node::EnforcedRule;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
 use super::attacks::search_attack_history;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{QueryString, check_interval, get_page_length};
+use super::reader::Reader;
 use super::state::Api;
 use crate::attack_record::parse_attack_id;
 use crate::events::Event;
@@ -35,6 +37,8 @@ pub(super) struct EventParameters {
 #[derive(Serialize)]
 struct EventPage {
     events: Vec<Event>,
+    /// The next request's `after`. It skips the events that the token may not read.
+    next_after: u64,
     last_sequence: u64,
     /// Changes when the numbering restarts.
     started_at_unix_ms: u64,
@@ -42,24 +46,39 @@ struct EventPage {
 
 pub(super) async fn list_events(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<EventParameters>,
 ) -> ApiResult {
     let buffer = &api.responder.events;
-    if parameters.wait_ms > 0 && parameters.after == buffer.get_last_sequence() {
-        let wait = Duration::from_millis(parameters.wait_ms).min(MAX_WAIT);
-        let _elapsed = tokio::time::timeout(wait, buffer.wait_for_event(parameters.after)).await;
-    }
+    let deadline = Instant::now() + Duration::from_millis(parameters.wait_ms).min(MAX_WAIT);
     let page_length = get_page_length(
         parameters.limit,
         DEFAULT_EVENT_PAGE_LENGTH,
         MAX_EVENT_PAGE_LENGTH,
     );
-    let events = buffer
-        .read_page(parameters.after, page_length)
-        .map_err(|lost| ErrorCode::Gone.with_message(lost))?;
+    let (mut next_after, end_sequence) = (parameters.after, buffer.get_last_sequence());
+    let events = loop {
+        if parameters.wait_ms > 0 && next_after == buffer.get_last_sequence() {
+            let _elapsed = timeout_at(deadline, buffer.wait_for_event(next_after)).await;
+        }
+        let mut events = buffer
+            .read_page(next_after, page_length)
+            .map_err(|lost| ErrorCode::Gone.with_message(lost))?;
+        let Some(last) = events.last() else {
+            break events;
+        };
+        next_after = last.sequence;
+        events.retain_mut(|event| reader.confinement.confine_event(&mut event.kind));
+        // Under churn, further events of other destinations never stop arriving.
+        if !events.is_empty() || next_after >= end_sequence && Instant::now() >= deadline {
+            break events;
+        }
+        tokio::task::yield_now().await;
+    };
     let item_count = events.iter().map(Event::count_items).sum();
     let page = EventPage {
         events,
+        next_after,
         last_sequence: buffer.get_last_sequence(),
         started_at_unix_ms: api.context.started_at_unix_ms,
     };
@@ -130,6 +149,7 @@ fn parse_history_cursor(cursor: &str) -> ApiResult<(ServerId, u64)> {
 
 pub(super) async fn search_history(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<HistoryParameters>,
 ) -> ApiResult {
     check_interval(parameters.since_unix_ms, parameters.until_unix_ms)?;
@@ -169,11 +189,12 @@ pub(super) async fn search_history(
         attack_until_unix_ms: None,
         before_id,
         limit: page_length + 1,
+        confinement: reader.confinement,
     };
     let answer = if attack_id.is_some() && server.is_none() {
         search_attack_history(&api, site, search).await?
     } else {
-        let query = PeerQuery::History(Box::new(search));
+        let query = PeerQuery::build_history_search(search);
         api.fleet.query_site(site, server, query).await?
     };
     let page = HistoryPage::new(answer, page_length);

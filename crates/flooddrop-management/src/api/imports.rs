@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, StatusCode};
 use flooddrop_core::{Action, Origin};
 use flooddrop_log::{
@@ -19,10 +19,12 @@ use super::body::{JsonBody, ObjectList};
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments};
 use super::policy::parse_fingerprint;
+use super::reader::Reader;
 use super::rule_body::{
     RuleBody, build_rule_request, check_breadth, queue_rule_request, resolve_rules, save_rules,
 };
 use super::state::Api;
+use super::tokens::count_token_rules;
 
 /// More than fit in a request body.
 const MAX_LIST_LENGTH: usize = 1_000_000;
@@ -42,6 +44,7 @@ async fn simulate_rules(
     operation: Result<Operation, Refusal>,
 ) -> ApiResult<Outcome> {
     let mut request = build_rule_request(operator, operation);
+    operator.reader.check_specs(&request.operation)?;
     check_breadth(api, &mut request).await?;
     match request.preconditions.refusal {
         Some(refusal) => Err(refusal.into()),
@@ -80,7 +83,8 @@ pub(super) async fn import_rules(
     let specs = resolve_rules(&api, rules).await?;
     let operation = specs.and_then(|specs| build_import(specs, feed_names));
     if list.dry_run {
-        let free_rule_count = api.scan_log_state(|state| {
+        let token = operator.reader.token.clone();
+        let free_rule_count = api.scan_log_state(move |state| {
             let (mut total_count, mut operator_count) = (0, 0);
             for rule in state
                 .rules()
@@ -92,7 +96,12 @@ pub(super) async fn import_rules(
             }
             let policy = state.policy();
             let free_count = (policy.rule_limit as usize).saturating_sub(total_count);
-            free_count.min(
+            let free_quota = token.and_then(|token| {
+                let quota = token.spec.get_rule_quota()? as usize;
+                let count = count_token_rules(state).remove(&token.spec.name);
+                Some(quota.saturating_sub(count.unwrap_or(0)))
+            });
+            free_count.min(free_quota.unwrap_or(usize::MAX)).min(
                 policy
                     .get_operator_rule_limit()
                     .saturating_sub(operator_count),
@@ -124,11 +133,14 @@ pub(super) async fn import_rules(
 
 pub(super) async fn list_feeds(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
     api.require_log_state().await?;
     let feeds = api
-        .scan_log_state(flooddrop_log::LogState::list_feeds)
+        .scan_log_state(move |state| {
+            state.list_feeds(|rule| reader.confinement.includes_rule(rule))
+        })
         .await?;
     Ok(Json(json!({"feeds": feeds})))
 }

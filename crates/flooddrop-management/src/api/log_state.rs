@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use flooddrop_core::{FeatureLevel, Role, ServerId};
 use flooddrop_log::{LogState, Operation, RefusalKind, Suppression};
 use serde::Serialize;
@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use super::auth::OperatorRequest;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, parse_rule_id};
+use super::reader::Reader;
 use super::response::build_json_response;
 use super::state::Api;
 use crate::fleet::FleetError;
@@ -47,13 +48,18 @@ struct SuppressionList {
     suppressions: Vec<Suppression>,
 }
 
-pub(super) async fn list_suppressions(State(api): State<Arc<Api>>, _: NoParameters) -> ApiResult {
+pub(super) async fn list_suppressions(
+    State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
+    _: NoParameters,
+) -> ApiResult {
     api.require_log_state().await?;
-    let suppressions: Vec<_> = api
+    let mut suppressions: Vec<Suppression> = api
         .context
         .control
         .call_node(|node, now| node.list_suppressions(now).collect())
         .await?;
+    suppressions.retain(|entry| reader.confinement.includes_match(&entry.matcher));
     Ok(build_json_response(suppressions.len(), SuppressionList { suppressions }).await)
 }
 

@@ -17,6 +17,7 @@ mod overrides;
 mod packets;
 mod parameters;
 mod policy;
+mod reader;
 mod remote_rules;
 mod response;
 mod rule_body;

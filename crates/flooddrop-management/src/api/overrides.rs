@@ -106,7 +106,6 @@ pub(super) async fn set_override(
     operator: OperatorRequest,
     PathSegments((scope, target)): PathSegments<(OverrideScope, String)>,
 ) -> ApiResult<Json<Value>> {
-    operator.require_all_destinations()?;
     let (target, author) = (parse_target(&target)?, operator.author.clone());
     refuse_allowlist_entry(&api, target).await?;
     api.context
@@ -122,7 +121,6 @@ pub(super) async fn clear_override(
     operator: OperatorRequest,
     PathSegments((scope, target)): PathSegments<(OverrideScope, String)>,
 ) -> ApiResult<Json<Value>> {
-    operator.require_all_destinations()?;
     let target = parse_target(&target)?;
     api.context
         .control

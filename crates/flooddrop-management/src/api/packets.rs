@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
-use axum::response::{IntoResponse, Response};
-use flooddrop_core::{Action, PacketHeader, Role, Verdict};
+use axum::extract::{Extension, State};
+use axum::response::IntoResponse;
+use flooddrop_core::{Action, Match, PacketHeader, Role, Verdict};
 use flooddrop_detect::MatchEstimate;
 use flooddrop_filter::RuleMatch;
 use flooddrop_log::Suppression;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::body::{JsonBody, ObjectList};
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, QueryString};
+use super::reader::Reader;
 use super::rule_body::{ParsedRule, RuleBody};
 use super::rule_reads::find_rule;
 use super::state::Api;
@@ -40,9 +41,11 @@ struct ClassifyReply {
 
 pub(super) async fn classify_packets(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
     JsonBody(body): JsonBody<ClassifyBody>,
-) -> Response {
+) -> ApiResult {
+    reader.check_headers(&body.packets.0)?;
     let is_large = body.packets.0.len() > MAX_INLINE_PACKET_COUNT;
     let build_response = move || {
         Json(ClassifyReply {
@@ -50,11 +53,11 @@ pub(super) async fn classify_packets(
         })
         .into_response()
     };
-    if is_large {
+    Ok(if is_large {
         run_blocking(build_response).await
     } else {
         build_response()
-    }
+    })
 }
 
 #[derive(Deserialize)]
@@ -68,6 +71,7 @@ pub(super) struct Explanation {
     verdict: Verdict,
     reason: &'static str,
     packet: PacketHeader,
+    /// `None` too if the rule reaches other destinations than the token's.
     rule: Option<RuleJson>,
     /// The suppressions that hide the packet from detection.
     suppressions: Vec<Suppression>,
@@ -75,15 +79,18 @@ pub(super) struct Explanation {
 
 pub(super) async fn explain_packet(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
     JsonBody(ExplainBody { packet }): JsonBody<ExplainBody>,
 ) -> ApiResult<Json<Explanation>> {
+    reader.check_headers(&[packet])?;
     let inspection = api.context.control.call_node(move |node, now| {
         node.list_suppressions(now)
             .filter(|entry| entry.matcher.matches(&packet))
             .collect()
     });
-    let suppressions = inspection.await?;
+    let mut suppressions: Vec<Suppression> = inspection.await?;
+    suppressions.retain(|entry| reader.confinement.includes_match(&entry.matcher));
     let mut ended_id = None;
     while let Some(found) = api.context.filter.find_rule(&packet) {
         let rule = find_rule(&api, found.id).await?;
@@ -93,7 +100,7 @@ pub(super) async fn explain_packet(
                 verdict: found.get_verdict(),
                 reason: get_reason(found),
                 packet,
-                rule,
+                rule: rule.filter(|rule| reader.confinement.includes_rule(rule.get_encoded_rule())),
                 suppressions,
             }));
         }
@@ -150,22 +157,39 @@ impl DryRun {
 
 pub(super) async fn estimate_rule(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<SiteParameters>,
     JsonBody(RuleBody(ParsedRule { spec, .. })): JsonBody<RuleBody>,
 ) -> ApiResult<Json<DryRun>> {
-    let snapshot = api.get_snapshot().await?;
-    let mut dry_run = DryRun {
-        breadth: snapshot
-            .find_breadth(&[&spec.matcher])
-            .filter(|_| !spec.confirm_broad),
-        ..DryRun::default()
+    reader.check_match(&spec.matcher)?;
+    let (snapshot, site_name) = (api.get_snapshot().await?, parameters.site.as_deref());
+    let mut dry_run = estimate_match(&api, site_name, spec.matcher.clone()).await?;
+    dry_run.breadth = snapshot
+        .find_breadth(&[&spec.matcher])
+        .filter(|_| !spec.confirm_broad);
+    let prefixes = reader.token.iter().flat_map(|token| &token.spec.prefixes);
+    let covering =
+        prefixes.filter(|prefix| spec.matcher.dst_addr.is_some_and(|it| prefix.covers(&it)));
+    if let Some(prefix) = covering.min_by_key(|prefix| prefix.length()) {
+        // The totals of the servers include other customers' traffic.
+        let own = estimate_match(&api, site_name, Match::from_destination(*prefix)).await?;
+        let estimate = &mut dry_run.estimate;
+        estimate.sample_count =
+            (own.estimate.matched_sample_count).max(estimate.matched_sample_count);
+        estimate.total_pps = own.estimate.matched_pps.max(estimate.matched_pps);
+    }
+    Ok(Json(dry_run))
+}
+
+/// Sums the estimates of the servers of a site, or returns this server's.
+async fn estimate_match(api: &Api, site_name: Option<&str>, matcher: Match) -> ApiResult<DryRun> {
+    let mut dry_run = DryRun::default();
+    let Some(name) = site_name else {
+        dry_run.add_estimate(api.responder.estimate_match(matcher).await?);
+        return Ok(dry_run);
     };
-    let Some(name) = parameters.site else {
-        dry_run.add_estimate(api.responder.estimate_match(spec.matcher).await?);
-        return Ok(Json(dry_run));
-    };
-    let site = api.fleet.find_site(&name).await?;
-    let query = PeerQuery::Estimate(Box::new(spec.matcher));
+    let site = api.fleet.find_site(name).await?;
+    let query = PeerQuery::Estimate(Box::new(matcher));
     let endpoints = site.iter_endpoints(Role::Agent);
     let answers =
         join_all(endpoints.map(|endpoint| api.fleet.query_server(endpoint, &query))).await;
@@ -177,5 +201,5 @@ pub(super) async fn estimate_rule(
             ErrorCode::Unavailable.with_message(format!("no server of site {name} answered"))
         );
     }
-    Ok(Json(dry_run))
+    Ok(dry_run)
 }

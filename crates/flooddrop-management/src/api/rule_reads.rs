@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use flooddrop_core::{Origin, Prefix, Revision, RuleId};
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use serde_json::{Map, Value, json};
 
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, QueryString, get_page_length, parse_rule_id};
+use super::reader::Reader;
 use super::state::Api;
 use crate::query::{MAX_REPORTED_RULES, PeerQuery};
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
@@ -48,7 +49,7 @@ pub(super) struct ListParameters {
 }
 
 impl ListParameters {
-    fn build_terms(&self) -> ApiResult<Vec<Term>> {
+    fn build_terms(&self, reader: &Reader) -> ApiResult<Vec<Term>> {
         if let Some(name) = self
             .action
             .as_deref()
@@ -63,6 +64,7 @@ impl ListParameters {
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
         let conditions = [
+            Term::from_confinement(&reader.confinement),
             self.origin.map(Term::Origin),
             (self.scope == Some(Scope::Global)).then_some(Term::Global),
             self.action.clone().map(Term::Action),
@@ -96,23 +98,27 @@ struct RulePage {
 
 pub(super) async fn list_rules(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<ListParameters>,
 ) -> ApiResult {
-    let (after, terms) = (parameters.parse_cursor()?, parameters.build_terms()?);
+    let (after, terms) = (parameters.parse_cursor()?, parameters.build_terms(&reader)?);
     let page_length = get_page_length(parameters.limit, DEFAULT_PAGE_LENGTH, MAX_PAGE_LENGTH);
     let selects_only_local_rules = parameters.scope == Some(Scope::Local)
         || terms
             .iter()
             .any(|term| matches!(term, Term::Id(id) if id.is_local()));
     let is_grouped = parameters.group && !selects_only_local_rules;
+    let confinement = reader.confinement;
     let read = api.context.control.read_node(move |node, now| {
         let mut local_ids = HashMap::new();
         for rule in node
             .list_rules(now, Some(LAST_GLOBAL_ID))
             .take_while(|_| is_grouped)
         {
-            let copy_id =
-                find_global_copy(node, &rule).filter(|id| node.get_rule(now, *id).is_some());
+            let copy_id = find_global_copy(node, &rule).filter(|id| {
+                node.get_rule(now, *id)
+                    .is_some_and(|copy| confinement.includes_rule(&copy.rule))
+            });
             local_ids.extend(copy_id.map(|id| (id, rule.rule.decode_id())));
         }
         (local_ids, node.destination_modes().clone())
@@ -146,9 +152,10 @@ pub(super) async fn list_rules(
 /// Asks one server of every site for its local rules.
 pub(super) async fn list_fleet_rules(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<ListParameters>,
 ) -> ApiResult {
-    let query = PeerQuery::LocalRules(parameters.build_terms()?);
+    let query = PeerQuery::LocalRules(parameters.build_terms(&reader)?);
     let page_length = get_page_length(parameters.limit, DEFAULT_PAGE_LENGTH, DEFAULT_PAGE_LENGTH);
     let query_site = |site| api.fleet.query_site::<String>(site, None, query.clone());
     let mut answers = api.fleet.map_sites(query_site).await?;
@@ -174,10 +181,12 @@ pub(super) async fn list_fleet_rules(
 
 pub(super) async fn get_rule(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult<Json<RuleJson>> {
     let rule = find_rule(&api, parse_rule_id(&id)?).await?;
+    let rule = rule.filter(|rule| reader.confinement.includes_rule(rule.get_encoded_rule()));
     rule.map(Json).ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!("rule {id} is unknown or has ended"))
     })

@@ -3,29 +3,51 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use flooddrop_config::DirectorySite;
 use flooddrop_core::{Role, ServerId, convert_to_millis};
 use flooddrop_net::host::read_system_unix_ms;
-use flooddrop_runtime::TRAFFIC_INTERVAL;
+use flooddrop_runtime::{AlertCode, TRAFFIC_INTERVAL};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments, QueryString};
+use super::reader::Reader;
 use super::state::Api;
+use super::tokens::describe_token;
 use crate::fleet::FleetSummary;
 use crate::query::{PeerQuery, ServerReport};
-use crate::status::Status;
 use crate::victims::merge_victims;
 
 pub(super) async fn get_status(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
-) -> ApiResult<Json<Status>> {
-    Ok(Json(api.responder.collect_status().await?))
+) -> ApiResult {
+    let status = api.responder.collect_status().await?;
+    let Some(token) = reader.get_confined_token() else {
+        return Ok(Json(status).into_response());
+    };
+    // A client must know that a diverged server's rules are not the log's.
+    let alerts = status
+        .alerts
+        .iter()
+        .filter(|alert| alert.code == AlertCode::LogDiverged.name());
+    let body = json!({
+        "ready": status.ready,
+        "revision": status.revision,
+        "log_connected": status.log_connected,
+        "log_age_ms": status.log_age_ms,
+        "site": status.site,
+        "site_name": status.site_name,
+        "last_event_sequence": status.last_event_sequence,
+        "alerts": alerts.collect::<Vec<_>>(),
+        "token": describe_token(token),
+    });
+    Ok(Json(body).into_response())
 }
 
 /// Passes through the control and enforcer threads, so that a stuck one fails the probe.
@@ -114,9 +136,18 @@ struct DirectoryView<'a> {
 
 pub(super) async fn get_directory(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     QueryString(parameters): QueryString<SiteParameters>,
 ) -> ApiResult {
-    let build_response = |sites: &[_]| Json(DirectoryView { sites }).into_response();
+    let build_response = |sites: &[DirectorySite]| {
+        if !reader.confinement.is_confined() {
+            return Json(DirectoryView { sites }).into_response();
+        }
+        let sites = sites
+            .iter()
+            .map(|site| json!({"id": site.id, "name": site.name}));
+        Json(json!({"sites": sites.collect::<Value>()})).into_response()
+    };
     Ok(match &parameters.site {
         Some(name) => build_response(&[api.fleet.find_site(name).await?]),
         None => build_response(&api.fleet.get_directory().await?.sites),

@@ -19,6 +19,7 @@ use super::lease::WebhookLease;
 use super::table::AttackRecordTable;
 use crate::attack_record::{AttackRecord, AttackSearch, sort_attacks};
 use crate::blocking::run_blocking;
+use crate::confinement::Confinement;
 use crate::history::{Category, HistorySearch, HistoryService};
 use crate::query::{AttackAnswer, decode_frame, encode_frame};
 
@@ -81,9 +82,11 @@ impl AttackTracker {
     pub(crate) async fn search_attacks(
         &self,
         search: AttackSearch,
+        confinement: Confinement,
     ) -> Result<AttackAnswer, ControlStopped> {
         let mut records = self.list_attacks().await?;
         records.extend(self.table.lock().iter_undetected_records());
+        records.retain(|record| confinement.includes_attack(record));
         // A withdrawal by the attack's ID must work with a stalled disk.
         if let Some(record) = records.iter().find(|record| Some(record.id) == search.id) {
             return Ok(AttackAnswer {
@@ -98,6 +101,7 @@ impl AttackTracker {
             since_unix_ms: search.since_unix_ms,
             attack_until_unix_ms: search.until_unix_ms,
             limit: search.id.map_or(HistorySearch::MAX_LIMIT, |_| 1),
+            confinement,
             ..HistorySearch::default()
         });
         let entries = entries.await;

@@ -12,8 +12,8 @@ use flooddrop_runtime::{AgentContext, AlertCode, ControlStopped};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use crate::attack_record::MitigationOutcome;
 use crate::attacks::AttackTracker;
+use crate::confinement::Confinement;
 use crate::events::EventBuffer;
 use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
 use crate::query::{
@@ -56,8 +56,18 @@ impl Responder {
             PeerQuery::Server => encode_frame(&ServerReport::from(self.collect_status().await?)),
             PeerQuery::Estimate(matcher) => encode_frame(&self.estimate_match(*matcher).await?),
             PeerQuery::Attacks => encode_frame(&self.attacks.list_attacks().await?),
-            PeerQuery::SearchAttacks(search) => {
-                encode_frame(&self.attacks.search_attacks(search).await?)
+            PeerQuery::SearchAttacks(search) => encode_frame(
+                &self
+                    .attacks
+                    .search_attacks(search, Confinement::default())
+                    .await?,
+            ),
+            PeerQuery::ConfinedAttacks(search, confinement) => {
+                encode_frame(&self.attacks.search_attacks(search, confinement).await?)
+            }
+            PeerQuery::ConfinedHistory(mut search, confinement) => {
+                search.confinement = confinement;
+                encode_frame(&self.search_history(*search).await?)
             }
             PeerQuery::History(search) => encode_frame(&self.search_history(*search).await?),
             PeerQuery::LocalRules(terms) => {
@@ -70,7 +80,7 @@ impl Responder {
                 }
                 encode_frame(&is_accepted)
             }
-            PeerQuery::SyncAttacksV1 => encode_frame(&None::<()>),
+            PeerQuery::Retired => encode_frame(&None::<()>),
             PeerQuery::SyncAttacks(request) => encode_frame(
                 &(peer.site == identity.site)
                     .then(|| self.attacks.answer_sync(peer.server, &request)),
@@ -148,16 +158,6 @@ impl Responder {
         AlertCode::ALL.iter().filter_map(find_alert).collect()
     }
 
-    /// During an upgrade, the servers of version 1 still show this site.
-    async fn encode_site_report_v1(&self) -> Result<Vec<u8>, ControlStopped> {
-        let mut report = self.build_site_report().await?;
-        for record in &mut report.attacks {
-            record.progress.outcome = MitigationOutcome::default();
-            record.evidence.factors.clear();
-        }
-        Ok(encode_frame(&report))
-    }
-
     async fn search_history(&self, search: HistorySearch) -> Result<HistoryAnswer, ControlStopped> {
         Ok(HistoryAnswer {
             live_rules: self.find_live_rules(&search).await?,
@@ -182,6 +182,7 @@ impl Responder {
             return Ok(Vec::new());
         };
         let terms = [
+            Term::from_confinement(&search.confinement),
             origin.map(Term::Origin),
             search.rule_id.map(Term::Id),
             search.address.map(Term::Address),
@@ -268,6 +269,10 @@ impl Responder {
     async fn answer_frame(&self, connection: &mut Connection) -> io::Result<()> {
         let (query, version) = decode_query(&connection.receiver.receive().await?)?;
         let server = connection.peer.server;
+        if version < FORMAT_VERSION {
+            tracing::debug!(%server, version, "refused a query of release 0.1.0, which must upgrade through 0.3.0");
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let is_revoked = self
             .context
             .control
@@ -275,10 +280,7 @@ impl Responder {
         if is_revoked.await.map_err(io::Error::other)? {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let answer = match query {
-            PeerQuery::Site if version < FORMAT_VERSION => self.encode_site_report_v1().await,
-            query => self.answer_query(connection.peer, query).await,
-        };
+        let answer = self.answer_query(connection.peer, query).await;
         connection
             .sender
             .send(&answer.map_err(io::Error::other)?)

@@ -4,6 +4,7 @@ use flooddrop_core::{Prefix, RuleId};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Category, StoredEntry, Subject};
+use crate::confinement::Confinement;
 use crate::rule_search::names_address;
 
 /// The conditions that an entry must all meet.
@@ -19,6 +20,9 @@ pub(crate) struct HistorySearch {
     pub(crate) attack_until_unix_ms: Option<u64>,
     pub(crate) before_id: Option<u64>,
     pub(crate) limit: usize,
+    /// Travels beside the search, in [`crate::query::PeerQuery::ConfinedHistory`].
+    #[serde(skip)]
+    pub(crate) confinement: Confinement,
 }
 
 impl HistorySearch {
@@ -48,10 +52,26 @@ impl HistorySearch {
             && self
                 .address
                 .is_none_or(|address| subject.concerns_address(&address))
+            && subject.is_included_in(&self.confinement)
     }
 }
 
 impl Subject {
+    fn is_included_in(&self, confinement: &Confinement) -> bool {
+        match self {
+            _ if !confinement.is_confined() => true,
+            Self::Rule(change) => confinement.includes_rule(&change.rule),
+            Self::Attack(_, record) => confinement.includes_attack(record),
+            Self::Evidence(_, headers) => headers.iter().any(|it| confinement.includes_header(it)),
+            // The sentence of an override names a host.
+            Self::Note(note) if matches!(&*note.entry_type, "mode" | "suppression") => note
+                .matcher
+                .as_ref()
+                .is_some_and(|matcher| confinement.includes_match(matcher)),
+            _ => false,
+        }
+    }
+
     fn concerns_address(&self, address: &Prefix) -> bool {
         match self {
             Self::Rule(change) => names_address(&change.rule.decode_match().1, address),

@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flooddrop_core::{Author, Policy, Prefix, Revision, RuleId};
+use flooddrop_core::{Author, Policy, Revision, RuleId};
 use flooddrop_node::EventKind;
 
 use super::entry::{Category, StoredEntry, Subject};
@@ -15,6 +15,7 @@ use super::note::Note;
 use super::policy_summary::PolicySummary;
 use super::search::HistorySearch;
 use super::segments::{Segment, SegmentLog};
+use crate::confinement::Confinement;
 use crate::events::EventBlock;
 
 /// A new log commits its epoch, and then its policy.
@@ -177,15 +178,21 @@ impl HistoryStore {
         let rule_logs = [Category::Automatic, Category::Operator, Category::Policy]
             .map(|category| self.logs[category as usize].list_segments());
         move || {
-            let rule_ids = LazyCell::new(|| collect_rule_ids(&rule_logs, search.address));
+            let rule_ids = LazyCell::new(|| collect_rule_ids(&rule_logs, &search));
             let scan = HistorySearch {
                 address: None,
+                confinement: Confinement::default(),
                 ..search
             };
+            let is_confined = search.confinement.is_confined();
             // The end of a suppression has only the ID of its rule.
             let has_address = |entry: &StoredEntry| match &entry.subject {
-                Subject::Note(note) if search.address.is_some() && note.matcher.is_none() => {
-                    note.rule_id.is_some_and(|id| rule_ids.contains(&id))
+                Subject::Note(note)
+                    if note.matcher.is_none()
+                        && let Some(id) = note.rule_id
+                        && (search.address.is_some() || is_confined) =>
+                {
+                    (!is_confined || note.entry_type == "suppression") && rule_ids.contains(&id)
                 }
                 _ => search.matches_entry(entry),
             };
@@ -206,10 +213,11 @@ impl HistoryStore {
     }
 }
 
-/// Returns the IDs of the rules whose entries in `logs` concern `address`.
-fn collect_rule_ids(logs: &[Vec<Segment>], address: Option<Prefix>) -> HashSet<RuleId> {
+/// Returns the IDs of the rules whose entries in `logs` have the addresses of `search`.
+fn collect_rule_ids(logs: &[Vec<Segment>], search: &HistorySearch) -> HashSet<RuleId> {
     let search = HistorySearch {
-        address,
+        address: search.address,
+        confinement: search.confinement.clone(),
         ..HistorySearch::default()
     };
     logs.iter()

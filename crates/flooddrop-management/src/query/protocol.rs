@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::attack_sync::SyncRequest;
 use crate::attack_record::{AttackRecord, AttackSearch};
+use crate::confinement::Confinement;
 use crate::history::{HistorySearch, Note, StoredEntry};
 use crate::rule_search::Term;
 use crate::status::{Alert, Status};
 use crate::victims::VictimTotals;
 
-/// Follows each query. Version 1 sent none.
+/// Follows each query.
 pub(crate) const FORMAT_VERSION: u32 = 2;
 /// The longest answer to [`PeerQuery::LocalRules`].
 pub(crate) const MAX_REPORTED_RULES: usize = 50;
@@ -36,8 +37,8 @@ pub(crate) enum PeerQuery {
     SearchAttacks(AttackSearch),
     /// Answered with a [`HistoryAnswer`].
     History(Box<HistorySearch>),
-    /// Refused, because the servers of version 1 detect apart from the others.
-    SyncAttacksV1,
+    /// Keeps the later variants' tags. Only release 0.1.0 sent it.
+    Retired,
     /// Answered with a `MatchEstimate`.
     Estimate(Box<Match>),
     /// Answered with an `Option<SyncReply>`, which is `None` for a server of another site.
@@ -48,6 +49,29 @@ pub(crate) enum PeerQuery {
     FeatureLevel,
     /// Adds the change of a site's override to the history. Answered with whether it was accepted.
     RecordOverride(Box<Note>),
+    /// Like `SearchAttacks`. A peer of release 0.3.0 refuses it.
+    ConfinedAttacks(AttackSearch, Confinement),
+    /// Like `History`. A peer of release 0.3.0 refuses it.
+    ConfinedHistory(Box<HistorySearch>, Confinement),
+}
+
+impl PeerQuery {
+    pub(crate) fn build_attack_search(search: AttackSearch, confinement: &Confinement) -> Self {
+        if confinement.is_confined() {
+            Self::ConfinedAttacks(search, confinement.clone())
+        } else {
+            Self::SearchAttacks(search)
+        }
+    }
+
+    pub(crate) fn build_history_search(search: HistorySearch) -> Self {
+        match search.confinement.clone() {
+            confinement if confinement.is_confined() => {
+                Self::ConfinedHistory(Box::new(search), confinement)
+            }
+            _ => Self::History(Box::new(search)),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use flooddrop_core::{Action, Mode, Prefix, Rule};
 use flooddrop_filter::{Counter, DataPlane};
+use flooddrop_log::EncodedRule;
 use flooddrop_node::{DestinationModes, EnforcedRule};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -31,6 +32,10 @@ impl RuleJson {
                 .unwrap_or_default(),
             rule,
         }
+    }
+
+    pub(crate) const fn get_encoded_rule(&self) -> &EncodedRule {
+        &self.rule.rule
     }
 
     pub(crate) const fn add_counter(&mut self, counter: Counter) {

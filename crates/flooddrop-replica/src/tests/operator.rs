@@ -332,6 +332,7 @@ pub(super) async fn create_token(cluster: &Cluster, name: &str) {
         access: TokenAccess::Operator,
         prefixes: Vec::new(),
         ttl: None,
+        rule_quota: None,
     };
     let creation = cluster.agent.submit_operation(Operation::CreateToken(spec));
     creation.await.unwrap();

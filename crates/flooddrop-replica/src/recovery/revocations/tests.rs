@@ -33,6 +33,7 @@ fn build_token_creation() -> Operation {
         access: TokenAccess::Operator,
         prefixes: Vec::new(),
         ttl: None,
+        rule_quota: None,
     })
 }
 

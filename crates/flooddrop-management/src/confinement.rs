@@ -1,0 +1,62 @@
+//! What a token with prefixes may read: whatever concerns only destinations inside them.
+
+use std::sync::Arc;
+
+use flooddrop_core::{Match, PacketHeader, Prefix, covers_destinations};
+use flooddrop_log::EncodedRule;
+use flooddrop_node::{EventKind, PolicyChange};
+use serde::{Deserialize, Serialize};
+
+use crate::attack_record::AttackRecord;
+use crate::view::RuleChange;
+
+/// The prefixes of a token. The default has none, and includes everything.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Confinement(Arc<[Prefix]>);
+
+impl Confinement {
+    pub(crate) fn new(prefixes: &[Prefix]) -> Self {
+        Self(prefixes.into())
+    }
+
+    pub(crate) fn is_confined(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub(crate) fn includes_match(&self, matcher: &Match) -> bool {
+        !self.is_confined() || covers_destinations(self.0.iter(), matcher)
+    }
+
+    pub(crate) fn includes_rule(&self, rule: &EncodedRule) -> bool {
+        !self.is_confined() || self.includes_match(&rule.decode_match().1)
+    }
+
+    /// The figures of an attack with a wider victim include other customers' traffic.
+    pub(crate) fn includes_attack(&self, record: &AttackRecord) -> bool {
+        !self.is_confined() || self.includes_match(&Match::from_destination(record.victim))
+    }
+
+    pub(crate) fn includes_header(&self, header: &PacketHeader) -> bool {
+        let is_included = |prefix: &Prefix| prefix.contains(header.family(), header.dst_addr);
+        !self.is_confined() || self.0.iter().any(is_included)
+    }
+
+    /// Removes the other rules from a snapshot, and returns whether the event is included.
+    pub(crate) fn confine_event(&self, kind: &mut EventKind) -> bool {
+        match kind {
+            _ if !self.is_confined() => true,
+            EventKind::Snapshot { rules, .. } => {
+                let included = rules.iter().filter(|entry| self.includes_rule(&entry.rule));
+                *rules = included.cloned().collect();
+                true
+            }
+            EventKind::Policy(change) => match &**change {
+                PolicyChange::RuleMode(entry) => self.includes_rule(&entry.rule),
+                PolicyChange::SuppressionStarted(entry) => self.includes_match(&entry.matcher),
+                _ => false,
+            },
+            kind => RuleChange::from_event_kind(kind)
+                .is_some_and(|change| self.includes_rule(&change.rule)),
+        }
+    }
+}
