@@ -13,6 +13,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Site {{ $labels.site }} has excess traffic that is not dropped"
+      - alert: FlooddropReceiveLoss
+        expr: sum by (site) (flooddrop_alert{code="receive_loss"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Servers of {{ $labels.site }} that lose packets before the filter: {{ $value }}"
       - alert: FlooddropSuppressedFlood
         expr: max by (site) (flooddrop_alert{code="suppressed_flood"}) == 1
         for: 30s
@@ -128,7 +133,7 @@ groups:
           summary: "{{ $labels.instance }} abandoned an attack notification"
       # Every code that has no rule of its own, except observe_mode, which is a choice.
       - alert: FlooddropServerAlert
-        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|webhook_failing"}) > 0
+        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|receive_loss|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|webhook_failing"}) > 0
         for: 1m
         labels: { severity: warning }
         annotations:

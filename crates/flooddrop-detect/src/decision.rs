@@ -33,6 +33,8 @@ pub struct Decision {
     pub awaits_miner: bool,
     /// What the site reports to other sites, and takes from them.
     pub fleet: crate::FleetDecision,
+    /// What the site decides because servers lose packets before their filters.
+    pub saturation: crate::SaturationDecision,
 }
 
 /// A rule that the detector derived.

@@ -151,7 +151,7 @@ pub(crate) struct ActiveRule {
     pub(crate) rule: Rule,
     /// The aggregate whose excess led to the rule.
     pub(crate) victim: Prefix,
-    excess: Volume,
+    pub(crate) excess: Volume,
     /// After [`select_renewed_rules`]: the destinations that keep the rule, unless all do.
     pub(crate) renewed_parts: Option<Vec<AddressRange>>,
 }

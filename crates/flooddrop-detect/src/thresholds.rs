@@ -48,6 +48,8 @@ fn is_exceeded(excess: Volume, limits: &EffectivePolicy) -> bool {
 #[derive(Clone, Debug)]
 pub(crate) struct Thresholds {
     pub(crate) protected: PrefixSet,
+    /// The packet threshold that saturation has set. Only [`Self::get_highest_load_percent`] uses it.
+    pub(crate) saturation_pps: Option<u64>,
     site_limits: EffectivePolicy,
     lowest: EffectivePolicy,
     /// The settings of each prefix override, with those that it inherits.
@@ -64,6 +66,7 @@ impl Thresholds {
         let site_limits = policy.resolve_site(site);
         let mut thresholds = Self {
             protected: policy.protected_prefixes.clone().into(),
+            saturation_pps: None,
             site_limits,
             lowest: site_limits,
             overrides: BTreeMap::new(),
@@ -100,6 +103,17 @@ impl Thresholds {
             })
             .collect();
         thresholds
+    }
+
+    /// Returns these thresholds, with no packet threshold above `max_pps`.
+    pub(crate) fn lower_to(&self, max_pps: u64) -> Self {
+        let mut lowered = self.clone();
+        let segments = lowered.segments.iter_mut().map(|(_, limits)| limits);
+        let totals = [&mut lowered.site_limits, &mut lowered.lowest];
+        for limits in segments.chain(lowered.overrides.values_mut()).chain(totals) {
+            limits.threshold_pps = limits.threshold_pps.min(max_pps);
+        }
+        lowered
     }
 
     /// Returns the settings of the longest override that covers `destination`.
@@ -189,7 +203,10 @@ impl Thresholds {
 
     /// Returns `rate` as a percentage of the lowest threshold of any destination.
     pub(crate) fn get_highest_load_percent(&self, rate: Volume) -> u64 {
-        get_load_percent(rate, &self.lowest)
+        let saturation_load = self
+            .saturation_pps
+            .map(|pps| scale_count(rate.packets, 100, pps));
+        get_load_percent(rate, &self.lowest).max(saturation_load.unwrap_or(0))
     }
 
     /// Returns the protected parts of `destination` whose own threshold `excess` exceeds.

@@ -1,6 +1,7 @@
 //! The interface between an agent and whatever drops its packets.
 
 use std::io;
+use std::time::Duration;
 
 use flooddrop_core::{Admission, FilterChange, RuleId, Sample};
 
@@ -30,6 +31,15 @@ pub struct DataPlaneStatus {
     pub unenforced_rule_count: usize,
     /// The memory that the data plane holds outside this process.
     pub memory_bytes: u64,
+}
+
+/// The packets that a host has lost before its filter, because a receive queue was full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LossCounter {
+    /// The total, without the packets that the filter has counted.
+    pub packets: u64,
+    /// How often the device updates the total. Zero if it is always current.
+    pub update_interval: Duration,
 }
 
 /// Enforces the rules of one [`Filter`], and reports counters and samples.
@@ -75,6 +85,12 @@ pub trait DataPlane: Send + Sync {
     /// Returns all counted traffic.
     fn get_totals(&self) -> Totals {
         self.get_filter().get_totals()
+    }
+
+    /// Returns the packets that never reached the filter. It is called up to 100 times per second,
+    /// and must not block.
+    fn get_loss_counter(&self) -> LossCounter {
+        LossCounter::default()
     }
 
     /// Confirms that rules can still be withdrawn. Call it every second: a data plane that outlives

@@ -46,7 +46,7 @@ use parking_lot::Mutex;
 
 pub use counters::{Counter, Totals};
 use counters::{Counters, ShardWriter};
-pub use data_plane::{Attachment, DataPlane, DataPlaneStatus};
+pub use data_plane::{Attachment, DataPlane, DataPlaneStatus, LossCounter};
 use rate_limit::RateLimiters;
 pub use simd::InstructionSet;
 use snapshot::Snapshot;

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flooddrop_core::{Action, Author, Match, MonotonicTime, Rule, RuleId};
-use flooddrop_detect::ImportCause;
+use flooddrop_detect::{ImportCause, SaturationCause};
 use flooddrop_log::EncodedRule;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub(crate) struct LocalRule {
     pub(crate) position: Position,
     pub(crate) ttl: Duration,
     pub(crate) deadline: MonotonicTime,
-    /// False while only another site's rule, or a rule that it was split from, confirms this one.
+    /// False while only saturation, another site's rule or a rule that it was split from confirms this one.
     pub(crate) is_proposed: bool,
 }
 
@@ -53,7 +53,8 @@ impl LocalRule {
         let content = (rule.author.site, round, rule.action, &rule.matcher);
         rule.id = RuleId::Local(hash_value(&content));
         Self {
-            is_proposed: ImportCause::from_rule(&rule) != Some(ImportCause::SiteRule),
+            is_proposed: ImportCause::from_rule(&rule) != Some(ImportCause::SiteRule)
+                && SaturationCause::from_rule(&rule).is_none(),
             rule,
             round,
             position: Position::default(),

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::{Action, Match, MonotonicTime, Origin, PacketHeader, Rule, RuleId};
+use flooddrop_detect::SaturationCause;
 use flooddrop_log::{
     Effect, LogClient, LogState, Operation, Proposal, Refusal, RefusalKind, Reply, RequestId,
 };
@@ -77,7 +78,9 @@ fn build_proposal(
             && state
                 .find_covering_rule(&entry.rule.matcher, entry.rule.action)
                 .is_none();
-    (is_reported && entry.is_proposed).then(|| build(&entry.rule, entry.ttl))?
+    let is_confirmed =
+        SaturationCause::from_rule(&entry.rule) != Some(SaturationCause::Unconfirmed);
+    (is_reported && entry.is_proposed && is_confirmed).then(|| build(&entry.rule, entry.ttl))?
 }
 
 impl Publisher {

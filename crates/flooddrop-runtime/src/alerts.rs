@@ -53,6 +53,7 @@ define_alert_codes! {
     MixedVersions = "mixed_versions",
     SuppressedFlood = "suppressed_flood",
     NoAggregator = "no_aggregator",
+    ReceiveLoss = "receive_loss",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

@@ -55,6 +55,7 @@ define_counters! {
     site_datagrams_sent: "Datagrams sent to the site's other servers",
     site_bytes_sent: "Payload bytes sent to the site's other servers",
     site_send_errors: "Site datagrams that the socket did not accept",
+    receive_lost_packets: "Packets that the interfaces lost before the filter, because a receive queue was full",
     samples_received: "Samples from data planes and sFlow, after subsampling and without allowlisted ones",
     samples_dropped: "Samples from data planes that were discarded because their queue was full",
     sflow_datagrams: "Datagrams accepted from sFlow exporters",

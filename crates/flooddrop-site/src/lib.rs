@@ -12,6 +12,7 @@ mod datagram_size;
 mod exchange;
 mod fragment;
 mod membership;
+mod redundancy;
 mod replay;
 mod round_clock;
 mod schedule;

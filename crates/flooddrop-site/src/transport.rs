@@ -15,6 +15,7 @@ use crate::MAX_SITE_SERVERS;
 use crate::authentication::{Keyring, TAG_BYTES};
 use crate::config::{SiteConfig, SiteError, SiteKey};
 use crate::counters::{RefusalCause, SiteCounters};
+use crate::redundancy::Redundancy;
 use crate::replay::ReplayWindow;
 use crate::wire::{
     Contact, FleetId, Header, MAX_DATAGRAM_BYTES, MembershipMessage, Message, SessionId,
@@ -36,10 +37,15 @@ pub struct Transmit {
     pub destination: SocketAddr,
     /// At most [`MAX_DATAGRAM_BYTES`].
     pub payload: Vec<u8>,
+    /// How often to send it: once, unless its recipient is saturated. Copies must be spread over time.
+    pub copy_count: u8,
 }
+
+type Content<'a> = (Header, FleetId, Message<'a>);
 
 pub(crate) struct Transport {
     pub(crate) counters: SiteCounters,
+    pub(crate) redundancy: Redundancy,
     site: SiteId,
     local_server: ServerId,
     local_contact: Contact,
@@ -63,6 +69,7 @@ impl Transport {
         let session = SessionId::derive(&seed, false);
         Ok(Self {
             counters: SiteCounters::default(),
+            redundancy: Redundancy::default(),
             site: config.site,
             local_server: config.local.identity.server,
             local_contact: Contact {
@@ -130,6 +137,7 @@ impl Transport {
             sequence: self.counters.datagrams_sent,
         };
         let mut payload = encode(&(WIRE_VERSION, header, self.fleet, message));
+        payload.extend(Some(self.redundancy.own_extra_count).filter(|count| *count > 0));
         self.keyring.append_tag(&mut payload);
         debug_assert!(payload.len() <= MAX_DATAGRAM_BYTES);
         self.counters.datagrams_sent += 1;
@@ -137,6 +145,7 @@ impl Transport {
         self.transmits.push_back(Transmit {
             destination: recipient.address,
             payload,
+            copy_count: self.redundancy.get_copy_count(recipient.session),
         });
     }
 
@@ -156,7 +165,7 @@ impl Transport {
     ) -> Result<(Header, Message<'a>), RefusalCause> {
         self.counters.datagrams_received += 1;
         self.counters.bytes_received += datagram.len() as u64;
-        let (header, fleet, message) = self.decode_datagram(now, datagram)?;
+        let ((header, fleet, message), trailer) = self.decode_datagram(now, datagram)?;
         if self.is_revoked(header.sender) {
             return Err(RefusalCause::Revoked);
         }
@@ -182,6 +191,8 @@ impl Transport {
         if !window.accept_sequence(header.sequence) {
             return Err(RefusalCause::Replayed);
         }
+        let extra_count = trailer.first().copied().unwrap_or(0);
+        (self.redundancy).record_request(now, header.sender_contact.session, extra_count);
         if self.fleet == FleetId::UNKNOWN {
             self.fleet = fleet;
         }
@@ -197,7 +208,7 @@ impl Transport {
         &mut self,
         now: MonotonicTime,
         datagram: &'a [u8],
-    ) -> Result<(Header, FleetId, Message<'a>), RefusalCause> {
+    ) -> Result<(Content<'a>, &'a [u8]), RefusalCause> {
         if datagram.len() > MAX_DATAGRAM_BYTES {
             return Err(RefusalCause::Malformed);
         }
@@ -218,7 +229,7 @@ impl Transport {
         if !self.keyring.verify_tag(content, tag) {
             return Err(RefusalCause::BadTag);
         }
-        postcard::from_bytes(body).map_err(|_| RefusalCause::Malformed)
+        postcard::take_from_bytes(body).map_err(|_| RefusalCause::Malformed)
     }
 
     fn send_challenge(&mut self, now: MonotonicTime, sender: Contact) {

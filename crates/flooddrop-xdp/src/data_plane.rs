@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use flooddrop_core::{Admission, RuleId, Sample, Verdict};
 use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
-use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, Totals};
+use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, LossCounter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::admissions::{AdmissionQueue, AdmissionSet};
@@ -16,6 +16,7 @@ use crate::closed_ports::ClosedPortMonitor;
 use crate::layout::{ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, SampleRecord};
 use crate::loaded_filter::{LoadedFilter, check_table_count};
 use crate::program::XDP_PASS;
+use crate::receive_loss::LossMonitor;
 use crate::sample_ring::{RING_BYTES, SampleRing};
 use crate::setup::KernelObjects;
 use crate::{XdpConfig, sys};
@@ -42,6 +43,7 @@ pub struct XdpDataPlane {
     recent_matches: Mutex<Vec<Slot>>,
     sampling: Mutex<(SampleRing, ClosedPortMonitor)>,
     admissions: Mutex<AdmissionQueue>,
+    loss_monitor: LossMonitor,
 }
 
 fn refill_budget(balance: &AtomicU64, min_balance: u64) {
@@ -68,6 +70,7 @@ impl XdpDataPlane {
         Ok(Self {
             sampling: Mutex::new((SampleRing::from_map(&objects.samples)?, monitor)),
             admissions: Mutex::default(),
+            loss_monitor: LossMonitor::start(config.interfaces.clone())?,
             loaded: Mutex::default(),
             recent_matches: Mutex::default(),
             has_taken_over: AtomicBool::new(false),
@@ -213,6 +216,12 @@ impl DataPlane for XdpDataPlane {
             totals += statistics.totals;
         }
         totals
+    }
+
+    fn get_loss_counter(&self) -> LossCounter {
+        let mut counter = self.loss_monitor.get_counter();
+        counter.packets *= u64::from(self.config.packet_weight);
+        counter
     }
 
     fn renew_lease(&self) {

@@ -31,6 +31,7 @@ mod netlink;
 mod pins;
 mod probed_ports;
 mod program;
+mod receive_loss;
 mod records;
 mod sample_ring;
 mod setup;

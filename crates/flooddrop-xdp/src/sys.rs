@@ -357,6 +357,10 @@ pub(crate) fn bind_packet_socket(socket: &OwnedFd, interface_index: u32) -> io::
     }
 }
 
+const ETHTOOL_NAME_BYTES: usize = 32;
+/// The size of `struct ethtool_drvinfo`.
+const DRIVER_INFO_BYTES: usize = 196;
+
 /// The commands of `linux/ethtool.h`.
 #[derive(Clone, Copy)]
 enum EthtoolCommand {
@@ -365,51 +369,66 @@ enum EthtoolCommand {
     Statistics = 0x1d,
 }
 
-/// Returns the name and the value of each statistic of `interface`, or none if it is not a veth.
-pub(crate) fn read_veth_statistics(
+/// Returns the reply to an ethtool `command`, which must be one of those that only read.
+fn run_ethtool_command(
+    socket: &OwnedFd,
+    interface: &str,
+    command: EthtoolCommand,
+    argument: u8,
+) -> io::Result<Vec<u8>> {
+    /// A device has at most 4,096 queues, with about 30 statistics each.
+    const MAX_STATISTIC_COUNT: usize = 1 << 17;
+    let reply_bytes = match command {
+        EthtoolCommand::DriverInfo => DRIVER_INFO_BYTES,
+        EthtoolCommand::Strings => MAX_STATISTIC_COUNT * ETHTOOL_NAME_BYTES,
+        EthtoolCommand::Statistics => MAX_STATISTIC_COUNT * size_of::<u64>(),
+    };
+    let mut buffer = vec![0_u8; reply_bytes];
+    (buffer[0], buffer[4]) = (command as u8, argument);
+    // SAFETY: all zeros are a valid `ifreq`.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    for (target, byte) in request.ifr_name.iter_mut().zip(interface.bytes()) {
+        *target = libc::c_char::from_ne_bytes([byte]);
+    }
+    request.ifr_ifru.ifru_data = buffer.as_mut_ptr().cast();
+    // SAFETY: the buffer is at least as long as any reply to `command`.
+    match unsafe {
+        libc::syscall(
+            libc::SYS_ioctl,
+            socket.as_raw_fd(),
+            libc::SIOCETHTOOL,
+            &raw mut request,
+        )
+    } {
+        0 => Ok(buffer),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn decode_ethtool_name(bytes: &[u8]) -> String {
+    let name = bytes.split(|byte| *byte == 0).next().unwrap_or_default();
+    String::from_utf8_lossy(name).into_owned()
+}
+
+/// Returns the name of the driver of `interface`, as `ethtool -i` shows it.
+pub(crate) fn read_driver_name(socket: &OwnedFd, interface: &str) -> io::Result<String> {
+    let reply = run_ethtool_command(socket, interface, EthtoolCommand::DriverInfo, 0)?;
+    Ok(decode_ethtool_name(&reply[4..4 + ETHTOOL_NAME_BYTES]))
+}
+
+/// Returns the name and the value of each statistic of `interface`, as `ethtool -S` shows them.
+pub(crate) fn read_driver_statistics(
     socket: &OwnedFd,
     interface: &str,
 ) -> io::Result<Vec<(String, u64)>> {
-    const NAME_BYTES: usize = 32;
-    /// A veth has at most 4,096 queues, with about ten statistics each.
-    const MAX_STATISTIC_COUNT: usize = 1 << 17;
     const STATISTICS_SET: u8 = 1;
-    let run_command = |command: EthtoolCommand, argument: u8| {
-        let mut buffer = vec![0_u8; MAX_STATISTIC_COUNT * NAME_BYTES];
-        (buffer[0], buffer[4]) = (command as u8, argument);
-        // SAFETY: all zeros are a valid `ifreq`.
-        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-        for (target, byte) in request.ifr_name.iter_mut().zip(interface.bytes()) {
-            *target = libc::c_char::from_ne_bytes([byte]);
-        }
-        request.ifr_ifru.ifru_data = buffer.as_mut_ptr().cast();
-        // SAFETY: the buffer is longer than any reply to these commands.
-        match unsafe {
-            libc::syscall(
-                libc::SYS_ioctl,
-                socket.as_raw_fd(),
-                libc::SIOCETHTOOL,
-                &raw mut request,
-            )
-        } {
-            0 => Ok(buffer),
-            _ => Err(io::Error::last_os_error()),
-        }
-    };
-    if !run_command(EthtoolCommand::DriverInfo, 0)?[4..].starts_with(b"veth\0") {
-        return Ok(Vec::new());
-    }
-    let names = run_command(EthtoolCommand::Strings, STATISTICS_SET)?;
-    let values = run_command(EthtoolCommand::Statistics, 0)?;
+    let names = run_ethtool_command(socket, interface, EthtoolCommand::Strings, STATISTICS_SET)?;
+    let values = run_ethtool_command(socket, interface, EthtoolCommand::Statistics, 0)?;
     let names = names[12..]
-        .chunks(NAME_BYTES)
+        .chunks(ETHTOOL_NAME_BYTES)
         .take_while(|name| name[0] != 0);
     Ok(names
-        .map(|name| {
-            String::from_utf8_lossy(name)
-                .trim_end_matches('\0')
-                .to_owned()
-        })
+        .map(decode_ethtool_name)
         .zip(values[8..].chunks(8).map(bytemuck::pod_read_unaligned))
         .collect())
 }

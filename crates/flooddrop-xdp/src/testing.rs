@@ -16,10 +16,13 @@ use rustix::net::{
 };
 
 use crate::arena::Arena;
+use crate::assembler::Program;
 use crate::error::Context;
 use crate::layout::RuleCounter;
 use crate::loaded_filter::MAX_ARENA_BYTES;
-use crate::program::{XDP_PASS, XDP_TX, build_drop_program, build_filter_program};
+use crate::program::{
+    XDP_PASS, XDP_TX, build_delay_program, build_drop_program, build_filter_program,
+};
 use crate::shared_memory::PerCpuArray;
 use crate::{XdpConfig, XdpDataPlane, netlink, sys};
 
@@ -87,6 +90,17 @@ impl Namespace {
             )));
         }
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+
+    /// Moves the receive poll of `interface` to a kernel thread, so that its queue can overflow.
+    pub fn enable_threaded_napi(&self, interface: &str) -> io::Result<()> {
+        let script =
+            format!("mount -t sysfs sysfs /sys; echo 1 >/sys/class/net/{interface}/threaded");
+        let arguments = ["--mount", "sh", "-ec", &script];
+        match self.run_inside(|| Command::new("unshare").args(arguments).status())? {
+            status if status.success() => Ok(()),
+            status => Err(io::Error::other(format!("`{script}` ended with {status}"))),
+        }
     }
 
     /// Runs each of `lines` with [`Self::run_command`].
@@ -196,11 +210,17 @@ impl PinDirectory {
 
     /// Pins an XDP program that drops every frame, and returns its path.
     pub fn pin_drop_program(&self) -> io::Result<PathBuf> {
-        let (path, hook) = (
-            self.get_path().join("drop-all"),
-            crate::XdpConfig::default().get_hook(),
-        );
-        sys::pin_object(&sys::load_program(&build_drop_program(), hook, &[])?, &path)?;
+        self.pin_program("drop-all", &build_drop_program())
+    }
+
+    /// Pins an XDP program that spends `delay_ns`, at most 100,000, on each frame and passes it.
+    pub fn pin_delay_program(&self, delay_ns: u32) -> io::Result<PathBuf> {
+        self.pin_program("delay", &build_delay_program(delay_ns))
+    }
+
+    fn pin_program(&self, name: &str, program: &Program) -> io::Result<PathBuf> {
+        let (path, hook) = (self.get_path().join(name), XdpConfig::default().get_hook());
+        sys::pin_object(&sys::load_program(program, hook, &[])?, &path)?;
         Ok(path)
     }
 

@@ -9,6 +9,7 @@ mod interfaces;
 mod kernel;
 mod process;
 mod report;
+mod saturation;
 mod scenarios;
 
 use std::ffi::OsString;
@@ -29,6 +30,8 @@ enum Command {
     Filter(filter::Options),
     /// The XDP filter, beside nftables; it needs root
     Kernel(kernel::Options),
+    /// Real agents and clients, with receive queues that overflow; it needs root
+    Saturation(saturation::Arguments),
     /// One sFlow stream, sent to flooddrop and to the fastnetmon daemon
     Detection(detection::Arguments),
     /// Many floods in each case of the time-to-drop targets
@@ -73,6 +76,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Filter(options) => options.run_benchmark(report),
         Command::Kernel(options) => options.run_benchmark(report),
+        Command::Saturation(arguments) => arguments.run_benchmark(report),
         Command::Detection(arguments) => arguments.run_benchmark(report),
         Command::TimeToDrop(arguments) => arguments.run_benchmark(report),
         Command::Chatter(arguments) => arguments.run_benchmark(report),

@@ -105,6 +105,8 @@ pub struct FleetConfig {
     /// Whether the simulation generates its own traffic and records ticks. If not, the caller
     /// supplies each agent's samples.
     pub generates_traffic: bool,
+    /// The packets per second that pass a server's filter before it loses some. `None` for no limit.
+    pub capacity_pps: Option<u64>,
     /// The defect to plant.
     pub planted_bug: Option<PlantedBug>,
     /// Whether to print every fault, request and event.
@@ -132,6 +134,7 @@ impl Default for FleetConfig {
                 .map(|index| RuleSpec::new(Action::Allow, traffic::build_trusted_source(index)))
                 .into(),
             generates_traffic: true,
+            capacity_pps: None,
             planted_bug: None,
             is_traced: false,
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MonotonicTime};
+use flooddrop_site::Transmit;
 use rand::RngExt;
 
 use crate::fleet::resolve_address;
@@ -17,6 +18,8 @@ const INITIAL_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const CONGESTION_WINDOW_SEGMENTS: u8 = 10;
 const INITIATOR: usize = 0;
 const ACCEPTOR: usize = 1;
+/// The time between two copies of a datagram, as in a real agent.
+const COPY_INTERVAL: Duration = Duration::from_micros(100);
 const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
 
 /// A partition.
@@ -115,6 +118,8 @@ pub(crate) struct Network {
     pub(crate) blocked_ports: BTreeSet<HostIndex>,
     /// Larger datagrams to or from each host are lost. Connections limit their own segments.
     pub(crate) mtus: BTreeMap<HostIndex, usize>,
+    /// The share of its datagrams that each saturated host loses.
+    pub(crate) receive_losses: BTreeMap<HostIndex, f64>,
     connections: Vec<Connection>,
     /// The connection and the end of each open connection ID.
     open_ends: BTreeMap<(HostIndex, LinkService, ConnectionId), (usize, usize)>,
@@ -129,6 +134,7 @@ impl Network {
             datagram_faults: DatagramFaults::default(),
             blocked_ports: BTreeSet::new(),
             mtus: BTreeMap::new(),
+            receive_losses: BTreeMap::new(),
             connections: Vec::new(),
             open_ends: BTreeMap::new(),
         }
@@ -164,9 +170,9 @@ impl Network {
         scheduler: &mut Scheduler,
         source: HostIndex,
         destination: HostIndex,
-        payload: Vec<u8>,
+        transmit: &Transmit,
     ) {
-        let faults = self.datagram_faults;
+        let (faults, payload) = (self.datagram_faults, &transmit.payload);
         let mut mtus = [source, destination]
             .into_iter()
             .filter_map(|host| self.mtus.get(&host));
@@ -176,15 +182,26 @@ impl Network {
         {
             return;
         }
+        // Only the first copy that finds room in the receive queue matters.
+        let loss = self
+            .receive_losses
+            .get(&destination)
+            .copied()
+            .unwrap_or(0.0);
+        let Some(copy_index) =
+            (0..transmit.copy_count).find(|_| loss == 0.0 || !scheduler.rng.random_bool(loss))
+        else {
+            return;
+        };
+        let latency = self.get_latency(source, destination) + COPY_INTERVAL * copy_index.into();
         let copy_count = 1 + usize::from(scheduler.rng.random_bool(faults.duplication));
-        for payload in std::iter::repeat_n(payload, copy_count) {
+        for payload in std::iter::repeat_n(payload.clone(), copy_count) {
             let max_jitter_us = if scheduler.rng.random_bool(faults.reordering) {
                 300_000
             } else {
                 200
             };
-            let delay =
-                self.get_latency(source, destination) + scheduler.draw_micros(0..max_jitter_us);
+            let delay = latency + scheduler.draw_micros(0..max_jitter_us);
             scheduler.schedule_task(delay, Task::Deliver(destination, Input::Datagram(payload)));
         }
     }

@@ -4,7 +4,7 @@ use flooddrop_core::Evidence;
 
 use super::*;
 use crate::fixtures::draw_headers;
-use crate::{NewRule, RuleList};
+use crate::{NewRule, RuleList, SaturationCause};
 
 const WEB: &str =
     "protocol = 'tcp'; dst_port = 443; tcp_flags = ['A', 'PA']; ttl = ['44-60', '108-124']";
@@ -106,4 +106,33 @@ fn rule_of_a_site_without_a_baseline_is_checked_against_a_short_history() {
     let (mut detector, mut rules) = (create_detector(), RuleList::default());
     send_traffic(&mut detector, &rules, QUIC);
     assert!(add_foreign_rule(&mut detector, &mut rules));
+}
+
+#[test]
+fn unconfirmed_rule_is_kept_only_if_it_spares_the_baseline() {
+    for (baseline, expected) in [(WEB, true), (QUIC, false)] {
+        let (mut detector, mut rules) = (create_detector(), RuleList::default());
+        send_traffic(&mut detector, &rules, baseline);
+        let new_rule = NewRule {
+            matcher: "dst_addr=198.18.8.53 protocol=udp".parse().unwrap(),
+            action: Action::Drop,
+            evidence: Evidence::default(),
+        };
+        let mut rule = rules.add_rule(RuleId::Local, SiteId(0), new_rule).clone();
+        rule.author.reason = Some(SaturationCause::Unconfirmed.get_reason().into());
+        detector.handle_rule_added(detector.last_round_time, &rule);
+        let mut run_rounds = |contributor_count| {
+            let run_round = |_| {
+                let now = detector.last_round_time + Duration::from_millis(50);
+                let summary = detector.build_summary(now, now.as_millis());
+                detector.set_participation(contributor_count, 4);
+                let decision = detector.handle_merged(now, now.as_millis(), &summary, &rules);
+                detector.propose_queries(now);
+                decision.saturation.confirmations
+            };
+            (0..10).flat_map(run_round).collect_vec().first().copied()
+        };
+        assert_eq!(run_rounds(2), None);
+        assert_eq!(run_rounds(3), Some((rule.id, expected)));
+    }
 }

@@ -113,7 +113,7 @@ impl CountedCandidate<'_> {
     }
 
     /// Returns whether the match, together with the victim's other rules, exceeds a collateral limit.
-    pub(super) fn exceeds_budget(&self) -> bool {
+    pub(crate) fn exceeds_budget(&self) -> bool {
         let victim_count = self.sum_baseline(&self.counts.victim_baseline);
         let spent = victim_count.saturating_mul(self.spent_collateral_ppm);
         let precursors = self.count_precursor_samples().saturating_mul(PPM);

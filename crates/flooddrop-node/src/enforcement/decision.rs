@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use flooddrop_core::{Action, Author, MonotonicTime, Origin, Rule, RuleId};
-use flooddrop_detect::{Decision, FleetDecision, Hold, ImportCause, NewRule};
+use flooddrop_detect::{
+    Decision, FleetDecision, Hold, ImportCause, NewRule, SaturationCause, SaturationDecision,
+};
 use flooddrop_log::{EncodedRule, LogState, RefusalKind};
 
 use super::{Enforcement, EnforcementContext, is_permitted};
@@ -21,6 +23,7 @@ enum MatchSource {
     Mined,
     Imported(ImportCause),
     GlobalRule(RuleId),
+    Saturation(SaturationCause),
 }
 
 impl Enforcement {
@@ -50,6 +53,7 @@ impl Enforcement {
                 None => self.create_local_rule(context, site, new_rule.clone(), MatchSource::Mined),
             }
         }
+        self.apply_saturation(context, site, &decision.saturation);
         self.apply_imports(context, site, &decision.fleet);
         let mut renewals = decision.renewals.clone();
         renewals.retain(|&id| {
@@ -68,6 +72,41 @@ impl Enforcement {
     fn lacks_peer_decision(&self, site: &SiteView) -> bool {
         let ((site_changed_round, _), _) = site.control.newest_holder;
         self.get_changed_round() < site_changed_round
+    }
+
+    fn apply_saturation(
+        &mut self,
+        context: &mut EnforcementContext,
+        site: &SiteView,
+        decision: &SaturationDecision,
+    ) {
+        let (now, is_behind) = (context.clock.now, self.lacks_peer_decision(site));
+        for (rule, cause) in &decision.new_rules {
+            match self.local_rules.find_covering(&rule.matcher, rule.action) {
+                Some(id) => self.local_rules.extend_rule(now, id, false),
+                None if is_behind && rule.action == Action::Challenge => {}
+                None => {
+                    let source = MatchSource::Saturation(*cause);
+                    self.create_local_rule(context, site, rule.clone(), source);
+                }
+            }
+        }
+        for &id in &decision.renewals {
+            self.local_rules.extend_rule(now, id, false);
+        }
+        for &(id, is_kept) in &decision.confirmations {
+            if !is_kept {
+                self.local_rules.end_rule(id, EndCause::Withdrawn);
+            } else if let Some(mut entry) = self.local_rules.get(id).cloned() {
+                // A rule never changes, so one of this round replaces it.
+                entry.rule.author.reason =
+                    Some(SaturationCause::BelowThreshold.get_reason().into());
+                self.local_rules.insert_rule(LocalRule {
+                    position: entry.position,
+                    ..LocalRule::new(entry.rule, site.status.round, entry.ttl, entry.deadline)
+                });
+            }
+        }
     }
 
     fn apply_imports(
@@ -119,6 +158,7 @@ impl Enforcement {
                 && let Some(copy) = self.local_rules.find_equal(&rule.decode_enforced().matcher)
                 && copy.rule.author.reason.is_some()
                 && ImportCause::from_rule(&copy.rule).is_none()
+                && SaturationCause::from_rule(&copy.rule).is_none()
             {
                 self.local_rules.end_rule(copy.rule.id, EndCause::Withdrawn);
             }
@@ -218,6 +258,7 @@ impl Enforcement {
                 reason: match source {
                     MatchSource::Mined => None,
                     MatchSource::Imported(cause) => Some(cause.get_reason().into()),
+                    MatchSource::Saturation(cause) => Some(cause.get_reason().into()),
                     MatchSource::GlobalRule(id) => Some(format!("copy of rule {id}").into()),
                 },
                 ..Author::new(self.site, site.control.author.server)

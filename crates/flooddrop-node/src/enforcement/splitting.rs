@@ -25,6 +25,10 @@ impl Enforcement {
         for rule in std::mem::take(&mut decision.new_rules) {
             decision.new_rules.extend(split_rule(rule));
         }
+        let site_rules = &mut decision.saturation.new_rules;
+        for (rule, cause) in std::mem::take(site_rules) {
+            site_rules.extend(split_rule(rule).map(|part| (part, cause)));
+        }
         let imports = &mut decision.fleet.imports;
         for (rule, cause) in std::mem::take(imports) {
             imports.extend(split_rule(rule).map(|part| (part, cause)));

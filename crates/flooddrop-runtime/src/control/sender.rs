@@ -1,18 +1,44 @@
 //! Sends site datagrams, with one system call for all fragments to one recipient.
 
-use std::io::IoSlice;
+use std::io::{self, IoSlice};
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
 
 use flooddrop_site::Transmit;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 
+use super::repeater::Repeater;
+
 /// Keeps one call within the 64 KiB of a UDP length field.
 const MAX_SEGMENT_COUNT: usize = 40;
 
+/// Sends the site's datagrams, and their further copies.
+pub(super) struct SiteSender {
+    socket: UdpSocket,
+    repeater: Repeater<Transmit>,
+}
+
+impl SiteSender {
+    pub(super) fn new(socket: UdpSocket) -> io::Result<Self> {
+        let copy_socket = socket.try_clone()?;
+        let repeater = Repeater::start(move |copies| _ = send_datagrams(&copy_socket, copies))?;
+        Ok(Self { socket, repeater })
+    }
+
+    /// Returns how many first copies of `transmits` the socket did not accept.
+    pub(super) fn send_transmits(&self, transmits: Vec<Transmit>) -> usize {
+        let error_count = send_datagrams(&self.socket, &transmits);
+        for transmit in transmits {
+            let extra_count = transmit.copy_count - 1;
+            self.repeater.repeat_datagram(transmit, extra_count);
+        }
+        error_count
+    }
+}
+
 /// Sends `transmits` in order, and returns how many of them `socket` did not accept. The exchange
 /// tolerates loss, so a full socket buffer is not waited for.
-pub(super) fn send_datagrams(socket: &UdpSocket, mut transmits: &[Transmit]) -> usize {
+fn send_datagrams(socket: &UdpSocket, mut transmits: &[Transmit]) -> usize {
     let mut error_count = 0;
     while !transmits.is_empty() {
         let segments;
@@ -80,6 +106,7 @@ mod tests {
             .map(|(byte, &(receiver_index, length))| Transmit {
                 destination: receivers[receiver_index].local_addr().unwrap(),
                 payload: vec![byte; length],
+                copy_count: 1,
             })
             .collect();
         assert_eq!(send_datagrams(&sender, &transmits), 0);

@@ -25,7 +25,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(950);
 /// Its response has no body, and so ends with an empty line.
 const HTTP_REQUEST: &[u8] = b"HEAD /small HTTP/1.1\r\nHost: example.test\r\n\r\n";
 /// What follows the ID in a query for the address of `www.example.test`.
-const DNS_QUERY: &[u8] = b"\x01\0\0\x01\0\0\0\0\0\0\x03www\x07example\x04test\0\0\x01\0\x01";
+pub(super) const DNS_QUERY: &[u8] =
+    b"\x01\0\0\x01\0\0\0\0\0\0\x03www\x07example\x04test\0\0\x01\0\x01";
 
 /// The outcomes of one kind of request.
 #[derive(Clone, Copy, Debug, Default)]
@@ -155,7 +156,7 @@ pub async fn send_request(stream: &mut TcpStream) -> io::Result<()> {
     check_response(response.starts_with(b"HTTP/1.1 200"))
 }
 
-async fn send_dns_query() -> io::Result<()> {
+pub(super) async fn send_dns_query() -> io::Result<()> {
     let source = draw_source_address(&mut rand::rng());
     let socket = UdpSocket::bind((source, 0)).await?;
     SockRef::from(&socket).set_mark(CLIENT_MARK)?;

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -31,7 +32,7 @@ pub struct KernelFleet {
     executable: String,
     _directory: TempDir,
     /// The network of the nodes.
-    pub network: std::sync::Arc<TestNetwork>,
+    pub network: Arc<TestNetwork>,
 }
 
 impl KernelFleet {
@@ -43,18 +44,42 @@ impl KernelFleet {
     /// Starts `server_count` agents of the flooddrop at `executable`, and waits until they are ready.
     /// They are killed when the calling thread ends.
     pub fn start(executable: &Path, server_count: u8, xdp: &XdpSettings) -> Result<Self> {
-        let network = TestNetwork::create(server_count)?;
+        let settings = AgentSettings {
+            sample_rate: Self::SAMPLE_RATE,
+            xdp: xdp.clone(),
+            ..AgentSettings::default()
+        };
+        let policy = Policy {
+            threshold_pps: Self::THRESHOLD_PPS.into(),
+            ..Policy::default()
+        };
+        Self::start_in(
+            TestNetwork::create(server_count)?.into(),
+            executable,
+            &settings,
+            policy,
+        )
+    }
+
+    /// Does the same as [`Self::start`] on the servers of `network`, with `settings` and `policy`.
+    pub fn start_in(
+        network: Arc<TestNetwork>,
+        executable: &Path,
+        settings: &AgentSettings,
+        policy: Policy,
+    ) -> Result<Self> {
+        let server_count = u8::try_from(network.servers.len())?;
         let directory = tempfile::Builder::new()
             .prefix("flooddrop-xdp-")
             .tempdir()?;
-        let provisioned = provision_site(directory.path(), server_count, xdp)?;
+        let provisioned = provision_site(directory.path(), server_count, settings, policy)?;
         let mut fleet = Self {
             processes: provisioned.hosts.iter().map(|_| None).collect(),
             mount_namespace: network.create_mount_namespace()?,
             provisioned,
             executable: executable.display().to_string(),
             _directory: directory,
-            network: network.into(),
+            network,
         };
         for node in 0..fleet.processes.len() {
             fleet.start_node(node)?;
@@ -174,7 +199,8 @@ impl KernelFleet {
 fn provision_site(
     directory: &Path,
     server_count: u8,
-    xdp: &XdpSettings,
+    settings: &AgentSettings,
+    policy: Policy,
 ) -> Result<ProvisionedFleet> {
     let plan_host = |name: String, address: Ipv4Addr, agent| {
         let api_address = (Ipv4Addr::LOCALHOST, API_PORT).into();
@@ -187,10 +213,8 @@ fn provision_site(
         )
     };
     let settings = AgentSettings {
-        sample_rate: KernelFleet::SAMPLE_RATE,
         interfaces: vec!["eth0".to_owned()],
-        xdp: xdp.clone(),
-        ..AgentSettings::default()
+        ..settings.clone()
     };
     let replica = plan_host("replica".to_owned(), CLIENT_ADDRESS, None);
     write_file_atomically(&replica.data_directory.join(FIRST_START_FILE), b"", 0o644)?;
@@ -204,8 +228,7 @@ fn provision_site(
     let plan = FleetPlan {
         policy: Policy {
             protected_prefixes: vec!["198.18.0.0/15".parse()?],
-            threshold_pps: KernelFleet::THRESHOLD_PPS.into(),
-            ..Policy::default()
+            ..policy
         },
         sites: vec![SitePlan {
             name: "site0".to_owned(),

@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::KernelFleet;
+use super::clients::DNS_QUERY;
 use super::network::{SERVICE_ADDRESS, TestNetwork, draw_source_address};
 use super::tap::FrameTap;
 
@@ -32,12 +33,16 @@ pub enum FloodVector {
     RandomUdp(Option<u16>),
     /// SYNs to port 80, with the headers and options of a Linux client.
     Syn,
+    /// SYNs to port 80 without options, and with a window that no client has.
+    BareSyn,
+    /// Copies of the clients' DNS queries.
+    DnsQuery,
     /// ACKs to port 80, with the headers and options of a Linux client.
     Ack,
 }
 
 impl FloodVector {
-    fn build_frame(self, source: Ipv4Addr, random: &mut SmallRng) -> Result<Vec<u8>> {
+    pub(super) fn build_frame(self, source: Ipv4Addr, random: &mut SmallRng) -> Result<Vec<u8>> {
         use TcpOptionElement::{
             MaximumSegmentSize, Noop, SelectiveAcknowledgementPermitted, Timestamp, WindowScale,
         };
@@ -71,6 +76,13 @@ impl FloodVector {
                     .syn()
                     .options(&options)?
                     .write(&mut frame, &[])?;
+            }
+            Self::BareSyn => {
+                (ip.tcp(port, 80, random.random(), 512).syn()).write(&mut frame, &[])?;
+            }
+            Self::DnsQuery => {
+                let payload = [&random.random::<[u8; 2]>(), DNS_QUERY].concat();
+                ip.udp(port, 53).write(&mut frame, &payload)?;
             }
             Self::Ack => {
                 let options = [Noop, Noop, Timestamp(random.random(), random.random())];

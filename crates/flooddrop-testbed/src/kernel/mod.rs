@@ -6,6 +6,7 @@ mod fleet;
 mod flood;
 mod frame_classifier;
 mod network;
+pub mod saturation;
 mod tap;
 
 pub use self::clients::{

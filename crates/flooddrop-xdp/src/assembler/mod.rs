@@ -32,6 +32,7 @@ pub(crate) use arguments;
 #[derive(Clone, Copy)]
 pub(crate) enum Helper {
     MapLookupElem = 1,
+    KtimeGetNs = 5,
     GetSmpProcessorId = 8,
     TailCall = 12,
     SkbLoadBytes = 26,

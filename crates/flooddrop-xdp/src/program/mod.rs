@@ -46,6 +46,8 @@ struct Options {
     sample_threshold: u64,
     /// False for generic XDP, which keeps a stripped tag when it transmits the frame.
     needs_vlan_tags: bool,
+    /// How long the delay program holds each frame.
+    delay_ns: u32,
 }
 
 type Code = Assembler<Options>;
@@ -180,6 +182,28 @@ pub(crate) fn build_drop_program() -> Program {
 
 fn drop_all(_code: &mut Code, _context: Context) -> Expression {
     XDP_DROP.into()
+}
+
+/// Returns a program that passes each frame after a busy wait, as a slow network stack would.
+pub(crate) fn build_delay_program(delay_ns: u32) -> Program {
+    let options = Options {
+        delay_ns,
+        ..Options::default()
+    };
+    link_program(pass_after_delay, "xdp_md", options)
+}
+
+fn pass_after_delay(code: &mut Code, _context: Context) -> Expression {
+    /// At least 100 µs. The verifier follows at most 8,192 branches in one path.
+    const MAX_CLOCK_READ_COUNT: u32 = 7000;
+    let [end_ns, counter] = code.allocate_registers();
+    let start_ns = code.call_helper(Helper::KtimeGetNs, &[]);
+    code.set(end_ns, start_ns + code.options.delay_ns);
+    code.repeat(counter, MAX_CLOCK_READ_COUNT, |code, _| {
+        let now_ns = code.call_helper(Helper::KtimeGetNs, &[]);
+        code.return_if(now_ns.is_above(end_ns), XDP_PASS);
+    });
+    XDP_PASS.into()
 }
 
 /// Returns the address of `offset` in the arena. Any offset is safe to read.

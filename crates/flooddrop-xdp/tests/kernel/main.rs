@@ -8,6 +8,7 @@ mod lifecycle;
 #[path = "../../../flooddrop-filter/tests/model/mod.rs"]
 mod model;
 mod network;
+mod receive_loss;
 mod reference;
 
 use flooddrop_core::frame::build_ethernet;

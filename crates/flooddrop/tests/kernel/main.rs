@@ -6,6 +6,7 @@ mod install;
 mod legitimate;
 mod protect;
 mod restarts;
+mod saturation;
 mod services;
 
 use std::time::Duration;

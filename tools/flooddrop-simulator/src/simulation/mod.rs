@@ -5,6 +5,7 @@ mod fault;
 mod observation;
 mod recovery;
 mod replica;
+mod saturation;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,7 @@ struct Agent {
     dropped_mask: u64,
     /// The node receives these before its next input.
     queued_samples: Vec<Sample>,
+    receive_queue: saturation::ReceiveQueue,
     /// The site datagrams that this process has sent, and their bytes.
     sent_totals: (u64, u64),
     /// The index in the history of each unanswered request.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flooddrop_core::number::round_to_u64;
 use flooddrop_core::{Action, Match, Mode, PacketHeader, RuleId};
 use flooddrop_node::{EnforcementLevel, NodeStatus};
 use rand::RngExt;
@@ -73,7 +74,7 @@ impl Simulation {
             .sum();
     }
 
-    fn iter_site_floods(&self, site: u16) -> impl Iterator<Item = (usize, &Flood)> {
+    pub(super) fn iter_site_floods(&self, site: u16) -> impl Iterator<Item = (usize, &Flood)> {
         self.floods
             .iter()
             .enumerate()
@@ -103,6 +104,8 @@ impl Simulation {
                 .map(|(index, _)| index)
                 .collect();
             for host in &hosts {
+                let interval = Duration::from_millis(SAMPLE_INTERVAL_MS);
+                let received_ratio = self.offer_traffic(*host, hosts.len() as u64, interval);
                 let state = &mut self.hosts[usize::from(*host)];
                 let now = state.read_monotonic_clock(self.scheduler.now);
                 let (Process::Agent(agent), rng) = (&mut state.process, &mut self.scheduler.rng)
@@ -116,7 +119,8 @@ impl Simulation {
                     .chain([None])
                 {
                     let site_pps = flood.map_or(legitimate_pps, |flood| flood.pps_per_site);
-                    for _ in 0..draw_sample_count(rng, site_pps / hosts.len() as u64) {
+                    let pps = round_to_u64((site_pps / hosts.len() as u64) as f64 * received_ratio);
+                    for _ in 0..draw_sample_count(rng, pps) {
                         let header = match flood {
                             Some(flood) => flood.draw_header(rng),
                             None => traffic::draw_legitimate_header(rng),
@@ -128,6 +132,7 @@ impl Simulation {
                         ));
                     }
                 }
+                (agent.receive_queue.meter.get_loss()).scale_weights(&mut samples);
                 agent.node.add_samples(now, &samples);
                 samples.clear();
             }

@@ -13,6 +13,7 @@ mod overrides;
 mod partial_faults;
 mod publishing;
 mod rule_scope;
+mod saturation;
 mod seeds;
 mod startup;
 mod withdrawal;

@@ -1,0 +1,236 @@
+//! Detection while servers lose packets before their filters.
+//!
+//! A flood that saturates a server harms it whatever the policy's threshold is, so the site lowers
+//! its thresholds to a share of that server's capacity. The evidence that a rule needs stays the same.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flooddrop_core::{Action, MonotonicTime, Rule, RuleId};
+
+use super::{Detector, Round};
+use crate::candidate::Candidate;
+use crate::decision::Decision;
+use crate::parameters::PARAMETERS;
+use crate::query::{MAX_CANDIDATE_COUNT, Tally};
+use crate::renewal::{ActiveRule, PagedRates, list_active_rules, select_renewed_rules};
+use crate::saturation::{Saturation, SaturationCause};
+use crate::summary::Summary;
+use crate::thresholds::Thresholds;
+use crate::verdict::{CountedCandidate, Verdict};
+
+/// The threshold is this fraction of the saturated servers' capacity. A rule needs 68% of it, so a
+/// flood gets one if it saturates servers that were at most 83% busy.
+const CAPACITY_DIVISOR: u64 = 4;
+/// A queue that has stalled receives almost nothing, so a capacity counts as at least the lost rate
+/// divided by this. A flood that causes such a loss is larger still.
+const MAX_OVERLOAD_FACTOR: u64 = 4;
+/// No network stack is saturated by less.
+const MIN_THRESHOLD_PPS: u64 = 1024;
+/// The lowered threshold outlasts the last saturation, or renewal that needed it, by this time.
+const HOLD_DURATION: Duration = Duration::from_secs(3);
+/// A rule's rate covers two status intervals at most. After those, it holds no estimate of loss.
+const SETTLING_DURATION: Duration = Duration::from_millis(600);
+
+#[derive(Debug, Default)]
+pub(super) struct SaturationState {
+    /// This server's part, without `held_threshold_pps`.
+    own: Saturation,
+    /// The merge of the last round.
+    site: Saturation,
+    /// The packet threshold that saturation has set, and the policy's thresholds lowered to it.
+    lowered: Option<(u64, Thresholds)>,
+    hold_end_time: MonotonicTime,
+    settled_time: MonotonicTime,
+    /// The site's size. It does not shrink while saturated, since loss also hides members.
+    member_count: usize,
+    /// Whether more than half of `member_count` contributed to the last round.
+    has_majority: bool,
+    unconfirmed_rules: BTreeMap<RuleId, Candidate>,
+}
+
+impl SaturationState {
+    pub(super) fn build_contribution(&self, now: MonotonicTime) -> Saturation {
+        let held = self.lowered.as_ref().filter(|_| now < self.hold_end_time);
+        Saturation {
+            held_threshold_pps: held.map_or(0, |(threshold_pps, _)| *threshold_pps),
+            ..self.own
+        }
+    }
+
+    /// Returns the lowered thresholds, or else those of the `policy`.
+    pub(super) fn get_thresholds<'a>(&'a self, policy: &'a Thresholds) -> &'a Thresholds {
+        self.lowered.as_ref().map_or(policy, |(_, lowered)| lowered)
+    }
+
+    pub(super) fn add_rule(&mut self, rule: &Rule) {
+        if SaturationCause::from_rule(rule) == Some(SaturationCause::Unconfirmed) {
+            let candidate = Candidate::from_rule(rule).filter(Candidate::is_valid);
+            (self.unconfirmed_rules).extend(candidate.map(|candidate| (rule.id, candidate)));
+        }
+    }
+
+    pub(super) fn remove_rule(&mut self, id: RuleId) {
+        self.unconfirmed_rules.remove(&id);
+    }
+
+    /// Returns the rules that the next status query asks the site to confirm.
+    pub(super) fn iter_due_candidates(&self) -> impl Iterator<Item = Candidate> {
+        let max_count = if self.has_majority {
+            MAX_CANDIDATE_COUNT
+        } else {
+            0
+        };
+        self.unconfirmed_rules.values().take(max_count).cloned()
+    }
+
+    /// Returns whether the last round's rules need the confirmation of the whole site.
+    const fn is_isolated(&self) -> bool {
+        self.lowered.is_some() && !self.has_majority
+    }
+}
+
+impl Detector {
+    /// Sets the packets per second that this server receives and loses while it is saturated, or
+    /// zeros. The weights of its samples must include the loss.
+    pub const fn set_saturation(&mut self, received_pps: u64, lost_pps: u64) {
+        (
+            self.saturation.own.received_pps,
+            self.saturation.own.lost_pps,
+        ) = (received_pps, lost_pps);
+    }
+
+    /// Sets how many of the site's servers contributed to the round that is handled next.
+    pub fn set_participation(&mut self, contributor_count: usize, member_count: usize) {
+        let state = &mut self.saturation;
+        if state.lowered.is_none() || member_count > state.member_count {
+            state.member_count = member_count;
+        }
+        state.has_majority = 2 * contributor_count > state.member_count;
+    }
+
+    /// Returns the packets per second that the saturated servers of the last round lost.
+    pub const fn get_site_lost_pps(&self) -> u64 {
+        self.saturation.site.lost_pps
+    }
+
+    /// Returns whether saturation has lowered the thresholds.
+    pub const fn has_lowered_thresholds(&self) -> bool {
+        self.saturation.lowered.is_some()
+    }
+
+    /// Lowers or restores the thresholds, as the `merged` summary says.
+    pub(super) fn follow_saturation(&mut self, now: MonotonicTime, merged: &Summary) {
+        let (state, site) = (&mut self.saturation, merged.extension.saturation);
+        state.site = site;
+        let threshold_pps = if site.lost_pps > 0 {
+            (state.hold_end_time, state.settled_time) =
+                (now + HOLD_DURATION, now + SETTLING_DURATION);
+            // A rule raises what a server receives, which must not raise the threshold of its flood.
+            let held_pps = Some(site.held_threshold_pps).filter(|pps| *pps > 0);
+            let capacity_pps = site.received_pps.max(site.lost_pps / MAX_OVERLOAD_FACTOR);
+            round_down((capacity_pps / CAPACITY_DIVISOR).max(MIN_THRESHOLD_PPS))
+                .min(held_pps.unwrap_or(u64::MAX))
+        } else {
+            site.held_threshold_pps
+        };
+        if state.lowered.as_ref().map_or(0, |(pps, _)| *pps) != threshold_pps {
+            self.lower_thresholds(threshold_pps);
+        }
+    }
+
+    /// Applies a new policy to the lowered thresholds.
+    pub(super) fn rebuild_lowered_thresholds(&mut self) {
+        self.lower_thresholds(self.saturation.lowered.as_ref().map_or(0, |(pps, _)| *pps));
+    }
+
+    /// With a `threshold_pps` of 0, the policy's thresholds apply.
+    fn lower_thresholds(&mut self, threshold_pps: u64) {
+        let threshold_pps = Some(threshold_pps).filter(|pps| *pps > 0);
+        self.thresholds.saturation_pps = threshold_pps;
+        self.saturation.lowered = threshold_pps.map(|pps| (pps, self.thresholds.lower_to(pps)));
+    }
+
+    /// Returns the verdict on `counted`, one of `all`, and why its rules stay at this site, if they do.
+    pub(super) fn judge_with_saturation(
+        &self,
+        counted: &CountedCandidate,
+        all: &[CountedCandidate],
+    ) -> (Verdict, Option<SaturationCause>) {
+        let verdict = counted.judge_vector(all, &self.thresholds);
+        let isolation = (self.saturation.is_isolated()).then_some(SaturationCause::Unconfirmed);
+        match (&verdict, &self.saturation.lowered) {
+            (Verdict::Mitigate(_), _) | (_, None) => (verdict, isolation),
+            (_, Some((_, lowered))) => (
+                counted.judge_vector(all, lowered),
+                isolation.or(Some(SaturationCause::BelowThreshold)),
+            ),
+        }
+    }
+
+    /// Returns whether `group`, the renewed rules of one victim, may be proposed to the log even if
+    /// saturation created them: their flood has the rate that a new rule needs, by a count without loss.
+    fn is_flood_measured(&self, now: MonotonicTime, group: &[ActiveRule]) -> bool {
+        let excess = group.iter().map(|active| active.excess).sum();
+        now >= self.saturation.settled_time
+            && self.thresholds.get_load_percent(excess, &group[0].victim)
+                >= PARAMETERS.rule_load_percent
+    }
+
+    /// Keeps saturation's rules from the log, and renews them at the lowered thresholds. `renewed`
+    /// are the rules that the policy's thresholds renew.
+    pub(super) fn renew_saturation_rules(
+        &mut self,
+        round: Round,
+        tally: &Tally,
+        renewed: &[ActiveRule],
+        decision: &mut Decision,
+    ) {
+        let has_cause = |active: &&ActiveRule| SaturationCause::from_rule(&active.rule).is_some();
+        let local_ids = &mut decision.saturation.renewals;
+        for group in renewed.chunk_by(|left, right| left.victim == right.victim) {
+            if !self.is_flood_measured(round.now, group) {
+                local_ids.extend(group.iter().filter(has_cause).map(|active| active.rule.id));
+            }
+        }
+        local_ids.sort_unstable();
+        (decision.renewals).retain(|id| local_ids.binary_search(id).is_err());
+        let Some((_, lowered)) = &self.saturation.lowered else {
+            return;
+        };
+        let active = list_active_rules(tally.rule_rates.iter().copied(), round.rules);
+        let kept = select_renewed_rules(active, &PagedRates::default(), lowered);
+        for ActiveRule { rule, victim, .. } in kept.iter().filter(has_cause) {
+            if !decision.renewals.contains(&rule.id) {
+                // The rule has ended the loss, which would return without it.
+                self.saturation.hold_end_time = round.now + HOLD_DURATION;
+                local_ids.push(rule.id);
+                let evidence = rule.evidence.clone().unwrap_or_default();
+                (self.attacks).record_rules(*victim, &evidence, [&rule.matcher].into_iter());
+            }
+        }
+    }
+
+    /// Keeps each unconfirmed rule of `candidates` that is within the collateral limits on the
+    /// site's baseline. After any other, mining has the counterexamples that it lacked.
+    pub(super) fn confirm_rules(
+        &self,
+        round: Round,
+        candidates: &[CountedCandidate],
+        decision: &mut Decision,
+    ) {
+        for counted in candidates.iter().filter(|_| self.saturation.has_majority) {
+            if let Some(id) = counted.candidate.rule {
+                let action = round.rules.get_rule(id).map(|rule| rule.action);
+                let is_kept = action != Some(Action::Drop) || !counted.exceeds_budget();
+                decision.saturation.confirmations.push((id, is_kept));
+            }
+        }
+    }
+}
+
+/// Keeps the three leading bits of `pps`, so that noise seldom changes the thresholds.
+const fn round_down(pps: u64) -> u64 {
+    let shift = pps.ilog2().saturating_sub(2);
+    pps >> shift << shift
+}

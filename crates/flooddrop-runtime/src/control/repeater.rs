@@ -1,0 +1,77 @@
+//! Sends further copies of datagrams, spread over time.
+//!
+//! A full receive queue accepts packets only as fast as its owner frees slots, so copies that
+//! arrive together are lost together. `journal/saturation.md` has the measurements.
+
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+/// The pause between two copies. The kernel's timer slack adds 50 µs.
+const COPY_INTERVAL: Duration = Duration::from_micros(30);
+/// A site's combiner has about 600 datagrams to repeat. Beyond this many, the oldest get no more copies.
+const MAX_PENDING_COUNT: usize = 2048;
+
+/// A thread that repeats datagrams of type `T`. It ends when this is dropped.
+#[derive(Debug)]
+pub(super) struct Repeater<T>(SyncSender<(T, u8)>);
+
+impl<T: Send + 'static> Repeater<T> {
+    /// Starts a thread that passes each pending datagram to `send_datagrams`, in their order.
+    pub(super) fn start(send_datagrams: impl FnMut(&[T]) + Send + 'static) -> io::Result<Self> {
+        let (sender, receiver) = sync_channel(MAX_PENDING_COUNT);
+        std::thread::Builder::new()
+            .name("repeater".to_owned())
+            .spawn(move || repeat_datagrams(&receiver, send_datagrams))?;
+        Ok(Self(sender))
+    }
+
+    /// Sends `extra_count` copies of `datagram`, unless the thread is far behind. Never blocks.
+    pub(super) fn repeat_datagram(&self, datagram: T, extra_count: u8) {
+        if extra_count > 0 {
+            drop(self.0.try_send((datagram, extra_count)));
+        }
+    }
+}
+
+fn repeat_datagrams<T>(receiver: &Receiver<(T, u8)>, mut send_datagrams: impl FnMut(&[T])) {
+    let (mut datagrams, mut remaining_counts) = (Vec::new(), Vec::new());
+    loop {
+        if datagrams.is_empty() {
+            let Ok((datagram, count)) = receiver.recv() else {
+                return;
+            };
+            (datagrams, remaining_counts) = (vec![datagram], vec![count]);
+        }
+        std::thread::sleep(COPY_INTERVAL);
+        for (datagram, count) in receiver.try_iter().take(MAX_PENDING_COUNT) {
+            datagrams.push(datagram);
+            remaining_counts.push(count);
+        }
+        let skipped_count = datagrams.len().saturating_sub(MAX_PENDING_COUNT);
+        send_datagrams(&datagrams[skipped_count..]);
+        (datagrams, remaining_counts) = std::iter::zip(datagrams, remaining_counts)
+            .skip(skipped_count)
+            .filter_map(|(datagram, count)| (count > 1).then_some((datagram, count - 1)))
+            .unzip();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_datagram_gets_its_own_number_of_copies() {
+        let (sender, copies) = std::sync::mpsc::channel();
+        let send_all = move |datagrams: &[char]| sender.send(datagrams.to_vec()).unwrap();
+        let repeater = Repeater::start(send_all).unwrap();
+        for (datagram, extra_count) in [('a', 3), ('b', 0), ('c', 1)] {
+            repeater.repeat_datagram(datagram, extra_count);
+        }
+        drop(repeater);
+        let mut copies: Vec<_> = copies.into_iter().flatten().collect();
+        copies.sort_unstable();
+        assert_eq!(copies, ['a', 'a', 'a', 'c']);
+    }
+}

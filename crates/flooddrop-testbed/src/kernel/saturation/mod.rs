@@ -1,0 +1,287 @@
+//! Trials in which real packets overflow the receive queues of real agents.
+//!
+//! A packet socket sends far less than a network card receives, so the servers are scaled down:
+//! each has one veth queue of 256 frames, and spends a fixed time on each frame that passes its filter.
+
+mod requests;
+
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use flooddrop_config::{AgentSettings, XdpSettings};
+use flooddrop_core::Policy;
+use flooddrop_net::host::read_system_unix_ms;
+use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde_json::Value;
+
+use self::requests::{RequestKind, create_runtime, send_requests, start_services};
+use super::network::draw_source_address;
+use super::{FloodVector, KernelFleet, TestNetwork};
+
+/// The usual clients run for this long before the load, which gives the site a baseline.
+const WARM_UP_DURATION: Duration = Duration::from_secs(7);
+/// Each kind of the usual clients, with its requests per second for every 1,000 packets/s of the
+/// site's capacity. They use about a tenth of it.
+const CLIENT_RATES: [(RequestKind, u32); 3] = [
+    (RequestKind::KeptAlive, 20),
+    (RequestKind::NewConnection, 5),
+    (RequestKind::DnsQuery, 20),
+];
+/// The packets that a server receives for one request on a new connection.
+const PACKETS_PER_CONNECTION: u32 = 5;
+/// A generator that was descheduled skips older frames, and sends no burst.
+const MAX_GENERATOR_LAG: Duration = Duration::from_micros(200);
+/// When an operator adds a rule, after the start of the load.
+const OPERATOR_DELAY: Duration = Duration::from_millis(500);
+const OPERATOR_RULE: &str = r#"{"action": "drop", "match": {"src_addr": "192.0.2.1"}}"#;
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What saturates the servers.
+#[derive(Clone, Copy, Debug)]
+pub enum Load {
+    /// Frames with spoofed sources.
+    Flood(FloodVector),
+    /// Real HTTP clients, each with one request.
+    Crowd,
+}
+
+/// The settings of one trial.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// The servers of the site. The load reaches all of them.
+    pub server_count: u8,
+    /// The most packets per second that pass one server's filter. At least 10,000.
+    pub capacity_pps: u32,
+    /// What saturates the servers.
+    pub load: Load,
+    /// The load's packet rate, as a multiple of the capacity.
+    pub load_factor: u32,
+    /// How long the load lasts.
+    pub duration: Duration,
+    /// The policy's `threshold_pps`.
+    pub threshold_pps: u64,
+    /// The policy's `overload_pps`, unless it is the default.
+    pub overload_pps: Option<u64>,
+    /// The agents' `sample_rate`.
+    pub sample_rate: NonZeroU32,
+    /// Whether an operator adds a rule at the first server during the load.
+    pub has_operator: bool,
+}
+
+/// What one trial measured. A time is that of the slowest server, and `None` if it never came.
+#[derive(Clone, Debug, Default)]
+pub struct TrialReport {
+    /// The share of the usual clients' requests during the load that were served within 100 ms.
+    pub on_time_ratio: f64,
+    /// The share of a flood's frames that found their queue full.
+    pub lost_ratio: f64,
+    /// From the start of the load to the first local rule, if that came before its end.
+    pub rule_time: Option<Duration>,
+    /// The actions of the first server's local rules, without repetition.
+    pub actions: Vec<String>,
+    /// The first server's first local rule, as the API shows it.
+    pub first_rule: Value,
+    /// Whether the log got an automatic rule.
+    pub is_published: bool,
+    /// From the start of the load to the alert `receive_loss` at the first server.
+    pub alert_time: Option<Duration>,
+    /// From the operator's request to its rule.
+    pub operator_rule_time: Option<Duration>,
+}
+
+fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}
+
+fn list_created_rules(fleet: &KernelFleet, server: usize) -> Result<Vec<Value>> {
+    let mut page = fleet.send_request(server, "GET", "/v1/events?after=0", "")?;
+    let mut events: Vec<Value> = serde_json::from_value(page["events"].take())?;
+    events.retain(|event| event["type"] == "create");
+    Ok(events)
+}
+
+/// Returns the time from `start_unix_ms` until each of `servers` had a rule that `is_selected`.
+fn find_slowest_time(
+    servers: &[Vec<Value>],
+    start_unix_ms: u64,
+    is_selected: impl Fn(&Value) -> bool,
+) -> Option<Duration> {
+    servers.iter().try_fold(Duration::ZERO, |slowest, events| {
+        let event = events.iter().find(|event| is_selected(&event["rule"]))?;
+        let elapsed_ms = event["time_unix_ms"]
+            .as_u64()?
+            .saturating_sub(start_unix_ms);
+        Some(slowest.max(Duration::from_millis(elapsed_ms)))
+    })
+}
+
+/// Returns when the first server showed the alert `receive_loss`, if that was before `end_time`.
+fn wait_for_alert(fleet: &KernelFleet, end_time: Instant) -> Result<Option<Instant>> {
+    while Instant::now() < end_time {
+        let status = fleet.send_request(0, "GET", "/v1/status", "")?;
+        let mut alerts = status["alerts"].as_array().into_iter().flatten();
+        if alerts.any(|alert| alert["code"] == "receive_loss") {
+            return Ok(Some(Instant::now()));
+        }
+        thread::sleep(STATUS_POLL_INTERVAL);
+    }
+    Ok(None)
+}
+
+/// Adds the operator's rule at `time`, and returns that time on the wall clock.
+fn add_operator_rule(fleet: &KernelFleet, time: Instant) -> u64 {
+    sleep_until(time);
+    let unix_ms = read_system_unix_ms();
+    if let Err(error) = fleet.send_request(0, "POST", "/v1/rules", OPERATOR_RULE) {
+        eprintln!("the operator's request failed: {error}");
+    }
+    unix_ms
+}
+
+impl Trial {
+    /// Runs the trial with agents of the flooddrop at `executable`, or without any defense.
+    pub fn run(&self, executable: Option<&Path>) -> Result<TrialReport> {
+        let (network, pins) = (
+            Arc::new(TestNetwork::create(self.server_count)?),
+            PinDirectory::create()?,
+        );
+        let delay_program = pins.pin_delay_program(1_000_000_000 / self.capacity_pps)?;
+        let mut services = Vec::new();
+        for server in &network.servers {
+            server.enable_threaded_napi("eth0")?;
+            services.push(start_services(server)?);
+            if executable.is_none() {
+                let path = delay_program.display();
+                server.run_command(&format!("ip link set eth0 xdpdrv pinned {path}"))?;
+            }
+        }
+        let settings = AgentSettings {
+            sample_rate: self.sample_rate,
+            xdp: XdpSettings {
+                next_program: Some(delay_program),
+                ..XdpSettings::default()
+            },
+            ..AgentSettings::default()
+        };
+        let policy = Policy {
+            threshold_pps: self.threshold_pps,
+            overload_pps: self.overload_pps.unwrap_or(Policy::default().overload_pps),
+            ..Policy::default()
+        };
+        let start_fleet =
+            |path| KernelFleet::start_in(Arc::clone(&network), path, &settings, policy);
+        self.apply_load(&network, executable.map(start_fleet).transpose()?.as_ref())
+    }
+
+    fn apply_load(
+        &self,
+        network: &TestNetwork,
+        fleet: Option<&KernelFleet>,
+    ) -> Result<TrialReport> {
+        let site_pps = self.capacity_pps * u32::from(self.server_count);
+        let (clients, crowd) = (
+            create_runtime(&network.clients, 2)?,
+            create_runtime(&network.clients, 4)?,
+        );
+        let start_time = Instant::now() + WARM_UP_DURATION;
+        let end_time = start_time + self.duration;
+        let sessions = CLIENT_RATES.map(|(kind, rate)| {
+            clients.spawn(send_requests(
+                kind,
+                rate * site_pps / 1000,
+                Instant::now()..end_time,
+            ))
+        });
+        if let Load::Crowd = self.load {
+            let rate = site_pps * self.load_factor / PACKETS_PER_CONNECTION;
+            crowd.spawn(send_requests(
+                RequestKind::NewConnection,
+                rate,
+                start_time..end_time,
+            ));
+        }
+        sleep_until(start_time);
+        let (start_unix_ms, mut report) = (read_system_unix_ms(), TrialReport::default());
+        let operator_unix_ms = thread::scope(|scope| {
+            let floods: Vec<_> = (0..self.server_count)
+                .map(|server| scope.spawn(move || self.send_flood(network, server, end_time)))
+                .collect();
+            let operator = (fleet.filter(|_| self.has_operator)).map(|fleet| {
+                scope.spawn(move || add_operator_rule(fleet, start_time + OPERATOR_DELAY))
+            });
+            if let Some(fleet) = fleet {
+                report.alert_time = wait_for_alert(fleet, end_time)?.map(|time| time - start_time);
+            }
+            for flood in floods {
+                let lost_ratio = flood.join().ok().context("a generator panicked")??;
+                report.lost_ratio += lost_ratio / f64::from(self.server_count);
+            }
+            anyhow::Ok(operator.and_then(|operator| operator.join().ok()))
+        })?;
+        let mut outcomes = Vec::new();
+        for session in sessions {
+            outcomes.extend(clients.block_on(session)?);
+        }
+        outcomes.retain(|(due_time, _)| *due_time >= start_time);
+        let on_time_count = outcomes
+            .iter()
+            .filter(|(_, is_on_time)| *is_on_time)
+            .count();
+        report.on_time_ratio = on_time_count as f64 / outcomes.len() as f64;
+        let Some(fleet) = fleet else {
+            return Ok(report);
+        };
+        let servers = (0..self.server_count.into())
+            .map(|server| list_created_rules(fleet, server))
+            .collect::<Result<Vec<_>>>()?;
+        let is_local = |rule: &Value| rule["scope"] == "local";
+        report.rule_time = find_slowest_time(&servers, start_unix_ms, is_local)
+            .filter(|time| *time < self.duration);
+        report.operator_rule_time = operator_unix_ms.and_then(|unix_ms| {
+            find_slowest_time(&servers, unix_ms, |rule| {
+                rule["match"]["src_addr"] == "192.0.2.1/32"
+                    || rule["match"]["src_addr"] == "192.0.2.1"
+            })
+        });
+        for rule in servers[0].iter().map(|event| &event["rule"]) {
+            let action = rule["action"].as_str().unwrap_or_default().to_owned();
+            report.is_published |= !is_local(rule) && rule["origin"] == "automatic";
+            if is_local(rule) && report.first_rule.is_null() {
+                report.first_rule = rule.clone();
+            }
+            if is_local(rule) && !report.actions.contains(&action) {
+                report.actions.push(action);
+            }
+        }
+        Ok(report)
+    }
+
+    /// Floods `server` until `end_time`, and returns the share of frames that found its queue full.
+    fn send_flood(&self, network: &TestNetwork, server: u8, end_time: Instant) -> Result<f64> {
+        let Load::Flood(vector) = self.load else {
+            return Ok(0.0);
+        };
+        let socket = FrameSocket::open(&network.clients, &format!("server{server}"))?;
+        let mut random = SmallRng::from_rng(&mut rand::rng());
+        let interval = Duration::from_secs(1) / (self.capacity_pps * self.load_factor);
+        let (mut due_time, mut sent_count, mut lost_count) = (Instant::now(), 0, 0);
+        // A sleep would leave the queue to the clients, and then send a burst.
+        while let now = Instant::now()
+            && now < end_time
+        {
+            if now >= due_time {
+                due_time += interval + (now - due_time).saturating_sub(MAX_GENERATOR_LAG);
+                let frame = vector.build_frame(draw_source_address(&mut random), &mut random)?;
+                lost_count += 1 - socket.send_frames(&[frame])?;
+                sent_count += 1;
+            }
+        }
+        Ok(lost_count as f64 / f64::from(sent_count))
+    }
+}

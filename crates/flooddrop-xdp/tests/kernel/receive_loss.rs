@@ -1,0 +1,59 @@
+//! The count of packets that a full receive queue loses.
+
+use flooddrop_core::{Action, FilterChange, Origin, PacketHeader, Rule, RuleId, protocol};
+use flooddrop_filter::DataPlane;
+use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
+use flooddrop_xdp::{AttachMode, XdpConfig};
+
+use crate::network::{Network, build_server_config, wait_until};
+use crate::{apply_changes, build_frame, create_data_plane};
+
+const FRAME_COUNT: usize = 4000;
+
+#[test]
+#[ignore = "needs root"]
+fn each_frame_is_counted_once_as_passed_dropped_or_lost() {
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    network.server.enable_threaded_napi("eth0").unwrap();
+    let data_plane = create_data_plane(&XdpConfig {
+        mode: AttachMode::Native,
+        next_program: Some(pins.pin_delay_program(100_000).unwrap()),
+        ..build_server_config()
+    });
+    let matcher = "protocol=udp dst_port=2".parse().unwrap();
+    let rule = Rule::new(RuleId::Global(1), Origin::Operator, Action::Drop, matcher).into();
+    apply_changes(
+        &data_plane,
+        [FilterChange::Upsert {
+            rule,
+            observe: false,
+        }],
+    );
+    let frames = [1, 2].map(|dst_port| {
+        let mut header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
+        header.src_addr = PacketHeader::new([192, 0, 2, 2].into(), 0).dst_addr;
+        (header.dst_port, header.length) = (dst_port, 60);
+        build_frame(&header)
+    });
+    let frames: Vec<_> = frames.iter().cycle().take(FRAME_COUNT).collect();
+    let socket = FrameSocket::open(&network.client, "eth0").unwrap();
+    // The first reading of the device is its zero.
+    wait_until(|| data_plane.get_loss_counter().update_interval > std::time::Duration::ZERO);
+    let (mut sent_count, mut lost_count) = (0, 0);
+    wait_until(|| {
+        sent_count += FRAME_COUNT as u64;
+        // In a batch, a lost frame is sent again, and the kernel counts each attempt.
+        for frame in &frames {
+            lost_count += 1 - socket.send_frames(&[frame]).unwrap() as u64;
+        }
+        lost_count > 0
+    });
+    wait_until(|| {
+        let totals = data_plane.get_totals();
+        totals.passed.packets + totals.dropped.packets + lost_count >= sent_count
+            && data_plane.get_loss_counter().packets >= lost_count
+    });
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert!(data_plane.get_totals().dropped.packets > 0);
+    assert_eq!(data_plane.get_loss_counter().packets, lost_count);
+}

@@ -1,0 +1,30 @@
+//! A site whose receive queues overflow. `benchmarks/run saturation` has the times.
+
+use std::num::NonZeroU32;
+
+use flooddrop_testbed::kernel::FloodVector;
+use flooddrop_testbed::kernel::saturation::{Load, Trial};
+
+use crate::{EXECUTABLE, MAX_TIME_TO_DROP};
+
+/// The servers together receive under half of the threshold, and lose 80% of the site's datagrams.
+const TRIAL: Trial = Trial {
+    server_count: 2,
+    capacity_pps: 10_000,
+    load: Load::Flood(FloodVector::BareSyn),
+    load_factor: 5,
+    duration: MAX_TIME_TO_DROP,
+    threshold_pps: 50_000,
+    overload_pps: None,
+    sample_rate: NonZeroU32::new(10).unwrap(),
+    has_operator: false,
+};
+
+#[test]
+#[ignore = "needs root"]
+fn saturated_site_drops_its_flood_and_raises_an_alert() {
+    let report = TRIAL.run(Some(EXECUTABLE.as_ref())).unwrap();
+    println!("{report:?}");
+    assert!(report.rule_time.is_some() && report.alert_time.is_some());
+    assert_eq!(report.actions, ["drop"]);
+}
