@@ -139,7 +139,7 @@ fn is_outbound(frame: &Frame) -> bool {
 
 /// Collectors often use another port than the registered one. There, a datagram counts as sFlow only
 /// if it holds a valid flow sample.
-fn decode_sflow(packet: &ParsedPacket) -> Option<sflow::Datagram> {
+fn decode_sflow(packet: &ParsedPacket) -> Option<crate::exporter::Datagram> {
     if packet.header.protocol != protocol::UDP {
         return None;
     }

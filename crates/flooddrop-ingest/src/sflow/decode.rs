@@ -1,15 +1,18 @@
 //! Decodes the flow samples of a datagram in place, and skips every other structure by its length.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
 use flooddrop_core::{Family, Field, PacketHeader};
 
-use super::datagram::{
-    ADDRESS_IPV4, ADDRESS_IPV6, ADDRESS_UNKNOWN, Datagram, FORMAT_FLOW_SAMPLE,
-    FORMAT_FLOW_SAMPLE_EXPANDED, FORMAT_SAMPLED_HEADER, FORMAT_SAMPLED_IPV4, FORMAT_SAMPLED_IPV6,
-    FlowSample, HEADER_ETHERNET, HEADER_IPV4, HEADER_IPV6, HEADER_MPLS, INTERFACE_INTERNAL,
-    INTERFACE_UNKNOWN, SampleCounters, SampleDetails, SampleDirection, VERSION,
+use super::format::{
+    ADDRESS_IPV4, ADDRESS_IPV6, ADDRESS_UNKNOWN, FORMAT_FLOW_SAMPLE, FORMAT_FLOW_SAMPLE_EXPANDED,
+    FORMAT_SAMPLED_HEADER, FORMAT_SAMPLED_IPV4, FORMAT_SAMPLED_IPV6, HEADER_ETHERNET, HEADER_IPV4,
+    HEADER_IPV6, HEADER_MPLS, VERSION,
+};
+use crate::exporter::{
+    Datagram, DatagramDecoder, FlowSample, INTERFACE_INTERNAL, INTERFACE_UNKNOWN, SampleCounters,
+    SampleDetails, SampleDirection,
 };
 
 /// Why a datagram is not valid sFlow.
@@ -29,6 +32,18 @@ pub enum SflowError {
         /// The size of the field.
         byte_count: usize,
     },
+}
+
+/// [`decode_datagram`] as a [`DatagramDecoder`]. An sFlow datagram describes itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SflowDecoder;
+
+impl DatagramDecoder for SflowDecoder {
+    type Error = SflowError;
+
+    fn decode_datagram(&mut self, _: SocketAddr, bytes: &[u8]) -> Result<Datagram, SflowError> {
+        decode_datagram(bytes)
+    }
 }
 
 /// Decodes an untrusted UDP payload, in time and memory proportional to its length.

@@ -4,9 +4,9 @@ use std::net::IpAddr;
 
 use flooddrop_core::frame::build_ethernet;
 
-use super::datagram::{
-    ADDRESS_IPV4, ADDRESS_IPV6, FORMAT_FLOW_SAMPLE, FORMAT_SAMPLED_HEADER, FlowSample,
-    HEADER_ETHERNET, VERSION,
+use super::FlowSample;
+use super::format::{
+    ADDRESS_IPV4, ADDRESS_IPV6, FORMAT_FLOW_SAMPLE, FORMAT_SAMPLED_HEADER, HEADER_ETHERNET, VERSION,
 };
 
 /// The most samples that always fit a datagram of 1,400 bytes.

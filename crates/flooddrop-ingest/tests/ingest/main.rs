@@ -3,6 +3,7 @@
 mod captures;
 mod formats;
 mod fuzz;
+mod ipfix;
 mod mutation;
 
 use std::time::Duration;

@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use flooddrop_core::{Action, MonotonicTime, Policy, Prefix, Sample};
+use flooddrop_ingest::exporter::{Collector, Datagram, FlowSample};
 use flooddrop_ingest::sflow;
 
 use super::duplicate_filter::DuplicateFilter;
@@ -17,10 +18,10 @@ const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
 const TOTALS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct SflowReceiver {
-    collector: sflow::Collector,
+    collector: Collector,
     subsampler: Subsampler,
     /// The collector of the exporters on this host, which may see the same packets as the data plane.
-    local_collector: sflow::Collector,
+    local_collector: Collector,
     duplicate_filter: DuplicateFilter,
     next_totals_time: MonotonicTime,
 }
@@ -28,9 +29,9 @@ pub(super) struct SflowReceiver {
 impl SflowReceiver {
     pub(super) fn new() -> Self {
         Self {
-            collector: sflow::Collector::default(),
+            collector: Collector::default(),
             subsampler: Subsampler::new(Instant::now(), SUBSAMPLING_BURST, rand::random()),
-            local_collector: sflow::Collector::default(),
+            local_collector: Collector::default(),
             duplicate_filter: DuplicateFilter::default(),
             next_totals_time: MonotonicTime::ZERO,
         }
@@ -112,7 +113,7 @@ impl SflowReceiver {
     }
 
     /// Removes the packets that the data plane has counted from `samples` of a local exporter.
-    fn deduct_duplicates(&mut self, context: &AgentContext, samples: &mut Vec<sflow::FlowSample>) {
+    fn deduct_duplicates(&mut self, context: &AgentContext, samples: &mut Vec<FlowSample>) {
         samples.retain_mut(|sample| {
             let (duplicates, header) = (&mut self.duplicate_filter, &sample.header);
             // The data plane counts allowlisted packets, but does not sample them.
@@ -136,7 +137,7 @@ impl SflowReceiver {
     fn count_samples(
         &mut self,
         context: &AgentContext,
-        flow_samples: &[sflow::FlowSample],
+        flow_samples: &[FlowSample],
     ) -> Vec<Sample> {
         let (headers, weights): (Vec<_>, Vec<_>) = flow_samples
             .iter()
@@ -157,11 +158,7 @@ impl SflowReceiver {
 }
 
 /// Decodes `payload`, or counts and logs why it is refused.
-fn accept_datagram(
-    context: &AgentContext,
-    payload: &[u8],
-    source: IpAddr,
-) -> Option<sflow::Datagram> {
+fn accept_datagram(context: &AgentContext, payload: &[u8], source: IpAddr) -> Option<Datagram> {
     let counters = &context.counters;
     if !context
         .config

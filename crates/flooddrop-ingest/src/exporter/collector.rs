@@ -150,7 +150,7 @@ impl Collector {
         };
         exporter.last_heard_time = now;
         let mut report = DatagramReport::default();
-        let mut has_sample_gap = false;
+        let mut has_sample_gap = datagram.is_gap_a_loss;
         exporter.loss.add_datagram(datagram.sequence_number);
         for (mut sample, details) in datagram.samples.iter().copied().zip(&datagram.details) {
             let source = exporter.data_sources.get(&details.source_id);
@@ -208,6 +208,11 @@ impl Collector {
     /// Returns whether any exporter has sent a datagram within the last minute.
     pub fn has_exporter(&self) -> bool {
         !self.exporters.is_empty()
+    }
+
+    /// Returns whether a later [`Self::release_samples`] has samples to return.
+    pub const fn has_pending_samples(&self) -> bool {
+        self.queued_count > 0 || !self.undelayed_samples.is_empty()
     }
 
     /// Returns the samples that are due. Call it each time that the socket has been emptied.

@@ -1,7 +1,7 @@
 use flooddrop_core::{Field, Match, protocol};
 
 use super::*;
-use crate::sflow::datagram::SampleCounters;
+use crate::exporter::SampleCounters;
 
 const SOURCE: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 40_000);
 

@@ -1,30 +1,12 @@
-//! The constants of the format, and the contents of a decoded datagram.
+//! The contents of a decoded datagram, in sFlow's terms.
 
 use std::net::IpAddr;
 
 use flooddrop_core::{Field, Fragment, PacketHeader};
 
-pub(super) const VERSION: u32 = 5;
-
-pub(super) const ADDRESS_UNKNOWN: u32 = 0;
-pub(super) const ADDRESS_IPV4: u32 = 1;
-pub(super) const ADDRESS_IPV6: u32 = 2;
-
-// The high 20 bits of a format are its enterprise number, which is 0 for all of these.
-pub(super) const FORMAT_FLOW_SAMPLE: u32 = 1;
-pub(super) const FORMAT_FLOW_SAMPLE_EXPANDED: u32 = 3;
-pub(super) const FORMAT_SAMPLED_HEADER: u32 = 1;
-pub(super) const FORMAT_SAMPLED_IPV4: u32 = 3;
-pub(super) const FORMAT_SAMPLED_IPV6: u32 = 4;
-
-pub(super) const HEADER_ETHERNET: u32 = 1;
-pub(super) const HEADER_IPV4: u32 = 11;
-pub(super) const HEADER_IPV6: u32 = 12;
-pub(super) const HEADER_MPLS: u32 = 13;
-
-pub(super) const INTERFACE_UNKNOWN: u32 = 0;
+pub(crate) const INTERFACE_UNKNOWN: u32 = 0;
 /// The exporting device itself sent or received the packet.
-pub(super) const INTERFACE_INTERNAL: u32 = 0x3fff_ffff;
+pub(crate) const INTERFACE_INTERNAL: u32 = 0x3fff_ffff;
 
 /// One sampled packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,18 +42,18 @@ impl FlowSample {
 
 /// The counters of a data source, as of one flow sample. They wrap around.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct SampleCounters {
+pub(crate) struct SampleCounters {
     /// Increases by 1 with each flow sample that the data source sends.
-    pub(super) sequence_number: u32,
+    pub(crate) sequence_number: u32,
     /// The total of the packets that could have been sampled.
-    pub(super) sample_pool: u32,
+    pub(crate) sample_pool: u32,
     /// The total of the samples that were dropped for lack of resources.
-    pub(super) drop_count: u32,
+    pub(crate) drop_count: u32,
 }
 
 /// The direction in which a packet crossed the interface that sampled it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum SampleDirection {
+pub(crate) enum SampleDirection {
     /// Also stands for an exporter that does not say.
     #[default]
     Ingress,
@@ -83,15 +65,15 @@ pub(super) enum SampleDirection {
 
 /// Where and how a [`FlowSample`] was taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct SampleDetails {
+pub(crate) struct SampleDetails {
     /// The type and the index of the data source. Type 0 is an interface.
-    pub(super) source_id: [u32; 2],
+    pub(crate) source_id: [u32; 2],
     /// The format and the index of the input interface.
-    pub(super) input: [u32; 2],
-    pub(super) counters: SampleCounters,
-    pub(super) direction: SampleDirection,
+    pub(crate) input: [u32; 2],
+    pub(crate) counters: SampleCounters,
+    pub(crate) direction: SampleDirection,
     /// The header inside an IPIP or GUE packet.
-    pub(super) inner_header: Option<PacketHeader>,
+    pub(crate) inner_header: Option<PacketHeader>,
 }
 
 /// A decoded datagram.
@@ -106,7 +88,16 @@ pub struct Datagram {
     /// The flow samples that hold an IP packet.
     pub samples: Vec<FlowSample>,
     /// One element for each of `samples`.
-    pub(super) details: Vec<SampleDetails>,
+    pub(crate) details: Vec<SampleDetails>,
     /// The other flow samples: not IP, malformed, or with a sampling rate of zero.
     pub skipped_sample_count: usize,
+    /// Whether every gap in `sequence_number` shows lost samples.
+    pub(crate) is_gap_a_loss: bool,
+    /// The flow records, which sum up many packets. They are no input for detection: as samples, their
+    /// merged TCP flags led to rules against legitimate traffic (`journal/ipfix.md`).
+    pub flow_record_count: usize,
+    /// The sets of records that could not be read, because their template has not arrived.
+    pub unreadable_set_count: usize,
+    /// The samples that count as one packet each, because their sampling rate is unknown.
+    pub unscaled_sample_count: usize,
 }
