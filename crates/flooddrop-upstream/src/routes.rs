@@ -1,0 +1,213 @@
+//! Turns the plan into one server's routes: subtracts its allowlist, and applies the route cap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use flooddrop_bgp::{FlowSpecAction, FlowSpecMatch, Route};
+use flooddrop_core::{Match, PacketHeader, Prefix, covers_destinations};
+use itertools::Itertools;
+
+use crate::exclusion::subtract_entry;
+use crate::plan::{Export, ExportKey};
+use crate::region::{Dimension, Region};
+use crate::value_set::ValueSet;
+use crate::{Refusal, ServerView};
+
+/// The share of the link that all routes pass together, so that the servers see a flood end.
+const TRICKLE_PERCENT: u64 = 2;
+/// Two full-size packets per second.
+const MIN_LIMIT_BPS: u64 = 24_000;
+/// With more allowlist entries at one victim, the routes between them would cover little.
+pub(crate) const MAX_EXCLUSION_COUNT: usize = 4096;
+
+/// The routes of one export, largest first, each with its share of the export's addresses.
+type Translation = Result<Vec<(FlowSpecMatch, f64)>, Refusal>;
+
+/// An export's region, while exclusions are subtracted from it.
+struct Remainder<'a> {
+    export: &'a Export,
+    region: Result<Region, Refusal>,
+    exclusion_count: usize,
+}
+
+impl<'a> Remainder<'a> {
+    fn new(export: &'a Export, own_addresses: &BTreeSet<Prefix>, protected: &[Prefix]) -> Self {
+        let inside = own_addresses.range(export.victim..);
+        let inside = inside.take_while(|address| export.victim.covers(address));
+        let values = inside.map(|address| address.bits() >> (128 - address.length()));
+        let mut region = export.region.clone();
+        region.remove_values(Dimension::Destination, &ValueSet::from_values(values));
+        let region = if !covers_destinations(protected, &export.rule.matcher) {
+            Err(Refusal::Unprotected)
+        } else if region.is_empty() {
+            Err(Refusal::OwnAddress)
+        } else {
+            Ok(region)
+        };
+        Self {
+            export,
+            region,
+            exclusion_count: 0,
+        }
+    }
+
+    fn subtract_exclusion(&mut self, entry: &Match) {
+        let victim = self.export.victim;
+        let Ok(region) = &mut self.region else { return };
+        if entry.dst_addr.is_some_and(|other| !other.overlaps(&victim)) {
+            return;
+        }
+        self.exclusion_count += 1;
+        if self.exclusion_count > MAX_EXCLUSION_COUNT {
+            self.region = Err(Refusal::TooManyExclusions);
+        } else if !subtract_entry(region, entry, &self.export.constants) {
+            self.region = Err(Refusal::Excluded(Box::new(entry.clone())));
+        }
+    }
+}
+
+/// One FlowSpec route, and why it exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct RankedRoute {
+    pub(crate) matcher: FlowSpecMatch,
+    pub(crate) export: ExportKey,
+    pub(crate) limit_bps: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RouteTable {
+    translations: BTreeMap<ExportKey, Translation>,
+    /// The exports and the blackholes that `routes` was built from, unless an exclusion has changed.
+    inputs: Option<(Vec<ExportKey>, Vec<IpAddr>)>,
+    /// In descending order of estimated rate.
+    pub(crate) ranked: Vec<RankedRoute>,
+    /// The FlowSpec routes and the blackholes.
+    pub(crate) routes: BTreeSet<Route>,
+    /// Increases with each change of `routes`.
+    pub(crate) version: u64,
+}
+
+impl RouteTable {
+    pub(crate) fn discard_translations(&mut self) {
+        self.translations.clear();
+        self.inputs = None;
+    }
+
+    pub(crate) fn find_refusal(&self, key: ExportKey) -> Option<&Refusal> {
+        self.translations.get(&key)?.as_ref().err()
+    }
+
+    pub(crate) fn find_limit_bps(&self, key: ExportKey) -> Option<u64> {
+        let route = self.ranked.iter().find(|route| route.export == key)?;
+        Some(route.limit_bps)
+    }
+
+    pub(crate) fn matches(&self, header: &PacketHeader) -> bool {
+        self.ranked
+            .iter()
+            .any(|route| route.matcher.matches(header))
+    }
+
+    /// Translates the new ones of `exports`, in one pass over the exclusions.
+    fn translate_exports(
+        &mut self,
+        exports: &[&Export],
+        max_routes: usize,
+        own_addresses: &BTreeSet<Prefix>,
+        view: &impl ServerView,
+    ) {
+        (self.translations).retain(|key, _| exports.iter().any(|export| export.key == *key));
+        let mut remainders = (exports.iter())
+            .filter(|export| !self.translations.contains_key(&export.key))
+            .map(|export| Remainder::new(export, own_addresses, view.get_protected_prefixes()))
+            .collect_vec();
+        if remainders.is_empty() {
+            return;
+        }
+        // A rule whose whole destination is observed is disabled, unless a longer prefix is enforced.
+        for prefix in view.iter_observed_prefixes() {
+            for remainder in remainders
+                .iter_mut()
+                .filter(|remainder| remainder.export.victim.covers(&prefix))
+            {
+                remainder.subtract_exclusion(&Match::from_destination(prefix));
+            }
+        }
+        for entry in view.iter_exclusions() {
+            for remainder in &mut remainders {
+                remainder.subtract_exclusion(&entry);
+            }
+        }
+        for Remainder { export, region, .. } in remainders {
+            let translation = region.and_then(|region| {
+                let routes = region.list_routes(max_routes);
+                // One malformed route makes a router reset the sessions of all speakers.
+                let error = routes
+                    .iter()
+                    .find_map(|(matcher, _)| matcher.encode_nlri().err());
+                error.map_or(Ok(routes), |error| Err(Refusal::Unencodable(error)))
+            });
+            self.translations.insert(export.key, translation);
+        }
+    }
+
+    /// Gives each export its largest route, and the rest of the cap to the routes with the most traffic.
+    fn rank_routes(
+        &self,
+        exports: &[&Export],
+        max_routes: usize,
+        uplink_bps: u64,
+    ) -> Vec<RankedRoute> {
+        let candidates = exports.iter().flat_map(|export| {
+            let routes = self.translations[&export.key].iter().flatten().enumerate();
+            routes.map(move |(index, (matcher, share))| {
+                (index > 0, export.rate_bps as f64 * share, *export, matcher)
+            })
+        });
+        let selected = candidates
+            .sorted_by(|left, right| left.0.cmp(&right.0).then(right.1.total_cmp(&left.1)))
+            .unique_by(|(.., matcher)| *matcher)
+            .take(max_routes)
+            .collect_vec();
+        // With a power of two, one more route seldom changes the limit of all the others.
+        let limit_bps =
+            uplink_bps / 100 * TRICKLE_PERCENT / selected.len().next_power_of_two() as u64;
+        let build_route = |(_, _, export, matcher): (_, _, &Export, &FlowSpecMatch)| RankedRoute {
+            matcher: matcher.clone(),
+            export: export.key,
+            limit_bps: limit_bps.max(export.min_limit_bps).max(MIN_LIMIT_BPS),
+        };
+        selected.into_iter().map(build_route).collect()
+    }
+
+    /// Makes the routes those of `exports` and of the view's blackholes.
+    pub(crate) fn update_routes(
+        &mut self,
+        exports: &[&Export],
+        config: &crate::ExportConfig,
+        own_addresses: &BTreeSet<Prefix>,
+        view: &impl ServerView,
+    ) {
+        let is_active = view.get_revision().is_some();
+        let keys = exports.iter().map(|export| export.key).collect_vec();
+        let blackholes = (view.iter_blackholes())
+            .filter(|address| is_active && !own_addresses.contains(&Prefix::from(*address)));
+        let inputs = (keys, blackholes.collect_vec());
+        if self.inputs.as_ref() == Some(&inputs) {
+            return;
+        }
+        self.translate_exports(exports, config.max_routes, own_addresses, view);
+        self.ranked = self.rank_routes(exports, config.max_routes, config.uplink_bps.unwrap_or(0));
+        let filters = self.ranked.iter().map(|route| Route::FlowSpec {
+            matcher: route.matcher.clone(),
+            action: FlowSpecAction::RateLimit {
+                bytes_per_s: route.limit_bps / 8,
+            },
+        });
+        let routes = filters
+            .chain(inputs.1.iter().copied().map(Route::Blackhole))
+            .collect();
+        self.version += u64::from(routes != self.routes);
+        (self.routes, self.inputs) = (routes, Some(inputs));
+    }
+}

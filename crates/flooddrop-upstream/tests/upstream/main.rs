@@ -1,0 +1,7 @@
+//! The exporters of one site, in memory and in virtual time.
+
+mod allowlist;
+mod lifecycle;
+mod site;
+mod speakers;
+mod translation;
