@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use flooddrop_core::number::deserialize_optional_count;
 use flooddrop_core::{Policy, Prefix, Role};
 use flooddrop_detect::MIN_THRESHOLD_SAMPLES_PER_SECOND;
 use flooddrop_site::ExchangeKind;
@@ -12,7 +13,7 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::node::resolve_path;
-use crate::{ConfigError, NodeConfig, WebhookSecret, XdpSettings, read_toml_file};
+use crate::{BgpPeer, ConfigError, NodeConfig, WebhookSecret, XdpSettings, read_toml_file};
 
 /// The packet size at which a `threshold_bps` gives the fewest samples.
 const MAX_PACKET_BITS: u64 = 1500 * 8;
@@ -62,6 +63,20 @@ pub struct AgentSettings {
     pub webhook_url: Option<WebhookUrl>,
     /// The key with which each webhook request is signed.
     pub webhook_secret: Option<WebhookSecret>,
+    /// The capacity of the links into the site, in bits per second.
+    #[serde(deserialize_with = "deserialize_optional_count")]
+    pub uplink_bps: Option<u64>,
+    /// The routers ahead of those links, to which the site announces routes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub bgp_peers: Vec<BgpPeer>,
+    /// The address that this server's sessions come from, instead of that of `node.peer_address`.
+    pub bgp_source_address: Option<IpAddr>,
+    /// The most FlowSpec routes that the site announces.
+    pub bgp_max_routes: Option<u16>,
+    /// Lists the routes and announces none. It shows what the site would export, and is off because
+    /// a full link then stays full. Turn it on for a new router; see `journal/upstream-export.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub bgp_dry_run: bool,
 }
 
 impl AgentSettings {
@@ -168,6 +183,11 @@ impl Default for AgentSettings {
             history_limit_mb: HISTORY_LIMIT_MB,
             webhook_url: None,
             webhook_secret: None,
+            uplink_bps: None,
+            bgp_peers: Vec::new(),
+            bgp_source_address: None,
+            bgp_max_routes: None,
+            bgp_dry_run: false,
         }
     }
 }
@@ -180,6 +200,7 @@ impl AgentConfig {
         config
             .agent
             .check_interfaces()
+            .and_then(|()| config.agent.check_upstream())
             .map_err(|cause| ConfigError::new(path, cause))?;
         resolve_path(path, &mut config.directory_file);
         Ok(config)

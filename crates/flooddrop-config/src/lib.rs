@@ -11,6 +11,7 @@ mod node;
 mod provision;
 mod replica;
 mod stream_key;
+mod upstream;
 mod webhook_secret;
 mod xdp;
 
@@ -30,5 +31,6 @@ pub use provision::{
     RotationStep, SiteLock, SitePlan, provision, provision_inventory,
 };
 pub use replica::*;
+pub use upstream::{BgpKey, BgpPeer};
 pub use webhook_secret::WebhookSecret;
 pub use xdp::{XdpMode, XdpSettings};

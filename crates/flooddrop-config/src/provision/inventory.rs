@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
+use flooddrop_core::number::deserialize_optional_count;
 use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
 use serde::Deserialize;
 
@@ -11,8 +12,8 @@ use super::monitoring::write_monitoring_files;
 use super::service::write_service_files;
 use super::{FleetPlan, HostPlan, ProvisionedFleet, RotationStep, SiteLock, SitePlan, provision};
 use crate::{
-    AgentSettings, ConfigError, ControlAllowlist, DIRECTORY_FILE, Emulation, FleetDirectory,
-    read_toml_file, write_file_atomically,
+    AgentSettings, BgpPeer, ConfigError, ControlAllowlist, DIRECTORY_FILE, Emulation,
+    FleetDirectory, read_toml_file, write_file_atomically,
 };
 
 const AGENT_API_PORT: u16 = 7401;
@@ -40,8 +41,13 @@ struct Site {
     name: String,
     /// The number that the site must have.
     id: Option<SiteId>,
-    /// Replaces the `interfaces` of the `[agent]` table.
+    /// This and the next four replace those of the `[agent]` table.
     interfaces: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "deserialize_optional_count")]
+    uplink_bps: Option<u64>,
+    bgp_peers: Option<Vec<BgpPeer>>,
+    bgp_max_routes: Option<u16>,
+    bgp_dry_run: Option<bool>,
     #[serde(default)]
     servers: Vec<Host>,
     #[serde(default)]
@@ -56,6 +62,7 @@ struct Host {
     peer_port: Option<NonZeroU16>,
     api_port: Option<NonZeroU16>,
     sflow_address: Option<SocketAddr>,
+    bgp_source_address: Option<IpAddr>,
     /// Replaces the `interfaces` of the site.
     interfaces: Option<Vec<String>>,
     data_directory: Option<PathBuf>,
@@ -160,7 +167,20 @@ impl Inventory {
         Ok(plan)
     }
 
+    fn build_site_settings(&self, site: &Site) -> AgentSettings {
+        let defaults = self.agent.clone();
+        AgentSettings {
+            uplink_bps: site.uplink_bps.or(defaults.uplink_bps),
+            bgp_peers: site.bgp_peers.clone().unwrap_or(defaults.bgp_peers),
+            bgp_max_routes: site.bgp_max_routes.or(defaults.bgp_max_routes),
+            bgp_dry_run: site.bgp_dry_run.unwrap_or(defaults.bgp_dry_run),
+            ..defaults
+        }
+    }
+
     fn build_site(&self, site: &Site) -> Result<SitePlan, String> {
+        (self.build_site_settings(site).check_upstream())
+            .map_err(|cause| format!("site {:?}: {cause}", site.name))?;
         let agents = site.servers.iter().map(|host| (host, Role::Agent));
         let replicas = site.replicas.iter().map(|host| (host, Role::Replica));
         let hosts = agents.chain(replicas).map(|(host, role)| {
@@ -181,12 +201,16 @@ impl Inventory {
         role: Role,
     ) -> Result<Option<AgentSettings>, String> {
         if role == Role::Replica {
+            if host.bgp_source_address.is_some() {
+                return Err("a replica has no bgp_source_address".to_owned());
+            }
             return match (host.sflow_address, &host.interfaces) {
                 (None, None) => Ok(None),
                 _ => Err("a replica has no sflow_address or interfaces".to_owned()),
             };
         }
-        let mut agent = self.agent.clone();
+        let mut agent = self.build_site_settings(site);
+        agent.bgp_source_address = host.bgp_source_address.or(agent.bgp_source_address);
         agent.sflow_address = host.sflow_address.unwrap_or(agent.sflow_address);
         if let Some(interfaces) = host.interfaces.as_ref().or(site.interfaces.as_ref()) {
             agent.interfaces.clone_from(interfaces);

@@ -2,19 +2,22 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::RangedU64ValueParser;
-use flooddrop_config::AgentSettings;
+use flooddrop_config::{AgentSettings, BgpPeer};
 use flooddrop_core::number::{parse_count, parse_number};
 use flooddrop_core::{Policy, Prefix, Revision};
 use flooddrop_net::Conditions;
 
 use super::cancel_on_signal;
-use crate::launcher::{FleetManifest, FleetSpec, PORTS_PER_NODE, PortReservation, ProcessFleet};
+use crate::launcher::{
+    FleetManifest, FleetSpec, MAX_SPEAKING_SITE_SIZE, PORTS_PER_NODE, PortReservation, ProcessFleet,
+};
 use flooddrop_scenario::MAX_WAN_RTT_MS;
 use flooddrop_scenario::topology::Topology;
 
@@ -59,6 +62,15 @@ pub struct UpArguments {
     /// The round trip that is added between any two sites
     #[arg(long, value_name = "N", default_value_t = 0.0, value_parser = parse_number)]
     wan_rtt_ms: f64,
+    /// The capacity of each site's uplink, in bits per second
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    uplink_bps: Option<u64>,
+    /// A router on loopback with which every site peers, from addresses in 127.0.0.0/24; repeat for each
+    #[arg(long, value_name = "ADDRESS:PORT", requires = "bgp_asn", value_parser = BgpPeer::parse_address)]
+    bgp_peer: Vec<SocketAddr>,
+    /// The AS number of the sites and of their routers
+    #[arg(long, value_name = "N", requires = "bgp_peer")]
+    bgp_asn: Option<u32>,
 }
 
 impl UpArguments {
@@ -78,6 +90,27 @@ impl UpArguments {
         fleet.stop_nodes().await;
         remove_manifest(&directory)?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn build_agent_settings(&self) -> anyhow::Result<AgentSettings> {
+        for address in &self.bgp_peer {
+            ensure!(
+                matches!(address.ip(), IpAddr::V4(ip) if ip.is_loopback()),
+                "--bgp-peer is {address}, but the agents connect from 127.0.0.0/24, so it must be in 127.0.0.0/8"
+            );
+            ensure!(
+                self.servers_per_site <= MAX_SPEAKING_SITE_SIZE,
+                "with --bgp-peer, --servers-per-site must be at most {MAX_SPEAKING_SITE_SIZE}"
+            );
+        }
+        let build_peer = |address: &SocketAddr| Some(BgpPeer::new(*address, self.bgp_asn?));
+        let settings = AgentSettings {
+            uplink_bps: self.uplink_bps,
+            bgp_peers: self.bgp_peer.iter().filter_map(build_peer).collect(),
+            ..AgentSettings::default()
+        };
+        settings.check_upstream().map_err(|cause| anyhow!(cause))?;
+        Ok(settings)
     }
 
     fn build_spec(&self) -> anyhow::Result<FleetSpec> {
@@ -107,7 +140,7 @@ impl UpArguments {
             topology,
             policy,
             allowlist: Vec::new(),
-            agent_settings: AgentSettings::default(),
+            agent_settings: self.build_agent_settings()?,
             conditions: Conditions {
                 wan_rtt_ms,
                 ..Conditions::default()

@@ -17,6 +17,9 @@ use flooddrop_scenario::topology::Topology;
 const CONDITIONS_FILE: &str = "conditions.json";
 /// One port for peers, and one for the API (TCP) and sFlow (UDP).
 pub(crate) const PORTS_PER_NODE: usize = 2;
+/// Each agent of a site connects to routers from an address of its own in 127.0.0.0/24. That leaves
+/// out the addresses of up to 16 routers.
+pub(crate) const MAX_SPEAKING_SITE_SIZE: usize = 237;
 
 /// What a fleet is provisioned from.
 pub(crate) struct FleetSpec {
@@ -155,6 +158,15 @@ impl FleetSpec {
         })
     }
 
+    /// Consecutive agents get distinct addresses, so a router tells them apart.
+    fn select_bgp_source(&self, node: usize) -> Option<IpAddr> {
+        let peers = &self.agent_settings.bgp_peers;
+        let addresses = (2..u8::MAX).map(|host| IpAddr::from([127, 0, 0, host]));
+        let is_free = |address: &IpAddr| peers.iter().all(|peer| peer.address.ip() != *address);
+        let source = addresses.filter(is_free).nth(node % MAX_SPEAKING_SITE_SIZE);
+        source.filter(|_| !peers.is_empty())
+    }
+
     fn build_host_plan(&self, directory: &Path, node: usize, ports: &[u16]) -> HostPlan {
         let loopback = IpAddr::V4(Ipv4Addr::LOCALHOST);
         let name = self.topology.get_name(node);
@@ -163,6 +175,7 @@ impl FleetSpec {
         let is_agent = self.topology.agents().contains(&node);
         let agent = is_agent.then(|| AgentSettings {
             sflow_address: api_address,
+            bgp_source_address: self.select_bgp_source(node),
             ..self.agent_settings.clone()
         });
         let peer_address = SocketAddr::new(peer_ip, ports[node * PORTS_PER_NODE]);

@@ -8,7 +8,7 @@ mod process;
 
 pub(crate) use self::api::{ApiClient, StatusReply};
 pub(crate) use self::fleet::ProcessFleet;
-pub(crate) use self::manifest::{FleetManifest, FleetSpec, PORTS_PER_NODE};
+pub(crate) use self::manifest::{FleetManifest, FleetSpec, MAX_SPEAKING_SITE_SIZE, PORTS_PER_NODE};
 pub(crate) use self::ports::PortReservation;
 pub(crate) use self::process::ExecArguments;
 pub use self::process::KillOnDrop;
