@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use flooddrop_config::read_json_file;
 use flooddrop_core::{PeerIdentity, ServerId};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use self::conditions::{Conditions, Cut, Direction, Selector};
 pub(crate) use self::link::EmulatedLink;
@@ -31,6 +32,8 @@ struct Source {
     conditions: Conditions,
     file_version: Option<FileVersion>,
     next_reload: Instant,
+    /// Present while a thread reloads the file for the connections that a cut has stalled.
+    changes: Option<watch::Sender<()>>,
 }
 
 impl Source {
@@ -44,20 +47,58 @@ impl Source {
                 conditions: Conditions::default(),
                 file_version: None,
                 next_reload: Instant::now(),
+                changes: None,
             }))
         });
         *entry = Arc::downgrade(&source);
         source
     }
 
-    fn reload_conditions(&mut self, now: Instant) {
+    /// Subscribes to changes of the conditions. One thread polls the file for all subscribers: a
+    /// partition stalls thousands of connections, and a timer for each would saturate the cores.
+    fn watch_conditions(source: &Arc<Mutex<Self>>) -> watch::Receiver<()> {
+        let start_polling = || {
+            let source = Arc::clone(source);
+            std::thread::spawn(move || {
+                loop {
+                    std::thread::sleep(HEAL_POLL_INTERVAL);
+                    let mut source = source.lock();
+                    if source
+                        .changes
+                        .take_if(|changes| changes.is_closed())
+                        .is_some()
+                    {
+                        return;
+                    }
+                    source.reload_conditions();
+                }
+            });
+            watch::Sender::new(())
+        };
+        source
+            .lock()
+            .changes
+            .get_or_insert_with(start_polling)
+            .subscribe()
+    }
+
+    fn reload_conditions(&mut self) {
+        let now = Instant::now();
+        if now < self.next_reload {
+            return;
+        }
         self.next_reload = now + RELOAD_INTERVAL;
         let file_version = read_file_version(&self.path);
         if file_version.is_some() && file_version == self.file_version {
             return;
         }
         match read_json_file(&self.path) {
-            Ok(conditions) => (self.conditions, self.file_version) = (conditions, file_version),
+            Ok(conditions) => {
+                (self.conditions, self.file_version) = (conditions, file_version);
+                if let Some(changes) = &self.changes {
+                    changes.send_replace(());
+                }
+            }
             Err(error) => {
                 self.next_reload = now + Duration::from_secs(1);
                 tracing::warn!(%error, "keeping the previous network conditions");
@@ -133,8 +174,11 @@ impl Emulator {
     }
 
     async fn wait_while(&self, is_blocked: impl Fn(&Conditions) -> bool) {
-        while self.query_conditions(&is_blocked) {
-            tokio::time::sleep(HEAL_POLL_INTERVAL).await;
+        if let Some(source) = &self.source
+            && self.query_conditions(&is_blocked)
+        {
+            let mut changes = Source::watch_conditions(source);
+            while self.query_conditions(&is_blocked) && changes.changed().await.is_ok() {}
         }
     }
 
@@ -143,10 +187,7 @@ impl Emulator {
             return T::default();
         };
         let mut source = source.lock();
-        let now = Instant::now();
-        if now >= source.next_reload {
-            source.reload_conditions(now);
-        }
+        source.reload_conditions();
         query(&source.conditions)
     }
 }
