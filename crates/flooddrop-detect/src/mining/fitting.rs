@@ -230,7 +230,7 @@ impl Fitter<'_> {
         draft: &Draft,
         is_ordinary: bool,
     ) -> Option<(PrefixSet, Draft)> {
-        let sources = remove_known_clients(cover_sources(self.flood)?, &self.at_victim);
+        let sources = remove_known_clients(cover_sources(self.flood)?, self.flood, &self.at_victim);
         let is_named = |header: &PacketHeader| sources.contains_source(header);
         let is_complete = has_all_sources(&sources, self.flood);
         let is_needed = if draft.is_simple() {
@@ -289,9 +289,15 @@ pub(super) fn cover_sources(flood: &Headers) -> Option<PrefixSet> {
     .then_some(sources)
 }
 
-/// Removes from `sources` the hosts that sent `legitimate` samples. If over a quarter did, those
-/// samples are the flood's own beginning, and none is removed.
-pub(super) fn remove_known_clients(sources: PrefixSet, legitimate: &Headers) -> PrefixSet {
+/// Removes from `sources` the hosts that sent `legitimate` samples. If they are over a quarter of the
+/// sources and have a real part in `flood`, those samples are its own beginning, and none is removed.
+pub(super) fn remove_known_clients(
+    sources: PrefixSet,
+    flood: &Headers,
+    legitimate: &Headers,
+) -> PrefixSet {
+    /// A busy client that is sampled twice by chance has less than this share of a flood's headers.
+    const MAX_CLIENT_PERCENT: u64 = 5;
     let clients = legitimate
         .iter()
         .filter(|header| sources.contains_source(header));
@@ -299,7 +305,10 @@ pub(super) fn remove_known_clients(sources: PrefixSet, legitimate: &Headers) -> 
     let others: PrefixSet = (sources.iter().copied())
         .filter(|source| !clients.contains(source))
         .collect();
-    if others.len() * 4 >= sources.len() * 3 {
+    let client_percent = get_percent(flood, |header| {
+        sources.contains_source(header) && !others.contains_source(header)
+    });
+    if others.len() * 4 >= sources.len() * 3 || client_percent < MAX_CLIENT_PERCENT {
         others
     } else {
         sources
@@ -374,6 +383,28 @@ mod tests {
             .join(" | ")
             .replace("protocol=tcp ", "");
         format!("{} sources: {shapes}", selector.sources.len())
+    }
+
+    #[test]
+    fn known_client_among_two_flooding_hosts_is_not_named() {
+        let draw_from = |count, source| {
+            draw_headers(count, &format!("protocol = 'udp'; src_addr = '{source}'"))
+        };
+        let known = draw_from(2, "81.0.0.1");
+        for (known_count, expected_count) in [(2, 2), (200, 3)] {
+            let parts = [
+                (250, "141.0.0.1"),
+                (250, "142.0.0.1"),
+                (known_count, "81.0.0.1"),
+            ];
+            let flood = parts
+                .map(|(count, source)| draw_from(count, source))
+                .concat();
+            let sources = flood.iter().map(|header| header.source().into()).collect();
+            let named =
+                remove_known_clients(sources, &borrow_headers(&flood), &borrow_headers(&known));
+            assert_eq!(named.len(), expected_count, "{known_count}");
+        }
     }
 
     #[test]

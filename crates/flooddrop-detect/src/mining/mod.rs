@@ -277,7 +277,7 @@ impl Miner<'_> {
             && let Some(sources) = cover_sources(flood)
             && (!packet_score.is_flood() || has_all_sources(&sources, flood))
         {
-            selector.sources = remove_known_clients(sources, &at_victim);
+            selector.sources = remove_known_clients(sources, flood, &at_victim);
             selector.shapes = vec![signature];
             return;
         }
