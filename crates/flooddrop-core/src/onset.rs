@@ -21,6 +21,8 @@ pub const MIN_CLIENT_PORT: u16 = 1024;
 pub const IPV4_NETWORK_SHIFTS: [u32; 2] = [44, 40];
 /// The same for a /44 and a /64 of IPv6.
 pub const IPV6_NETWORK_SHIFTS: [u32; 2] = [20, 0];
+/// The bits that each field has in a packet's kind.
+pub const KIND_FIELD_BITS: u32 = 11;
 /// The bits of [`PacketHeader::attributes`] that are part of a packet's kind.
 pub const KIND_ATTRIBUTES: u8 = PacketHeader::FRAGMENT_MASK | PacketHeader::IPV6;
 
@@ -122,7 +124,7 @@ fn list_cell_indexes(multiplier: u64, header: &PacketHeader) -> [usize; FEATURE_
             | u16::from(header.connection() == Connection::Established),
     ]
     .into_iter()
-    .fold(0, |kind, value| kind << 11 | u64::from(value));
+    .fold(0, |kind, value| kind << KIND_FIELD_BITS | u64::from(value));
     let (high, low) = ((header.dst_addr >> 64) as u64, header.dst_addr as u64);
     let [wide_shift, narrow_shift] = match header.family() {
         Family::V4 => IPV4_NETWORK_SHIFTS,
@@ -210,5 +212,54 @@ impl OnsetScorer {
             }
         }
         has_alarm
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the header at `index` of traffic to 64 web servers.
+    fn build_normal_header(index: u32) -> PacketHeader {
+        let [host, length, ..] = index.wrapping_mul(2_654_435_761).to_be_bytes();
+        PacketHeader {
+            dst_port: 443,
+            length: length.into(),
+            ..PacketHeader::new([192, 0, 2, host % 64].into(), crate::protocol::TCP)
+        }
+    }
+
+    /// Returns the positions of the alarms in 10,000 samples, of which one in `flood_interval` is a flood's.
+    fn list_alarms(flood_interval: u32, alarm_score: u16) -> Vec<u32> {
+        let normal: Vec<_> = (0..8000).map(build_normal_header).collect();
+        let mut scorer = OnsetScorer {
+            alarm_score,
+            ..OnsetScorer::default()
+        };
+        scorer.set_model(&OnsetModel::train(0x9e37_79b9_7f4a_7c15, normal.iter()));
+        let flood = PacketHeader::new([192, 0, 2, 1].into(), crate::protocol::UDP);
+        let select_header = |index: u32| match index % flood_interval {
+            0 => flood,
+            _ => build_normal_header(8000 + index),
+        };
+        (1..=10_000)
+            .filter(|index| scorer.score_header(&select_header(*index)))
+            .collect()
+    }
+
+    #[test]
+    fn normal_traffic_raises_no_alarm() {
+        assert_eq!(list_alarms(u32::MAX, BASE_ALARM_SCORE), [0; 0]);
+    }
+
+    #[test]
+    fn lasting_flood_raises_one_alarm_at_its_third_sample() {
+        assert_eq!(list_alarms(12, BASE_ALARM_SCORE), [36]);
+    }
+
+    #[test]
+    fn higher_alarm_score_only_delays_the_alarm() {
+        let alarms = list_alarms(12, 16 * BASE_ALARM_SCORE);
+        assert!(matches!(alarms[..], [300..600]), "{alarms:?}");
     }
 }

@@ -1,8 +1,10 @@
 //! The interface between an agent and whatever drops its packets.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+use flooddrop_core::onset::OnsetMonitor;
 use flooddrop_core::{Admission, FilterChange, RuleId, Sample};
 
 use crate::{Counter, Filter, Totals};
@@ -67,6 +69,17 @@ pub trait DataPlane: Send + Sync {
 
     /// Appends the samples that were taken since the previous call.
     fn drain_samples(&self, _samples: &mut Vec<Sample>) {}
+
+    /// If the data plane runs the onset test on its samples, returns that test, and a descriptor that
+    /// signals readability at each alarm.
+    fn get_onset_monitor(&self) -> Option<(&dyn OnsetMonitor, BorrowedFd<'_>)> {
+        None
+    }
+
+    /// Returns whether that test has raised an alarm since the previous call.
+    fn take_onset_alarm(&self) -> bool {
+        false
+    }
 
     /// Returns the answered challenges whose SYN was not repeated here: the router may have sent it to
     /// another server. Call it after [`Self::drain_samples`]. It returns at most 10 batches per second.

@@ -42,6 +42,9 @@ pub struct Worker {
     classifier: Classifier,
     verdict_writer: VerdictWriter,
     sampler: Sampler,
+    /// See [`Worker::enable_dense_samples`].
+    dense_sampler: Option<Sampler>,
+    dense_headers: Vec<PacketHeader>,
     /// The buffer of [`Worker::classify_frames`].
     parsed_headers: Vec<PacketHeader>,
     /// The indices of the frames that pass uncounted, in the same call.
@@ -60,6 +63,8 @@ impl Worker {
             classifier: Classifier::default(),
             verdict_writer: VerdictWriter::new(filter.0.counters.create_writer(), packet_weight),
             sampler: Sampler::new(f64::from(packet_weight) / f64::from(sample_rate.max(1))),
+            dense_sampler: None,
+            dense_headers: Vec::new(),
             parsed_headers: Vec::new(),
             skipped_indices: Vec::new(),
             tunnel_fragments: TunnelFragments::default(),
@@ -70,6 +75,17 @@ impl Worker {
     /// Replaces the default instruction set, which is the fastest, for tests and benchmarks.
     pub fn set_instruction_set(&mut self, instruction_set: InstructionSet) {
         self.classifier.instruction_set = instruction_set;
+    }
+
+    /// Also selects each header that no rule matches with `probability`. Call
+    /// [`Worker::drain_dense_headers`] after each batch.
+    pub fn enable_dense_samples(&mut self, probability: f64) {
+        self.dense_sampler = Some(Sampler::new(probability));
+    }
+
+    /// Removes and returns the headers that were selected as dense samples.
+    pub fn drain_dense_headers(&mut self) -> impl ExactSizeIterator<Item = PacketHeader> {
+        self.dense_headers.drain(..)
     }
 
     /// Writes the verdict of each header, and appends a random selection of them to `samples`. Each
@@ -202,6 +218,13 @@ impl KernelTask for Batch<'_> {
                     );
                 },
             );
+            if let Some(sampler) = &mut worker.dense_sampler {
+                sampler.select_samples(headers.len(), |index| {
+                    if classification.matches.get_slot(index).is_none() {
+                        worker.dense_headers.push(headers[index]);
+                    }
+                });
+            }
             worker.sampler.select_samples(headers.len(), |index| {
                 let header = &headers[index];
                 let rule = classification

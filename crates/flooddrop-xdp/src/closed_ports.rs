@@ -141,6 +141,17 @@ const fn locate_confirmation(index: usize) -> usize {
     offset_of!(ConnectionMap, header.is_closed_confirmed) + index * size_of::<u64>()
 }
 
+/// Returns whether the kernel has been rejecting the packets of protocol `number` that find no socket.
+pub(crate) fn is_closed_confirmed(connections: &SharedMemory, number: u8) -> bool {
+    let index = PROTOCOL_COUNTERS
+        .iter()
+        .position(|(other, _)| *other == number);
+    index.is_some_and(|index| {
+        let flag = connections.mapping.get_u64(locate_confirmation(index));
+        flag.load(std::sync::atomic::Ordering::Relaxed) != 0
+    })
+}
+
 /// Returns the offset of the record for `port` of the protocol at `index`.
 pub(crate) const fn locate_port_record(index: usize, port: u16) -> usize {
     offset_of!(ConnectionMap, ports) + (index << 16 | port as usize) * size_of::<PortRecord>()

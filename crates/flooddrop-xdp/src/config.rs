@@ -61,6 +61,10 @@ impl Default for XdpConfig {
 }
 
 impl XdpConfig {
+    pub(crate) fn get_dense_weight(&self) -> Option<u32> {
+        flooddrop_core::onset::compute_dense_weight(self.sample_rate, self.packet_weight)
+    }
+
     /// Returns the number of frames that a sample stands for.
     pub(crate) fn get_frames_per_sample(&self) -> u32 {
         (self.sample_rate / self.packet_weight).max(1)

@@ -2,9 +2,12 @@
 
 use std::io;
 use std::mem::offset_of;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use flooddrop_core::{Admission, RuleId, Sample, Verdict};
+use flooddrop_core::onset::{DenseSample, OnsetModel, OnsetMonitor};
+use flooddrop_core::{Admission, Connection, RuleId, Sample, Verdict};
 use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
 use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, LossCounter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
@@ -12,8 +15,10 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use crate::admissions::{AdmissionQueue, AdmissionSet};
 use crate::bound_sockets::BoundSockets;
 use crate::clock::KernelClock;
-use crate::closed_ports::ClosedPortMonitor;
-use crate::layout::{ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, SampleRecord};
+use crate::closed_ports::{ClosedPortMonitor, is_closed_confirmed};
+use crate::layout::{
+    ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, OnsetMap, SampleRecord,
+};
 use crate::loaded_filter::{LoadedFilter, check_table_count};
 use crate::program::XDP_PASS;
 use crate::receive_loss::LossMonitor;
@@ -122,6 +127,37 @@ impl XdpDataPlane {
     }
 }
 
+impl OnsetMonitor for XdpDataPlane {
+    fn set_model(&self, model: &OnsetModel) {
+        self.objects.onset.set_model(model);
+    }
+
+    fn set_alarm_score(&self, alarm_score: u16) {
+        self.objects.onset.set_alarm_score(alarm_score);
+    }
+
+    fn read_dense_samples(&self) -> Vec<DenseSample> {
+        let (records, now_ns) = (
+            self.objects.onset.read_dense_records(),
+            self.clock.read_time_ns(),
+        );
+        let weight = self.config.get_dense_weight().unwrap_or_default();
+        let samples = records.into_iter().map(|mut record| {
+            if record.is_unserved != 0
+                && is_closed_confirmed(&self.objects.connections, record.header.protocol)
+            {
+                record.header.set_connection(Connection::Closed);
+            }
+            DenseSample {
+                header: record.header,
+                weight,
+                age: Duration::from_nanos(now_ns.saturating_sub(record.time_ns)),
+            }
+        });
+        samples.collect()
+    }
+}
+
 impl DataPlane for XdpDataPlane {
     fn get_filter(&self) -> &Filter {
         &self.filter
@@ -183,6 +219,14 @@ impl DataPlane for XdpDataPlane {
                 },
             }
         }));
+    }
+
+    fn get_onset_monitor(&self) -> Option<(&dyn OnsetMonitor, BorrowedFd<'_>)> {
+        Some((self, self.objects.samples.as_fd()))
+    }
+
+    fn take_onset_alarm(&self) -> bool {
+        self.objects.onset.take_alarm()
     }
 
     fn take_unused_admissions(&self) -> Vec<Admission> {
@@ -264,7 +308,8 @@ impl DataPlane for XdpDataPlane {
             unenforced_rule_count: loaded
                 .as_ref()
                 .map_or_else(count_rows, |loaded| loaded.index.omitted_slots.len()),
-            memory_bytes: (filter_bytes + size_of::<ConnectionMap>()) as u64
+            memory_bytes: (filter_bytes + size_of::<ConnectionMap>() + size_of::<OnsetMap>())
+                as u64
                 + u64::from(RING_BYTES),
         }
     }

@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
+use flooddrop_core::onset::{CELL_COUNT, DENSE_SAMPLE_CAPACITY};
 use flooddrop_filter::export::{Rank, Slot, WINDOW_COUNT, WORD_COUNT};
 use flooddrop_filter::{Counter, Totals};
 
@@ -29,6 +30,8 @@ pub(crate) enum MapIndex {
     Statistics,
     /// A ring buffer of [`SampleRecord`]s.
     Samples,
+    /// Has an [`OnsetMap`].
+    Onset,
     /// Has a [`RuleCounter`] for each slot and processor.
     Counters,
     /// Has an [`ArenaHeader`], and then the rules and their index.
@@ -177,6 +180,35 @@ define_records! {
         is_unserved: u32,
     }
 
+    struct OnsetHeader {
+        /// The model's hash multiplier.
+        multiplier: u64,
+        alarm_score: u64,
+        /// Set by the filter, and cleared by this process.
+        has_alarm: u64,
+        /// The number of scored samples.
+        sample_index: u64,
+        /// The number of dense samples.
+        dense_count: u64,
+        /// Aligns the dense records to cache lines.
+        padding: [u64; 3],
+    }
+
+    /// One test of `flooddrop_core::onset`. This process writes only the gain.
+    struct OnsetCell {
+        gain: u32,
+        last_sample_index: u16,
+        score: u16,
+    }
+
+    struct DenseRecord {
+        header: PacketHeader,
+        /// The monotonic time of arrival. Zero while the record is being written.
+        time_ns: u64,
+        /// As in a [`SampleRecord`].
+        is_unserved: u64,
+    }
+
     struct ConnectionHeader {
         /// The secret initial state and multiplier of the flow hash.
         hash_key: [u64; 2],
@@ -284,6 +316,14 @@ pub(crate) struct ConnectionMap {
     pub(crate) sets: [FlowSet; FLOW_SET_COUNT],
     /// The TCP ports, then the UDP ports.
     pub(crate) ports: [PortRecord; 2 << 16],
+}
+
+#[repr(C)]
+pub(crate) struct OnsetMap {
+    pub(crate) header: OnsetHeader,
+    /// A ring, in which the filter overwrites the oldest record.
+    pub(crate) dense_records: [DenseRecord; DENSE_SAMPLE_CAPACITY],
+    pub(crate) cells: [OnsetCell; CELL_COUNT],
 }
 
 /// Converts an offset, a size or a count within one map or program.

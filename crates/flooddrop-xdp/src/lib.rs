@@ -28,6 +28,7 @@ mod interface;
 mod layout;
 mod loaded_filter;
 mod netlink;
+mod onset_map;
 mod pins;
 mod probed_ports;
 mod program;

@@ -13,6 +13,7 @@ use rustix::thread::CapabilitySet;
 use crate::error::Context;
 use crate::interface::AttachedInterface;
 use crate::layout::{CONNECTION_MAP_NAME, ConnectionMap, NEXT_PROGRAM, Statistics};
+use crate::onset_map::OnsetMemory;
 use crate::pins::Pins;
 use crate::sample_ring::RING_BYTES;
 use crate::shared_memory::{PerCpuArray, SharedMemory};
@@ -24,6 +25,7 @@ pub(crate) struct KernelObjects {
     pub(crate) connections: SharedMemory,
     pub(crate) statistics: PerCpuArray<Statistics>,
     pub(crate) samples: OwnedFd,
+    pub(crate) onset: OnsetMemory,
     pub(crate) entry: OwnedFd,
     interfaces: Mutex<Vec<AttachedInterface>>,
     pins: Mutex<Pins>,
@@ -60,6 +62,7 @@ impl KernelObjects {
             statistics: PerCpuArray::create("flooddrop_stats", 1)?,
             samples: sys::create_map("flooddrop_ring", MapType::RingBuffer(RING_BYTES))
                 .add_context("cannot create the ring buffer")?,
+            onset: OnsetMemory::create()?,
             interfaces: Mutex::default(),
             namespace: identify_namespace(),
             programs,
@@ -143,12 +146,13 @@ impl KernelObjects {
     }
 
     /// Returns the maps in the order of `MapIndex`.
-    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 4] {
+    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 5] {
         [
             &self.programs,
             &self.connections.map,
             &self.statistics.memory.map,
             &self.samples,
+            &self.onset.0.map,
         ]
         .map(AsFd::as_fd)
     }

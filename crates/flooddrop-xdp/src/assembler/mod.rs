@@ -118,6 +118,13 @@ impl<O> Assembler<O> {
         self.write_memory(ATOMIC_ADD, memory, &increment.into());
     }
 
+    /// Adds `register` to `memory` atomically, and leaves the previous value of `memory` in it.
+    pub(crate) fn fetch_and_add(&mut self, memory: Memory<u64>, register: Register) {
+        const FETCH: i32 = 1;
+        let opcode = ATOMIC_ADD | encode_size(size_of::<u64>());
+        self.emit_instruction(opcode, [memory.base, register], memory.offset, FETCH);
+    }
+
     fn write_memory<T: Integer>(&mut self, opcode: u8, memory: Memory<T>, value: &Expression) {
         let source = self.load_register(value, 1);
         self.emit_instruction(

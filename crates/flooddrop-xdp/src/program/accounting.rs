@@ -6,8 +6,9 @@ use flooddrop_filter::export::{ALLOW_RANK, CHALLENGE_RANK, VACANT_RANK};
 use super::connection::{
     Purpose, UdpFlowState, delete_udp_flow, record_udp_packet, resolve_connection,
 };
+use super::onset::{score_sample, store_dense_sample};
 use super::{Code, Context, Packet, XDP_PASS, read_ticks, update_element};
-use crate::assembler::{Helper, Memory, Operand, Register, arguments, at};
+use crate::assembler::{Helper, Memory, Operand, RESULT, Register, arguments, at};
 use crate::layout::{MapIndex, RuleCounter, SampleRecord, Statistics};
 
 /// Knuth's multiplier for a 64-bit linear congruential generator.
@@ -16,7 +17,7 @@ const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
 /// one in [`RECORDING_INTERVAL`], which still finds the long-lived flows.
 const RECORDED_PACKETS_PER_TICK: u32 = 256;
 const RECORDING_INTERVAL: u32 = 16;
-/// The ring buffer is polled.
+/// `BPF_RB_NO_WAKEUP`. The ring buffer is polled, and only an alarm wakes its reader.
 pub(super) const NO_WAKEUP: u32 = 1;
 
 fn add_packet(code: &mut Code, packet: Memory<Packet>, counter: Memory<Counter>) {
@@ -88,8 +89,9 @@ fn select_packet(
         random,
         random * RANDOM_MULTIPLIER + (rand::random::<u64>() | 1),
     );
+    let threshold = (code.options.dense_threshold).unwrap_or(code.options.sample_threshold);
     let is_skipped = (random >> 32)
-        .is_above(code.options.sample_threshold)
+        .is_above(threshold)
         .or(rank.equals(ALLOW_RANK));
     code.run_if(!is_skipped, |code| {
         submit_sample(code, context, packet, statistics);
@@ -130,25 +132,35 @@ fn count_match(code: &mut Code, packet: Memory<Packet>, rule: Memory<RuleCounter
     add_packet(code, packet, at!(rule.counter));
 }
 
+/// Takes a dense sample, a normal one, or both.
 fn submit_sample(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
     statistics: Memory<Statistics>,
 ) {
-    code.run_if(at!(packet.states).is_zero(), |code| {
-        resolve_connection(code, context, packet, Purpose::Sample);
-    });
-    let error = code.call_helper(
-        Helper::RingbufOutput,
-        arguments![
-            MapIndex::Samples,
-            packet,
-            size_of::<SampleRecord>(),
-            NO_WAKEUP
-        ],
-    );
-    code.run_if(!error.is_zero(), |code| {
-        code.add(at!(statistics.lost_sample_count), 1);
+    let is_unmatched = at!(packet.generation).is_zero();
+    let is_only_dense =
+        (at!(statistics.random_state) >> 32).is_above(code.options.sample_threshold);
+    code.run_block(|code, done| {
+        code.jump_if(is_only_dense.clone().and(!is_unmatched.clone()), done);
+        code.run_if(at!(packet.states).is_zero(), |code| {
+            resolve_connection(code, context, packet, Purpose::Sample);
+        });
+        code.set(RESULT, NO_WAKEUP);
+        code.run_if(is_unmatched, |code| {
+            if code.options.dense_threshold.is_some() {
+                code.call(store_dense_sample, arguments![packet]);
+                code.jump_if(is_only_dense, done);
+            }
+            code.call(score_sample, arguments![packet]);
+        });
+        let error = code.call_helper(
+            Helper::RingbufOutput,
+            arguments![MapIndex::Samples, packet, size_of::<SampleRecord>(), RESULT],
+        );
+        code.run_if(!error.is_zero(), |code| {
+            code.add(at!(statistics.lost_sample_count), 1);
+        });
     });
 }

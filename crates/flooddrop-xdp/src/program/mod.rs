@@ -11,6 +11,7 @@ mod egress;
 mod flow_table;
 mod ingress;
 mod next_hop;
+mod onset;
 mod parse;
 mod probe;
 mod search;
@@ -44,6 +45,8 @@ struct Options {
     packet_weight: u32,
     /// A packet is sampled if a random `u32` is at most this.
     sample_threshold: u64,
+    /// The same for a dense sample. It is higher.
+    dense_threshold: Option<u64>,
     /// False for generic XDP, which keeps a stripped tag when it transmits the frame.
     needs_vlan_tags: bool,
     /// How long the delay program holds each frame.
@@ -63,11 +66,13 @@ pub(crate) fn build_filter_program(
     slot_capacity: Slot,
     config: &XdpConfig,
 ) -> Program {
+    let compute_threshold = |weight| (u64::from(config.packet_weight) << 32) / u64::from(weight);
     let options = Options {
         arena_bytes,
         slot_capacity,
         packet_weight: config.packet_weight,
-        sample_threshold: (u64::from(config.packet_weight) << 32) / u64::from(config.sample_rate),
+        sample_threshold: compute_threshold(config.sample_rate),
+        dense_threshold: config.get_dense_weight().map(compute_threshold),
         ..Options::default()
     };
     link_program(ingress::flooddrop_rules, "xdp_md", options)

@@ -8,6 +8,7 @@ mod lifecycle;
 #[path = "../../../flooddrop-filter/tests/model/mod.rs"]
 mod model;
 mod network;
+mod onset;
 mod receive_loss;
 mod reference;
 
