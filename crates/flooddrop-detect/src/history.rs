@@ -229,16 +229,21 @@ impl History {
     }
 
     pub(crate) fn select_destination(&self, prefix: &Prefix) -> &[HistoryEntry] {
-        let rest = &self.entries[self
-            .entries
-            .partition_point(|entry| entry.get_key() < (prefix.family(), prefix.bits()))..];
+        &self.entries[self.find_destination(prefix)]
+    }
+
+    /// Returns the indexes of the entries whose destination is in `prefix`.
+    pub(crate) fn find_destination(&self, prefix: &Prefix) -> Range<usize> {
+        let start = (self.entries)
+            .partition_point(|entry| entry.get_key() < (prefix.family(), prefix.bits()));
+        let rest = &self.entries[start..];
         let is_inside =
             |entry: &HistoryEntry| prefix.contains(entry.header.family(), entry.header.dst_addr);
         // Most destinations of other sites' rules have no sample here.
         if rest.first().is_some_and(is_inside) {
-            &rest[..rest.partition_point(is_inside)]
+            start..start + rest.partition_point(is_inside)
         } else {
-            &[]
+            start..start
         }
     }
 

@@ -116,6 +116,10 @@ impl MiningSchedule {
             (has_new_rules || needs_refinement) && self.allows_urgent_query(now);
     }
 
+    pub(crate) const fn is_mining_requested(&self) -> bool {
+        self.is_mining_requested
+    }
+
     pub(crate) fn allows_urgent_query(&self, now: MonotonicTime) -> bool {
         self.failures_forgotten_time - now < FAILURE_DECAY_INTERVAL * MAX_URGENT_FAILURE_COUNT
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 const MIN_INTERVAL_MS: u16 = 50;
 pub(crate) const NOMINAL_INTERVAL_MS: u16 = 100;
 const MAX_INTERVAL_MS: u16 = 200;
+pub(crate) const QUIET_INTERVAL_MS: u16 = MAX_INTERVAL_MS;
 
 /// While this bucket has tokens, periodic rounds run faster than nominal: 50 datagrams/s.
 const IDLE_BUCKET: TokenBucket = TokenBucket {
@@ -27,6 +28,8 @@ const ATTACK_BUCKET: TokenBucket = TokenBucket {
     refill_ms: 9,
     capacity: 280,
 };
+/// Onset rounds leave this much of the burst to queries. Anyone can cause them, but only a query gives a rule.
+pub(crate) const QUERY_RESERVE_COUNT: u16 = ATTACK_BUCKET.capacity / 2;
 /// Periodic rounds use at most 100 datagrams/s, so that the burst refills during a long attack.
 const PERIODIC_MS_PER_DATAGRAM: u16 = 10;
 
@@ -99,7 +102,9 @@ impl Schedule {
             .min(MAX_INTERVAL_MS)
     }
 
-    pub(crate) fn allows_extra_round(self) -> bool {
-        ATTACK_BUCKET.compute_wait_ms(self.attack_debt_ms) == 0
+    /// Returns whether the burst still has `reserve_count` datagrams.
+    pub(crate) fn allows_extra_round(self, reserve_count: u16) -> bool {
+        let debt_ms = (self.attack_debt_ms).saturating_add(ATTACK_BUCKET.refill_ms * reserve_count);
+        ATTACK_BUCKET.compute_wait_ms(debt_ms) == 0
     }
 }

@@ -4,10 +4,11 @@
 use std::net::SocketAddr;
 
 use flooddrop_core::ServerId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::datagram_size::DatagramSize;
 use crate::fragment::{DATAGRAM_PAYLOAD_BYTES, FragmentMask, PayloadFragment};
+use crate::round_clock::RoundTrigger;
 use crate::server_set::ServerSet;
 
 pub(crate) const WIRE_VERSION: u8 = 3;
@@ -68,6 +69,8 @@ pub(crate) enum Message<'a> {
         round: u64,
         #[serde(borrow)]
         body: RoundMessage<'a>,
+        #[serde(deserialize_with = "deserialize_trailing")]
+        trigger: RoundTrigger,
     },
     Unicast {
         /// Counts the sender's messages, and wraps.
@@ -152,6 +155,14 @@ impl FragmentRequest {
             size,
         }
     }
+}
+
+/// Decodes a field that was appended to its message, and gives the default if the sender omits it.
+#[expect(clippy::unnecessary_wraps, reason = "serde requires this signature")]
+fn deserialize_trailing<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Returns the sender that `datagram` claims, without authenticating it. For link emulation.

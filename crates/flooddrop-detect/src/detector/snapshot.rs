@@ -1,19 +1,23 @@
 //! Mining, as a pure function of a read-only view of the detector.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use flooddrop_core::{Match, MonotonicTime};
+use flooddrop_core::{Family, Match, MonotonicTime};
 use itertools::Itertools;
 
 use crate::anomaly::ANOMALY_TRAINING_AGE_MS;
 use crate::attacks::AttackTable;
 use crate::candidate::{Candidate, Mitigation};
+use crate::history::HistoryEntry;
 use crate::mining::Miner;
 use crate::parameters::PARAMETERS;
 use crate::pool::{HeaderPool, PooledHeader, is_handshake_reset};
+use crate::prefix_set::cover_addresses;
 use crate::query::Query;
 use crate::recent::WINDOWS_MS;
 use crate::samples::LocalSamples;
+use crate::statistics::Headers;
 use crate::thresholds::Thresholds;
 use crate::vectors::{Baseline, Vector};
 use crate::volume::Volume;
@@ -27,6 +31,12 @@ const MIN_PASSING_HEADER_COUNT: usize = 6;
 /// A query gets extra rounds if the shared headers that it matches amount to this percentage of a
 /// second's traffic at the threshold.
 const MIN_URGENT_LOAD_PERCENT: u64 = 20;
+/// A thinned baseline is taken from this many samples of the history: those of a site that has run
+/// for 10 s. It has up to [`THINNED_VICTIM_COUNT`] more at the flood's destinations.
+const THINNED_SITE_COUNT: usize = 10_000;
+const THINNED_VICTIM_COUNT: usize = 2048;
+/// It keeps one in this many recent samples of other destinations. Without a crowd they show nothing new.
+const RECENT_THINNING: usize = 8;
 
 /// All that mining reads. Equal snapshots give equal queries.
 #[derive(Clone, Copy)]
@@ -44,6 +54,45 @@ pub(super) struct MiningSnapshot<'a> {
 impl<'a> MiningSnapshot<'a> {
     /// Returns this server's samples of legitimate traffic.
     pub(super) fn build_baseline(self) -> Baseline<'a> {
+        let entries = self.samples.history.entries().iter();
+        self.collect_baseline(entries.map(|entry| (entry, true)))
+    }
+
+    /// Returns a baseline of a bounded size. It is densest at the main destinations of `headers`.
+    fn build_thinned_baseline(self, headers: &Headers) -> Baseline<'a> {
+        let history = &self.samples.history;
+        let victims = [Family::V4, Family::V6].into_iter().flat_map(|family| {
+            let addresses = headers.iter().filter(|header| header.family() == family);
+            cover_addresses(family, addresses.map(|header| header.dst_addr).collect())
+        });
+        let victims = victims
+            .filter(|(_, count)| *count >= MIN_PASSING_HEADER_COUNT)
+            .map(|(prefix, _)| history.find_destination(&prefix))
+            .collect_vec();
+        let get_step = |length: usize, limit| length.div_ceil(limit).max(1);
+        let step = get_step(history.entries().len(), THINNED_SITE_COUNT);
+        let victim_step = get_step(victims.iter().map(Range::len).sum(), THINNED_VICTIM_COUNT);
+        let mut indexes = Vec::with_capacity(THINNED_SITE_COUNT + THINNED_VICTIM_COUNT);
+        let (mut start, end) = (0, history.entries().len());
+        for victim in victims.into_iter().chain(std::iter::once(end..end)) {
+            let others = (start..victim.start).step_by(step).enumerate();
+            indexes.extend(others.map(|(count, index)| (index, count % RECENT_THINNING == 0)));
+            start = victim.end;
+            indexes.extend(
+                victim
+                    .step_by(victim_step.min(step))
+                    .map(|index| (index, true)),
+            );
+        }
+        let entries = indexes.into_iter();
+        self.collect_baseline(entries.map(|(index, is_kept)| (&history.entries()[index], is_kept)))
+    }
+
+    /// Divides `entries` into normal and recent ones. Each comes with whether to keep it if it is recent.
+    fn collect_baseline(
+        self,
+        entries: impl Iterator<Item = (&'a HistoryEntry, bool)>,
+    ) -> Baseline<'a> {
         let now = self.now;
         // A server that has just restarted has no baseline, even if its site has.
         let is_starting_up =
@@ -59,21 +108,14 @@ impl<'a> MiningSnapshot<'a> {
             .saturating_sub(PARAMETERS.min_reference_ms.max(span_ms / 3))
             .min(PARAMETERS.max_ramp_ms / 4);
         let (mut normal, mut recent) = (Vec::new(), Vec::new());
-        for entry in self
-            .samples
-            .history
-            .entries()
-            .iter()
-            .filter(|entry| entry.get_age_ms(now) >= min_age_ms)
-        {
+        for (entry, is_kept) in entries.filter(|(entry, _)| entry.get_age_ms(now) >= min_age_ms) {
             if entry.get_age_ms(now) >= normal_age_ms
                 && entry.is_normal(now, ANOMALY_TRAINING_AGE_MS)
             {
-                &mut normal
-            } else {
-                &mut recent
+                normal.push(&entry.header);
+            } else if is_kept {
+                recent.push(&entry.header);
             }
-            .push(&entry.header);
         }
         let mut baseline = Baseline::new(normal, is_starting_up);
         baseline.recent_headers = recent;
@@ -162,8 +204,9 @@ impl<'a> MiningSnapshot<'a> {
             .collect()
     }
 
-    /// Mines the headers that the site shared in the last `window`.
-    pub(super) fn mine_signatures(self, window: Duration) -> Query {
+    /// Mines the headers that the site shared in the last `window`. If `is_thinned`, the time is bounded
+    /// whatever the history's size. The count still checks the result on every server's whole history.
+    pub(super) fn mine_signatures(self, window: Duration, is_thinned: bool) -> Query {
         let now = self.now;
         let span_ms = self.samples.history.get_span_ms(now);
         let shared = self.select_mined_headers(window);
@@ -187,8 +230,12 @@ impl<'a> MiningSnapshot<'a> {
                 .count()
                 >= MIN_PASSING_HEADER_COUNT
         };
-        let baseline = self.build_baseline();
         let headers = shared.iter().map(|pooled| &pooled.header).collect_vec();
+        let baseline = if is_thinned && !self.samples.is_starting_up {
+            self.build_thinned_baseline(&headers)
+        } else {
+            self.build_baseline()
+        };
         let miner = self.build_miner(&baseline);
         let mut candidates = miner.mine_candidates(&headers, is_passing);
 

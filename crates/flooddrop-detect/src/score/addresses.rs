@@ -70,19 +70,21 @@ impl VectorSample<'_> {
         let is_inside = |header: &&PacketHeader| {
             network.contains(header.family(), header.src_addr) && self.vector.shares_service(header)
         };
-        let [own, usual] = [self.headers, &self.baseline.headers]
-            .map(|headers| headers.iter().copied().filter(is_inside).collect_vec());
+        let own = self.headers.iter().copied().filter(is_inside).collect_vec();
+        let (own_low, own_high) = find_ttl_bounds(&own).filter(|_| !has_ttl_per_source(&own))?;
+        let usual = (self.baseline.headers.iter().copied().filter(is_inside)).collect_vec();
         let (low, high) =
             find_ttl_bounds(&usual).filter(|(low, high)| high - low <= MAX_HOP_SPREAD)?;
         // Other hosts of a network may have any TTL, so the known hosts themselves must be among the sources.
-        let hosts = count_values(usual.iter().map(|header| header.src_addr));
-        let known_count = count_headers(&own, |header| {
-            hosts
-                .binary_search_by_key(&header.src_addr, |host| host.1)
-                .is_ok()
-        });
-        let (own_low, own_high) = find_ttl_bounds(&own)
-            .filter(|_| known_count >= 3 + own.len() as u64 / 40 && !has_ttl_per_source(&own))?;
+        let hosts = Dimension::Source.sort_values(&usual);
+        let sources = Dimension::Source.iter_values(&own);
+        if sources
+            .filter(|source| hosts.binary_search(source).is_ok())
+            .count()
+            < 3 + own.len() / 40
+        {
+            return None;
+        }
         let is_spread = own_high - own_low > high - low + MAX_HOP_SPREAD;
         let bands = count_values(usual.iter().map(|header| get_ttl_band(header)));
         Some(count_headers(&own, |header| {

@@ -51,8 +51,15 @@ impl<S: MergeableSummary> Context<S> {
             if matches!(body, RoundMessage::Fetch { .. }) {
                 self.clock.count_datagram();
             }
-            self.transport
-                .send_message(contact, &Message::Round { round, body });
+            let trigger = self.clock.get_trigger(round);
+            self.transport.send_message(
+                contact,
+                &Message::Round {
+                    round,
+                    body,
+                    trigger,
+                },
+            );
         }
     }
 
@@ -74,6 +81,7 @@ impl<S: MergeableSummary> Context<S> {
     ) -> bool {
         let size = request.size.min(max_size);
         let round = self.clock.round();
+        let trigger = self.clock.get_trigger(round);
         let Some(payload) = self
             .inbox
             .find_contribution(round, self.membership.local_server())
@@ -84,8 +92,14 @@ impl<S: MergeableSummary> Context<S> {
             for fragment in split_payload(payload, !request.received, size) {
                 let body = RoundMessage::Contribution(fragment, max_size);
                 self.clock.count_datagram();
-                self.transport
-                    .send_message(contact, &Message::Round { round, body });
+                self.transport.send_message(
+                    contact,
+                    &Message::Round {
+                        round,
+                        body,
+                        trigger,
+                    },
+                );
             }
         }
         true
