@@ -31,7 +31,7 @@ pub fn build_link_local_allowlist() -> Vec<Match> {
 }
 
 /// Matches for link-local control traffic, for the traffic between the agents of each site, and for
-/// connections from any node to a replica or an aggregator candidate.
+/// connections from any node to a replica, an aggregator candidate or, if those entries fit, a hub.
 pub struct ControlAllowlist {
     /// The matches. Each one for the fleet's traffic fixes both addresses, the protocol and a port.
     /// Between hosts of different address families, it fixes only the listener's address.
@@ -47,14 +47,23 @@ impl ControlAllowlist {
         let mut servers = directory.list_aggregator_candidates();
         servers.extend(directory.iter_endpoints(Role::Replica));
         let fleet_listeners = group_listeners(&servers, 0);
+        let hub_sites = directory.rank_hub_sites(FleetDirectory::HUB_COUNT);
+        servers.extend(hub_sites.iter().take(FleetDirectory::HUB_COUNT).flatten());
+        let listeners_with_hubs = group_listeners(&servers, 0);
         let mut max_address_gap = 0;
         loop {
             let entry_limit = match max_address_gap {
                 u128::MAX => usize::MAX,
                 _ => MAX_ENTRY_COUNT,
             };
-            let entries = build_entries(directory, &fleet_listeners, max_address_gap, entry_limit);
+            let build = |listeners: &[Listeners], entry_limit| {
+                build_entries(directory, listeners, max_address_gap, entry_limit)
+            };
+            let entries = build(&fleet_listeners, entry_limit);
             if let Some(entries) = entries {
+                // A site that is cut off from its hubs streams from a replica, so they are not
+                // worth a wider gap.
+                let entries = build(&listeners_with_hubs, MAX_ENTRY_COUNT).unwrap_or(entries);
                 return Self {
                     entries: entries.into_iter().collect(),
                     max_address_gap,

@@ -16,6 +16,10 @@ pub const DIRECTORY_FILE: &str = "directory.json";
 
 /// How many of each group's highest-ranked aggregators the control allowlist covers.
 const AGGREGATOR_CANDIDATE_COUNT: usize = 3;
+/// The servers of a hub that serve other sites. They are the first by address, so that the control
+/// allowlist usually covers them with one range.
+const SERVERS_PER_HUB: usize = 4;
+const HUB_RANKING_SEED: u64 = u64::from_be_bytes(*b"loghubs.");
 
 /// The content of `directory.json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +75,9 @@ pub struct DirectoryHost {
 }
 
 impl FleetDirectory {
+    /// The sites of a large fleet that take the rule log's stream from the leader, and pass it on.
+    pub const HUB_COUNT: usize = 16;
+
     /// The number of aggregators, each of which sums the suspected floods of the whole fleet.
     pub const AGGREGATOR_GROUP_COUNT: u16 = 5;
 
@@ -157,6 +164,36 @@ impl FleetDirectory {
         }
         ranked.sort_by_cached_key(|(rank_in_site, agent)| (*rank_in_site, get_score(agent)));
         ranked.into_iter().map(|(_, agent)| agent).collect()
+    }
+
+    /// Returns the serving servers of `hub_count` hubs, and then those of as many reserve sites.
+    /// A fleet with no further site has no hubs, since the leader can serve it without their delay.
+    pub fn rank_hub_sites(&self, hub_count: usize) -> Vec<Vec<Endpoint>> {
+        let mut sites: Vec<_> = (self.sites.iter())
+            .map(|site| {
+                (
+                    site.id,
+                    site.iter_endpoints(Role::Agent).collect::<Vec<_>>(),
+                )
+            })
+            .filter(|(_, agents)| !agents.is_empty())
+            .collect();
+        if sites.len() <= 2 * hub_count {
+            return Vec::new();
+        }
+        sites.sort_by_cached_key(|(id, agents)| {
+            let score = get_rendezvous_score(HUB_RANKING_SEED, ServerId(id.0.into()));
+            (agents.len() < SERVERS_PER_HUB, Reverse(score))
+        });
+        let ranked = sites
+            .into_iter()
+            .take(2 * hub_count)
+            .map(|(_, mut agents)| {
+                agents.sort_by_key(|agent| agent.address);
+                agents.truncate(SERVERS_PER_HUB);
+                agents
+            });
+        ranked.collect()
     }
 
     /// Returns [`Self::rank_aggregators`] of each group.

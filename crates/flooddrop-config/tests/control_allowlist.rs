@@ -166,6 +166,28 @@ fn the_allowlist_of_18_000_hosts_fits_in_the_log() {
 }
 
 #[test]
+fn only_a_large_fleet_has_hubs_and_every_site_may_reach_them() {
+    let hub_count = FleetDirectory::HUB_COUNT;
+    assert!(
+        build_directory(32, 6, build_ipv4)
+            .rank_hub_sites(hub_count)
+            .is_empty()
+    );
+    let directory = build_directory(300, 60, build_ipv4);
+    let (hub_sites, allowlist) = (
+        directory.rank_hub_sites(hub_count),
+        ControlAllowlist::new(&directory),
+    );
+    assert_eq!(hub_sites.len(), 2 * hub_count);
+    for server in hub_sites[..hub_count].iter().flatten() {
+        assert_eq!(
+            check_paths(&allowlist, build_ipv4(299, 59), *server)[..2],
+            [true; 2]
+        );
+    }
+}
+
+#[test]
 fn host_of_another_family_reaches_the_replica() {
     let directory = build_directory(2, 2, |site, index| match site {
         0 => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, index + 1).into(),

@@ -29,9 +29,11 @@ const DELEGATE_ROLE_KEY: u64 = u64::from_be_bytes(*b"delegate");
 const MAX_CANDIDATE_COUNT: usize = 16;
 const AGGREGATOR_COUNT: usize = 5;
 
-/// The fleet, as the exchange needs it. The default is a fleet of one site, which has no exchange.
+/// The fleet, as an agent needs it. The default is a fleet of one site, which has no exchange.
 #[derive(Clone, Debug, Default)]
 pub struct FleetLayout {
+    /// The hubs and reserve sites of the rule log, which the exchange does not use.
+    pub hub_sites: Vec<Vec<Endpoint>>,
     site_count: usize,
     groups: Vec<Vec<Endpoint>>,
 }
@@ -53,9 +55,16 @@ impl FleetLayout {
             longer.map(move |group| [&group[offset..], &group[..offset]].concat())
         });
         Self {
+            hub_sites: Vec::new(),
             site_count: sites.len(),
             groups: rotations.take(AGGREGATOR_COUNT).collect(),
         }
+    }
+
+    /// Sets [`Self::hub_sites`].
+    #[must_use]
+    pub fn with_hub_sites(self, hub_sites: Vec<Vec<Endpoint>>) -> Self {
+        Self { hub_sites, ..self }
     }
 
     /// Returns the number of sites that take part.

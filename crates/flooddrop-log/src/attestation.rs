@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::RecordError;
 use crate::barrier::BarrierAnswer;
-use crate::batch_code::hash_signed_digest;
 use crate::format::encode;
 
 /// A replica's claim. Only its signature is sent; the verifier rebuilds the claim.
@@ -87,12 +86,6 @@ impl Attestation {
             &self.build_statement(running_hash).compute_digest(),
             &self.signature,
         )
-    }
-
-    /// Returns what the codes of this attestation's batch authenticate.
-    pub(crate) fn compute_signed_digest(&self, running_hash: &Digest) -> Digest {
-        let statement = self.build_statement(running_hash);
-        hash_signed_digest(&statement.compute_digest(), &self.signature)
     }
 
     const fn build_statement<'a>(&'a self, running_hash: &'a Digest) -> Statement<'a> {

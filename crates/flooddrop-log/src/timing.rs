@@ -14,9 +14,12 @@ pub(crate) const RETRY_DELAY: Duration = convert_ticks(2);
 pub(crate) const SILENCE_TIMEOUT: Duration = convert_ticks(3);
 /// Without a tick for this long, a node looks for another source of the log.
 pub(crate) const STALL_TIMEOUT: Duration = convert_ticks(5);
-/// An upstream sends its other connections a frame at least every 550 ms. A new connection over the
-/// WAN also delivers its first frame within this time.
+/// An upstream sends the other connections of its site a frame at least every 550 ms. A new
+/// connection over the WAN also delivers its first frame within this time.
 pub(crate) const STANDBY_SILENCE_TIMEOUT: Duration = convert_ticks(10);
+/// An upstream sends an unsubscribed connection over the WAN a report this often. The client asks
+/// for one when it needs it sooner.
+pub(crate) const IDLE_REPORT_INTERVAL: Duration = convert_ticks(25);
 /// An upstream that sends, but delivers no tick or answers no probe for this long, has failed. A
 /// server can try three upstreams in turn within the 5 s in which it must reflect the log.
 pub(crate) const PROGRESS_TIMEOUT: Duration = convert_ticks(15);
@@ -25,6 +28,8 @@ pub(crate) const PROGRESS_TIMEOUT: Duration = convert_ticks(15);
 pub(crate) const RECONNECT_TIMEOUT: Duration = convert_ticks(25);
 /// How long a client keeps a decision about an upstream: long enough to try two others.
 pub(crate) const HOLD_DOWN_DURATION: Duration = PROGRESS_TIMEOUT.saturating_mul(2);
+/// The hold-down of a source that keeps failing doubles up to this.
+pub(crate) const MAX_HOLD_DOWN_DURATION: Duration = Duration::from_secs(24);
 /// A client sends a frame this often. An upstream closes a connection that has missed four.
 pub(crate) const KEEPALIVE_INTERVAL: Duration = convert_ticks(50);
 

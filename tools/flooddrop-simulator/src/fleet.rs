@@ -90,6 +90,8 @@ pub struct FleetConfig {
     pub site_count: u16,
     /// The agents at each site.
     pub servers_per_site: u16,
+    /// The number of hubs. Only a fleet with over twice as many sites has them.
+    pub hub_count: usize,
     /// The number of replicas.
     pub replica_count: u16,
     /// The round-trip time between sites, and between a replica and any other host.
@@ -129,6 +131,7 @@ impl Default for FleetConfig {
                 ..Policy::default()
             },
             feature_level: FeatureLevel::LATEST,
+            hub_count: FleetDirectory::HUB_COUNT,
             replica_count: 5,
             initial_rules: [0, 1]
                 .map(|index| RuleSpec::new(Action::Allow, traffic::build_trusted_source(index)))
@@ -179,7 +182,7 @@ impl FleetConfig {
         }
     }
 
-    /// Ranks the aggregators as an agent does from its directory.
+    /// Ranks the aggregators and hubs as an agent does from its directory.
     pub fn build_layout(&self) -> FleetLayout {
         let build_host = |host| {
             let Endpoint { identity, address } = self.build_endpoint(host);
@@ -199,6 +202,7 @@ impl FleetConfig {
                 hosts: self.get_site_agents(site).map(build_host).collect(),
             }));
         FleetLayout::new(directory.iter_aggregator_rankings())
+            .with_hub_sites(directory.rank_hub_sites(self.hub_count))
     }
 
     /// The address only names the host: the simulator opens no socket.

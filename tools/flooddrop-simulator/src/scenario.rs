@@ -69,6 +69,8 @@ pub fn run_seed_with_faults(
         seed,
         planted_bug,
         is_traced,
+        // With three sites, that makes one hub and one reserve site.
+        hub_count: (seed % 2 == 1).into(),
         ..draw_fleet(&mut rng)
     };
     let mut simulation = Simulation::new(config.clone());

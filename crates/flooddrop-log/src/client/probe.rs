@@ -19,6 +19,8 @@ pub(super) struct DeliveryProbe {
     /// The timeout of the unanswered probe.
     deadline: Option<MonotonicTime>,
     has_failed: bool,
+    sent_at: MonotonicTime,
+    min_round_trip: Option<Duration>,
 }
 
 impl DeliveryProbe {
@@ -32,8 +34,11 @@ impl DeliveryProbe {
         *self.queued_byte_count.get_or_insert(0) += byte_count;
     }
 
-    pub(super) const fn record_acknowledgement(&mut self) {
+    /// Returns the shortest round trip that a probe has taken.
+    pub(super) fn record_acknowledgement(&mut self, now: MonotonicTime) -> Duration {
         (self.has_failed, self.deadline) = (false, None);
+        let round_trip = (now - self.sent_at).min(self.min_round_trip.unwrap_or(Duration::MAX));
+        *self.min_round_trip.insert(round_trip)
     }
 
     /// Returns whether the path has just failed.
@@ -47,6 +52,7 @@ impl DeliveryProbe {
         let is_due =
             self.deadline.is_none() && (self.queued_byte_count.is_some() || self.has_failed);
         if is_due {
+            self.sent_at = now;
             let byte_count = self.queued_byte_count.take().unwrap_or(0);
             self.deadline =
                 Some(now + PROGRESS_TIMEOUT + TIMEOUT_PER_QUEUED_BYTE.mul_f64(byte_count as f64));

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, MonotonicTime, PeerIdentity};
 
+use super::backlog_window::BacklogWindow;
+use super::chunk::ChunkFrame;
 use super::history::{Continuation, FramedRecord, RecordHistory};
 use crate::barrier::{Barrier, ReceivedBarrier};
-use crate::batch_code::Audience;
+use crate::format::encode;
+use crate::message::UpstreamMessage;
 use crate::{Cursor, LogState};
 
 const FLUSH_INTERVAL_BYTES: usize = 256 << 10;
@@ -22,7 +25,12 @@ pub(super) struct Subscription {
     adopted_at_unix_ms: u64,
     /// The record being sent, and the index of its next frame.
     transfer: Option<(Arc<FramedRecord>, usize)>,
+    /// How many of [`RecordHistory::incoming_frames`] were sent.
+    forwarded_count: usize,
     is_diverged: bool,
+    has_caught_up: bool,
+    /// The log time that the subscriber last said it had applied, and when that arrived.
+    pub(super) acknowledgement: Option<(u64, MonotonicTime)>,
 }
 
 impl Subscription {
@@ -31,7 +39,22 @@ impl Subscription {
             cursor,
             adopted_at_unix_ms,
             transfer: None,
+            forwarded_count: 0,
             is_diverged: false,
+            has_caught_up: false,
+            acknowledgement: None,
+        }
+    }
+
+    pub(super) fn record_acknowledgement(&mut self, now: MonotonicTime, time_ms: u64) {
+        self.acknowledgement = self.has_caught_up.then_some((time_ms, now));
+    }
+
+    /// Ends the forwarding of incoming frames, and continues with `record` if they were its start.
+    pub(super) fn end_forwarding(&mut self, record: Option<&Arc<FramedRecord>>) {
+        let forwarded_count = std::mem::take(&mut self.forwarded_count);
+        if let Some(record) = record.filter(|_| forwarded_count > 0) {
+            self.transfer = Some((Arc::clone(record), forwarded_count));
         }
     }
 }
@@ -39,11 +62,18 @@ impl Subscription {
 pub(super) struct Downstream {
     connection: ConnectionId,
     pub(super) peer: PeerIdentity,
+    /// Whether the peer is at another site, or this node is a replica.
+    pub(super) is_remote: bool,
+    /// Whether the peer is known to be of a later release than 0.3.0.
+    pub(super) is_upgraded: bool,
     pub(super) subscription: Option<Subscription>,
+    /// What becomes the subscription once this replica leads.
+    pub(super) standing_subscription: Option<Subscription>,
+    pub(super) backlog_window: BacklogWindow,
     /// The pending barriers of the peer and, if it is a relay, of its site. Oldest first.
     pub(super) barriers: Vec<ReceivedBarrier>,
-    /// The servers that a relay asks this replica to compute codes for.
-    pub(super) audience: Audience,
+    /// Whether the last status reported a divergence.
+    pub(super) has_reported_divergence: bool,
     pub(super) last_heard_at: MonotonicTime,
     pub(super) last_sent_at: MonotonicTime,
     bytes_since_flush: usize,
@@ -51,13 +81,22 @@ pub(super) struct Downstream {
 }
 
 impl Downstream {
-    pub(super) fn new(now: MonotonicTime, connection: ConnectionId, peer: PeerIdentity) -> Self {
+    pub(super) fn new(
+        now: MonotonicTime,
+        connection: ConnectionId,
+        peer: PeerIdentity,
+        is_remote: bool,
+    ) -> Self {
         Self {
             connection,
             peer,
+            is_remote,
+            is_upgraded: false,
             subscription: None,
+            standing_subscription: None,
+            backlog_window: BacklogWindow::new(),
             barriers: Vec::new(),
-            audience: Audience::default(),
+            has_reported_divergence: false,
             last_heard_at: now,
             last_sent_at: now,
             bytes_since_flush: 0,
@@ -71,12 +110,8 @@ impl Downstream {
 
     /// Returns whether the subscriber has been sent exactly the changes of `state`.
     pub(super) fn is_level_with(&self, state: &LogState) -> bool {
-        self.is_at(state.cursor())
-    }
-
-    pub(super) fn is_at(&self, cursor: Cursor) -> bool {
         self.subscription.as_ref().is_some_and(|subscription| {
-            subscription.transfer.is_none() && subscription.cursor == cursor
+            subscription.transfer.is_none() && subscription.cursor == state.cursor()
         })
     }
 
@@ -121,6 +156,24 @@ impl Downstream {
         }
     }
 
+    pub(super) fn send_mark(&mut self, now: MonotonicTime, commands: &mut VecDeque<LinkCommand>) {
+        self.send_frame(now, encode(&UpstreamMessage::Mark), commands);
+    }
+
+    fn send_chunk(
+        &mut self,
+        now: MonotonicTime,
+        chunk: &ChunkFrame,
+        commands: &mut VecDeque<LinkCommand>,
+    ) {
+        let frame = if self.is_upgraded {
+            &chunk.frame
+        } else {
+            chunk.get_uncompressed_frame()
+        };
+        self.send_frame(now, frame.clone(), commands);
+    }
+
     /// Sends what the subscriber lacks until the window is full, and returns the number of
     /// snapshots started. A slow subscriber therefore holds a cursor, and no growing queue.
     pub(super) fn send_backlog(
@@ -132,8 +185,10 @@ impl Downstream {
     ) -> u64 {
         let mut snapshot_count = 0;
         while self.has_send_window()
+            && self.backlog_window.is_open()
             && let Some(subscription) = &mut self.subscription
         {
+            let mut is_snapshot = subscription.cursor.is_empty();
             let (record, frame_index) = if let Some(transfer) = subscription.transfer.take() {
                 transfer
             } else {
@@ -146,17 +201,36 @@ impl Downstream {
                 match continuation {
                     Continuation::Batch(batch) => (batch, 0),
                     Continuation::Snapshot => {
-                        snapshot_count += 1;
+                        (snapshot_count, is_snapshot) = (snapshot_count + 1, true);
                         (history.get_snapshot(now, state), 0)
+                    }
+                    Continuation::Wait if subscription.cursor == state.cursor() => {
+                        subscription.has_caught_up |= !is_snapshot;
+                        let Some(chunk) = history.incoming_frames.get(subscription.forwarded_count)
+                        else {
+                            break;
+                        };
+                        subscription.forwarded_count += 1;
+                        self.send_chunk(now, chunk, commands);
+                        continue;
                     }
                     Continuation::Wait | Continuation::Diverged => break,
                 }
             };
-            let frame = record.frames[frame_index].clone();
+            subscription.has_caught_up &= !is_snapshot;
+            let is_live = subscription.has_caught_up && record.cursor == state.cursor();
             subscription.cursor = record.cursor;
-            subscription.transfer =
-                (frame_index + 1 < record.frames.len()).then_some((record, frame_index + 1));
-            self.send_frame(now, frame, commands);
+            subscription.transfer = (frame_index + 1 < record.frames.len())
+                .then(|| (Arc::clone(&record), frame_index + 1));
+            let chunk = &record.frames[frame_index];
+            self.send_chunk(now, chunk, commands);
+            if !is_live
+                && self.is_remote
+                && self.is_upgraded
+                && self.backlog_window.record_send(now, chunk.frame.len())
+            {
+                self.send_mark(now, commands);
+            }
         }
         snapshot_count
     }

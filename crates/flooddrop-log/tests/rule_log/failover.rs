@@ -1,6 +1,8 @@
 //! How long a rule takes to reach every server while relays, leaders and sites fail. The floor is
 //! 400 ms. `--nocapture` prints the virtual times.
 
+mod hubs;
+
 use std::time::Duration;
 
 use flooddrop_log::{LogState, Operation};
@@ -9,6 +11,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
+use crate::network::Network;
+use crate::slow_links::build_random_import;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -45,7 +49,7 @@ fn assert_steady_topology(fleet: &mut Fleet, site_count: usize) {
     for (index, replica) in fleet.replicas.iter().enumerate() {
         let feed = replica.get_statistics().feed;
         let expected_subscriber_count = if index == fleet.leader_index {
-            2 * site_count
+            site_count
         } else {
             0
         };
@@ -54,6 +58,20 @@ fn assert_steady_topology(fleet: &mut Fleet, site_count: usize) {
             (expected_subscriber_count, 4 * site_count)
         );
     }
+}
+
+fn count_sent_snapshots(fleet: &Fleet) -> u64 {
+    let replicas = fleet.replicas.iter();
+    replicas
+        .map(|it| it.get_statistics().feed.sent_snapshot_count)
+        .sum()
+}
+
+fn count_streams(fleet: &Fleet) -> usize {
+    let replicas = fleet.replicas.iter();
+    replicas
+        .map(|it| it.get_statistics().feed.subscriber_count)
+        .sum()
 }
 
 #[test]
@@ -73,9 +91,9 @@ fn failed_relays_delay_a_rule_briefly() {
         (Fault::Kill, 20, 1060),
         (Fault::Pause, 1, 800),
         (Fault::Pause, 2, 900),
-        (Fault::LoseWan, 1, 800),
-        (Fault::LoseWan, 2, 900),
-        (Fault::LoseWan, 4, 3000),
+        (Fault::LoseWan, 1, 920),
+        (Fault::LoseWan, 2, 970),
+        (Fault::LoseWan, 4, 1800),
         (Fault::Pause, 4, 1450),
     ] {
         let mut fleet = Fleet::start(2, 12.max(3 * server_count));
@@ -144,7 +162,7 @@ fn a_new_leader_is_used_without_a_handshake() {
 }
 
 #[test]
-fn a_site_that_was_cut_off_fetches_at_most_a_few_snapshots() {
+fn a_site_that_was_cut_off_fetches_one_snapshot() {
     for partition_ms in (20_000..23_000).step_by(500) {
         let mut fleet = Fleet::start_with_history(2, 60, 10_000);
         fleet
@@ -156,15 +174,11 @@ fn a_site_that_was_cut_off_fetches_at_most_a_few_snapshots() {
         fleet.run_for(Duration::from_millis(partition_ms));
         assert!(!fleet.agents[0].client.is_connected(fleet.now));
         fleet.network.servers_without_wan.clear();
-        fleet.network.wan_byte_count = 0;
+        let snapshot_count = count_sent_snapshots(&fleet);
         let delay = fleet.wait_until_current(Duration::from_secs(2));
+        println!("current {delay:?} after the partition");
         fleet.run_for(Duration::from_secs(3));
-        let snapshot_count =
-            fleet.network.wan_byte_count / fleet.leader_state().encode_snapshot().len();
-        println!(
-            "current {delay:?} after the partition, with {snapshot_count} snapshots over the WAN"
-        );
-        assert!(snapshot_count <= 3);
+        assert_eq!(count_sent_snapshots(&fleet), snapshot_count + 1);
         assert_steady_topology(&mut fleet, 2);
     }
 }
@@ -215,8 +229,12 @@ fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut random = SmallRng::seed_from_u64(seed);
-        let mut fleet =
-            Fleet::start_with_history(2, random.random_range(4..12), random.random_range(0..4000));
+        let has_hubs = seed % 2 == 1;
+        let mut fleet = if has_hubs {
+            Fleet::start_with_hubs(5, random.random_range(4..7), 2, Network::default())
+        } else {
+            Fleet::start_with_history(2, random.random_range(4..12), random.random_range(0..4000))
+        };
         for _ in 0..150 {
             run_random_step(&mut fleet, &mut random);
         }
@@ -226,7 +244,12 @@ fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
             fleet.restart_agent(server.0 as usize, LogState::default());
         }
         fleet.wait_until_current(Duration::from_secs(5));
-        assert_steady_topology(&mut fleet, 2);
+        if has_hubs {
+            fleet.run_for(Duration::from_secs(45));
+            assert_eq!(count_streams(&fleet), 2);
+        } else {
+            assert_steady_topology(&mut fleet, 2);
+        }
         let rules = fleet.leader_state().rules();
         let matches: std::collections::BTreeSet<_> =
             rules.iter().map(|rule| rule.decode().matcher).collect();
@@ -285,7 +308,7 @@ fn a_leader_behind_a_path_that_drops_large_packets_is_bypassed() {
         .insert(build_replica_endpoint(0).identity.server);
     for rank in [0, 5, 1, 4, 5, 0] {
         fleet
-            .execute_operation(fleet.rank_agents(0)[rank], build_import(300))
+            .execute_operation(fleet.rank_agents(0)[rank], build_random_import(300))
             .unwrap();
         fleet.wait_until_current(Duration::from_secs(2));
         fleet.run_for(Duration::from_secs(4));
@@ -293,40 +316,89 @@ fn a_leader_behind_a_path_that_drops_large_packets_is_bypassed() {
 }
 
 #[test]
-fn followers_feed_the_relays_of_a_large_fleet_under_churn() {
-    let mut fleet = Fleet::start(6, 4);
-    let server_counts = (0..300)
-        .map(|site| (flooddrop_core::SiteId(site), 60))
-        .collect();
-    fleet.replicas[0].set_site_sizes(flooddrop_log::SiteSizes {
-        generation: 1,
-        server_counts,
-    });
-    for step in 0..80 {
-        if step == 60 {
-            inject_fault(
-                &mut fleet,
-                Fault::Pause,
-                build_replica_endpoint(1).identity.server,
-            );
-        }
-        fleet.submit_operation(0, build_import(400));
-        fleet.run_for(Duration::from_millis(100));
+fn a_new_leader_continues_the_stream_unasked() {
+    let mut fleet = Fleet::start(3, 4);
+    inject_fault(
+        &mut fleet,
+        Fault::Kill,
+        build_replica_endpoint(0).identity.server,
+    );
+    fleet.run_for(Duration::from_millis(1500));
+    fleet.elect_leader(1);
+    assert_eq!(fleet.replicas[1].get_statistics().feed.subscriber_count, 3);
+    fleet.run_for(Duration::from_secs(1));
+    assert!(
+        fleet.replicas[2..]
+            .iter()
+            .all(|it| it.get_statistics().feed.subscriber_count == 0)
+    );
+}
+
+#[test]
+fn the_death_of_the_leader_repeats_a_request_once() {
+    let mut fleet = Fleet::start(1, 6);
+    inject_fault(
+        &mut fleet,
+        Fault::Kill,
+        build_replica_endpoint(0).identity.server,
+    );
+    let ids =
+        [0, 1, 2, 3, 4, 5].map(|index| (index, fleet.submit_operation(index, build_create(1))));
+    for _ in 0..75 {
+        fleet.run_for(Duration::from_millis(20));
         assert!(
             fleet
-                .iter_running_clients()
-                .all(|client| client.is_connected(fleet.now))
+                .replicas
+                .iter()
+                .all(|it| it.get_statistics().pending_request_count == 0)
         );
     }
-    let counts =
-        [0, 2, 3, 4].map(|index| fleet.replicas[index].get_statistics().feed.subscriber_count);
+    fleet.elect_leader(1);
+    for (index, id) in ids {
+        fleet.wait_for_reply(index, id).unwrap();
+    }
     assert_eq!(
-        counts.map(|count| count > 0),
-        [false, true, true, true],
-        "{counts:?}"
+        fleet.replicas[1].get_statistics().duplicate_request_count,
+        0
     );
-    fleet.network.paused_servers.clear();
-    assert_steady_topology(&mut fleet, 6);
+}
+
+#[test]
+fn servers_that_cannot_reach_each_other_each_keep_a_stream() {
+    let mut fleet = Fleet::start(1, 3);
+    let servers = || (0..3).map(get_agent_id);
+    fleet.network.one_way_cuts = servers()
+        .flat_map(|a| servers().map(move |b| (a, b)))
+        .collect();
+    fleet.run_for(Duration::from_secs(3));
+    fleet.execute_operation(0, build_create(1)).unwrap();
+    fleet.wait_until_current(Duration::from_millis(10));
+    assert_eq!(count_streams(&fleet), 3);
+    fleet.network.one_way_cuts.clear();
+    fleet.wait_until(Duration::from_secs(4), |fleet| count_streams(fleet) == 1);
+}
+
+#[test]
+fn a_new_relay_displaces_the_stream_of_a_paused_one() {
+    let mut fleet = Fleet::start(1, 6);
+    let relay = get_agent_id(fleet.rank_agents(0)[0]);
+    inject_fault(&mut fleet, Fault::Pause, relay);
+    for _ in 0..100 {
+        fleet.run_for(Duration::from_millis(20));
+        assert_eq!(count_streams(&fleet), 1);
+    }
+    fleet.wait_until_current(Duration::ZERO);
+}
+
+#[test]
+fn a_relay_whose_path_drops_large_packets_is_replaced_within_5_s() {
+    let mut fleet = Fleet::start(2, 6);
+    let relay = get_agent_id(fleet.rank_agents(0)[0]);
+    fleet.network.servers_with_small_mtu.insert(relay);
+    fleet
+        .execute_operation(6, build_random_import(300))
+        .unwrap();
+    fleet.wait_until_current(Duration::from_millis(4500));
 }
 
 #[test]

@@ -122,7 +122,9 @@ pub(crate) struct Fleet {
     /// The committed entries that each replica has yet to apply, with their arrival times.
     unapplied_entries: [VecDeque<(MonotonicTime, Bytes)>; REPLICA_COUNT],
     servers_per_site: usize,
-    history_bytes: usize,
+    pub(crate) history_bytes: usize,
+    /// The first sites are the hubs, and the next as many are the reserve sites.
+    hub_count: usize,
 }
 
 impl Fleet {
@@ -148,6 +150,27 @@ impl Fleet {
         servers_per_site: usize,
         history_bytes: usize,
     ) -> Self {
+        Self::start_custom(site_count, servers_per_site, |fleet| {
+            fleet.history_bytes = history_bytes;
+        })
+    }
+
+    pub(crate) fn start_with_hubs(
+        site_count: usize,
+        servers_per_site: usize,
+        hub_count: usize,
+        network: Network,
+    ) -> Self {
+        Self::start_custom(site_count, servers_per_site, |fleet| {
+            (fleet.hub_count, fleet.network) = (hub_count, network);
+        })
+    }
+
+    fn start_custom(
+        site_count: usize,
+        servers_per_site: usize,
+        configure: impl FnOnce(&mut Self),
+    ) -> Self {
         let mut fleet = Self {
             now: MonotonicTime::ZERO,
             network: Network::default(),
@@ -161,8 +184,10 @@ impl Fleet {
             uncommitted_entries: VecDeque::new(),
             unapplied_entries: Default::default(),
             servers_per_site,
-            history_bytes,
+            history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
+            hub_count: 0,
         };
+        configure(&mut fleet);
         fleet.restart_replicas(&build_genesis(build_policy()), &StateMachine::default(), 0);
         fleet.agents = (0..site_count * servers_per_site)
             .map(|index| fleet.build_agent(index, LogState::default()))
@@ -247,6 +272,18 @@ impl Fleet {
         let mut client = LogClient::new(config, state, self.now);
         let peers = self.get_site_agents(index / self.servers_per_site);
         client.set_members(self.now, peers.map(|peer| self.build_agent_endpoint(peer)));
+        let list_servers = |site| {
+            let servers = self.get_site_agents(site).take(4);
+            servers
+                .map(|server| self.build_agent_endpoint(server))
+                .collect()
+        };
+        client.set_hub_sites(
+            self.now,
+            &(0..2 * self.hub_count)
+                .map(list_servers)
+                .collect::<Vec<_>>(),
+        );
         client.request_barrier(self.now);
         Agent {
             client,

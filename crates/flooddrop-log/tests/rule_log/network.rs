@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{
-    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, ServerId,
+    ConnectionId, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, ServerId, SiteId,
 };
 
 pub(crate) const WAN_DELAY: Duration = Duration::from_millis(100);
+const REGION_DELAY: Duration = Duration::from_millis(10);
 const SITE_DELAY: Duration = Duration::from_millis(1);
 
 /// The TLS, TCP and IP headers of a frame.
@@ -38,6 +39,10 @@ pub(crate) struct Network {
     pub(crate) paused_servers: BTreeSet<ServerId>,
     pub(crate) dead_servers: BTreeSet<ServerId>,
     pub(crate) wan_byte_count: usize,
+    /// The frames that each server has sent to other sites, and their bytes.
+    pub(crate) wan_egress: BTreeMap<ServerId, (usize, usize)>,
+    /// Sites in one region are [`REGION_DELAY`] apart.
+    pub(crate) regions: BTreeMap<SiteId, usize>,
     pub(crate) corrupt_frame: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
     pub(crate) wan_handshake_count: usize,
     /// The rate of each replica's egress link, which has one unbounded FIFO queue.
@@ -46,15 +51,18 @@ pub(crate) struct Network {
     pub(crate) max_egress_delay: Duration,
 }
 
-fn get_delay(from: PeerIdentity, to: PeerIdentity) -> Duration {
-    if from.site == to.site {
-        SITE_DELAY
-    } else {
-        WAN_DELAY
-    }
-}
-
 impl Network {
+    fn get_delay(&self, from: PeerIdentity, to: PeerIdentity) -> Duration {
+        let region = self.regions.get(&from.site);
+        if from.site == to.site {
+            SITE_DELAY
+        } else if region.is_some() && region == self.regions.get(&to.site) {
+            REGION_DELAY
+        } else {
+            WAN_DELAY
+        }
+    }
+
     pub(crate) fn is_running(&self, server: ServerId) -> bool {
         !self.paused_servers.contains(&server) && !self.dead_servers.contains(&server)
     }
@@ -86,11 +94,11 @@ impl Network {
         to: Socket,
         event: LinkEvent,
     ) {
-        self.queues.entry(to).or_default().push_back((
-            sent_at + get_delay(from, to.0),
-            from,
-            event,
-        ));
+        let arrival = sent_at + self.get_delay(from, to.0);
+        self.queues
+            .entry(to)
+            .or_default()
+            .push_back((arrival, from, event));
     }
 
     pub(crate) fn execute_command(
@@ -119,7 +127,7 @@ impl Network {
                 self.remote_sockets
                     .extend([(local, remote), (remote, local)]);
                 // TCP and TLS take a round trip each.
-                let delay = get_delay(sender, remote.0);
+                let delay = self.get_delay(sender, remote.0);
                 self.push_event(
                     now + delay * 3,
                     remote.0,
@@ -256,7 +264,12 @@ impl Network {
             }) {
                 match &event {
                     _ if sender.site == receiver.site => {}
-                    LinkEvent::Frame(_, frame) => self.wan_byte_count += frame.len(),
+                    LinkEvent::Frame(_, frame) => {
+                        self.wan_byte_count += frame.len();
+                        let (frame_count, byte_count) =
+                            self.wan_egress.entry(sender.server).or_default();
+                        (*frame_count, *byte_count) = (*frame_count + 1, *byte_count + frame.len());
+                    }
                     LinkEvent::Connected(ConnectionId::Inbound(_), _) => {
                         self.wan_handshake_count += 1;
                     }

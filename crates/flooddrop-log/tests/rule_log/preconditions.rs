@@ -92,8 +92,8 @@ fn no_saved_write_is_refused_as_overload_after_a_change_of_leader() {
             is_committed
         );
         fleet.elect_leader(0);
-        // 2,500 operations a second, so that the first site's fair share is overloaded too.
-        fleet.commit_time_per_byte = Duration::from_micros(8);
+        // 1,700 operations a second, so that the first site's fair share is overloaded too.
+        fleet.commit_time_per_byte = Duration::from_micros(12);
         for step in 0..500 {
             (0..400).for_each(|index| _ = fleet.submit_operation(1, build_create(index)));
             if step == 250 {

@@ -440,7 +440,7 @@ fn a_saved_write_is_not_confirmed_by_a_server_that_has_not_applied_it() {
     let index = fleet.rank_agents(0)[0];
     // The version byte, the variant `Chunk`, and `is_first`: without it, no record is complete.
     fleet.network.corrupt_frame = Some(Box::new(|frame| match &frame[..] {
-        [FORMAT_VERSION, 1, 1, rest @ ..] => [&[FORMAT_VERSION, 1, 0], rest].concat().into(),
+        [FORMAT_VERSION, 8, 1, rest @ ..] => [&[FORMAT_VERSION, 8, 0], rest].concat().into(),
         _ => frame,
     }));
     let refusal = fleet.execute_operation(index, build_create(1)).unwrap_err();

@@ -2,8 +2,29 @@
 
 use std::time::Duration;
 
-use crate::fixture::*;
+use flooddrop_core::Action;
+use flooddrop_log::{Operation, RuleSpec};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
+
+/// Returns an import whose addresses do not compress.
+pub(crate) fn build_random_import(rule_count: u64) -> Operation {
+    let mut random = SmallRng::seed_from_u64(rule_count);
+    let build_spec = |_| {
+        let address = std::net::Ipv6Addr::from(random.random::<u128>() >> 4 | 1 << 125);
+        RuleSpec::new(Action::Drop, format!("src_addr={address}").parse().unwrap())
+    };
+    Operation::Import((0..rule_count).map(build_spec).collect())
+}
+
+/// Returns about what the leader's state takes on the wire.
+pub(crate) fn count_compressed_bytes(fleet: &Fleet) -> usize {
+    zstd::bulk::compress(&fleet.leader_state().encode_snapshot(), 1)
+        .unwrap()
+        .len()
+}
 
 /// Starts an import while the first `slow_replica_count` replicas share one slow link to the site.
 /// Returns the time that one copy of it takes on that link.
@@ -11,11 +32,11 @@ fn start_import(fleet: &mut Fleet, slow_replica_count: usize, bytes_per_ms: usiz
     let slow_replicas = (0..slow_replica_count).map(build_replica_endpoint);
     fleet.network.slow_senders = slow_replicas.map(|it| it.identity.server).collect();
     fleet.network.slow_bytes_per_ms = bytes_per_ms;
-    fleet.submit_operation(0, build_import(20_000));
+    fleet.submit_operation(0, build_random_import(20_000));
     fleet.wait_until(Duration::from_secs(2), |fleet| {
         !fleet.leader_state().rules().is_empty()
     });
-    let byte_count = fleet.leader_state().encode_snapshot().len();
+    let byte_count = count_compressed_bytes(fleet);
     Duration::from_millis((byte_count / bytes_per_ms) as u64)
 }
 
@@ -24,8 +45,8 @@ fn a_site_behind_a_slow_link_downloads_a_change_once() {
     for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
         let mut fleet = Fleet::start(1, server_count);
         let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
-        // Both relays fetch until they have compared their rates.
-        let delay = Duration::from_secs(if server_count == 1 { 2 } else { 3 });
+        // The relay tries other replicas at first.
+        let delay = Duration::from_secs(2);
         fleet.wait_until_current(copy_duration * 5 / 4 + delay);
     }
 }
@@ -70,7 +91,7 @@ fn a_relay_that_started_late_takes_the_record_from_the_one_that_has_it() {
     // Half of this rate is still too fast for a trial of another upstream.
     fleet.network.slow_bytes_per_ms = 500;
     let writer_index = fleet.rank_agents(0)[1];
-    fleet.submit_operation(writer_index, build_import(98_000));
+    fleet.submit_operation(writer_index, build_random_import(98_000));
     fleet.run_for(Duration::from_secs(4));
     fleet.network.servers_without_wan.clear();
     fleet.network.paused_servers.clear();

@@ -248,15 +248,16 @@ fn a_slow_subscriber_holds_a_bounded_queue_and_delays_no_other() {
     let mut fleet = Fleet::start(1, 3);
     let ranked = fleet.rank_agents(0);
     fleet.network.paused_servers.insert(get_agent_id(ranked[2]));
-    let reason = Some("x".repeat(1000).into());
-    for _ in 0..12 {
-        let request = flooddrop_log::Request {
-            token: Some(crate::fleet::OPERATOR_TOKEN.into()),
-            reason: reason.clone(),
-            ..build_import(1000).into()
+    for index in 0..36 {
+        let import = crate::slow_links::build_random_import(20_000 + index);
+        let Operation::Import(rules) = import else {
+            unreachable!()
         };
-        let id = fleet.agents[ranked[0]].client.submit(fleet.now, request);
-        fleet.wait_for_reply(ranked[0], id).unwrap();
+        let operation = Operation::ReplaceFeed {
+            name: "feed".into(),
+            rules,
+        };
+        fleet.execute_operation(ranked[0], operation).unwrap();
         fleet.wait_until_current(Duration::from_millis(10));
     }
     assert!(

@@ -16,6 +16,7 @@ impl Node {
     pub fn set_fleet_layout(&mut self, now: MonotonicTime, layout: &FleetLayout) {
         self.begin_input(now);
         self.fleet.set_layout(layout);
+        self.log.set_hub_sites(now, &layout.hub_sites);
         self.detection.detector.set_site_count(layout.site_count());
         self.detection.set_policy(self.log.state().policy());
         self.finish_input();

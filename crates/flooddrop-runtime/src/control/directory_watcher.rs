@@ -1,4 +1,4 @@
-//! Reads the aggregators from `directory.json`, at the start and whenever the file is replaced.
+//! Reads the aggregators and hubs from `directory.json`, at the start and whenever the file is replaced.
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
@@ -46,6 +46,9 @@ fn load_layout(path: &Path) -> Option<FleetLayout> {
         .inspect_err(
             |error| tracing::error!(%error, "the exchange between sites cannot use this directory"),
         )
-        .map(|directory| FleetLayout::new(directory.iter_aggregator_rankings()))
+        .map(|directory| {
+            FleetLayout::new(directory.iter_aggregator_rankings())
+                .with_hub_sites(directory.rank_hub_sites(FleetDirectory::HUB_COUNT))
+        })
         .ok()
 }

@@ -10,7 +10,6 @@ use flooddrop_core::{
 
 use super::*;
 use crate::barrier::{AnswerKind, BarrierAnswer, PendingBarrier};
-use crate::batch_code::compute_code;
 use crate::digest_tree::DigestTree;
 use crate::format::{append_value, encode};
 use crate::message::{Advertisement, LogReachability, ReplyMessage};
@@ -83,11 +82,12 @@ impl Subscriber {
     }
 
     fn receive_record(&mut self, bytes: &[u8]) -> Result<(), RecordError> {
-        self.receive_message(&UpstreamMessage::Chunk {
-            is_first: true,
-            is_last: true,
-            bytes,
-        })
+        ChunkFrame::split_record(bytes)
+            .iter()
+            .try_for_each(|chunk| {
+                self.client
+                    .handle_upstream_frame(self.now, CONNECTION, &chunk.frame)
+            })
     }
 
     fn receive_tick(&mut self, time_ms: u64, key: SimulatedStreamKey) -> Result<(), RecordError> {
@@ -119,32 +119,6 @@ fn a_batch_with_a_correct_running_hash_needs_a_signature_of_its_own() {
         assert_eq!(subscriber.receive_record(&record), expected);
     }
     assert_eq!(subscriber.client.state().rules().len(), 99);
-}
-
-#[test]
-fn a_code_stands_for_a_signature_only_under_the_server_key_and_for_its_own_batch() {
-    let original = build_signed_state();
-    let (mut subscriber, mut next) = (Subscriber::new(original.clone()), original.clone());
-    let mut record = next.finish_batch(original.cursor(), &[]).to_vec();
-    // The signature is invalid, so only the code can make the batch acceptable.
-    let attestation = sign_state(&next, RELAY_KEY);
-    append_value(&mut record, &attestation);
-    for (key, coded_attestation, expected) in [
-        (RELAY_KEY, attestation, REFUSED),
-        (REPLICA_KEY, sign_state(&next, REPLICA_KEY), REFUSED),
-        (REPLICA_KEY, sign_state(&original, RELAY_KEY), REFUSED),
-        (REPLICA_KEY, attestation, Ok(())),
-    ] {
-        let digest = coded_attestation.compute_signed_digest(next.running_hash());
-        let codes = vec![(
-            subscriber.client.identity.server,
-            compute_code(&key.0, &digest),
-        )];
-        subscriber
-            .receive_message(&UpstreamMessage::Codes(codes))
-            .unwrap();
-        assert_eq!(subscriber.receive_record(&record), expected);
-    }
 }
 
 #[test]
