@@ -102,3 +102,24 @@ pub(crate) async fn connect_to_router(peer: &PeerConfig) -> io::Result<TcpStream
         .connect(peer.address)
         .await
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use socket2::SockRef;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connects_from_the_source_address_as_network_control() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut peer = PeerConfig::new(listener.local_addr().unwrap(), 65_000);
+        peer.source_address = Some([127, 0, 0, 9].into());
+        let stream = connect_to_router(&peer).await.unwrap();
+        assert_eq!(Some(listener.accept().unwrap().1.ip()), peer.source_address);
+        let socket = SockRef::from(&stream);
+        let options = [socket.tos_v4(), socket.priority(), socket.ttl_v4()];
+        assert_eq!(options.map(Result::unwrap), [0xc0, 6, 255]);
+    }
+}

@@ -54,6 +54,14 @@ pub struct AgentSettings {
     pub sflow_address: SocketAddr,
     /// The source addresses from which sFlow is accepted.
     pub sflow_exporters: Vec<Prefix>,
+    /// Where the agent receives IPFIX, if anywhere.
+    pub ipfix_address: Option<SocketAddr>,
+    /// The source addresses from which IPFIX is accepted.
+    #[serde(skip_serializing_if = "is_loopback_list")]
+    pub ipfix_exporters: Vec<Prefix>,
+    /// The packets that an IPFIX sample stands for, if its exporter does not say.
+    #[serde(deserialize_with = "deserialize_optional_positive_count")]
+    pub ipfix_sample_rate: Option<NonZeroU32>,
     /// How summaries travel inside the site. Every server of a site needs the same value.
     pub exchange: ExchangeKind,
     /// The disk space of the history of attacks and changes, in megabytes.
@@ -136,6 +144,24 @@ fn deserialize_positive_count<'de, D: Deserializer<'de>>(
     )
 }
 
+fn deserialize_optional_positive_count<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<NonZeroU32>, D::Error> {
+    deserialize_positive_count(deserializer).map(Some)
+}
+
+fn list_loopback_prefixes() -> Vec<Prefix> {
+    vec![
+        Prefix::from(IpAddr::V4(Ipv4Addr::LOCALHOST)).truncate(8),
+        Prefix::from(IpAddr::V6(Ipv6Addr::LOCALHOST)),
+    ]
+}
+
+/// The default is not written, so that an agent of the previous release can read the file.
+fn is_loopback_list(prefixes: &[Prefix]) -> bool {
+    prefixes == list_loopback_prefixes()
+}
+
 /// An absolute `http` or `https` URL. It usually contains a secret, so it is never logged.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -175,10 +201,10 @@ impl Default for AgentSettings {
             interfaces: Vec::new(),
             xdp: XdpSettings::default(),
             sflow_address: (Ipv4Addr::LOCALHOST, 6343).into(),
-            sflow_exporters: vec![
-                Prefix::from(IpAddr::V4(Ipv4Addr::LOCALHOST)).truncate(8),
-                Prefix::from(IpAddr::V6(Ipv6Addr::LOCALHOST)),
-            ],
+            sflow_exporters: list_loopback_prefixes(),
+            ipfix_address: None,
+            ipfix_exporters: list_loopback_prefixes(),
+            ipfix_sample_rate: None,
             exchange: ExchangeKind::default(),
             history_limit_mb: HISTORY_LIMIT_MB,
             webhook_url: None,

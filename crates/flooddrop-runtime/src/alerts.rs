@@ -54,6 +54,7 @@ define_alert_codes! {
     SuppressedFlood = "suppressed_flood",
     NoAggregator = "no_aggregator",
     ReceiveLoss = "receive_loss",
+    UnusableIpfix = "unusable_ipfix",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

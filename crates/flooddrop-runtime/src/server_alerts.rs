@@ -97,7 +97,7 @@ pub fn list_alerts(
     if context.sources.list_sources().is_empty() {
         add_alert(
             AlertCode::NoSampleSource,
-            "no data plane or sFlow exporter is attached, so this server contributes no samples",
+            "no data plane, sFlow exporter or IPFIX exporter is attached, so this server contributes no samples",
         );
     }
     if !context.sources.has_data_plane() {

@@ -1,4 +1,4 @@
-//! The attached data planes and sFlow exporters.
+//! The attached data planes and exporters.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -17,13 +17,15 @@ const MAX_LISTED_EXPORTERS: usize = 256;
 const EXPORTER_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// How samples reach the agent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SourceKind {
     /// The kernel or a packet processor, which also drops packets.
     DataPlane,
     /// An sFlow exporter, which drops nothing.
     Sflow,
+    /// An exporter of IPFIX packet sections, which drops nothing.
+    Ipfix,
 }
 
 /// An attached source of samples.
@@ -51,7 +53,7 @@ struct Exporter {
     last_heard_at: Instant,
 }
 
-/// The attached data planes and sFlow exporters.
+/// The attached data planes and exporters.
 #[derive(Default)]
 pub struct SourceRegistry {
     /// The interfaces that are attached now.
@@ -61,7 +63,7 @@ pub struct SourceRegistry {
     /// The samples of all `interfaces` together.
     pub(crate) interface_sample_count: AtomicCounter,
     workers: Mutex<Vec<Weak<WorkerSource>>>,
-    exporters: Mutex<BTreeMap<IpAddr, Exporter>>,
+    exporters: Mutex<BTreeMap<(SourceKind, IpAddr), Exporter>>,
 }
 
 impl SourceRegistry {
@@ -103,10 +105,15 @@ impl SourceRegistry {
         !self.interfaces.lock().is_empty() || workers.iter().any(|entry| entry.strong_count() > 0)
     }
 
-    pub(crate) fn record_exporter(&self, now: Instant, address: IpAddr, sample_count: usize) {
+    pub(crate) fn record_exporter(
+        &self,
+        now: Instant,
+        key: (SourceKind, IpAddr),
+        sample_count: usize,
+    ) {
         let mut exporters = self.exporters.lock();
-        if exporters.len() < MAX_LISTED_EXPORTERS || exporters.contains_key(&address) {
-            let exporter = exporters.entry(address).or_insert(Exporter {
+        if exporters.len() < MAX_LISTED_EXPORTERS || exporters.contains_key(&key) {
+            let exporter = exporters.entry(key).or_insert(Exporter {
                 sample_count: 0,
                 last_heard_at: now,
             });
@@ -138,12 +145,14 @@ impl SourceRegistry {
             fallback_reason: None,
             sample_count: worker.sample_count.get_count(),
         });
-        let exporters = exporters.iter().map(|(address, exporter)| SourceStatus {
-            kind: SourceKind::Sflow,
-            name: address.to_string(),
-            fallback_reason: None,
-            sample_count: exporter.sample_count,
-        });
+        let exporters = exporters
+            .iter()
+            .map(|(&(kind, address), exporter)| SourceStatus {
+                kind,
+                name: address.to_string(),
+                fallback_reason: None,
+                sample_count: exporter.sample_count,
+            });
         interfaces.chain(workers).chain(exporters).collect()
     }
 }
@@ -156,10 +165,14 @@ mod tests {
     fn exporters_are_bounded_and_expire() {
         let (registry, now) = (SourceRegistry::default(), Instant::now());
         for number in 0..1000_u32 {
-            registry.record_exporter(now, number.to_be_bytes().into(), 1);
+            registry.record_exporter(now, (SourceKind::Sflow, number.to_be_bytes().into()), 1);
         }
         assert_eq!(registry.list_sources().len(), MAX_LISTED_EXPORTERS);
-        registry.record_exporter(now + EXPORTER_TIMEOUT, [0, 0, 0, 7].into(), 2);
+        registry.record_exporter(
+            now + EXPORTER_TIMEOUT,
+            (SourceKind::Sflow, [0, 0, 0, 7].into()),
+            2,
+        );
         registry.expire_exporters(now + EXPORTER_TIMEOUT);
         let expected = SourceStatus {
             kind: SourceKind::Sflow,

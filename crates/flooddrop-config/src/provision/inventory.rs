@@ -62,6 +62,7 @@ struct Host {
     peer_port: Option<NonZeroU16>,
     api_port: Option<NonZeroU16>,
     sflow_address: Option<SocketAddr>,
+    ipfix_address: Option<SocketAddr>,
     bgp_source_address: Option<IpAddr>,
     /// Replaces the `interfaces` of the site.
     interfaces: Option<Vec<String>>,
@@ -204,6 +205,9 @@ impl Inventory {
             if host.bgp_source_address.is_some() {
                 return Err("a replica has no bgp_source_address".to_owned());
             }
+            if host.ipfix_address.is_some() {
+                return Err("a replica has no ipfix_address".to_owned());
+            }
             return match (host.sflow_address, &host.interfaces) {
                 (None, None) => Ok(None),
                 _ => Err("a replica has no sflow_address or interfaces".to_owned()),
@@ -212,6 +216,7 @@ impl Inventory {
         let mut agent = self.build_site_settings(site);
         agent.bgp_source_address = host.bgp_source_address.or(agent.bgp_source_address);
         agent.sflow_address = host.sflow_address.unwrap_or(agent.sflow_address);
+        agent.ipfix_address = host.ipfix_address.or(agent.ipfix_address);
         if let Some(interfaces) = host.interfaces.as_ref().or(site.interfaces.as_ref()) {
             agent.interfaces.clone_from(interfaces);
         }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -59,6 +60,9 @@ pub struct UpArguments {
     /// The most drop and rate-limit rules in the log
     #[arg(long, value_name = "N", default_value_t = Policy::default().rule_limit.into(), value_parser = parse_count)]
     rule_limit: u64,
+    /// The packets that an IPFIX sample stands for, if its exporter does not say
+    #[arg(long, value_name = "N")]
+    ipfix_sample_rate: Option<NonZeroU32>,
     /// The round trip that is added between any two sites
     #[arg(long, value_name = "N", default_value_t = 0.0, value_parser = parse_number)]
     wan_rtt_ms: f64,
@@ -105,6 +109,9 @@ impl UpArguments {
         }
         let build_peer = |address: &SocketAddr| Some(BgpPeer::new(*address, self.bgp_asn?));
         let settings = AgentSettings {
+            // Each agent gets the port of its sFlow, which is on 127.0.0.1.
+            ipfix_address: Some(([127, 0, 0, 2], 0).into()),
+            ipfix_sample_rate: self.ipfix_sample_rate,
             uplink_bps: self.uplink_bps,
             bgp_peers: self.bgp_peer.iter().filter_map(build_peer).collect(),
             ..AgentSettings::default()

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use flooddrop_scenario::topology::Topology;
 
 const CONDITIONS_FILE: &str = "conditions.json";
-/// One port for peers, and one for the API (TCP) and sFlow (UDP).
+/// One port for peers, and one for the API (TCP) and, on two addresses, sFlow and IPFIX (UDP).
 pub(crate) const PORTS_PER_NODE: usize = 2;
 /// Each agent of a site connects to routers from an address of its own in 127.0.0.0/24. That leaves
 /// out the addresses of up to 16 routers.
@@ -50,6 +50,7 @@ pub(crate) struct NodeEntry {
     pub(crate) peer_address: SocketAddr,
     pub(crate) api_url: String,
     pub(crate) sflow_address: Option<SocketAddr>,
+    pub(crate) ipfix_address: Option<SocketAddr>,
 }
 
 /// The content of `fleet.json`.
@@ -146,7 +147,8 @@ impl FleetSpec {
                 log_file: host.config_file.with_extension("log"),
                 peer_address: plan.peer_address,
                 api_url: format!("http://{}", plan.api_address),
-                sflow_address: plan.agent.map(|settings| settings.sflow_address),
+                sflow_address: plan.agent.as_ref().map(|settings| settings.sflow_address),
+                ipfix_address: plan.agent.and_then(|settings| settings.ipfix_address),
                 name: plan.name,
             });
         }
@@ -175,6 +177,8 @@ impl FleetSpec {
         let is_agent = self.topology.agents().contains(&node);
         let agent = is_agent.then(|| AgentSettings {
             sflow_address: api_address,
+            ipfix_address: (self.agent_settings.ipfix_address)
+                .map(|address| SocketAddr::new(address.ip(), api_address.port())),
             bgp_source_address: self.select_bgp_source(node),
             ..self.agent_settings.clone()
         });

@@ -1,4 +1,4 @@
-//! A real sFlow exporter's samples of real clients and a real flood.
+//! Real sFlow and IPFIX exporters' samples of real clients and a real flood.
 
 use std::time::Duration;
 
@@ -14,22 +14,39 @@ use crate::{EXECUTABLE, build_flood, format_rule, wait_until};
 #[test]
 #[ignore = "needs root"]
 fn samples_of_pmacct_end_in_one_rule_for_the_flood_and_none_for_the_clients() {
+    check_exporter("sflow", |programs, address| {
+        programs.write_file("pmacctd.conf", &format!(
+            "pcap_interface: eth0\npcap_direction: in\npcap_set_direction: true\nplugins: sfprobe\nsampling_rate: 4\nsfprobe_receiver: {address}\n"
+        ));
+        "pmacctd -f pmacctd.conf".to_owned()
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn samples_of_softflowd_end_in_one_rule_for_the_flood_and_none_for_the_clients() {
+    check_exporter("ipfix", |_, address| {
+        format!("softflowd -d -i eth0 -v psamp -s 4 -n {address} -c none -p none inbound")
+    });
+}
+
+/// `prepare_exporter` takes the agent's address for the protocol `kind`, and returns a command.
+fn check_exporter(kind: &str, prepare_exporter: fn(&Programs, &str) -> String) {
     let network = TestNetwork::create(1).unwrap();
     let server = &network.servers[0];
     let mut programs = Programs::start_services(server);
     let fleet_directory = programs.directory.path().join("fleet");
     programs.start_script(server, &format!(
-        "{EXECUTABLE} fleet up --directory fleet --sites 1 --servers-per-site 3 --log-replicas 1 --threshold-pps {}",
+        "{EXECUTABLE} fleet up --directory fleet --sites 1 --servers-per-site 3 --log-replicas 1 --ipfix-sample-rate 4 --threshold-pps {}",
         KernelFleet::THRESHOLD_PPS
     ));
     let manifest_file = fleet_directory.join("fleet.json");
     wait_until("the fleet is ready", || manifest_file.exists());
     let manifest: Value = read_json_file(&manifest_file).unwrap();
-    programs.write_file("pmacctd.conf", &format!(
-        "pcap_interface: eth0\npcap_direction: in\npcap_set_direction: true\nplugins: sfprobe\nsampling_rate: 4\nsfprobe_receiver: {}\n",
-        manifest["nodes"][0]["sflow_address"].as_str().unwrap()
-    ));
-    programs.start_script(server, "pmacctd -f pmacctd.conf");
+    let address = manifest["nodes"][0][format!("{kind}_address")]
+        .as_str()
+        .unwrap();
+    programs.start_script(server, &prepare_exporter(&programs, address));
     let run_command = |arguments: &str| -> Value {
         let command_line = format!(
             "{EXECUTABLE} --fleet {} --json {arguments}",
@@ -51,7 +68,7 @@ fn samples_of_pmacct_end_in_one_rule_for_the_flood_and_none_for_the_clients() {
     };
     run_clients(&network, || {
         wait_until("the exporter is a sample source", || {
-            run_command("status")["sample_sources"][0]["kind"] == "sflow"
+            run_command("status")["sample_sources"][0]["kind"] == kind
         });
         let mut load = Programs::new();
         load.start_script(

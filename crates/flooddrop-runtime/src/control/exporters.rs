@@ -1,15 +1,15 @@
-//! Turns sFlow datagrams into this server's samples.
+//! Turns the datagrams of sFlow and IPFIX exporters into this server's samples.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Action, MonotonicTime, Policy, Prefix, Sample};
+use flooddrop_core::{Action, MonotonicTime, Policy, Sample};
 use flooddrop_ingest::exporter::{Collector, Datagram, FlowSample};
-use flooddrop_ingest::sflow;
 
 use super::duplicate_filter::DuplicateFilter;
 use super::tunnel_alert;
 use crate::context::AgentContext;
+use crate::sources::SourceKind;
 use crate::subsampler::Subsampler;
 
 /// An exporter may send a second's samples at once.
@@ -17,7 +17,7 @@ const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
 /// The interval between readings of the data plane's totals, which take a system call.
 const TOTALS_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) struct SflowReceiver {
+pub(super) struct ExporterReceiver {
     collector: Collector,
     subsampler: Subsampler,
     /// The collector of the exporters on this host, which may see the same packets as the data plane.
@@ -26,7 +26,7 @@ pub(super) struct SflowReceiver {
     next_totals_time: MonotonicTime,
 }
 
-impl SflowReceiver {
+impl ExporterReceiver {
     pub(super) fn new() -> Self {
         Self {
             collector: Collector::default(),
@@ -49,13 +49,11 @@ impl SflowReceiver {
         context: &AgentContext,
         policy: &Policy,
         now: MonotonicTime,
-        payload: &[u8],
+        kind: SourceKind,
         sender: SocketAddr,
+        datagram: &Datagram,
     ) {
         let source = sender.ip().to_canonical();
-        let Some(datagram) = accept_datagram(context, payload, source) else {
-            return;
-        };
         let is_local =
             source.is_loopback() || source == context.config.node.get_endpoint().address.ip();
         let collector = if is_local {
@@ -63,13 +61,12 @@ impl SflowReceiver {
         } else {
             &mut self.collector
         };
-        let mut report = collector.add_datagram(now, sender, &datagram, &policy.tunnel_sources);
+        let mut report = collector.add_datagram(now, sender, datagram, &policy.tunnel_sources);
         if is_local {
             self.deduct_duplicates(context, &mut report.backlog);
         }
         self.count_samples(context, &report.backlog);
         let counters = &context.counters;
-        counters.sflow_datagrams.add_count(1);
         counters
             .sflow_skipped_samples
             .add_count(datagram.skipped_sample_count);
@@ -80,7 +77,7 @@ impl SflowReceiver {
         if sample_count > 0 {
             context
                 .sources
-                .record_exporter(Instant::now(), source, sample_count);
+                .record_exporter(Instant::now(), (kind, source), sample_count);
         }
         if let Some((source, inner)) = report.unopened_tunnels.first()
             && policy.is_protected(&inner.destination().into())
@@ -155,36 +152,4 @@ impl SflowReceiver {
             .add_exported_allowed_packets(total_weight - sampled_weight);
         samples
     }
-}
-
-/// Decodes `payload`, or counts and logs why it is refused.
-fn accept_datagram(context: &AgentContext, payload: &[u8], source: IpAddr) -> Option<Datagram> {
-    let counters = &context.counters;
-    if !context
-        .config
-        .agent
-        .sflow_exporters
-        .iter()
-        .any(|prefix| prefix.covers(&Prefix::from(source)))
-    {
-        counters.sflow_refused_datagrams.add_count(1);
-        if counters
-            .sflow_refused_datagrams
-            .get_count()
-            .is_power_of_two()
-        {
-            tracing::warn!(%source, "refused an sFlow datagram from outside agent.sflow_exporters");
-        }
-        return None;
-    }
-    let count_error = |error: &sflow::SflowError| {
-        let counter = &counters.sflow_malformed_datagrams;
-        counter.add_count(1);
-        if counter.get_count().is_power_of_two() {
-            tracing::warn!(%source, %error, "refused a malformed sFlow datagram");
-        }
-    };
-    sflow::decode_datagram(payload)
-        .inspect_err(count_error)
-        .ok()
 }
