@@ -25,6 +25,10 @@ const EXPLANATION_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_ATTACK_COUNT: usize = 1024;
 const MAX_MATCH_COUNT: usize = 16;
 
+fn is_challenge(matcher: &Match) -> bool {
+    matcher.tcp_flags == Some(CHALLENGED_FLAGS)
+}
+
 #[derive(Debug)]
 struct AttackEntry {
     attack: Attack,
@@ -41,6 +45,8 @@ struct AttackEntry {
     next_explanation_time: MonotonicTime,
     /// The excess of the vector that those reasons are about.
     explained_pps: u64,
+    /// The lowest suppressed rate at its victim so far, which belongs to an earlier withdrawal.
+    min_suppressed_pps: u64,
 }
 
 impl AttackEntry {
@@ -59,6 +65,46 @@ impl AttackEntry {
         self.before_leak
             .as_ref()
             .map_or(&self.attack, |(_, attack)| attack)
+    }
+
+    /// Adds `elapsed_ms` of `measurement` to the totals. Returns the rate that withdrawals during this
+    /// attack let pass, which is still a part of it.
+    fn add_packets(&mut self, measurement: &Measurement, elapsed_ms: u64) -> u64 {
+        self.min_suppressed_pps = self.min_suppressed_pps.min(measurement.suppressed_pps);
+        let suppressed_pps = measurement.suppressed_pps - self.min_suppressed_pps;
+        let attack = &mut self.attack;
+        (attack.dropped_pps, attack.passed_pps) = (measurement.dropped_pps, measurement.passed_pps);
+        // The samples of a challenge that only counts look like any others that pass.
+        let is_challenge_observed =
+            measurement.dropped_pps == 0 && attack.matches.iter().any(is_challenge);
+        let passed_pps = [
+            measurement.leaked_pps,
+            measurement.observed_pps,
+            measurement.covered_pps,
+            suppressed_pps,
+        ];
+        let matched_pps = (measurement.observed_pps)
+            .saturating_add(measurement.leaked_pps * u64::from(is_challenge_observed));
+        for (total, pps) in [
+            (&mut attack.dropped_packets, measurement.dropped_pps),
+            (
+                &mut attack.passed_packets,
+                passed_pps.into_iter().fold(0, u64::saturating_add),
+            ),
+            (&mut attack.observed_packets, matched_pps),
+        ] {
+            *total = total.saturating_add(scale_count(pps, elapsed_ms, 1000));
+        }
+        suppressed_pps
+    }
+
+    /// Returns whether `pps` of this attack's packets would keep it running.
+    fn is_large_rate(&self, pps: u64, evidence: &Evidence) -> bool {
+        let bps = scale_count(pps, self.attack.peak_bps, self.attack.peak_pps);
+        let is_large =
+            |rate, threshold| scale_count(rate, 100, threshold) >= PARAMETERS.no_rule_load_percent;
+        is_large(pps, evidence.threshold_pps)
+            || (evidence.threshold_bps).is_some_and(|threshold| is_large(bps, threshold))
     }
 
     /// Sets the measured status. Mining follows it at once, even while its report is delayed.
@@ -157,9 +203,7 @@ impl AttackTable {
 
     pub(crate) fn list_challenges(&self) -> Vec<&Match> {
         let matches = self.entries.iter().flat_map(|entry| &entry.attack.matches);
-        matches
-            .filter(|matcher| matcher.tcp_flags == Some(CHALLENGED_FLAGS))
-            .collect()
+        matches.filter(|matcher| is_challenge(matcher)).collect()
     }
 
     pub(crate) fn find_overloading_attack(&self, victim: Prefix) -> Option<&Attack> {
@@ -195,6 +239,7 @@ impl AttackTable {
             last_measured_time: MonotonicTime::ZERO,
             next_explanation_time: MonotonicTime::ZERO,
             explained_pps: 0,
+            min_suppressed_pps: u64::MAX,
         });
         Some(self.entries.len() - 1)
     }
@@ -321,23 +366,19 @@ impl AttackTable {
             convert_to_millis(self.now - entry.last_measured_time.max(entry.start_time));
         entry.last_measured_time = self.now;
         entry.is_overloading = !measurement.overload_limits.is_empty();
-        let (has_rules, attack) = (!entry.attack.matches.is_empty(), &mut entry.attack);
-        (attack.dropped_pps, attack.passed_pps) = (measurement.dropped_pps, measurement.passed_pps);
-        attack.dropped_packets = attack.dropped_packets.saturating_add(scale_count(
-            attack.dropped_pps,
-            elapsed_ms,
-            1000,
-        ));
+        let has_rules = !entry.attack.matches.is_empty();
+        let suppressed_pps = entry.add_packets(measurement, elapsed_ms);
         // An alert continues while an operator's rule drops its excess.
         let load_percent = if has_rules || (entry.reported.is_some() && !is_in_other_attack) {
             measurement.load_percent
         } else {
             measurement.unmatched_load_percent
         };
-        let is_running = load_percent >= PARAMETERS.no_rule_load_percent;
+        let is_running = load_percent >= PARAMETERS.no_rule_load_percent
+            || (has_rules && entry.is_large_rate(suppressed_pps, &measurement.evidence));
         // Part of a vector may be below its own victim's threshold. Renewals keep that attack open.
-        if !is_running && !(has_rules && (entry.reported.is_none() || measurement.dropped_pps > 0))
-        {
+        let is_matching = measurement.dropped_pps > 0 || measurement.observed_pps > 0;
+        if !is_running && !(has_rules && (entry.reported.is_none() || is_matching)) {
             return false;
         }
         entry.update_status(self.now, measurement);
@@ -352,8 +393,10 @@ impl AttackTable {
         let excess = measurement.excess;
         attack.excess_pps = excess.packets.min(max_pps);
         let excess_bps = scale_count(excess.bits, attack.excess_pps.max(1), excess.packets.max(1));
+        let passed_bits = scale_count(suppressed_pps, attack.peak_bps, attack.peak_pps);
+        attack.excess_pps = attack.excess_pps.saturating_add(suppressed_pps);
         attack.peak_pps = attack.peak_pps.max(attack.excess_pps);
-        attack.peak_bps = attack.peak_bps.max(excess_bps);
+        attack.peak_bps = attack.peak_bps.max(excess_bps.saturating_add(passed_bits));
         if attack.evidence.victim.is_none() {
             attack.evidence = measurement.evidence.clone();
         }
@@ -412,6 +455,10 @@ mod tests {
                 unmatched_load_percent: 350,
                 dropped_pps: 0,
                 passed_pps: 700_000 + baseline_pps,
+                leaked_pps: 700_000,
+                observed_pps: 0,
+                covered_pps: 0,
+                suppressed_pps: 0,
                 evidence: Evidence {
                     victim: Some(victim),
                     baseline_pps,

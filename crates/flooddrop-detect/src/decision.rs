@@ -57,7 +57,8 @@ pub struct Hold {
     pub is_held: bool,
 }
 
-/// What is being done about an aggregate's excess.
+/// What is being done about an aggregate's excess. The detector reports what its samples show, and
+/// the management plane derives the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttackStatus {
@@ -71,8 +72,12 @@ pub enum AttackStatus {
     RuleHeld,
     /// Rules match the excess, but the mode, an override or the lack of a data plane lets it pass.
     Observed,
-    /// An operator withdrew a rule, so its traffic passes and is not measured. Only the node sets this.
+    /// An operator withdrew a rule, so its traffic passes.
     Suppressed,
+    /// Rules drop the excess that arrives, but the site loses packets before its filter.
+    Saturated,
+    /// The allowlist lets the excess pass, so it is no longer sampled.
+    Allowlisted,
 }
 
 /// An episode of excess traffic to one address or prefix. Rates are totals of one site.
@@ -102,6 +107,10 @@ pub struct Attack {
     pub dropped_packets: u64,
     /// The latest packet rate to the victim that passes, legitimate traffic included.
     pub passed_pps: u64,
+    /// The packets above the baseline that have passed during the attack.
+    pub passed_packets: u64,
+    /// The part of `passed_packets` that a drop rule or a challenge matched.
+    pub observed_packets: u64,
     /// Sentences that say why passing excess has no drop rule.
     pub missing_evidence: Vec<String>,
     /// The match of the passing excess, for an operator who decides to drop it.
@@ -124,6 +133,8 @@ impl Attack {
             dropped_pps: 0,
             dropped_packets: 0,
             passed_pps: 0,
+            passed_packets: 0,
+            observed_packets: 0,
             missing_evidence: Vec::new(),
             suggested_match: None,
         }

@@ -170,6 +170,13 @@ pub(crate) struct Measurement {
     pub(crate) unmatched_load_percent: u64,
     pub(crate) dropped_pps: u64,
     pub(crate) passed_pps: u64,
+    /// The passing excess that no drop rule matches, and that which one matches.
+    pub(crate) leaked_pps: u64,
+    pub(crate) observed_pps: u64,
+    /// What passed just before its rule.
+    pub(crate) covered_pps: u64,
+    /// What a suppression lets pass, as far as that takes the victim above its normal rate.
+    pub(crate) suppressed_pps: u64,
     pub(crate) evidence: Evidence,
     /// The matches and rates of the limits that the busiest server needs, if it is overloaded.
     pub(crate) overload_limits: Vec<(Match, u64)>,
@@ -215,9 +222,10 @@ pub(crate) fn measure_victim(
         .packets
             > excess.packets / 100
     };
+    let leaked = subtract_normal_rate(counts.passed, normal);
     let status = if is_leaking(counts.observed) && !is_leaking(unmatched) {
         AttackStatus::Observed
-    } else if !is_leaking(subtract_normal_rate(counts.passed, normal)) {
+    } else if !is_leaking(leaked) {
         AttackStatus::Mitigated
     } else if counts.limited.packets > 0 {
         AttackStatus::RateLimited
@@ -274,6 +282,11 @@ pub(crate) fn measure_victim(
             .packets
             .saturating_add(counts.observed.packets)
             .saturating_add(counts.suppressed_passed_pps),
+        leaked_pps: leaked.packets,
+        observed_pps: counts.observed.packets,
+        covered_pps: counts.covered.packets,
+        suppressed_pps: (counts.suppressed_passed_pps)
+            .saturating_sub(normal.packets.saturating_sub(counts.passed.packets)),
         evidence,
         overload_limits,
     }

@@ -226,7 +226,7 @@ Attack:
     site_name: { type: string }
     victim: { $ref: "#/components/schemas/Prefix" }
     active: { type: boolean }
-    status: { enum: [mitigated, unmitigated, rate_limited, rule_held, observed, suppressed] }
+    status: { enum: [mitigated, unmitigated, rate_limited, rule_held, observed, suppressed, saturated, allowlisted] }
     started_at_unix_ms: { $ref: "#/components/schemas/Count" }
     ended_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
     duration_ms: { $ref: "#/components/schemas/Count" }
@@ -239,6 +239,9 @@ Attack:
     passed_pps: { $ref: "#/components/schemas/OptionalCount" }
     dropped_pps: { $ref: "#/components/schemas/OptionalCount" }
     dropped_packets: { $ref: "#/components/schemas/OptionalCount" }
+    passed_packets: { $ref: "#/components/schemas/OptionalCount" }
+    observed_packets: { $ref: "#/components/schemas/OptionalCount" }
+    lost_packets: { $ref: "#/components/schemas/OptionalCount" }
     missing_evidence: { type: array, items: { type: string } }
     suggested_match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }] }
 AttackList:
@@ -275,6 +278,7 @@ HistoryPage:
     next_cursor: { type: [string, "null"] }
     live_rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
     has_more_live_rules: { type: boolean }
+    recorded_since_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
 Policy:
   type: object
   additionalProperties: false
@@ -358,7 +362,7 @@ SampleSource:
   type: object
   required: [kind, name, sample_count]
   properties:
-    kind: { enum: [data_plane, sflow] }
+    kind: { enum: [data_plane, sflow, ipfix] }
     name: { type: string }
     sample_count: { $ref: "#/components/schemas/Count" }
     fallback_reason: { type: [string, "null"] }

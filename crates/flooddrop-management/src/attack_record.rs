@@ -6,8 +6,11 @@ use std::collections::HashSet;
 use flooddrop_core::{Evidence, Match, Prefix, SiteId};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 use flooddrop_node::AttackReport;
-use flooddrop_runtime::SiteFlags;
 use serde::{Deserialize, Serialize};
+
+use crate::attack_status::{
+    AttackTotals, Circumstances, Saturation, convert_to_v2_status, derive_current_status,
+};
 
 /// Files and queries carry these fields in this order. New ones belong in a variant of [`AttackProgress`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +44,13 @@ pub(crate) struct VictimTraffic {
 pub(crate) struct AttackProgress {
     pub(crate) is_active: bool,
     pub(crate) outcome: MitigationOutcome,
+    /// `None` in a record of version 1 or 2.
+    pub(crate) totals: Option<AttackTotals>,
+    pub(crate) saturation: Saturation,
 }
+
+/// The totals that a detector measures: dropped, passed and observed packets.
+pub(crate) type PacketCounts = [u64; 3];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MitigationOutcome {
@@ -59,6 +68,7 @@ enum VersionedProgress {
     EndedV1,
     ActiveV1,
     V2(bool, Box<MitigationOutcome>),
+    V3(bool, Box<(MitigationOutcome, AttackTotals, Saturation)>),
 }
 
 impl From<VersionedProgress> for AttackProgress {
@@ -67,13 +77,35 @@ impl From<VersionedProgress> for AttackProgress {
             VersionedProgress::EndedV1 => (false, MitigationOutcome::default()),
             VersionedProgress::ActiveV1 => (true, MitigationOutcome::default()),
             VersionedProgress::V2(is_active, outcome) => (is_active, *outcome),
+            VersionedProgress::V3(is_active, fields) => {
+                let (outcome, totals, saturation) = *fields;
+                return Self {
+                    is_active,
+                    outcome,
+                    totals: Some(totals),
+                    saturation,
+                };
+            }
         };
-        Self { is_active, outcome }
+        Self {
+            is_active,
+            outcome,
+            ..Self::default()
+        }
     }
 }
 
 impl From<AttackProgress> for VersionedProgress {
-    fn from(AttackProgress { is_active, outcome }: AttackProgress) -> Self {
+    fn from(progress: AttackProgress) -> Self {
+        let AttackProgress {
+            is_active,
+            outcome,
+            totals,
+            saturation,
+        } = progress;
+        if let Some(totals) = totals {
+            return Self::V3(is_active, Box::new((outcome, totals, saturation)));
+        }
         match is_active {
             _ if outcome != MitigationOutcome::default() => Self::V2(is_active, Box::new(outcome)),
             true => Self::ActiveV1,
@@ -83,22 +115,12 @@ impl From<AttackProgress> for VersionedProgress {
 }
 
 impl AttackRecord {
-    /// Creates the record of an ongoing attack. The node cannot tell whether its rules reach a data
-    /// plane, so `site_flags` corrects its status.
-    pub(crate) fn from_report(
-        report: AttackReport,
-        site_flags: SiteFlags,
-        is_victim_observed: bool,
-    ) -> Self {
+    /// Creates the record of an ongoing attack.
+    pub(crate) fn from_report(report: AttackReport, circumstances: &Circumstances) -> Self {
         let attack = report.attack;
-        let is_drop_intended = match attack.status {
-            AttackStatus::Mitigated | AttackStatus::RateLimited => true,
-            AttackStatus::Observed => !is_victim_observed,
-            _ => false,
-        };
-        let lacks_data_plane = is_drop_intended && !site_flags.has_data_plane();
+        let (status, lacks_data_plane) = derive_current_status(attack.status, circumstances);
         // Just after a withdrawal, the detector's window still has samples that the rule covered.
-        let passed_pps = match attack.status {
+        let passed_pps = match status {
             AttackStatus::Suppressed => {
                 (attack.passed_pps).max(attack.excess_pps.saturating_sub(attack.dropped_pps))
             }
@@ -109,11 +131,7 @@ impl AttackRecord {
             started_at_unix_ms: report.started_at_unix_ms,
             id: attack.id,
             victim: attack.victim,
-            status: if lacks_data_plane {
-                AttackStatus::Unmitigated
-            } else {
-                attack.status
-            },
+            status,
             duration_ms: attack.duration_ms,
             excess_pps: attack.excess_pps,
             peak_pps: attack.peak_pps,
@@ -122,6 +140,11 @@ impl AttackRecord {
             matches: attack.matches,
             progress: AttackProgress {
                 is_active: true,
+                totals: Some(AttackTotals::new(
+                    attack.passed_packets,
+                    attack.observed_packets,
+                )),
+                saturation: circumstances.saturation,
                 outcome: MitigationOutcome {
                     lacks_data_plane,
                     traffic: Some(VictimTraffic {
@@ -140,9 +163,54 @@ impl AttackRecord {
         self.progress.is_active
     }
 
-    pub(crate) const fn with_activity(mut self, is_active: bool) -> Self {
-        self.progress.is_active = is_active;
+    pub(crate) fn with_activity(mut self, is_active: bool) -> Self {
+        self.set_activity(is_active);
         self
+    }
+
+    /// Gives an attack that is not active the status of its totals.
+    pub(crate) fn set_activity(&mut self, is_active: bool) {
+        self.progress.is_active = is_active;
+        if let Some(totals) = self.progress.totals.filter(|_| !is_active) {
+            self.status = totals.derive_final_status(self.status, self.get_dropped_packets());
+        }
+    }
+
+    /// Removes what a peer of release 0.3.0 cannot decode.
+    pub(crate) const fn convert_to_v2(&mut self) {
+        (self.status, self.progress.totals) = (convert_to_v2_status(self.status), None);
+    }
+
+    pub(crate) fn get_packet_counts(&self) -> PacketCounts {
+        let totals = self.progress.totals.unwrap_or_default();
+        [
+            self.get_dropped_packets(),
+            totals.passed_packets,
+            totals.observed_packets,
+        ]
+    }
+
+    pub(crate) fn add_packet_counts(&mut self, [dropped, passed, observed]: PacketCounts) {
+        if let Some(traffic) = &mut self.progress.outcome.traffic {
+            traffic.dropped_packets = traffic.dropped_packets.saturating_add(dropped);
+        }
+        if let Some(totals) = &mut self.progress.totals {
+            totals.passed_packets = totals.passed_packets.saturating_add(passed);
+            totals.observed_packets = totals.observed_packets.saturating_add(observed);
+        }
+    }
+
+    /// Counts this record's status and losses as lasting until the attack is `duration_ms` old.
+    pub(crate) fn extend_totals(&mut self, duration_ms: u64) {
+        let traffic = self.progress.outcome.traffic.unwrap_or_default();
+        let victim_pps = traffic.passed_pps.saturating_add(traffic.dropped_pps);
+        let totals = self.progress.totals.get_or_insert_default();
+        totals.extend_duration(
+            duration_ms,
+            self.status,
+            victim_pps,
+            self.progress.saturation,
+        );
     }
 
     pub(crate) fn get_end_unix_ms(&self) -> Option<u64> {
@@ -163,7 +231,36 @@ impl AttackRecord {
     }
 
     /// Says what the status means for the attack's packets.
-    pub(crate) fn describe_status(&self) -> &'static str {
+    pub(crate) fn describe_status(&self) -> String {
+        let (progress, dropped_packets) = (&self.progress, self.get_dropped_packets());
+        let totals = progress.totals.unwrap_or_default();
+        let passed_percent = totals.passed_packets.saturating_mul(100)
+            / totals.passed_packets.saturating_add(dropped_packets).max(1);
+        let is_partly_dropped = (1..100).contains(&passed_percent);
+        let mut clauses = vec![
+            match self.status {
+                AttackStatus::Unmitigated if is_partly_dropped && !self.is_active() => {
+                    "rules dropped only a part of it"
+                }
+                _ => self.describe_cause(),
+            }
+            .to_owned(),
+        ];
+        if is_partly_dropped && self.status != AttackStatus::Mitigated {
+            clauses.push(format!(
+                "{passed_percent}% of its measured packets have passed"
+            ));
+        }
+        if self.is_active() && progress.saturation.is_uplink_full {
+            clauses.push("the site's uplink is full".to_owned());
+        } else if !self.is_active() && totals.uplink_full_ms > 0 {
+            let seconds = totals.uplink_full_ms.div_ceil(1000);
+            clauses.push(format!("the site's uplink was full for {seconds} s"));
+        }
+        clauses.join("; ")
+    }
+
+    fn describe_cause(&self) -> &'static str {
         let traffic = self.progress.outcome.traffic.unwrap_or_default();
         match self.status {
             _ if self.progress.outcome.lacks_data_plane => {
@@ -185,8 +282,15 @@ impl AttackRecord {
             AttackStatus::Suppressed if traffic.dropped_pps > 0 => {
                 "an operator withdrew one of its rules, so what no other rule drops passes"
             }
-            AttackStatus::Suppressed => {
+            AttackStatus::Suppressed if self.progress.totals.is_none() => {
                 "an operator withdrew its rule, so it passes, and may go on after this record ends"
+            }
+            AttackStatus::Suppressed => "an operator withdrew its rule, so it passes",
+            AttackStatus::Saturated => {
+                "rules drop what arrives, but packets, legitimate ones too, are lost before the filter"
+            }
+            AttackStatus::Allowlisted => {
+                "the allowlist lets it pass, and it may go on after this record ends"
             }
         }
     }
@@ -235,7 +339,10 @@ pub(crate) fn sort_attacks(records: &mut [AttackRecord]) {
         Reverse(match record.get_end_unix_ms() {
             None => (
                 true,
-                record.status == AttackStatus::Unmitigated,
+                matches!(
+                    record.status,
+                    AttackStatus::Unmitigated | AttackStatus::Saturated
+                ),
                 record.peak_pps,
             ),
             Some(end_unix_ms) => (false, false, end_unix_ms),
@@ -299,29 +406,6 @@ mod tests {
     }
 
     #[test]
-    fn status_without_a_data_plane_follows_the_mode_of_the_victim() {
-        for (is_observed, expected) in [
-            (true, AttackStatus::Observed),
-            (false, AttackStatus::Unmitigated),
-        ] {
-            let attack = flooddrop_detect::Attack::new(
-                1,
-                "192.0.2.1".parse().unwrap(),
-                AttackStatus::Observed,
-            );
-            let report = AttackReport {
-                site: SiteId(0),
-                started_at_unix_ms: 0,
-                attack,
-            };
-            assert_eq!(
-                AttackRecord::from_report(report, SiteFlags::default(), is_observed).status,
-                expected
-            );
-        }
-    }
-
-    #[test]
     fn suppressed_excess_counts_as_passed() {
         let mut attack = flooddrop_detect::Attack::new(
             1,
@@ -334,7 +418,7 @@ mod tests {
             started_at_unix_ms: 0,
             attack,
         };
-        let record = AttackRecord::from_report(report, SiteFlags::default(), false);
+        let record = AttackRecord::from_report(report, &Circumstances::default());
         assert_eq!(record.progress.outcome.traffic.unwrap().passed_pps, 600_000);
     }
 }

@@ -15,6 +15,7 @@
 
 mod api;
 mod attack_record;
+mod attack_status;
 mod attacks;
 mod blocking;
 mod confinement;

@@ -8,6 +8,7 @@ use flooddrop_detect::AttackStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::attack_record::AttackRecord;
+use crate::attack_status::convert_to_v2_status;
 
 /// Bounds the reports of 300 sites to about 2 MB.
 const MAX_VICTIM_COUNT: usize = 100;
@@ -32,8 +33,16 @@ const fn get_severity(status: AttackStatus) -> u8 {
         AttackStatus::RuleHeld => 0,
         AttackStatus::Mitigated => 1,
         AttackStatus::RateLimited => 2,
-        AttackStatus::Observed | AttackStatus::Suppressed => 3,
-        AttackStatus::Unmitigated => 4,
+        AttackStatus::Observed | AttackStatus::Suppressed | AttackStatus::Allowlisted => 3,
+        AttackStatus::Saturated => 4,
+        AttackStatus::Unmitigated => 5,
+    }
+}
+
+impl VictimTotals {
+    /// Removes what a peer of release 0.3.0 cannot decode.
+    pub(crate) const fn convert_to_v2(&mut self) {
+        self.status = convert_to_v2_status(self.status);
     }
 }
 

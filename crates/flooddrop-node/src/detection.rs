@@ -23,6 +23,23 @@ pub struct AttackReport {
     pub attack: Attack,
 }
 
+/// What lets an attack pass although the detector knows of rules for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[expect(
+    clippy::struct_excessive_bools,
+    reason = "the conditions are independent"
+)]
+pub struct AttackConditions {
+    /// Whether a suppression covers one of its matches.
+    pub has_suppressed_match: bool,
+    /// Whether it has matches, and suppressions cover all of them.
+    pub has_only_suppressed_matches: bool,
+    /// Whether observe mode or an override applies to its victim's rules.
+    pub is_dropping_disabled: bool,
+    /// Whether its victim has a local challenge or rate limit.
+    pub has_limit: bool,
+}
+
 /// A step in an attack's life cycle. Every server of the site reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AttackNotification {

@@ -287,7 +287,7 @@ fn sflow_flood_gets_a_rule_whose_withdrawal_is_a_suppression() {
 fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() {
     let mut fleet = TestFleet::start_sites(&[2]);
     let (peer, restarted) = (fleet.create_client(0), fleet.create_client(1));
-    let _flood_guard = start_flood(&fleet);
+    let flood_guard = start_flood(&fleet);
     let wait_for_entry = |client: &Client, entry_type: Option<&str>, status: &str| {
         let mut entry = Value::Null;
         wait_until(
@@ -328,10 +328,7 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
     let rule_path = format!("/v1/rules/{}", rule["id"].as_str().unwrap());
     peer.send_request("DELETE", &rule_path, "")
         .expect_status(200);
-    assert_eq!(
-        wait_for_entry(&restarted, Some("attack_ended"), "suppressed"),
-        id
-    );
+    assert_eq!(wait_for_entry(&restarted, None, "suppressed"), id);
     wait_until("a dry run counts the suppressed flood", || {
         let reply = restarted.send_request(
             "POST",
@@ -340,6 +337,20 @@ fn attack_keeps_its_id_across_a_restart_and_follows_the_mode_and_a_withdrawal() 
         );
         reply.expect_status(200)["newly_matched_pps"].as_u64() > Some(0)
     });
+    // An attack that is no longer measured ends after 3 s.
+    let get_duration_ms = || {
+        let attacks = peer.get_json("/v1/attacks?active=true");
+        attacks["attacks"][0]["duration_ms"].as_u64().unwrap()
+    };
+    let withdrawal_ms = get_duration_ms();
+    wait_until("the suppressed attack has continued for 4 s", || {
+        get_duration_ms() > withdrawal_ms + 4000
+    });
+    drop(flood_guard);
+    assert_eq!(
+        wait_for_entry(&restarted, Some("attack_ended"), "suppressed"),
+        id
+    );
 }
 
 #[test]

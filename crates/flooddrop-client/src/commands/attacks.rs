@@ -167,6 +167,7 @@ fn format_attack_table(attacks: &[Value]) -> String {
             format_text(&attack["victim"]),
             format_quantity(&attack["peak_pps"]),
             format_quantity(&attack["dropped_packets"]),
+            format_quantity(&attack["passed_packets"]),
             format_time(&attack["started_at_unix_ms"]),
             format_millis(&attack["duration_ms"]),
             format_attack_state(attack),
@@ -174,7 +175,8 @@ fn format_attack_table(attacks: &[Value]) -> String {
     });
     format_table(
         [
-            "ATTACK", "SITE", "VICTIM", "PEAK PPS", "DROPPED", "STARTED", "DURATION", "STATE",
+            "ATTACK", "SITE", "VICTIM", "PEAK PPS", "DROPPED", "PASSED", "STARTED", "DURATION",
+            "STATE",
         ],
         rows,
     )
@@ -205,6 +207,11 @@ fn format_attack_details(attack: &Value) -> String {
             "Packets dropped",
             format_quantity(&attack["dropped_packets"]),
         ),
+        ("Packets passed", format_passed_packets(attack)),
+        (
+            "Packets lost",
+            format_nonzero_count(&attack["lost_packets"], "before the filter"),
+        ),
         (
             "Missing evidence",
             join_items(&attack["missing_evidence"], "\n", format_text),
@@ -220,6 +227,21 @@ fn format_attack_details(attack: &Value) -> String {
         evidence.retain(|(name, _)| !["Samples", "Collateral"].contains(name));
     }
     format_properties(properties.into_iter().chain(evidence))
+}
+
+fn format_nonzero_count(count: &Value, suffix: &str) -> String {
+    match get_count(count) {
+        0 => String::new(),
+        _ => format!("{} {suffix}", format_quantity(count)),
+    }
+}
+
+fn format_passed_packets(attack: &Value) -> String {
+    let passed = format_nonzero_count(&attack["passed_packets"], "above the baseline");
+    match format_nonzero_count(&attack["observed_packets"], "would have been dropped") {
+        observed if observed.is_empty() => passed,
+        observed => format!("{passed}, of which {observed}"),
+    }
 }
 
 fn format_suggested_rule(matcher: &Value) -> String {

@@ -35,13 +35,14 @@ export function setToken(token) {
  * Sends a request, and throws an {@link ApiError} unless it succeeds.
  * @param {string} path Relative to the page, so that a proxy can add a prefix.
  * @param {Record<string, string>} parameters Those with an empty value are left out.
+ * @param {Record<string, string>} headers
  */
-export async function sendRequest(path, parameters = {}, method = "GET") {
+export async function sendRequest(path, parameters = {}, method = "GET", headers = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== ""));
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`${path}?${query}`, {
     method,
-    headers: { Authorization: `Bearer ${getToken()}` },
+    headers: { ...headers, Authorization: `Bearer ${getToken()}` },
     cache: "no-store",
     signal: method === "GET" ? AbortSignal.any([timeout, readController.signal]) : timeout,
   });

@@ -20,30 +20,45 @@ import {
   formatNames,
   formatQuantity,
 } from "./format.js";
-import { createHistoryTable } from "./history.js";
+import { createHistoryTable, listCreations } from "./history.js";
 import { buildLink } from "./route.js";
 import { loadRuleTable } from "./rules.js";
+import { createScoreTable } from "./signals.js";
 
 const MAX_LISTED_MATCHES = 3;
 const MAX_LISTED_HEADERS = 5;
+const MAX_LISTED_RULES = 20;
+/** A rule that ends the measurement of an attack can follow the last one by this long. */
+const MEASUREMENT_DELAY_MS = 3000;
+const CRITICAL_STATUSES = ["unmitigated", "saturated"];
 
 /** @param {Attack} attack */
 function getSiteName(attack) {
   return attack.site_name ?? `site ${attack.site}`;
 }
 
-/** @param {Attack} attack */
-function formatDroppedPackets({ dropped_packets: count }) {
+/** @param {number | null} count */
+function formatPackets(count) {
   return count === null ? "unknown" : formatQuantity(count, "");
 }
 
 /** @param {{active?: boolean, status: string}} attack */
 function createStatusBadge({ active = true, status }) {
-  if (!active && status === "suppressed")
-    return createBadge("neutral", "suppressed, no longer measured");
-  if (!active) return createBadge("neutral", `ended, ${status}`);
+  if (!active && status === "allowlisted")
+    return createBadge("neutral", `${status}, no longer measured`);
+  if (!active)
+    return createBadge(
+      CRITICAL_STATUSES.includes(status) ? "warning" : "neutral",
+      `ended, ${status}`,
+    );
   if (status === "mitigated") return createBadge("good", status);
-  return createBadge(status === "unmitigated" ? "critical" : "warning", status);
+  return createBadge(CRITICAL_STATUSES.includes(status) ? "critical" : "warning", status);
+}
+
+/** @param {Attack} attack */
+function createVictimLink({ id, victim }) {
+  const link = createLink(buildLink({ attack: id }), createElement("code", "", id));
+  return createElement("div", "", createElement("div", "", victim), link);
 }
 
 /** @param {Victim} victim */
@@ -72,14 +87,23 @@ export function createAttackTable(attacks, emptyText = "No recent attack.") {
     attacks,
     [
       { title: "Status", render: createStatusBadge },
-      { title: "Victim", render: (attack) => attack.victim },
+      { title: "Victim and attack", className: "text", render: createVictimLink },
       { title: "Site", render: getSiteName },
       {
         title: "Peak",
         className: "number",
         render: (attack) => formatQuantity(attack.peak_pps, "pps"),
       },
-      { title: "Dropped", className: "number", render: formatDroppedPackets },
+      {
+        title: "Dropped",
+        className: "number",
+        render: (attack) => formatPackets(attack.dropped_packets),
+      },
+      {
+        title: "Passed",
+        className: "number",
+        render: (attack) => formatPackets(attack.passed_packets),
+      },
       { title: "Start (UTC)", render: (attack) => formatDateTime(attack.started_at_unix_ms) },
       {
         title: "Duration",
@@ -87,10 +111,6 @@ export function createAttackTable(attacks, emptyText = "No recent attack.") {
         render: (attack) => formatDuration(attack.duration_ms),
       },
       { title: "Signature", className: "text", render: createSignature },
-      {
-        title: "Attack",
-        render: ({ id }) => createLink(buildLink({ attack: id }), createElement("code", "", id)),
-      },
     ],
     emptyText,
   );
@@ -112,6 +132,7 @@ export function createVictimTable(victims, siteNames) {
     [
       {
         title: "Victim",
+        className: "text",
         render: (victim) => createLink(buildLink({ attack: victim.attack_id }), victim.victim),
       },
       { title: "Status", render: createVictimBadge },
@@ -184,8 +205,24 @@ function createAttackTiles(attack) {
       formatQuantity(evidence.baseline_pps, "pps"),
       `threshold ${formatQuantity(evidence.threshold_pps, "pps")} above it`,
     ),
-    createTile("Packets dropped", formatDroppedPackets(attack), "estimated from samples"),
+    createTile("Packets dropped", formatPackets(attack.dropped_packets), "estimated from samples"),
+    createTile(
+      "Attack packets passed",
+      formatPackets(attack.passed_packets),
+      attack.observed_packets
+        ? `rules would have dropped ${formatPackets(attack.observed_packets)}`
+        : "above the normal rate",
+    ),
   ];
+  if (attack.lost_packets)
+    tiles.push(
+      createTile(
+        "Packets lost",
+        formatPackets(attack.lost_packets),
+        "before the filter",
+        "critical",
+      ),
+    );
   if (attack.matches.length > 0)
     tiles.push(
       createShareTile(
@@ -214,6 +251,23 @@ function createSection(title, content) {
   return createElement("section", "", ...children);
 }
 
+/**
+ * Returns a table of the operators' rules for the victim during `attack`, if there were any.
+ * @param {Attack} attack
+ */
+async function loadOperatorRules(attack) {
+  /** @type {HistoryPage} */
+  const page = await fetchJson("v1/history", {
+    category: "operator",
+    address: attack.victim,
+    since_unix_ms: String(attack.started_at_unix_ms),
+    until_unix_ms: String(attack.started_at_unix_ms + attack.duration_ms + MEASUREMENT_DELAY_MS),
+    limit: String(MAX_LISTED_RULES),
+  });
+  const entries = [...page.entries, ...listCreations(page.live_rules)];
+  return entries.length > 0 ? [createHistoryTable(entries)] : [];
+}
+
 /** @param {string} id */
 export async function loadAttack(id) {
   /** @type {Attack} */
@@ -222,12 +276,10 @@ export async function loadAttack(id) {
   const timeline = await fetchJson("v1/history", { attack: id, category: "attack" });
   // The rules that are in force now may belong to a later attack on the same victim.
   const rules = attack.active
-    ? await loadRuleTable({ address: attack.victim, origin: "automatic", limit: "20" })
+    ? await loadRuleTable({ address: attack.victim, limit: String(MAX_LISTED_RULES) })
     : null;
+  const operatorRules = attack.active ? [] : await loadOperatorRules(attack);
   const createLine = (/** @type {string} */ text) => createElement("p", "", text);
-  const factors = (attack.evidence.factors ?? []).map(({ name, points }) =>
-    createLine(`${name.replaceAll("_", " ")}: ${points > 0 ? "+" : ""}${points} points`),
-  );
   const suggestion = attack.suggested_match
     ? [
         createMatch(attack.suggested_match),
@@ -241,17 +293,18 @@ export async function loadAttack(id) {
       "p",
       "",
       createStatusBadge(attack),
-      ` ${attack.victim} at ${getSiteName(attack)}. ${attack.active ? "Now" : "When last measured"}: ${attack.status_reason}.`,
+      ` ${attack.victim} at ${getSiteName(attack)}. ${attack.active ? "Now" : "In all"}: ${attack.status_reason}.`,
     ),
     createLine(
       `Started ${formatDateTime(attack.started_at_unix_ms)} UTC, duration ${formatDuration(attack.duration_ms)}`,
     ),
     createAttackTiles(attack),
-    createSection("Evidence", factors),
+    createSection("Evidence", createScoreTable(attack.evidence.factors ?? [])),
     createSection("Missing evidence", attack.missing_evidence.map(createLine)),
     createSection("A rule that you could add", suggestion),
     createSection("Matches", attack.matches.map(createMatch)),
-    createSection("This server's automatic rules for the victim", rules ? [rules.table] : []),
+    createSection("This server's rules for the victim", rules ? [rules.table] : []),
+    createSection("Operators' rules for the victim during the attack", operatorRules),
     createSection("Sampled packets", [
       createHeaderTable(attack.evidence),
       createButton("", () => downloadEvidence(attack.id), "Download pcap"),

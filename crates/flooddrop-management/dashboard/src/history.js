@@ -1,7 +1,7 @@
 // The table of history entries.
 
 /** @import { Column } from "./dom.js" */
-/** @import { HistoryEntry, Tone } from "./types.js" */
+/** @import { HistoryEntry, Rule, Tone } from "./types.js" */
 import { createBadge, createElement, createLink, createMatch, createTable } from "./dom.js";
 import { formatDateTime, formatQuantity } from "./format.js";
 import { buildLink } from "./route.js";
@@ -52,4 +52,13 @@ export function createHistoryTable(entries) {
   // The entries of an attack have no author.
   const columns = entries.every((entry) => entry.attack) ? COLUMNS.slice(0, -1) : COLUMNS;
   return createTable(entries, columns, "No matching entries.");
+}
+
+/**
+ * Returns the entries that created `rules`.
+ * @param {Rule[]} rules
+ * @returns {HistoryEntry[]}
+ */
+export function listCreations(rules) {
+  return rules.map((rule) => ({ type: "create", time_unix_ms: rule.created_at_unix_ms, rule }));
 }

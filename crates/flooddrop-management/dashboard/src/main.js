@@ -116,7 +116,10 @@ function showDetails(signal) {
   getElement("details-body").ariaBusy = "true";
   dialog.showModal();
   const loadContent = () => (attack ? loadAttack(attack) : loadServers(site ?? ""));
-  void runPanel({ id: "details-body", loadContent, intervalMs: DETAILS_INTERVAL_MS }, signal);
+  void runPanel(
+    { id: "details-body", loadContent, intervalMs: DETAILS_INTERVAL_MS, hasFixedCost: true },
+    signal,
+  );
 }
 
 async function showRoute() {

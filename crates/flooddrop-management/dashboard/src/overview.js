@@ -18,7 +18,7 @@ import { TrafficPlot } from "./plot.js";
 import { createSiteOverview } from "./sites.js";
 
 const MAX_LISTED_ATTACKS = 12;
-const PASSING_STATUSES = ["unmitigated", "observed", "suppressed", "rule_held"];
+const PASSING_STATUSES = ["unmitigated", "observed", "suppressed", "allowlisted", "rule_held"];
 
 const plot = new TrafficPlot(getElement("traffic-plot"), getElement("traffic-legend"));
 const siteSearch = getTypedElement("site-search", HTMLInputElement);
@@ -31,10 +31,14 @@ function describeAttacks(fleet, victims) {
   const siteCount = fleet.sites.filter((site) => site.reachable && site.attack_count > 0).length;
   const names = formatNames(victims.map((victim) => victim.victim));
   const passingCount = victims.filter(({ status }) => PASSING_STATUSES.includes(status)).length;
+  const saturatedCount = victims.filter(({ status }) => status === "saturated").length;
   const limitedCount = victims.filter(({ status }) => status === "rate_limited").length;
   return [
     `${formatCount(fleet.attack_count, "attack")}${names && ` on ${names}`} at ${formatCount(siteCount, "site")}.`,
     passingCount > 0 ? `Not stopped for ${formatCount(passingCount, "victim")}.` : "",
+    saturatedCount > 0
+      ? `Not stopped for ${formatCount(saturatedCount, "victim")}, because packets are lost before the filter.`
+      : "",
     limitedCount > 0
       ? `Not stopped, only limited, for ${formatCount(limitedCount, "victim")}.`
       : "",
@@ -53,6 +57,8 @@ function assessFleet(fleet, victims) {
     sentences.push(
       `A flood of ${formatQuantity(fleet.traffic.suppressed_pps, "pps")} passes, because its rule was withdrawn.`,
     );
+  const fullSites = fleet.alerts["uplink_full"];
+  if (fullSites) sentences.push(`The uplink is full at ${formatNames(fullSites)}.`);
   if ("allowlisted_flood" in fleet.alerts)
     sentences.push("The allowlist has let a flood pass within the last minute.");
   const isCritical = sentences.length > 0;
@@ -83,11 +89,14 @@ function createAlerts(fleet) {
   const lines = Object.entries(fleet.alerts).map(([code, siteNames]) => {
     const message = siteAlerts.find((alert) => alert.code === code)?.message ?? "";
     const source = siteNames.length > 1 ? `. At ${siteNames[0]}` : "";
-    return `${code.replaceAll("_", " ")} at ${formatNames(siteNames)}${source}: ${message}`;
+    const text = `${code.replaceAll("_", " ")} at ${formatNames(siteNames)}${source}: ${message}`;
+    return createElement("li", code === "uplink_full" ? "critical" : "warning", text);
   });
   for (const { name, alerts = [] } of fleet.replicas)
-    lines.push(...alerts.map((alert) => `${name}: ${alert.message}`));
-  return lines.map((line) => createElement("li", "warning", line));
+    lines.push(
+      ...alerts.map((alert) => createElement("li", "warning", `${name}: ${alert.message}`)),
+    );
+  return lines;
 }
 
 /**

@@ -5,7 +5,13 @@ import { describeError } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
 
-/** @typedef {{id: string, loadContent: () => Promise<Content[]>, intervalMs: number}} Panel */
+/**
+ * @typedef {object} Panel
+ * @property {string} id
+ * @property {() => Promise<Content[]>} loadContent
+ * @property {number} intervalMs
+ * @property {boolean} [hasFixedCost] Its duration is network delay, so a slow reply causes no backoff.
+ */
 
 /** A search that is left open uses at most this share of one of the agent's cores. */
 const MAX_BUSY_SHARE = 0.05;
@@ -22,7 +28,7 @@ export function sleep(durationMs) {
  * @param {Panel} panel
  * @param {AbortSignal} signal
  */
-export async function runPanel({ id, loadContent, intervalMs }, signal) {
+export async function runPanel({ id, loadContent, intervalMs, hasFixedCost = false }, signal) {
   const container = getElement(id);
   let previousDurationMs = 0;
   while (!signal.aborted) {
@@ -42,7 +48,7 @@ export async function runPanel({ id, loadContent, intervalMs }, signal) {
     updateChildren(container, ...content);
     container.ariaBusy = null;
     // One slow reply may be a pause of the agent, and not the cost of the search.
-    const durationMs = performance.now() - startTime;
+    const durationMs = hasFixedCost ? 0 : performance.now() - startTime;
     const backoffMs = Math.min(
       Math.min(durationMs, previousDurationMs) / MAX_BUSY_SHARE,
       MAX_INTERVAL_MS,

@@ -60,10 +60,25 @@ function describeWithdrawal(rule) {
     : "Matching packets will pass, unless another rule drops them.";
 }
 
+/**
+ * Returns the rule's current version, unless more than its expiry differs from `rule`.
+ * @param {Rule} rule
+ */
+async function fetchEqualVersion(rule) {
+  /** @type {Rule} */
+  const current = await fetchJson(`v1/rules/${rule.id}`);
+  const keys = /** @type {const} */ (["origin", "action", "pps", "match", "rule_mode", "sites"]);
+  const isEqual = keys.every((key) => JSON.stringify(current[key]) === JSON.stringify(rule[key]));
+  return isEqual ? current.version : null;
+}
+
 /** @param {Rule} rule */
 function confirmWithdrawal(rule) {
+  const precondition = { version: rule.version, fetchEqualVersion: () => fetchEqualVersion(rule) };
   confirmDeletion({
     path: `v1/rules/${rule.id}`,
+    // A local rule never changes.
+    ...(rule.scope === "local" ? {} : { precondition }),
     title: `Withdraw rule ${rule.id}`,
     match: rule.match,
     effect: describeWithdrawal(rule),

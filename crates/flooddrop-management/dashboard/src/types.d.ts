@@ -39,6 +39,7 @@ export interface Evidence {
 
 export interface Rule {
   id: string;
+  version: number;
   scope: string;
   origin: string;
   action: "allow" | "challenge" | "drop" | "rate_limit";
@@ -69,6 +70,9 @@ export interface Attack {
   peak_bps: number;
   status_reason: string;
   dropped_packets: number | null;
+  passed_packets: number | null;
+  observed_packets: number | null;
+  lost_packets: number | null;
   missing_evidence: string[];
   suggested_match: Match | null;
   matches: Match[];
@@ -106,6 +110,7 @@ export interface HistoryPage {
   next_cursor: string | null;
   live_rules: Rule[];
   has_more_live_rules: boolean;
+  recorded_since_unix_ms: number | null;
 }
 
 export interface HistoryEntry {

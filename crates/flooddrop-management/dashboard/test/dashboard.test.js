@@ -8,6 +8,7 @@ import { once } from "node:events";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
@@ -147,8 +148,12 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
   await page
     .locator("#headline.critical", { hasText: "passes, because its rule was withdrawn" })
     .waitFor();
-  await page.locator("#attacks").getByText("suppressed, no longer measured").first().waitFor();
+  // An attack ends 3 s after its last measurement.
+  await sleep(5000);
+  await page.locator("#headline", { hasText: "2 attacks on 198.18.0.1" }).waitFor();
+  await page.locator("#victims").getByRole("row", { name: "198.18.0.1 suppressed" }).waitFor();
   flood.abort();
+  await page.locator("#attacks").getByText("ended, suppressed").first().waitFor();
 
   await page.getByRole("link", { name: "Suppressions" }).click();
   const clearButtons = page.getByRole("button", { name: "Clear", exact: true });

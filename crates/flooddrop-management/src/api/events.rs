@@ -106,6 +106,8 @@ struct HistoryPage {
     /// Empty unless the search has `since_unix_ms`.
     live_rules: Vec<RuleJson>,
     has_more_live_rules: bool,
+    /// `None` from a server of release 0.3.0.
+    recorded_since_unix_ms: Option<u64>,
 }
 
 impl HistoryPage {
@@ -125,6 +127,7 @@ impl HistoryPage {
                 .take(page_length)
                 .map(EntryView)
                 .collect(),
+            recorded_since_unix_ms: Some(answer.recorded_since_unix_ms).filter(|it| *it > 0),
             has_more_live_rules: rules.len() > page_length,
             live_rules: rules
                 .into_iter()

@@ -50,7 +50,7 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
         record.is_active()
             && matches!(
                 record.status,
-                AttackStatus::Unmitigated | AttackStatus::RateLimited
+                AttackStatus::Unmitigated | AttackStatus::RateLimited | AttackStatus::Saturated
             )
     });
 
@@ -63,7 +63,7 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
         allowlist_entries = allowlist_entry_count as u64,
             "Live allowlist entries of the log";
         unmitigated_attacks = attacks.len() as u64,
-            "Ongoing attacks at this site that pass, wholly or in part, in enforce mode";
+            "Ongoing attacks at this site that pass, wholly or in part, in enforce mode, or saturate it";
     }
     metrics.add_traffic(&context.data_plane.get_totals());
     metrics.add_node_counters(&node_counters);

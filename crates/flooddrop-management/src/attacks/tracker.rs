@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Mode, Prefix};
+use flooddrop_core::{Action, Mode, MonotonicTime, Prefix};
 use flooddrop_detect::AttackEventKind;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::{AttackNotification, AttackReport, Node};
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::lease::WebhookLease;
 use super::table::AttackRecordTable;
 use crate::attack_record::{AttackRecord, AttackSearch, sort_attacks};
+use crate::attack_status::{Circumstances, Saturation};
 use crate::blocking::run_blocking;
 use crate::confinement::Confinement;
 use crate::history::{Category, HistorySearch, HistoryService};
@@ -36,6 +37,30 @@ fn is_observed(node: &Node, victim: Prefix) -> bool {
         .filter(|(prefix, _)| prefix.covers(&victim));
     let longest = covering.max_by_key(|(prefix, _)| prefix.length());
     longest.map_or(modes.default, |(_, mode)| *mode) == Mode::Observe
+}
+
+/// Returns the part of the circumstances of `report` that the node knows.
+fn inspect_report(node: &Node, saturation: Saturation, report: &AttackReport) -> Circumstances {
+    Circumstances {
+        conditions: node.inspect_attack(&report.attack),
+        is_victim_observed: is_observed(node, report.attack.victim),
+        saturation,
+        ..Circumstances::default()
+    }
+}
+
+fn measure_saturation(node: &Node, now: MonotonicTime) -> Saturation {
+    match node.get_site_lost_pps() {
+        0 => Saturation::default(),
+        lost_pps => {
+            let rates = node.get_status(now).site.totals.rates;
+            Saturation::new(
+                lost_pps,
+                rates.passed_pps.saturating_add(rates.dropped_pps),
+                false,
+            )
+        }
+    }
 }
 
 /// The table, and the signals between the tasks that feed, sync, store and announce it.
@@ -146,15 +171,16 @@ impl AttackTracker {
     ) {
         while let Some(notification) = notifications.recv().await {
             let AttackNotification { kind, report, .. } = *notification;
-            let (now, victim) = (Instant::now(), report.attack.victim);
-            let read = self
-                .context
-                .control
-                .read_node(move |node, _| (is_observed(node, victim), node.members().len()));
-            let Ok((is_observed, member_count)) = read.await else {
+            let now = Instant::now();
+            let read = self.context.control.read_node(move |node, now| {
+                let circumstances = inspect_report(node, measure_saturation(node, now), &report);
+                (circumstances, report, node.members().len())
+            });
+            let Ok((mut circumstances, report, member_count)) = read.await else {
                 return;
             };
-            let record = self.build_record(report, is_observed);
+            circumstances.has_ended = kind == AttackEventKind::Ended;
+            let record = self.build_record(report, circumstances);
             self.update_table(|table| {
                 table.handle_report(now, Some(kind), record);
                 table.set_member_count(member_count);
@@ -167,18 +193,21 @@ impl AttackTracker {
 
     pub(super) async fn refresh_measurements(&self) -> Result<(), ControlStopped> {
         let (control, read_time) = (&self.context.control, Instant::now());
-        let read = control.read_node(|node, _| {
-            let reports = node.list_attacks().into_iter();
+        let read = control.read_node(|node, now| {
+            let (reports, saturation) = (
+                node.list_attacks().into_iter(),
+                measure_saturation(node, now),
+            );
             reports
-                .map(|report| (is_observed(node, report.attack.victim), report))
+                .map(|report| (inspect_report(node, saturation, &report), report))
                 .collect::<Vec<_>>()
         });
         let reports = read.await?;
         let ids = reports.iter().map(|(_, report)| report.attack.id).collect();
         self.update_table(|table| {
             table.retain_detections(read_time, &ids);
-            for (is_observed, report) in reports {
-                table.handle_report(read_time, None, self.build_record(report, is_observed));
+            for (circumstances, report) in reports {
+                table.handle_report(read_time, None, self.build_record(report, circumstances));
             }
         });
         if self.needs_lease() {
@@ -187,8 +216,16 @@ impl AttackTracker {
         Ok(())
     }
 
-    fn build_record(&self, report: AttackReport, is_observed: bool) -> AttackRecord {
-        AttackRecord::from_report(report, self.context.get_site_flags(), is_observed)
+    fn build_record(&self, report: AttackReport, mut circumstances: Circumstances) -> AttackRecord {
+        let (flags, examples) = (
+            self.context.get_site_flags(),
+            &report.attack.evidence.example_headers,
+        );
+        let rules = (examples.iter()).filter_map(|header| self.context.filter.find_rule(header));
+        let allowed_count = rules.filter(|rule| rule.action == Action::Allow).count();
+        circumstances.is_allowlisted = 2 * allowed_count > examples.len();
+        circumstances.has_data_plane = flags.has_data_plane();
+        AttackRecord::from_report(report, &circumstances)
     }
 
     fn get_table_path(&self) -> PathBuf {

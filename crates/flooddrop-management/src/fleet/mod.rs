@@ -265,7 +265,12 @@ impl FleetClient {
         let identity = self.responder.context.config.node.identity;
         let is_selected = |other| server.is_none_or(|server| server == other);
         let answer = if site == identity.site && is_selected(identity.server) {
-            decode_frame(&self.responder.answer_query(identity, query).await?)
+            decode_frame(
+                &self
+                    .responder
+                    .answer_query(identity, query, crate::query::FORMAT_VERSION)
+                    .await?,
+            )
         } else {
             let mut endpoints = self.list_agents(site).await?;
             endpoints.retain(|endpoint| is_selected(endpoint.identity.server));

@@ -12,13 +12,14 @@ use flooddrop_runtime::{AgentContext, AlertCode, ControlStopped};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
+use crate::attack_record::AttackRecord;
 use crate::attacks::AttackTracker;
 use crate::confinement::Confinement;
 use crate::events::EventBuffer;
 use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
 use crate::query::{
-    FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, PeerQuery, ServerReport, SiteStatusReport,
-    decode_query, encode_frame,
+    FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery, ServerReport,
+    SiteStatusReport, decode_query, encode_frame,
 };
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
 use crate::status::{Alert, Status};
@@ -43,25 +44,38 @@ impl Responder {
         Status::collect(&self.context, &self.events).await
     }
 
-    /// Returns the frame that answers `query`.
+    /// Returns the frame that answers `query`, for a peer of format `version`.
     pub(super) async fn answer_query(
         &self,
         peer: PeerIdentity,
         query: PeerQuery,
+        version: u32,
     ) -> Result<Vec<u8>, ControlStopped> {
-        let identity = self.context.config.node.identity;
+        let (identity, is_v2) = (self.context.config.node.identity, version < FORMAT_VERSION);
+        let convert_records = |records: &mut [AttackRecord]| {
+            (records.iter_mut().filter(|_| is_v2)).for_each(AttackRecord::convert_to_v2);
+        };
         Ok(match query {
-            PeerQuery::Site => encode_frame(&self.build_site_report().await?),
+            PeerQuery::Site => {
+                let mut report = self.build_site_report().await?;
+                convert_records(&mut report.attacks);
+                (report.victims.iter_mut().filter(|_| is_v2)).for_each(VictimTotals::convert_to_v2);
+                encode_frame(&report)
+            }
             PeerQuery::FeatureLevel => encode_frame(&flooddrop_core::FeatureLevel::LATEST),
             PeerQuery::Server => encode_frame(&ServerReport::from(self.collect_status().await?)),
             PeerQuery::Estimate(matcher) => encode_frame(&self.estimate_match(*matcher).await?),
-            PeerQuery::Attacks => encode_frame(&self.attacks.list_attacks().await?),
-            PeerQuery::SearchAttacks(search) => encode_frame(
-                &self
-                    .attacks
-                    .search_attacks(search, Confinement::default())
-                    .await?,
-            ),
+            PeerQuery::Attacks => {
+                let mut records = self.attacks.list_attacks().await?;
+                convert_records(&mut records);
+                encode_frame(&records)
+            }
+            PeerQuery::SearchAttacks(search) => {
+                let mut answer =
+                    (self.attacks.search_attacks(search, Confinement::default())).await?;
+                convert_records(&mut answer.records);
+                encode_frame(&answer)
+            }
             PeerQuery::ConfinedAttacks(search, confinement) => {
                 encode_frame(&self.attacks.search_attacks(search, confinement).await?)
             }
@@ -69,7 +83,15 @@ impl Responder {
                 search.confinement = confinement;
                 encode_frame(&self.search_history(*search).await?)
             }
-            PeerQuery::History(search) => encode_frame(&self.search_history(*search).await?),
+            PeerQuery::History(search) => {
+                let mut answer = self.search_history(*search).await?;
+                for entry in &mut answer.entries {
+                    if let Subject::Attack(_, record) = &mut entry.subject {
+                        convert_records(std::slice::from_mut(record));
+                    }
+                }
+                encode_frame(&answer)
+            }
             PeerQuery::LocalRules(terms) => {
                 encode_frame(&serde_json::json!(self.search_local_rules(&terms).await?).to_string())
             }
@@ -164,6 +186,7 @@ impl Responder {
             entries: self.history.search_entries(search).await,
             server: self.context.config.node.identity.server,
             complete_since_unix_ms: self.history.read_complete_since_unix_ms().await,
+            recorded_since_unix_ms: self.history.read_start_unix_ms(Category::Policy).await,
         })
     }
 
@@ -269,7 +292,7 @@ impl Responder {
     async fn answer_frame(&self, connection: &mut Connection) -> io::Result<()> {
         let (query, version) = decode_query(&connection.receiver.receive().await?)?;
         let server = connection.peer.server;
-        if version < FORMAT_VERSION {
+        if version < MIN_FORMAT_VERSION {
             tracing::debug!(%server, version, "refused a query of release 0.1.0, which must upgrade through 0.3.0");
             return Err(io::ErrorKind::Unsupported.into());
         }
@@ -280,7 +303,7 @@ impl Responder {
         if is_revoked.await.map_err(io::Error::other)? {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let answer = self.answer_query(connection.peer, query).await;
+        let answer = self.answer_query(connection.peer, query, version).await;
         connection
             .sender
             .send(&answer.map_err(io::Error::other)?)

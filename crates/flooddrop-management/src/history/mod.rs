@@ -180,11 +180,16 @@ impl HistoryService {
 
     /// Returns the time since which the history has every attack of the site.
     pub(crate) async fn read_complete_since_unix_ms(self: &Arc<Self>) -> u64 {
+        self.read_start_unix_ms(Category::Attack).await
+    }
+
+    /// Returns the time of the oldest entry of `category`, or else the current time.
+    pub(crate) async fn read_start_unix_ms(self: &Arc<Self>, category: Category) -> u64 {
         let history = Arc::clone(self);
         let permit = Arc::clone(&self.search_permits).acquire_owned().await;
         let read = move || {
             let _permit = permit;
-            history.lock_current_store().read_complete_since_unix_ms()
+            history.lock_current_store().read_start_unix_ms(category)
         };
         run_blocking(read).await.unwrap_or_else(read_system_unix_ms)
     }
@@ -229,7 +234,7 @@ impl HistoryService {
         let limit_bytes = u64::from(config.agent.history_limit_mb.get()) * 1_000_000;
         let directory = config.node.data_directory.join("history");
         let mut store = HistoryStore::open_directory(&directory, limit_bytes);
-        if store.read_complete_since_unix_ms().is_none() {
+        if store.read_start_unix_ms(Category::Attack).is_none() {
             let marker = (self.context.started_at_unix_ms, Subject::CompletenessMarker);
             self.write_subjects(&mut store, vec![marker]);
         }

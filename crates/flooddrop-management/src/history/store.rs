@@ -139,9 +139,9 @@ impl HistoryStore {
         self.logs[category as usize].append_record(entry.id, &record)
     }
 
-    /// Returns the time since which every attack of the site is retained.
-    pub(super) fn read_complete_since_unix_ms(&self) -> Option<u64> {
-        let segments = self.logs[Category::Attack as usize].list_segments();
+    /// Returns the time of the oldest entry of `category`. Since then, every attack of the site is retained.
+    pub(super) fn read_start_unix_ms(&self, category: Category) -> Option<u64> {
+        let segments = self.logs[category as usize].list_segments();
         let mut oldest_first = segments.iter().rev();
         oldest_first
             .find_map(|segment| segment.read_entries().map(|entry| entry.time_unix_ms).min())

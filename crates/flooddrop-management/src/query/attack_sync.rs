@@ -5,6 +5,7 @@ use flooddrop_detect::AttackStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::attack_record::AttackRecord;
+use crate::attack_status::{AttackTotals, convert_to_v2_status};
 
 /// The figures in the latest notification of an attack. A higher `sequence` replaces a lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,6 +14,7 @@ pub(crate) struct Announcement {
     duration_ms: u64,
     peak_pps: u64,
     peak_bps: u64,
+    /// One that release 0.3.0 can decode.
     status: AttackStatus,
 }
 
@@ -27,7 +29,7 @@ impl Announcement {
             duration_ms: record.duration_ms,
             peak_pps: record.peak_pps,
             peak_bps: record.peak_bps,
-            status: record.status,
+            status: convert_to_v2_status(record.status),
         }
     }
 
@@ -45,7 +47,8 @@ impl Announcement {
             Self::MIN_INTERVAL_MS << self.sequence.min(Self::MAX_INTERVAL_EXPONENT);
         (has_grown || !announced_victim.covers(&record.victim))
             && elapsed_ms >= Self::MIN_INTERVAL_MS
-            || record.status != self.status && elapsed_ms >= status_interval_ms
+            || convert_to_v2_status(record.status) != self.status
+                && elapsed_ms >= status_interval_ms
     }
 }
 
@@ -101,6 +104,19 @@ pub(crate) struct AttackState {
     /// Only a query has this flag, after its version.
     #[serde(skip)]
     pub(crate) is_provisional: bool,
+    /// From version 3 on, a query and a reply end with these.
+    #[serde(skip)]
+    pub(crate) totals: Option<AttackTotals>,
+}
+
+pub(super) fn list_totals(states: &[AttackState]) -> Vec<Option<AttackTotals>> {
+    states.iter().map(|state| state.totals).collect()
+}
+
+pub(super) fn set_totals(states: &mut [AttackState], totals: Vec<Option<AttackTotals>>) {
+    for (state, totals) in states.iter_mut().zip(totals) {
+        state.totals = totals;
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,8 +125,28 @@ pub(crate) struct SyncRequest {
     pub(crate) needs_lease: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "EncodedSyncReply", into = "EncodedSyncReply")]
 pub(crate) struct SyncReply {
     pub(crate) states: Vec<AttackState>,
     pub(crate) is_lease_granted: bool,
+}
+
+type EncodedSyncReply = (Vec<AttackState>, bool, Vec<Option<AttackTotals>>);
+
+impl From<EncodedSyncReply> for SyncReply {
+    fn from((mut states, is_lease_granted, totals): EncodedSyncReply) -> Self {
+        set_totals(&mut states, totals);
+        Self {
+            states,
+            is_lease_granted,
+        }
+    }
+}
+
+impl From<SyncReply> for EncodedSyncReply {
+    fn from(reply: SyncReply) -> Self {
+        let totals = list_totals(&reply.states);
+        (reply.states, reply.is_lease_granted, totals)
+    }
 }

@@ -9,6 +9,7 @@ pub(crate) use self::attack_sync::{
 };
 pub(crate) use self::client::{QUERY_TIMEOUT, QueryClient};
 pub(crate) use self::protocol::{
-    AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, PeerQuery, ReplicaReport,
-    ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame, encode_query,
+    AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery,
+    ReplicaReport, ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame,
+    encode_query,
 };

@@ -11,7 +11,7 @@ use flooddrop_runtime::TrafficPoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::attack_sync::SyncRequest;
+use super::attack_sync::{SyncRequest, list_totals, set_totals};
 use crate::attack_record::{AttackRecord, AttackSearch};
 use crate::confinement::Confinement;
 use crate::history::{HistorySearch, Note, StoredEntry};
@@ -20,7 +20,9 @@ use crate::status::{Alert, Status};
 use crate::victims::VictimTotals;
 
 /// Follows each query.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
+/// That of release 0.3.0, which is sent attack records in its own layout.
+pub(crate) const MIN_FORMAT_VERSION: u32 = 2;
 /// The longest answer to [`PeerQuery::LocalRules`].
 pub(crate) const MAX_REPORTED_RULES: usize = 50;
 const MAX_MISSING_FIELDS: usize = 8;
@@ -90,6 +92,8 @@ pub(crate) struct HistoryAnswer {
     pub(crate) complete_since_unix_ms: u64,
     /// The rules that were live from before the interval until after it.
     pub(crate) live_rules: Vec<EncodedRule>,
+    /// The server has recorded no change before this time. It is 0 in version 2.
+    pub(crate) recorded_since_unix_ms: u64,
 }
 
 /// One server's own state.
@@ -170,15 +174,19 @@ pub(crate) fn encode_query(query: &PeerQuery) -> Vec<u8> {
     let mut frame = encode_frame(&(query, FORMAT_VERSION));
     if let PeerQuery::SyncAttacks(request) = query {
         let flags = request.states.iter().map(|state| state.is_provisional);
-        frame.extend(encode_frame(&flags.collect::<Vec<_>>()));
+        frame.extend(encode_frame(&(
+            flags.collect::<Vec<_>>(),
+            list_totals(&request.states),
+        )));
     }
     frame
 }
 
 /// Returns the query and the sender's format version.
 pub(crate) fn decode_query(frame: &[u8]) -> io::Result<(PeerQuery, u32)> {
-    let (mut query, version, flags): (_, _, Vec<bool>) = decode_frame(frame)?;
+    let (mut query, version, flags, totals): (_, _, Vec<bool>, _) = decode_frame(frame)?;
     if let PeerQuery::SyncAttacks(request) = &mut query {
+        set_totals(&mut request.states, totals);
         for (state, is_provisional) in request.states.iter_mut().zip(flags) {
             state.is_provisional = is_provisional;
         }

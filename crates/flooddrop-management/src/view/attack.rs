@@ -16,7 +16,7 @@ pub(crate) struct AttackView<'a> {
     victim: Prefix,
     active: bool,
     status: AttackStatus,
-    status_reason: &'static str,
+    status_reason: String,
     started_at_unix_ms: u64,
     ended_at_unix_ms: Option<u64>,
     duration_ms: u64,
@@ -26,6 +26,9 @@ pub(crate) struct AttackView<'a> {
     passed_pps: Option<u64>,
     dropped_pps: Option<u64>,
     dropped_packets: Option<u64>,
+    passed_packets: Option<u64>,
+    observed_packets: Option<u64>,
+    lost_packets: Option<u64>,
     missing_evidence: &'a [String],
     suggested_match: Option<&'a Match>,
     matches: &'a [Match],
@@ -44,7 +47,7 @@ impl<'a> AttackView<'a> {
 
 impl<'a> From<&'a AttackRecord> for AttackView<'a> {
     fn from(record: &'a AttackRecord) -> Self {
-        let outcome = &record.progress.outcome;
+        let (outcome, totals) = (&record.progress.outcome, record.progress.totals);
         Self {
             id: record.format_id(),
             site: record.site,
@@ -62,6 +65,9 @@ impl<'a> From<&'a AttackRecord> for AttackView<'a> {
             passed_pps: outcome.traffic.map(|traffic| traffic.passed_pps),
             dropped_pps: outcome.traffic.map(|traffic| traffic.dropped_pps),
             dropped_packets: outcome.traffic.map(|traffic| traffic.dropped_packets),
+            passed_packets: totals.map(|totals| totals.passed_packets),
+            observed_packets: totals.map(|totals| totals.observed_packets),
+            lost_packets: totals.map(|totals| totals.lost_packets),
             missing_evidence: &outcome.missing_evidence,
             suggested_match: outcome.suggested_match.as_ref(),
             matches: &record.matches,

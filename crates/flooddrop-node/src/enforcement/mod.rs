@@ -9,13 +9,13 @@ mod splitting;
 use flooddrop_core::{
     Action, Match, MonotonicTime, Origin, PacketHeader, Revision, RuleId, Sample, SiteId, Verdict,
 };
-use flooddrop_detect::{Attack, AttackStatus};
+use flooddrop_detect::Attack;
 use flooddrop_log::{EncodedRule, LogState, Refusal, RuleTable};
 
 use self::modes::RuleModes;
 pub(crate) use self::rule_set::{CombinedRules, DetectorRules};
 use crate::clock::Clock;
-use crate::detection::Detection;
+use crate::detection::{AttackConditions, Detection};
 use crate::local_rules::{EndCause, LocalChange, LocalRules};
 use crate::overrides::Overrides;
 use crate::pulse::PulseHistory;
@@ -116,35 +116,23 @@ impl Enforcement {
         sample
     }
 
-    /// Corrects the status of `attack`. The detector knows that rules match the flood, but not
-    /// whether a suppression, the mode or an override lets it pass.
-    pub(crate) fn correct_attack_status(&self, state: &LogState, attack: &mut Attack) {
-        if matches!(
-            attack.status,
-            AttackStatus::Mitigated | AttackStatus::RateLimited | AttackStatus::Observed
-        ) {
-            let examples = &attack.evidence.example_headers;
-            let is_suppressed =
-                |matcher| (self.suppressions.split_flood_match(matcher, examples)).is_empty();
-            let rules = self.view_rules(state);
-            if attack.matches.iter().any(is_suppressed) {
-                attack.status = AttackStatus::Suppressed;
-            } else if self.modes.is_dropping_disabled(rules, &attack.victim) {
-                attack.status = AttackStatus::Observed;
-            }
-        }
-    }
-
-    /// Corrects the status of an attack that has ended. Its last measurement, just after a
-    /// withdrawal, can have found the flood's remaining samples without a rule. An attack that
-    /// continues stays unmitigated, since suppressed traffic is not what keeps it active.
-    pub(crate) fn correct_final_status(&self, attack: &mut Attack) {
-        let is_suppressed = |matcher| self.suppressions.split_match(matcher).is_empty();
-        if attack.status == AttackStatus::Unmitigated
-            && !attack.matches.is_empty()
-            && attack.matches.iter().all(is_suppressed)
-        {
-            attack.status = AttackStatus::Suppressed;
+    pub(crate) fn inspect_attack(&self, state: &LogState, attack: &Attack) -> AttackConditions {
+        let (examples, matches) = (&attack.evidence.example_headers, &attack.matches);
+        let destination = Match::from_destination(attack.victim);
+        AttackConditions {
+            has_suppressed_match: (matches.iter()).any(|matcher| {
+                self.suppressions
+                    .split_flood_match(matcher, examples)
+                    .is_empty()
+            }),
+            has_only_suppressed_matches: !matches.is_empty()
+                && (matches.iter())
+                    .all(|matcher| self.suppressions.split_match(matcher).is_empty()),
+            is_dropping_disabled: (self.modes)
+                .is_dropping_disabled(self.view_rules(state), &attack.victim),
+            has_limit: (self.local_rules.iter()).any(|entry| {
+                entry.rule.action != Action::Drop && entry.rule.matcher.overlaps(&destination)
+            }),
         }
     }
 

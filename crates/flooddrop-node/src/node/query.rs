@@ -166,12 +166,13 @@ impl Node {
             .detector
             .list_attacks()
             .into_iter()
-            .map(|mut attack| {
-                self.enforcement
-                    .correct_attack_status(self.log.state(), &mut attack);
-                self.detection.build_report(&self.clock, attack)
-            })
+            .map(|attack| self.detection.build_report(&self.clock, attack))
             .collect()
+    }
+
+    /// Returns what may let `attack` pass, which the detector's status does not consider.
+    pub fn inspect_attack(&self, attack: &flooddrop_detect::Attack) -> crate::AttackConditions {
+        self.enforcement.inspect_attack(self.log.state(), attack)
     }
 
     /// Estimates from this server's recent samples what `matcher` would apply to.

@@ -478,29 +478,12 @@ fn attack_is_observed_while_an_override_disables_its_rule() {
         let mut node = create_node(0);
         let matcher = build_match(1, 128);
         decide_rules(&mut node, 1, [matcher.clone()]);
-        let attack = Attack {
-            id: 1,
-            victim: matcher.dst_addr.unwrap(),
-            status: AttackStatus::Mitigated,
-            duration_ms: 0,
-            excess_pps: 0,
-            peak_pps: 0,
-            peak_bps: 0,
-            evidence: Evidence::default(),
-            matches: vec![matcher],
-            dropped_pps: 0,
-            dropped_packets: 0,
-            passed_pps: 0,
-            missing_evidence: Vec::new(),
-            suggested_match: None,
-        };
-        let get_status = |node: &Node| {
-            let mut attack = attack.clone();
-            node.enforcement
-                .correct_attack_status(node.log_state(), &mut attack);
-            attack.status
-        };
-        assert_eq!(get_status(&node), AttackStatus::Mitigated);
+        let mut attack = Attack::new(1, matcher.dst_addr.unwrap(), AttackStatus::Mitigated);
+        attack.matches.push(matcher);
+        assert_eq!(
+            node.inspect_attack(&attack),
+            crate::AttackConditions::default()
+        );
         let target = if disables_all {
             OverrideTarget::DisableAll
         } else {
@@ -513,7 +496,7 @@ fn attack_is_observed_while_an_override_disables_its_rule() {
             Author::default(),
         )
         .unwrap();
-        assert_eq!(get_status(&node), AttackStatus::Observed);
+        assert!(node.inspect_attack(&attack).is_dropping_disabled);
     }
 }
 

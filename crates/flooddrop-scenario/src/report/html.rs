@@ -1,16 +1,17 @@
 //! The report as one HTML file, with no scripts and no outside requests.
 
+use flooddrop_core::number::format_count;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use super::Report;
 use super::text::{FLOOD_COLUMNS, FLOOD_TABLE_NOTE};
-use super::{FloodReport, Report};
 
 const STYLE: &str = include_str!("report.css");
 
-fn render_table<const N: usize>(
+fn render_table<'a>(
     title: &str,
-    columns: [&str; N],
-    rows: impl ExactSizeIterator<Item = [String; N]>,
+    columns: impl IntoIterator<Item = &'a str>,
+    rows: impl ExactSizeIterator<Item: IntoIterator<Item = String>>,
 ) -> Markup {
     html! {
         @if rows.len() > 0 {
@@ -45,6 +46,18 @@ impl Report {
                 rule.matcher.to_string(),
             ]
         });
+        let mut flood_columns = FLOOD_COLUMNS.to_vec();
+        flood_columns.splice(1..1, ["Victims", "Rate"]);
+        let floods = self.floods.iter().map(|flood| {
+            let victims: Vec<_> = flood.victims.iter().map(ToString::to_string).collect();
+            let rate = format!("{}pps", format_count(flood.pps as f64));
+            let mut row = flood.format_row().to_vec();
+            row.splice(1..1, [victims.join(", "), rate]);
+            row
+        });
+        // Violations and exceeded limits precede the warnings.
+        let findings = self.format_findings();
+        let cause = findings.first().filter(|_| !self.has_passed());
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -56,9 +69,9 @@ impl Report {
                 }
                 body {
                     h1 { (self.name) }
-                    p.verdict.passed[self.has_passed()] { (self.format_verdict()) }
-                    ul { @for finding in self.format_findings() { li { (finding) } } }
-                    (render_table("Floods", FLOOD_COLUMNS, self.floods.iter().map(FloodReport::format_row)))
+                    p.verdict.passed[self.has_passed()] { (self.format_verdict()) @if let Some(cause) = cause { br; (cause) } }
+                    ul { @for finding in &findings[usize::from(cause.is_some())..] { li { (finding) } } }
+                    (render_table("Floods", flood_columns, floods))
                     @if !self.floods.is_empty() { p { (FLOOD_TABLE_NOTE) } }
                     (render_table("Figures", ["Figure", "Value"], figures))
                     h2 { "Plots" }
@@ -75,7 +88,7 @@ impl Report {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::report::{FloodOutcome, SiteReport, TimeToDrop};
+    use crate::report::{FloodOutcome, FloodReport, SiteReport, TimeToDrop};
 
     #[test]
     fn names_stay_text_and_a_missed_flood_is_marked() {
@@ -91,6 +104,8 @@ mod tests {
         };
         let flood = FloodReport {
             name: name.clone(),
+            victims: vec!["192.0.2.0/28".parse().unwrap()],
+            pps: 3_000_000,
             outcome: FloodOutcome::Missed,
             sites: vec![site],
             fleet_time_to_drop_ms: None,
@@ -100,12 +115,15 @@ mod tests {
         let page = Report {
             name,
             floods: vec![flood],
+            exceeded_limits: vec!["the cause".to_owned()],
             ..Report::default()
         }
         .render_html()
         .unwrap();
         assert!(!page.contains("<script"));
         assert!(page.contains("class=\"failed\"") && page.contains("never dropped"));
+        assert!(page.contains(">192.0.2.0/28</td>") && page.contains(">3.00Mpps</td>"));
+        assert!(page.contains("<br>limit exceeded: the cause</p>"));
         // The title, the heading, the table and the legend.
         assert_eq!(page.matches("&lt;script&gt;").count(), 4);
     }

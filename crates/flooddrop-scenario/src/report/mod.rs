@@ -125,6 +125,10 @@ impl FloodOutcome {
 #[derive(Clone, Debug, Serialize)]
 pub struct FloodReport {
     pub name: String,
+    /// For each IP version, the longest prefix that covers a sample of the destinations.
+    pub victims: Vec<flooddrop_core::Prefix>,
+    /// The full rate at all sites together, before thinning.
+    pub pps: u64,
     pub outcome: FloodOutcome,
     pub sites: Vec<SiteReport>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -193,6 +193,8 @@ impl Scorer<'_> {
             .extend(outcome.format_warning(&attack.flow.name, passed_percent));
         report.floods.push(FloodReport {
             name: attack.flow.name.clone(),
+            victims: super::threshold::cover_victims(attack.flow),
+            pps: round_to_u64(attack.flow.schedule.total_pps),
             outcome,
             sites: site_reports,
             fleet_time_to_drop_ms: fleet_timings.iter().map(|timing| timing.time_to_drop).max(),

@@ -64,6 +64,26 @@ pub(super) fn find_attacked_times(facts: &RunFacts, flow: &Flow) -> (Vec<f64>, V
     )
 }
 
+/// Returns, for each IP version, the longest prefix that covers a sample of the destinations of `flow`.
+pub(super) fn cover_victims(flow: &Flow) -> Vec<Prefix> {
+    let mut prefixes: Vec<Prefix> = Vec::new();
+    for header in create_generator(flow).take(VICTIM_SAMPLE_COUNT) {
+        let victim = Prefix::from(header.destination());
+        match prefixes
+            .iter_mut()
+            .find(|it| it.family() == victim.family())
+        {
+            Some(prefix) => {
+                while !prefix.covers(&victim) {
+                    *prefix = prefix.truncate(prefix.length() - 1);
+                }
+            }
+            None => prefixes.push(victim),
+        }
+    }
+    prefixes
+}
+
 fn list_thresholds(facts: &RunFacts, flow: &Flow) -> Vec<Thresholds> {
     let policy = &facts.scenario.policy;
     let mut generator = create_generator(flow);

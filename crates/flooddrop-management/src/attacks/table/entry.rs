@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use flooddrop_core::{Match, Prefix, convert_to_millis};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 
-use crate::attack_record::AttackRecord;
+use crate::attack_record::{AttackRecord, PacketCounts};
 use crate::attacks::recorder::POLL_INTERVAL;
 use crate::query::{Announcement, AttackKey, AttackState, Delivery};
 
@@ -73,8 +73,8 @@ pub(crate) struct AttackStep {
 pub(super) struct AttackDetection {
     pub(super) id: u64,
     pub(super) start_time: Instant,
-    /// The dropped packets that the detector's total omits, because they preceded it.
-    pub(super) missed_packets: u64,
+    /// The packets that the detector's totals omit, because they preceded it.
+    pub(super) missed_packets: PacketCounts,
 }
 
 #[derive(Clone)]
@@ -198,6 +198,7 @@ impl TrackedAttack {
             delivery: self.get_shared_delivery(),
             announcement: self.announcement,
             is_provisional: self.is_provisional,
+            totals: attack.progress.totals,
         }
     }
 
@@ -217,6 +218,10 @@ impl TrackedAttack {
             let traffic = attack.progress.outcome.traffic.get_or_insert_default();
             traffic.dropped_packets = state.dropped_packets;
         }
+        if let Some(totals) = &state.totals {
+            (attack.progress.totals.get_or_insert_default()).merge_totals(totals);
+            attack.set_activity(attack.is_active());
+        }
         if !self.is_exempt_from_delivery() || state.delivery == Delivery::End {
             self.delivery = self.delivery.max(state.delivery);
             self.merge_announcement(state.announcement);
@@ -235,12 +240,11 @@ impl TrackedAttack {
         let Some((detection, mut measured)) = self.detection.zip(self.measurement.clone()) else {
             return;
         };
+        let missed_ms = convert_to_millis(detection.start_time - self.start_time);
+        measured.duration_ms = measured.duration_ms.saturating_add(missed_ms);
+        measured.add_packet_counts(detection.missed_packets);
+        self.record.extend_totals(measured.duration_ms);
         let known = self.build_state(now);
-        if let Some(traffic) = &mut measured.progress.outcome.traffic {
-            traffic.dropped_packets = traffic
-                .dropped_packets
-                .saturating_add(detection.missed_packets);
-        }
         if self.is_detected_late() {
             let is_missed = |matcher: &&Match| {
                 measured.matches.is_empty()
@@ -260,8 +264,6 @@ impl TrackedAttack {
                 .collect();
             measured.matches.splice(..0, missed);
         }
-        let missed_ms = convert_to_millis(detection.start_time - self.start_time);
-        measured.duration_ms = measured.duration_ms.saturating_add(missed_ms);
         (measured.id, measured.started_at_unix_ms) = (known.id, known.started_at_unix_ms);
         if !self.record.matches.is_empty() {
             measured.evidence = std::mem::take(&mut self.record.evidence);
@@ -313,7 +315,7 @@ impl TrackedAttack {
     }
 
     pub(super) fn end_detection(&mut self, steps: &mut Vec<AttackStep>) {
-        let missed_packets = self.record.get_dropped_packets();
+        let missed_packets = self.record.get_packet_counts();
         match self.other_detections.pop() {
             Some(next) => {
                 (self.detection, self.measurement) = (
@@ -346,7 +348,7 @@ impl TrackedAttack {
             .map_or(self.start_time, |detection| detection.start_time);
         Self {
             detection: self.detection.take().map(|detection| AttackDetection {
-                missed_packets: 0,
+                missed_packets: PacketCounts::default(),
                 ..detection
             }),
             measurement: Some(record.clone()),
@@ -359,7 +361,8 @@ impl TrackedAttack {
     }
 
     pub(super) fn end_attack(&mut self, steps: &mut Vec<AttackStep>) {
-        (self.record.progress.is_active, self.detection) = (false, None);
+        self.record.set_activity(false);
+        self.detection = None;
         self.has_unsent_change = true;
         self.emit_step(AttackEventKind::Ended, steps);
     }

@@ -13,7 +13,7 @@ use flooddrop_detect::AttackEventKind;
 use super::entry::{
     AttackDetection, AttackStep, LATE_DETECTION_AGE, PEER_STATE_TIMEOUT, PeerState, TrackedAttack,
 };
-use crate::attack_record::AttackRecord;
+use crate::attack_record::{AttackRecord, PacketCounts};
 use crate::query::{AttackKey, AttackState, Delivery};
 
 /// Older attacks are only in the history.
@@ -157,7 +157,7 @@ impl AttackRecordTable {
         let mut detection = AttackDetection {
             id: report.id,
             start_time: now,
-            missed_packets: 0,
+            missed_packets: PacketCounts::default(),
         };
         let key = AttackKey::new(report);
         let is_resumed = |entry: &TrackedAttack| {
@@ -170,7 +170,7 @@ impl AttackRecordTable {
         };
         if let Some(index) = self.find_closest_entry(report.victim, is_resumed) {
             let entry = &mut self.entries[index];
-            detection.missed_packets = entry.record.get_dropped_packets();
+            detection.missed_packets = entry.record.get_packet_counts();
             (entry.detection, entry.unconfirmed_since) = (Some(detection), Some(now));
             return;
         }
@@ -409,7 +409,7 @@ impl AttackRecordTable {
 
     fn adopt_identity(&mut self, now: Instant, index: usize, peer: &PeerState) {
         let mut entry = self.entries[index].split_off_detection();
-        let own_packets = entry.record.get_dropped_packets();
+        let own_packets = entry.record.get_packet_counts();
         if self.entries[index].is_recorded {
             self.entries[index].end_superseded_attack(&mut self.steps);
         } else {
@@ -430,7 +430,9 @@ impl AttackRecordTable {
         }
         entry.merge_state(&peer.state);
         if let Some(detection) = &mut entry.detection {
-            detection.missed_packets = entry.record.get_dropped_packets() - own_packets;
+            let packets = entry.record.get_packet_counts();
+            detection.missed_packets =
+                std::array::from_fn(|index| packets[index] - own_packets[index]);
         }
         entry.emit_step(AttackEventKind::Updated, &mut self.steps);
         self.entries.push(entry);

@@ -221,10 +221,11 @@ fn attack_statuses_and_overrides_cost_less_than_loading_the_staged_rules() {
     let measure_requests = |_| {
         let start = std::time::Instant::now();
         for _ in 0..5000 {
-            let mut attack = Attack::new(1, victim, AttackStatus::Mitigated);
-            node.enforcement
-                .correct_attack_status(node.log_state(), &mut attack);
-            assert_eq!(attack.status, AttackStatus::Mitigated);
+            let attack = Attack::new(1, victim, AttackStatus::Mitigated);
+            assert_eq!(
+                node.inspect_attack(&attack),
+                crate::AttackConditions::default()
+            );
         }
         let (now, scope, target) = (
             node.clock.now,

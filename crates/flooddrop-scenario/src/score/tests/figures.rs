@@ -17,7 +17,7 @@ fn an_exact_rule_has_the_known_figures() {
     let report = Records::with_mitigation("", EXACT_MATCH).score_records();
     assert!(report.has_passed(), "{report}");
     let expected = json!([{
-        "name": "syn", "outcome": "dropped",
+        "name": "syn", "victims": ["198.18.0.1"], "pps": 10_000_000, "outcome": "dropped",
         "sites": [{
             "site": 0, "threshold_multiple": 10.0, "time_to_drop_ms": 200, "crashed_fraction": 0.0,
             "slowest_server": "site0-server1", "pulse_time_to_drop_ms": [200]

@@ -109,8 +109,8 @@ fn lower_ttl_applies_to_live_local_rules() {
 }
 
 #[test]
-fn unmitigated_attack_is_suppressed_only_once_it_has_ended_with_no_other_match() {
-    use flooddrop_detect::AttackStatus::{Mitigated, Suppressed, Unmitigated};
+fn attack_has_only_suppressed_matches_if_it_has_no_other() {
+    use flooddrop_detect::{Attack, AttackStatus};
 
     let (mut node, mut machine) = (create_node(0), create_machine(1));
     let matches = [build_match(5, 128), build_match(6, 128)];
@@ -119,18 +119,17 @@ fn unmitigated_attack_is_suppressed_only_once_it_has_ended_with_no_other_match()
         &Operation::Suppress(RuleId::Local(1), matches[0].clone()),
     );
     apply_snapshot(&mut node, machine.state());
-    for (measured, match_count, expected) in [
-        (Mitigated, 2, [Suppressed, Suppressed]),
-        (Unmitigated, 1, [Unmitigated, Suppressed]),
-        (Unmitigated, 2, [Unmitigated, Unmitigated]),
-    ] {
-        let mut attack =
-            flooddrop_detect::Attack::new(1, build_match(0, 120).dst_addr.unwrap(), measured);
+    for (match_count, expected) in [(0, [false; 2]), (1, [true; 2]), (2, [true, false])] {
+        let victim = build_match(0, 120).dst_addr.unwrap();
+        let mut attack = Attack::new(1, victim, AttackStatus::Mitigated);
         attack.matches = matches[..match_count].to_vec();
-        node.enforcement
-            .correct_attack_status(machine.state(), &mut attack);
-        let ongoing_status = attack.status;
-        node.enforcement.correct_final_status(&mut attack);
-        assert_eq!([ongoing_status, attack.status], expected);
+        let conditions = node.enforcement.inspect_attack(machine.state(), &attack);
+        assert_eq!(
+            [
+                conditions.has_suppressed_match,
+                conditions.has_only_suppressed_matches
+            ],
+            expected
+        );
     }
 }
