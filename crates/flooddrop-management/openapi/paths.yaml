@@ -311,6 +311,23 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Overloaded" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/upstream:
+    get:
+      operationId: getUpstream
+      summary: Show a site's uplink, the routes that it announces and its BGP sessions
+      parameters:
+        - name: site
+          in: query
+          description: A site's name or number. The default is this server's site
+          schema: { type: string }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Upstream" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/overrides:
     get:
       operationId: listOverrides

@@ -323,6 +323,64 @@ Override:
     match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }] }
     author: { $ref: "#/components/schemas/Author" }
     created_at_unix_ms: { $ref: "#/components/schemas/Count" }
+Upstream:
+  type: object
+  required: [site, name, uplink_bps, received_bps, is_uplink_full, is_dry_run, peers, routes, blackholes, refusals, sessions, candidates]
+  properties:
+    site: { $ref: "#/components/schemas/Count" }
+    name: { type: string }
+    uplink_bps: { type: [integer, "null"] }
+    received_bps: { type: [integer, "null"], description: "In the last second, with Ethernet's framing" }
+    is_uplink_full: { type: boolean }
+    is_dry_run: { type: boolean }
+    peers: { type: array, items: { type: string } }
+    routes:
+      type: array
+      items:
+        type: object
+        required: [match, limit_bps, arriving_bps, age_ms, rule_id, rule_match]
+        properties:
+          match:
+            type: object
+            description: The fields of a match as text, with a comma between ranges
+            additionalProperties: { type: string }
+          limit_bps: { $ref: "#/components/schemas/Count" }
+          arriving_bps: { $ref: "#/components/schemas/Count" }
+          age_ms: { $ref: "#/components/schemas/Count" }
+          rule_id: { $ref: "#/components/schemas/RuleId" }
+          rule_match: { $ref: "#/components/schemas/Match" }
+    blackholes: { type: array, items: { type: string } }
+    refusals:
+      type: array
+      items:
+        type: object
+        required: [rule_id, rule_match, reason]
+        properties:
+          rule_id: { $ref: "#/components/schemas/RuleId" }
+          rule_match: { $ref: "#/components/schemas/Match" }
+          reason: { type: string }
+    sessions:
+      type: array
+      items:
+        type: object
+        required: [server, name, peer, state, route_count, rejected_routes, error]
+        properties:
+          server: { $ref: "#/components/schemas/Count" }
+          name: { type: string }
+          peer: { type: string }
+          state: { enum: [idle, connect, open_sent, open_confirm, established] }
+          route_count: { $ref: "#/components/schemas/Count" }
+          rejected_routes: { type: array, items: { type: string } }
+          error: { type: [string, "null"] }
+    candidates:
+      type: array
+      description: The servers that may connect to a router while all current ones run, in order
+      items:
+        type: object
+        required: [server, name]
+        properties:
+          server: { $ref: "#/components/schemas/Count" }
+          name: { type: string }
 OverrideList:
   type: object
   required: [overrides]

@@ -28,6 +28,7 @@ mod management;
 mod query;
 mod rule_search;
 mod status;
+mod upstream;
 mod victims;
 mod view;
 

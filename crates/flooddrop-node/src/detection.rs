@@ -11,6 +11,8 @@ use crate::StorageCommand;
 use crate::clock::Clock;
 
 const BASELINE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+/// A rule needs 68% of the threshold, so any flood that fills a link at 65% of normal load gets one.
+const UPLINK_THRESHOLD_DIVISOR: u64 = 2;
 
 /// An attack, with where and when it started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct AttackNotification {
 pub(crate) struct Detection {
     pub(crate) detector: Detector,
     site: SiteId,
+    /// The capacity of the site's uplink, which implies a threshold in bits.
+    pub(crate) uplink_bps: Option<u64>,
     /// The fraction of the running servers that take part in the rounds, if some run another release.
     share: Option<(u64, u64)>,
     /// The wall-clock start of each ongoing attack, by its ID.
@@ -74,6 +78,7 @@ impl Detection {
         Self {
             detector,
             site: config.site,
+            uplink_bps: None,
             share: None,
             attack_start_times: BTreeMap::new(),
             next_baseline_write: now + BASELINE_WRITE_INTERVAL,
@@ -82,10 +87,13 @@ impl Detection {
 
     /// Gives the detector `policy`, with its thresholds scaled to the traffic that it sees.
     pub(crate) fn set_policy(&mut self, policy: &Policy) {
-        let Some((member_count, server_count)) = self.share else {
-            return self.detector.set_policy(policy);
-        };
         let mut policy = policy.clone();
+        // The site's or a prefix's own threshold still replaces this one.
+        let implied_bps = self.uplink_bps.map(|bps| bps / UPLINK_THRESHOLD_DIVISOR);
+        policy.threshold_bps = policy.threshold_bps.into_iter().chain(implied_bps).min();
+        let Some((member_count, server_count)) = self.share else {
+            return self.detector.set_policy(&policy);
+        };
         let sites = policy
             .site_overrides
             .iter_mut()

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use flooddrop_core::{MergeableSummary, Revision, ServerId, ValueError, get_rendezvous_score};
 use flooddrop_detect::Summary;
 use flooddrop_log::Cursor;
+use flooddrop_upstream::UpstreamSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{decode_prefix, encode_into};
+use crate::format::{decode_prefix, decode_value, encode_into};
 use crate::lost_time::SiteTime;
 use crate::overrides::OverrideVersion;
 
@@ -149,11 +150,16 @@ pub(crate) struct ControlSummary {
 pub(crate) struct SiteSummary {
     pub(crate) control: ControlSummary,
     pub(crate) traffic: Summary,
+    /// Present from feature level 4, at a site with `uplink_bps` or a router.
+    pub(crate) upstream: Option<Box<UpstreamSummary>>,
 }
 
 impl MergeableSummary for SiteSummary {
     fn merge(&mut self, other: &Self) {
         self.traffic.merge(&other.traffic);
+        if let Some(upstream) = &other.upstream {
+            self.upstream.get_or_insert_default().merge(upstream);
+        }
         let (own, other) = (&mut self.control, &other.control);
         own.newest_holder = own.newest_holder.max(other.newest_holder);
         own.random_holder = own.random_holder.max(other.random_holder);
@@ -174,11 +180,20 @@ impl MergeableSummary for SiteSummary {
 
     fn compact(&mut self) {
         self.traffic.compact();
+        if let Some(upstream) = &mut self.upstream {
+            upstream.compact();
+        }
     }
 
     fn encode(&self, buffer: &mut Vec<u8>) {
         encode_into(&self.control, buffer);
-        self.traffic.encode(buffer);
+        match &self.upstream {
+            None => self.traffic.encode(buffer),
+            Some(upstream) => {
+                self.traffic.encode_with_extension(buffer);
+                encode_into(upstream, buffer);
+            }
+        }
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, ValueError> {
@@ -187,9 +202,17 @@ impl MergeableSummary for SiteSummary {
                 "the summary's control section is malformed or has another format version",
             )
         })?;
+        let (traffic, remainder) = Summary::decode_prefix(remainder)?;
+        let upstream = decode_value(remainder);
+        if upstream.is_none() && !remainder.is_empty() {
+            return Err(ValueError::new(
+                "the summary's upstream section is malformed or has another format version",
+            ));
+        }
         Ok(Self {
             control,
-            traffic: Summary::decode(remainder)?,
+            traffic,
+            upstream,
         })
     }
 }

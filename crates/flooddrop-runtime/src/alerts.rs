@@ -55,6 +55,9 @@ define_alert_codes! {
     NoAggregator = "no_aggregator",
     ReceiveLoss = "receive_loss",
     UnusableIpfix = "unusable_ipfix",
+    UplinkFull = "uplink_full",
+    RouteRefused = "route_refused",
+    BgpFailing = "bgp_failing",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

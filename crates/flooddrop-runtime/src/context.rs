@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use flooddrop_bgp::SessionStatus;
 use flooddrop_config::AgentConfig;
 use flooddrop_filter::{DataPlane, Filter};
 use flooddrop_net::Network;
+use parking_lot::Mutex;
 
 use crate::alerts::{AlertSet, SiteFlags};
 use crate::control_client::ControlClient;
@@ -43,9 +45,15 @@ pub struct AgentContext {
     /// Set once a thread has ended without a request to stop.
     pub(crate) has_failed: AtomicBool,
     pub(crate) site_flags: AtomicU64,
+    pub(crate) bgp_sessions: Mutex<Vec<SessionStatus>>,
 }
 
 impl AgentContext {
+    /// Returns this server's session with each of `bgp_peers`. It is idle unless the server is a speaker.
+    pub fn list_bgp_sessions(&self) -> Vec<SessionStatus> {
+        self.bgp_sessions.lock().clone()
+    }
+
     /// Returns the conditions at the site's servers, at most 2 s ago.
     pub fn get_site_flags(&self) -> SiteFlags {
         SiteFlags(self.site_flags.load(Ordering::Relaxed))

@@ -92,6 +92,7 @@ impl AgentRuntime {
             samples: SampleQueue::default(),
             has_failed: false.into(),
             site_flags: 0.into(),
+            bgp_sessions: Vec::new().into(),
         });
         let executor = build_executor()?;
         let control_loop = {

@@ -23,6 +23,7 @@ mod status;
 mod suppression;
 mod token;
 mod upgrade;
+mod upstream;
 mod watch;
 mod withdrawal_target;
 
@@ -91,6 +92,12 @@ pub enum ClientCommand {
         after_help = "Example:\n  flooddrop override set all --scope site --reason 'ticket 42'"
     )]
     Override(overrides::OverrideCommand),
+    /// Show what a site's routers filter ahead of its uplink
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop upstream list --site ams"
+    )]
+    Upstream(upstream::UpstreamCommand),
     /// Give people and programs tokens of their own
     #[command(
         subcommand,
@@ -132,6 +139,7 @@ impl ClientCommand {
             Self::Explain(command) => command.execute(session),
             Self::Rule(command) => command.execute(session),
             Self::Feed(command) => command.execute(session),
+            Self::Upstream(command) => command.execute(session),
             Self::Token(command) => command.execute(session),
             Self::Upgrade(command) => command.execute(session),
             Self::Allow(command) => command.execute(session),

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use flooddrop_bgp::SessionState;
 use flooddrop_detect::AttackStatus;
 use flooddrop_filter::Totals;
 use flooddrop_node::NodeCounters;
-use flooddrop_runtime::AlertCode;
+use flooddrop_runtime::{AgentContext, AlertCode};
 use flooddrop_site::{RefusalCause, SiteCounters};
+use flooddrop_upstream::UpstreamReport;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -19,6 +21,7 @@ use prometheus_client::registry::Registry;
 use super::error::ApiResult;
 use super::state::Api;
 use crate::status::Status;
+use crate::upstream::collect_report;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -66,6 +69,9 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
             "Ongoing attacks at this site that pass, wholly or in part, in enforce mode, or saturate it";
     }
     metrics.add_traffic(&context.data_plane.get_totals());
+    if let Some(report) = collect_report(context).await? {
+        metrics.add_upstream(context, &report);
+    }
     metrics.add_node_counters(&node_counters);
     metrics.add_site_counters(&site_counters);
     metrics.add_gauge(
@@ -195,6 +201,41 @@ impl Metrics {
             observed_packets = totals.observed.packets,
                 "Packets that passed although a rule matched: in observe mode, or with no data plane";
         }
+    }
+
+    fn add_upstream(&mut self, context: &AgentContext, report: &UpstreamReport) {
+        if let Some(uplink_bps) = context.config.agent.uplink_bps {
+            add_metrics! {
+                self.add_gauge;
+                uplink_capacity_bps = uplink_bps,
+                    "The site's uplink_bps";
+                uplink_received_bps = report.received_bps,
+                    "What the site received in the last second, with Ethernet's framing";
+            }
+        }
+        let sessions = context.list_bgp_sessions();
+        let established = sessions
+            .iter()
+            .filter(|session| session.state == SessionState::Established);
+        add_metrics! {
+            self.add_gauge;
+            upstream_routes = report.routes.len() as u64,
+                "The site's FlowSpec routes, also in a dry run";
+            upstream_blackholes = report.blackholes.len() as u64,
+                "The site's blackhole routes, also in a dry run";
+            upstream_refused_rules = report.refusals.len() as u64,
+                "Rules that drop a flood on a congested link and have no route";
+            bgp_sessions = established.count() as u64,
+                "This server's established BGP sessions";
+        }
+        self.add_counter(
+            "bgp_session_starts",
+            "BGP sessions that this server has established",
+            sessions
+                .iter()
+                .map(|session| session.established_count)
+                .sum(),
+        );
     }
 
     fn add_node_counters(&mut self, counters: &NodeCounters) {

@@ -27,6 +27,7 @@ mod snapshot;
 mod state;
 mod status;
 mod tokens;
+mod upstream;
 
 use std::sync::Arc;
 
@@ -132,6 +133,7 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/v1/fleet/rules", get(rule_reads::list_fleet_rules))
         .route("/v1/fleet/victims", get(status::list_victims))
         .route("/v1/fleet/sites/{site}", get(status::get_site))
+        .route("/v1/upstream", get(upstream::get_upstream))
         .route("/v1/directory", get(status::get_directory))
         .route("/v1/traffic", get(status::get_traffic))
         .route("/metrics", get(metrics::get_metrics))

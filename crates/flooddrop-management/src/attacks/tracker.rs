@@ -225,6 +225,8 @@ impl AttackTracker {
         let allowed_count = rules.filter(|rule| rule.action == Action::Allow).count();
         circumstances.is_allowlisted = 2 * allowed_count > examples.len();
         circumstances.has_data_plane = flags.has_data_plane();
+        circumstances.saturation.is_uplink_full =
+            flags.has_alert(flooddrop_runtime::AlertCode::UplinkFull);
         AttackRecord::from_report(report, &circumstances)
     }
 

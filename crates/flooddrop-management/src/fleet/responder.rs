@@ -63,6 +63,9 @@ impl Responder {
                 encode_frame(&report)
             }
             PeerQuery::FeatureLevel => encode_frame(&flooddrop_core::FeatureLevel::LATEST),
+            PeerQuery::Upstream => {
+                encode_frame(&crate::upstream::build_answer(&self.context).await?)
+            }
             PeerQuery::Server => encode_frame(&ServerReport::from(self.collect_status().await?)),
             PeerQuery::Estimate(matcher) => encode_frame(&self.estimate_match(*matcher).await?),
             PeerQuery::Attacks => {

@@ -55,6 +55,8 @@ pub(crate) enum PeerQuery {
     ConfinedAttacks(AttackSearch, Confinement),
     /// Like `History`. A peer of release 0.3.0 refuses it.
     ConfinedHistory(Box<HistorySearch>, Confinement),
+    /// Answered with an `UpstreamAnswer`.
+    Upstream,
 }
 
 impl PeerQuery {

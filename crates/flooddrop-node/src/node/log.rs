@@ -10,7 +10,7 @@ use crate::local_rules::EndCause;
 use crate::storage::needs_sync;
 use crate::{EnforcementLevel, Output, StorageCommand};
 
-/// How long the reply to a saved write waits for this server to become ready.
+/// How long the reply to a saved write waits for this server and its site's routers.
 const ENFORCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
@@ -130,27 +130,38 @@ impl Node {
             return;
         }
         let reply = self.withdrawals.complete_reply(id, reply);
-        // The caller must find its write in the filter.
-        if reply.is_ok() && !self.is_ready() {
+        self.flush_events();
+        // The caller must find its write in the filter, and in the site's routes.
+        if reply.is_ok() && self.find_missing_enforcement(&reply).is_some() {
             self.held_replies
                 .push_back((self.clock.now + ENFORCEMENT_TIMEOUT, id, reply));
             return;
         }
-        self.flush_events();
         self.outputs.push_back(Output::Reply(id, reply));
     }
 
-    /// Outputs the held replies once this server is ready. One whose deadline passes before that
+    /// Returns why the saved write of `reply` is not in force yet.
+    fn find_missing_enforcement(&self, reply: &Reply) -> Option<&'static str> {
+        if !self.is_ready() {
+            Some("the change is saved, but this server is starting and does not enforce it yet")
+        } else if self.is_awaiting_routers(reply) {
+            Some(
+                "the change is saved, but a router of this site has not received the changed routes yet",
+            )
+        } else {
+            None
+        }
+    }
+
+    /// Outputs the held replies whose writes are in force. One whose deadline passes before that
     /// becomes a refusal that leaves the outcome open.
     pub(super) fn release_held_replies(&mut self) {
-        let (now, is_ready) = (self.clock.now, self.is_ready());
-        while let Some((_, id, mut reply)) = self
-            .held_replies
-            .pop_front_if(|(deadline, ..)| is_ready || *deadline <= now)
+        while let Some((deadline, _, reply)) = self.held_replies.front()
+            && let cause = self.find_missing_enforcement(reply)
+            && (cause.is_none() || *deadline <= self.clock.now)
+            && let Some((_, id, mut reply)) = self.held_replies.pop_front()
         {
-            if !is_ready {
-                let message =
-                    "the change is saved, but this server is starting and does not enforce it yet";
+            if let Some(message) = cause {
                 reply = Err(RefusalKind::Unavailable.with_message(message));
             }
             self.outputs.push_back(Output::Reply(id, reply));

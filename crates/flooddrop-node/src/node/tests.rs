@@ -515,6 +515,7 @@ fn mutated_messages_and_summaries_cause_no_panic_and_no_forbidden_rule() {
         .unwrap();
     let mut corpus = exchange_messages(&node, &peer).concat();
     let summary = SiteSummary {
+        upstream: None,
         control: node.site_view.control.clone(),
         traffic: node.detection.detector.build_summary(node.clock.now, 1),
     };

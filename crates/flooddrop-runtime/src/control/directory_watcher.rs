@@ -1,5 +1,6 @@
 //! Reads the aggregators and hubs from `directory.json`, at the start and whenever the file is replaced.
 
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
@@ -8,21 +9,28 @@ use flooddrop_config::FleetDirectory;
 use flooddrop_net::host::read_file_version;
 use flooddrop_node::FleetLayout;
 
+/// What the control thread needs of the directory.
+#[derive(Default)]
+pub(super) struct DirectoryContent {
+    pub(super) layout: FleetLayout,
+    pub(super) host_addresses: Vec<IpAddr>,
+}
+
 /// A thread of its own reads the file: a disk can stall, and 18,000 hosts take long to parse. The
 /// channel has no buffer, so that thread checks once per poll, and ends with the watcher.
-pub(super) struct DirectoryWatcher(Receiver<Option<FleetLayout>>);
+pub(super) struct DirectoryWatcher(Receiver<Option<DirectoryContent>>);
 
 impl DirectoryWatcher {
-    /// Returns a watcher of `path`, and the current layout. An agent without one protects only its own site.
-    pub(super) fn new(path: &Path) -> (Self, FleetLayout) {
+    /// Returns a watcher of `path`, and its content. An agent without one protects only its own site.
+    pub(super) fn new(path: &Path) -> (Self, DirectoryContent) {
         let (path, mut file_version) = (path.to_owned(), read_file_version(path));
-        let (layout, (sender, receiver)) = (load_layout(&path), mpsc::sync_channel(0));
+        let (content, (sender, receiver)) = (load_content(&path), mpsc::sync_channel(0));
         let watch_file = move || {
-            let mut new_layout = None;
-            while sender.send(new_layout).is_ok() {
+            let mut new_content = None;
+            while sender.send(new_content).is_ok() {
                 let previous = std::mem::replace(&mut file_version, read_file_version(&path));
-                new_layout = (previous != file_version)
-                    .then(|| load_layout(&path))
+                new_content = (previous != file_version)
+                    .then(|| load_content(&path))
                     .flatten();
             }
         };
@@ -32,23 +40,27 @@ impl DirectoryWatcher {
         {
             tracing::error!(%error, "a new directory.json takes effect only after a restart");
         }
-        (Self(receiver), layout.unwrap_or_default())
+        (Self(receiver), content.unwrap_or_default())
     }
 
-    /// Returns the layout of a new file, at the second call after its change. An invalid file yields none.
-    pub(super) fn poll_layout(&self) -> Option<FleetLayout> {
+    /// Returns the content of a new file, at the second call after its change. An invalid file yields none.
+    pub(super) fn poll_content(&self) -> Option<DirectoryContent> {
         self.0.try_recv().ok()?
     }
 }
 
-fn load_layout(path: &Path) -> Option<FleetLayout> {
+fn load_content(path: &Path) -> Option<DirectoryContent> {
     FleetDirectory::load(path)
         .inspect_err(
             |error| tracing::error!(%error, "the exchange between sites cannot use this directory"),
         )
-        .map(|directory| {
-            FleetLayout::new(directory.iter_aggregator_rankings())
-                .with_hub_sites(directory.rank_hub_sites(FleetDirectory::HUB_COUNT))
+        .map(|directory| DirectoryContent {
+            layout: FleetLayout::new(directory.iter_aggregator_rankings())
+                .with_hub_sites(directory.rank_hub_sites(FleetDirectory::HUB_COUNT)),
+            host_addresses: directory
+                .iter_hosts()
+                .map(|(_, host)| host.address.ip())
+                .collect(),
         })
         .ok()
 }

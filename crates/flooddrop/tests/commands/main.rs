@@ -8,6 +8,7 @@ mod mistakes;
 mod overload;
 mod reconfigured_agents;
 mod teamwork;
+mod upstream;
 
 use std::fs;
 use std::path::Path;

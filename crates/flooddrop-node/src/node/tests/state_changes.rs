@@ -307,7 +307,7 @@ fn outage_before_a_withdrawal_does_not_count_toward_its_suppression() {
     let duration = machine.state().policy().suppress_duration;
     for (round, elapsed, expected_count) in [(1, duration / 2, 1), (2, duration, 0)] {
         node.begin_input(arrival_time + elapsed);
-        node.handle_merged_round(round, &flooddrop_detect::Summary::default());
+        node.handle_merged_round(round, &flooddrop_detect::Summary::default(), None);
         assert_eq!(
             node.list_suppressions(node.clock.now).count(),
             expected_count

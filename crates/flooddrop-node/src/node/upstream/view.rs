@@ -1,0 +1,177 @@
+//! The rules and the baseline, as the exporter of FlowSpec routes reads them.
+
+use std::net::IpAddr;
+
+use flooddrop_core::{
+    Action, Field, Match, Mode, MonotonicTime, Origin, PacketHeader, Prefix, Revision, RuleId,
+    SiteId, ValueRange, protocol,
+};
+use flooddrop_detect::Detector;
+use flooddrop_log::{EncodedRule, LogState};
+use flooddrop_upstream::{DropRule, RuleState, ServerView};
+
+use crate::enforcement::Enforcement;
+use crate::{EnforcementLevel, Event, EventKind, OverrideTarget};
+
+/// IPv4 in IP, GUE and IPv6 in IP. A router does not see whether the inner packet is allowlisted.
+const TUNNEL_PROTOCOLS: [u8; 3] = [4, protocol::UDP, 41];
+
+pub(super) struct UpstreamView<'a> {
+    pub(super) site: SiteId,
+    pub(super) state: &'a LogState,
+    pub(super) enforcement: &'a Enforcement,
+    pub(super) detector: &'a Detector,
+    /// On the detector's clock.
+    pub(super) now: MonotonicTime,
+    pub(super) unix_ms: u64,
+}
+
+fn is_allowlist_entry(rule: &EncodedRule) -> bool {
+    rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
+}
+
+/// Returns whether `event` can change [`ServerView::iter_exclusions`] or the protected prefixes.
+pub(super) fn changes_exclusions(event: &Event) -> bool {
+    match &event.kind {
+        EventKind::Create(entry) => is_allowlist_entry(&entry.rule),
+        // An edit can turn an allowlist entry into another rule.
+        EventKind::Update(entry) => entry.rule.decode_origin() == Origin::Operator,
+        EventKind::Withdraw(rule) | EventKind::Expire(rule) => is_allowlist_entry(rule),
+        EventKind::Policy(_) | EventKind::Snapshot { .. } => true,
+        EventKind::Merge { .. } | EventKind::Refuse { .. } => false,
+    }
+}
+
+impl UpstreamView<'_> {
+    fn find_rule(&self, id: RuleId) -> Option<EncodedRule> {
+        self.enforcement.view_rules(self.state).find_rule(id)
+    }
+
+    /// Returns the drop rules that share a packet with `rule`, and whether each covers it.
+    fn list_overlapping_rules(&self, rule: &DropRule) -> Vec<(EncodedRule, bool)> {
+        let local_rules = self.enforcement.local_rules.iter_overlapping(&rule.matcher);
+        let global_rules = self.state.rules().iter_overlapping(&rule.matcher);
+        let mut ids: Vec<_> = (local_rules.map(|entry| entry.rule.id))
+            .chain(global_rules.map(EncodedRule::decode_id))
+            .collect();
+        // The log's index has no operator's rule.
+        if !ids.contains(&rule.id) {
+            ids.push(rule.id);
+        }
+        let compare_rule = |other: EncodedRule| {
+            let (action, matcher) = other.decode_match();
+            (action == Action::Drop).then(|| (other, matcher.covers(&rule.matcher)))
+        };
+        (ids.into_iter().filter_map(|id| self.find_rule(id)))
+            .filter_map(compare_rule)
+            .collect()
+    }
+
+    /// Returns the traffic that an operator has told the servers to pass, other than by the allowlist.
+    fn list_exemptions(&self) -> Vec<Match> {
+        let suppressions = (self.state.suppressions().values())
+            .filter(|suppression| self.enforcement.has_suppression(suppression.id))
+            .map(|suppression| suppression.matcher.clone());
+        let overridden = (self.enforcement.modes.overrides.iter_set()).filter_map(|entry| {
+            let OverrideTarget::DisableRule(id) = entry.target else {
+                return None;
+            };
+            (entry.matcher.clone()).or_else(|| Some(self.find_rule(id)?.decode_match().1))
+        });
+        let tunnels = self
+            .state
+            .policy()
+            .tunnel_sources
+            .iter()
+            .flat_map(|source| {
+                TUNNEL_PROTOCOLS.map(|number| {
+                    let mut tunnel = Match::default();
+                    tunnel.src_addr = Some(*source);
+                    tunnel.set_range(Field::Protocol, Some(ValueRange::exact(number.into())));
+                    tunnel
+                })
+            });
+        suppressions.chain(overridden).chain(tunnels).collect()
+    }
+
+    /// Returns the mode of the longest prefix that covers `destination`, after the overrides.
+    fn get_mode(&self, destination: &Prefix) -> Mode {
+        let modes = self.enforcement.modes.destinations();
+        let covering = (modes.prefixes.iter())
+            .filter(|(prefix, _)| prefix.covers(destination))
+            .max_by_key(|(prefix, _)| prefix.length());
+        covering.map_or(modes.default, |(_, mode)| *mode)
+    }
+}
+
+impl ServerView for UpstreamView<'_> {
+    fn get_revision(&self) -> Option<Revision> {
+        self.enforcement.is_active().then(|| self.state.revision())
+    }
+
+    fn get_protected_prefixes(&self) -> &[Prefix] {
+        &self.state.policy().protected_prefixes
+    }
+
+    fn find_drop_rule(&self, id: RuleId) -> Option<DropRule> {
+        let rule = self.find_rule(id)?.decode_enforced();
+        let evidence = rule.evidence.as_deref();
+        let collateral_ppm = evidence.map_or(0, |evidence| evidence.estimated_collateral_ppm);
+        let baseline_pps = evidence.map_or(0, |evidence| evidence.baseline_pps);
+        let rate_pps = baseline_pps.saturating_mul(collateral_ppm.into()) / 1_000_000;
+        (rule.action == Action::Drop).then(|| DropRule {
+            matcher: rule.matcher,
+            id,
+            collateral_ppm,
+            collateral_pps: rate_pps.try_into().unwrap_or(u32::MAX),
+        })
+    }
+
+    fn get_rule_state(&self, rule: &DropRule) -> RuleState {
+        let modes = &self.enforcement.modes;
+        let mut state = RuleState {
+            is_disabled: self.enforcement.is_active()
+                && (rule.matcher.dst_addr)
+                    .is_none_or(|prefix| self.get_mode(&prefix) == Mode::Observe),
+            ..RuleState::default()
+        };
+        for (other, is_covering) in self.list_overlapping_rules(rule) {
+            let id = other.decode_id();
+            state.counting_ids.push(id);
+            if is_covering {
+                state.is_disabled |= modes.overrides.disables_rule(id, &other);
+                if !modes.attach_mode(other).is_observed {
+                    state.enforcing_ids.push(id);
+                }
+            }
+        }
+        state
+    }
+
+    fn iter_exclusions(&self) -> impl Iterator<Item = Match> {
+        let rules = self.state.rules();
+        (rules.iter().filter(|rule| is_allowlist_entry(rule)))
+            .take(rules.count_allowlist_entries())
+            .filter(|entry| entry.decode_mode_at(self.site) == Some(Mode::Enforce))
+            .map(|entry| entry.decode_match().1)
+            .chain(self.list_exemptions())
+    }
+
+    fn iter_observed_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        let prefixes = self.enforcement.modes.destinations().prefixes.iter();
+        prefixes.filter_map(|(prefix, mode)| (*mode == Mode::Observe).then_some(*prefix))
+    }
+
+    fn iter_blackholes(&self) -> impl Iterator<Item = IpAddr> {
+        // A blackhole is a global rule, and ends on this server's clock if the log is unreachable.
+        let is_enforced = self.enforcement.level() == EnforcementLevel::Full;
+        (self.state.blackholes().values())
+            .filter(move |blackhole| is_enforced && blackhole.is_live(self.unix_ms))
+            .map(|blackhole| blackhole.address)
+            .filter(|address| self.get_mode(&Prefix::from(*address)) == Mode::Enforce)
+    }
+
+    fn iter_baseline(&self, victim: Prefix) -> impl Iterator<Item = &PacketHeader> {
+        self.detector.iter_baseline(self.now, victim)
+    }
+}
