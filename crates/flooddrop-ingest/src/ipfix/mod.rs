@@ -3,6 +3,7 @@
 mod record;
 mod sampling_rates;
 mod sequence;
+mod stored_templates;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use netflow_parser::{NetflowPacket, NetflowParser};
 use self::record::Record;
 use self::sampling_rates::SamplingRates;
 use self::sequence::SequenceTracker;
+use self::stored_templates::TemplateSets;
 use crate::exporter::{Datagram, DatagramDecoder, FlowSample};
 
 const VERSION: u16 = 10;
@@ -38,6 +40,9 @@ pub enum IpfixError {
     /// The message's lengths are inconsistent, or it exceeds a limit.
     #[error("the IPFIX message is malformed: {0}")]
     Malformed(String),
+    /// The input of [`IpfixDecoder::restore_templates`] is invalid.
+    #[error("the stored templates are invalid: {0}")]
+    StoredTemplates(String),
 }
 
 /// The sender and the observation domain, which together scope a template (RFC 7011, section 8.4).
@@ -45,6 +50,7 @@ type StreamKey = (SocketAddr, u32);
 
 struct Stream {
     parser: NetflowParser,
+    template_sets: TemplateSets,
     sampling_rates: SamplingRates,
     sequence: SequenceTracker,
     /// The decoder's `message_count` at this stream's latest message.
@@ -56,6 +62,7 @@ pub struct IpfixDecoder {
     default_sampling_rate: Option<NonZeroU32>,
     streams: BTreeMap<StreamKey, Stream>,
     message_count: u64,
+    has_new_templates: bool,
 }
 
 impl IpfixDecoder {
@@ -65,6 +72,7 @@ impl IpfixDecoder {
             default_sampling_rate,
             streams: BTreeMap::new(),
             message_count: 0,
+            has_new_templates: false,
         }
     }
 
@@ -110,14 +118,11 @@ impl DatagramDecoder for IpfixDecoder {
         let domain_id = u32::from_be_bytes(header.as_chunks().0[3]);
         let default_sampling_rate = self.default_sampling_rate;
         let stream = self.get_stream((sender, domain_id));
-        // A datagram has exactly one message (RFC 7011, section 10.3.3).
-        match stream.parser.iter_packets(bytes).next() {
-            Some(Ok(NetflowPacket::IPFix(message))) => {
-                Ok(stream.convert_message(&message, default_sampling_rate))
-            }
-            Some(Err(error)) => Err(IpfixError::Malformed(error.to_string())),
-            _ => Err(IpfixError::Malformed("it has no message".to_owned())),
-        }
+        let message = stream.parse_message(bytes)?;
+        let has_new_templates = stream.record_templates(&message, bytes);
+        let datagram = stream.convert_message(&message, default_sampling_rate);
+        self.has_new_templates |= has_new_templates;
+        Ok(datagram)
     }
 }
 
@@ -129,10 +134,43 @@ impl Stream {
             .with_max_records_per_flowset(MAX_RECORDS_PER_SET);
         Self {
             parser: builder.build().expect("the limits are above 0"),
+            template_sets: TemplateSets::default(),
             sampling_rates: SamplingRates::default(),
             sequence: SequenceTracker::default(),
             last_message_number: 0,
         }
+    }
+
+    /// A datagram has exactly one message (RFC 7011, section 10.3.3).
+    fn parse_message(&mut self, bytes: &[u8]) -> Result<IPFix, IpfixError> {
+        match self.parser.iter_packets(bytes).next() {
+            Some(Ok(NetflowPacket::IPFix(message))) => Ok(message),
+            Some(Err(error)) => Err(IpfixError::Malformed(error.to_string())),
+            _ => Err(IpfixError::Malformed("it has no message".to_owned())),
+        }
+    }
+
+    /// Records the templates and sampling rates of `message`, which was parsed from `bytes`.
+    /// Returns whether any is new.
+    fn record_templates(&mut self, message: &IPFix, bytes: &[u8]) -> bool {
+        let (mut remainder, mut is_new) = (&bytes[HEADER_BYTES..], false);
+        for set in &message.flowsets {
+            let set_bytes = remainder
+                .split_off(..set.header.length.into())
+                .unwrap_or_default();
+            match &set.body {
+                FlowSetBody::TemplateSet { .. } | FlowSetBody::OptionsTemplateSet { .. } => {
+                    is_new |= self.template_sets.add_set(set_bytes);
+                }
+                FlowSetBody::OptionsData(data) => {
+                    for fields in &data.fields {
+                        is_new |= self.sampling_rates.add_options(Record(fields));
+                    }
+                }
+                _ => {}
+            }
+        }
+        is_new
     }
 
     fn convert_message(
@@ -154,12 +192,7 @@ impl Stream {
                         self.add_record(Record(fields), default_sampling_rate, &mut datagram);
                     }
                 }
-                FlowSetBody::OptionsData(data) => {
-                    record_count += data.fields.len();
-                    for fields in &data.fields {
-                        self.sampling_rates.add_options(Record(fields));
-                    }
-                }
+                FlowSetBody::OptionsData(data) => record_count += data.fields.len(),
                 FlowSetBody::NoTemplate(_) => datagram.unreadable_set_count += 1,
                 _ => {}
             }

@@ -349,3 +349,35 @@ fn mutated_messages_decode_safely() {
             .collect()
     });
 }
+
+#[test]
+fn a_restored_decoder_has_the_latest_templates_and_rates() {
+    let mut decoder = IpfixDecoder::new(None);
+    let [template, data] = encode_samples(&[(SELECTOR_ID, 1)], 1);
+    let options = encode_options(&[(SELECTOR_ID, 1), (SAMPLING_INTERVAL, 500)]);
+    let sets = [&options[..], &[template]].concat();
+    decode_sets(&mut decoder, &sets);
+    decode_sets(&mut decoder, &encode_samples(&[], 1));
+    decode_sets(&mut decoder, &sets);
+    // A stream without a template is stored too.
+    decoder
+        .decode_datagram(
+            build_sender(0),
+            &encode_message(0, 0, std::slice::from_ref(&data)),
+        )
+        .unwrap();
+    let bytes = decoder.encode_new_templates().unwrap();
+    decode_sets(&mut decoder, &sets);
+    assert_eq!(decoder.encode_new_templates(), None);
+
+    let mut restored = IpfixDecoder::new(None);
+    assert!(
+        restored
+            .restore_templates(&bytes[..bytes.len() - 1])
+            .is_err()
+    );
+    restored.restore_templates(&bytes).unwrap();
+    let samples = decode_sets(&mut restored, std::slice::from_ref(&data)).samples;
+    assert_eq!(samples, decode_sets(&mut decoder, &[data]).samples);
+    assert_eq!(samples[0].sampling_rate, 500);
+}

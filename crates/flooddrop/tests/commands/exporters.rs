@@ -226,9 +226,9 @@ fn known_bug_pause_after_a_flood_does_not_prolong_its_attack() {
     panic!("this run did not show that the pause prolonged the attack");
 }
 
-/// Returns an IPFIX message with a template of `fields`, which are elements and their values, and
-/// one record.
-fn build_ipfix_message(fields: &[(u16, &[u8])]) -> Vec<u8> {
+/// Returns two IPFIX messages: a template of `fields`, which are elements and their values, and
+/// their record.
+fn build_ipfix_messages(fields: &[(u16, &[u8])]) -> [Vec<u8>; 2] {
     let add_header = |id: u16, body: Vec<u8>| {
         let length = u16::try_from(4 + body.len()).unwrap();
         [&id.to_be_bytes()[..], &length.to_be_bytes(), &body].concat()
@@ -240,27 +240,42 @@ fn build_ipfix_message(fields: &[(u16, &[u8])]) -> Vec<u8> {
         record.extend(*value);
     }
     let template = template.into_iter().flat_map(u16::to_be_bytes).collect();
-    add_header(
-        10,
-        [
-            vec![0; 12],
-            add_header(2, template),
-            add_header(256, record),
-        ]
-        .concat(),
-    )
+    [add_header(2, template), add_header(256, record)]
+        .map(|set| add_header(10, [vec![0; 12], set].concat()))
+}
+
+/// Returns the template and the record of a packet section that stands for 50,000 packets.
+pub(crate) fn build_ipfix_sample() -> [Vec<u8>; 2] {
+    let (sampling_interval, ip_header_packet_section) = (34, 313);
+    let terms = "src_addr=192.0.2.7 dst_addr=198.18.0.1 protocol=udp src_port=123 length=100";
+    let mut packet = Vec::new();
+    build_ip(
+        &PacketHeader::try_from(&terms.parse::<Match>().unwrap()).unwrap(),
+        &mut packet,
+    );
+    build_ipfix_messages(&[
+        (sampling_interval, &50_000_u32.to_be_bytes()),
+        (ip_header_packet_section, &packet),
+    ])
+}
+
+/// Returns a socket that sends to the first agent's `ipfix_address`.
+pub(crate) fn connect_ipfix_exporter(fleet: &Fleet) -> std::net::UdpSocket {
+    let address = fleet.read_manifest()["nodes"][0]["ipfix_address"].take();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(address.as_str().unwrap()).unwrap();
+    socket
 }
 
 #[test]
 fn ipfix_flow_records_raise_an_alert_and_packet_sections_end_in_a_rule() {
     let fleet = Fleet::start();
-    let address = fleet.read_manifest()["nodes"][0]["ipfix_address"].take();
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.connect(address.as_str().unwrap()).unwrap();
-    let (packet_delta_count, sampling_interval, ip_header_packet_section) = (2, 34, 313);
-    let flow_record = build_ipfix_message(&[(packet_delta_count, &[0, 0, 1, 0])]);
+    let socket = connect_ipfix_exporter(&fleet);
+    let packet_delta_count = 2;
+    for message in build_ipfix_messages(&[(packet_delta_count, &[0, 0, 1, 0])]) {
+        socket.send(&message).unwrap();
+    }
     wait_until("the alert is raised", || {
-        socket.send(&flow_record).unwrap();
         fleet
             .get_text("status")
             .contains("127.0.0.1 sends aggregated flow records")
@@ -270,16 +285,8 @@ fn ipfix_flow_records_raise_an_alert_and_packet_sections_end_in_a_rule() {
         serde_json::json!([])
     );
 
-    let terms = "src_addr=192.0.2.7 dst_addr=198.18.0.1 protocol=udp src_port=123 length=100";
-    let mut packet = Vec::new();
-    build_ip(
-        &PacketHeader::try_from(&terms.parse::<Match>().unwrap()).unwrap(),
-        &mut packet,
-    );
-    let sample = build_ipfix_message(&[
-        (sampling_interval, &50_000_u32.to_be_bytes()),
-        (ip_header_packet_section, &packet),
-    ]);
+    let [template, sample] = build_ipfix_sample();
+    socket.send(&template).unwrap();
     wait_until("the flood has a rule", || {
         for _ in 0..100 {
             socket.send(&sample).unwrap();

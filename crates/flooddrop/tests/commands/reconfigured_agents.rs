@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
-use crate::exporters::run_during_flood;
+use crate::exporters::{build_ipfix_sample, connect_ipfix_exporter, run_during_flood};
 use crate::{Fleet, build_command, wait_until};
 
 const CONFIG_FILE: &str = "hosts/site0-server0/agent.toml";
@@ -163,5 +163,24 @@ fn an_attack_is_synced_in_the_table_and_in_the_history() {
                 .flatten();
             entries.flatten().any(|entry| is_synced(entry.path()))
         });
+    });
+}
+
+#[test]
+fn a_restarted_agent_reads_ipfix_without_a_new_template() {
+    let mut fleet = Fleet::start();
+    let (socket, [template, sample]) = (connect_ipfix_exporter(&fleet), build_ipfix_sample());
+    socket.send(&template).unwrap();
+    let template_file = load_config(&fleet)
+        .node
+        .data_directory
+        .join("ipfix-templates");
+    wait_until("the template is stored", || template_file.exists());
+    stop_fleet(&mut fleet);
+    start_agent(&mut fleet, ("NO_COLOR", "1"));
+    socket.send(&sample).unwrap();
+    wait_until("the exporter is a sample source", || {
+        let output = fleet.run_command("status --server site0-server0");
+        String::from_utf8_lossy(&output.stdout).contains("127.0.0.1 (ipfix)")
     });
 }

@@ -1,13 +1,16 @@
 //! The sockets on which exporters' datagrams arrive, and the decoder of each.
 
+mod template_file;
+
 use std::net::{IpAddr, SocketAddr};
 
-use flooddrop_config::AgentSettings;
+use flooddrop_config::AgentConfig;
 use flooddrop_core::Prefix;
 use flooddrop_ingest::exporter::{Datagram, DatagramDecoder};
 use flooddrop_ingest::ipfix::IpfixDecoder;
 use flooddrop_ingest::sflow::SflowDecoder;
 
+use self::template_file::TemplateFile;
 use super::bind_address;
 use super::socket::DatagramSocket;
 use crate::AgentError;
@@ -62,11 +65,12 @@ impl<Decoder: DatagramDecoder> ProtocolSocket<Decoder> {
 
 pub(super) struct ExporterSockets {
     sflow: ProtocolSocket<SflowDecoder>,
-    ipfix: Option<ProtocolSocket<IpfixDecoder>>,
+    ipfix: Option<(ProtocolSocket<IpfixDecoder>, TemplateFile)>,
 }
 
 impl ExporterSockets {
-    pub(super) fn bind(settings: &AgentSettings) -> Result<Self, AgentError> {
+    pub(super) fn bind(config: &AgentConfig) -> Result<Self, AgentError> {
+        let settings = &config.agent;
         let bind_socket =
             |key, address| bind_address(key, address, DatagramSocket::bind_for_polling);
         let sflow = ProtocolSocket {
@@ -78,18 +82,23 @@ impl ExporterSockets {
         let ipfix_socket = settings
             .ipfix_address
             .map(|address| bind_socket("agent.ipfix_address", address));
-        let ipfix = ipfix_socket.transpose()?.map(|socket| ProtocolSocket {
-            key_prefix: "ipfix",
-            socket,
-            exporters: settings.ipfix_exporters.clone(),
-            decoder: IpfixDecoder::new(settings.ipfix_sample_rate),
+        let ipfix = ipfix_socket.transpose()?.map(|socket| {
+            let mut decoder = IpfixDecoder::new(settings.ipfix_sample_rate);
+            let template_file = TemplateFile::open(&config.node.data_directory, &mut decoder);
+            let socket = ProtocolSocket {
+                key_prefix: "ipfix",
+                socket,
+                exporters: settings.ipfix_exporters.clone(),
+                decoder,
+            };
+            (socket, template_file)
         });
         Ok(Self { sflow, ipfix })
     }
 
     /// As [`DatagramSocket::wait_until_readable`], for either socket.
     pub(super) async fn wait_until_readable(&self) {
-        let Some(ipfix) = &self.ipfix else {
+        let Some((ipfix, _)) = &self.ipfix else {
             return self.sflow.socket.wait_until_readable().await;
         };
         tokio::select! {
@@ -113,7 +122,7 @@ impl ExporterSockets {
             ],
             |sender, datagram| handle_datagram(SourceKind::Sflow, sender, &datagram),
         );
-        let Some(ipfix) = &mut self.ipfix else {
+        let Some((ipfix, template_file)) = &mut self.ipfix else {
             return;
         };
         ipfix.read_datagrams(
@@ -127,6 +136,7 @@ impl ExporterSockets {
                 handle_datagram(SourceKind::Ipfix, sender, &datagram);
             },
         );
+        template_file.store_new_templates(&mut ipfix.decoder);
     }
 }
 
