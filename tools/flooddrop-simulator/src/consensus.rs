@@ -48,6 +48,25 @@ pub(crate) enum ConsensusMessage {
     Forward { term: u64, requests: Bytes },
 }
 
+impl ConsensusMessage {
+    /// Returns about what the message takes on the wire.
+    pub(crate) fn count_bytes(&self) -> usize {
+        const FIELD_BYTES: usize = 32;
+        FIELD_BYTES
+            + match self {
+                Self::Append {
+                    snapshot: Some((_, snapshot)),
+                    ..
+                } => snapshot.len(),
+                Self::Append { entries, .. } => {
+                    entries.iter().map(|entry| entry.command.len()).sum()
+                }
+                Self::Acknowledge { .. } => 0,
+                Self::Forward { requests, .. } => requests.len(),
+            }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ReplicaDisk {
     pub(crate) term: u64,

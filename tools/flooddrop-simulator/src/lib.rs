@@ -6,6 +6,7 @@
 
 mod checkers;
 mod consensus;
+mod egress;
 mod filter;
 mod fleet;
 mod history;

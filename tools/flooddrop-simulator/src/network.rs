@@ -8,6 +8,8 @@ use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MonotonicTime};
 use flooddrop_site::Transmit;
 use rand::RngExt;
 
+use crate::consensus::ConsensusMessage;
+use crate::egress::{EgressQueue, Flow};
 use crate::fleet::resolve_address;
 use crate::scheduler::{Input, Scheduler, Task};
 use crate::{FleetConfig, HostIndex, HostSet};
@@ -16,6 +18,9 @@ use crate::{FleetConfig, HostIndex, HostSet};
 const INITIAL_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// A one-way cut stops the other direction too, after this many segments without acknowledgement.
 const CONGESTION_WINDOW_SEGMENTS: u8 = 10;
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(10);
+/// A follower that gets no message for this long has lost its leader: the lease of a real one.
+const LEADER_LEASE: Duration = Duration::from_secs(1);
 const INITIATOR: usize = 0;
 const ACCEPTOR: usize = 1;
 /// The time between two copies of a datagram, as in a real agent.
@@ -90,6 +95,28 @@ enum Segment {
     Close,
 }
 
+impl Segment {
+    fn count_bytes(&self) -> usize {
+        /// A certificate, a key share and a signature.
+        const HANDSHAKE_BYTES: usize = 1000;
+        match self {
+            Self::Open | Self::Accept => HANDSHAKE_BYTES,
+            Self::Frame(frame) => frame.len(),
+            Self::Flush | Self::Close => 0,
+        }
+    }
+}
+
+/// What a host sends.
+enum Outgoing {
+    Segment {
+        connection: usize,
+        end: usize,
+        segment: Segment,
+    },
+    Consensus(HostIndex, ConsensusMessage),
+}
+
 /// One end of a connection, and the segments on their way to it.
 struct End {
     host: HostIndex,
@@ -120,6 +147,10 @@ pub(crate) struct Network {
     pub(crate) mtus: BTreeMap<HostIndex, usize>,
     /// The share of its datagrams that each saturated host loses.
     pub(crate) receive_losses: BTreeMap<HostIndex, f64>,
+    /// The round trip between each pair of sites. If empty, all have the configured one.
+    pub(crate) site_rtts: Vec<Vec<Duration>>,
+    /// The hosts whose link is limited, and whether a [`Task::AdmitPackets`] is scheduled.
+    egress_queues: BTreeMap<HostIndex, (EgressQueue<Outgoing>, bool)>,
     connections: Vec<Connection>,
     /// The connection and the end of each open connection ID.
     open_ends: BTreeMap<(HostIndex, LinkService, ConnectionId), (usize, usize)>,
@@ -135,6 +166,8 @@ impl Network {
             blocked_ports: BTreeSet::new(),
             mtus: BTreeMap::new(),
             receive_losses: BTreeMap::new(),
+            site_rtts: Vec::new(),
+            egress_queues: BTreeMap::new(),
             connections: Vec::new(),
             open_ends: BTreeMap::new(),
         }
@@ -162,7 +195,75 @@ impl Network {
         // In a large fleet a replica is far from the other replicas and from nearly every agent.
         let is_wan = self.config.replicas().contains(&source.max(destination))
             || self.config.get_site(source) != self.config.get_site(destination);
-        Duration::from_micros(100) + self.config.wan_rtt / 2 * u32::from(is_wan)
+        let [row, column] =
+            [source, destination].map(|host| usize::from(self.config.get_site(host)));
+        let rtt = (self.site_rtts.get(row)).map_or(self.config.wan_rtt, |rtts| rtts[column]);
+        Duration::from_micros(100) + rtt / 2 * u32::from(is_wan)
+    }
+
+    pub(crate) fn limit_egress(&mut self, host: HostIndex, bytes_per_s: u32) {
+        (self.egress_queues).insert(host, (EgressQueue::new(bytes_per_s), false));
+    }
+
+    /// Returns whether the egress queue of `leader` keeps its messages from `follower` for too long.
+    pub(crate) fn is_starved(
+        &self,
+        now: MonotonicTime,
+        leader: HostIndex,
+        follower: HostIndex,
+    ) -> bool {
+        (self.egress_queues.get(&leader)).is_some_and(|(queue, _)| {
+            queue.get_blocked_duration(now, Flow::Raft(follower)) > LEADER_LEASE
+        })
+    }
+
+    pub(crate) fn send_consensus_message(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostIndex,
+        peer: HostIndex,
+        message: ConsensusMessage,
+    ) {
+        self.send_outgoing(scheduler, host, Outgoing::Consensus(peer, message));
+    }
+
+    fn send_outgoing(&mut self, scheduler: &mut Scheduler, host: HostIndex, outgoing: Outgoing) {
+        let Some((queue, is_scheduled)) = self.egress_queues.get_mut(&host) else {
+            return self.schedule_arrival(scheduler, host, Duration::ZERO, outgoing);
+        };
+        let (flow, byte_count) = match outgoing {
+            Outgoing::Segment {
+                connection,
+                end,
+                ref segment,
+            } => (Flow::Connection { connection, end }, segment.count_bytes()),
+            Outgoing::Consensus(peer, ref message) => (Flow::Raft(peer), message.count_bytes()),
+        };
+        queue.push_message(scheduler.now, flow, byte_count, outgoing);
+        // What a process sends in one step shares packets.
+        if !std::mem::replace(is_scheduled, true) {
+            scheduler.schedule_task(Duration::ZERO, Task::AdmitPackets(host));
+        }
+    }
+
+    pub(crate) fn admit_packets(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
+        let Some((queue, is_scheduled)) = self.egress_queues.get_mut(&host) else {
+            return;
+        };
+        let admitted = queue.admit_packets(scheduler.now);
+        *is_scheduled = queue.has_waiting_messages();
+        if *is_scheduled {
+            scheduler.schedule_task(ADMISSION_INTERVAL, Task::AdmitPackets(host));
+        }
+        for (delay, outgoing) in admitted {
+            self.schedule_arrival(scheduler, host, delay, outgoing);
+        }
+    }
+
+    fn discard_flow(&mut self, host: HostIndex, flow: Flow) {
+        if let Some((queue, _)) = self.egress_queues.get_mut(&host) {
+            queue.discard_flow(flow);
+        }
     }
 
     pub(crate) fn send_datagram(
@@ -277,6 +378,8 @@ impl Network {
         } else if was_open {
             // Once this end has closed, a later process may have reused its ID.
             self.open_ends.remove(&(state.host, service, state.id));
+            let (host, end) = (state.host, 1 - end);
+            self.discard_flow(host, Flow::Connection { connection, end });
         }
     }
 
@@ -287,6 +390,9 @@ impl Network {
         host: HostIndex,
         is_silent: bool,
     ) {
+        for peer in self.config.replicas() {
+            self.discard_flow(host, Flow::Raft(peer));
+        }
         let ends: Vec<_> = self
             .open_ends
             .iter()
@@ -308,6 +414,35 @@ impl Network {
         end: usize,
         segment: Segment,
     ) {
+        let host = self.connections[connection].ends[1 - end].host;
+        let outgoing = Outgoing::Segment {
+            connection,
+            end,
+            segment,
+        };
+        self.send_outgoing(scheduler, host, outgoing);
+    }
+
+    /// Schedules the arrival of what leaves `host` after `queueing_delay`.
+    fn schedule_arrival(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostIndex,
+        queueing_delay: Duration,
+        outgoing: Outgoing,
+    ) {
+        let (connection, end, segment) = match outgoing {
+            Outgoing::Segment {
+                connection,
+                end,
+                segment,
+            } => (connection, end, segment),
+            Outgoing::Consensus(peer, message) => {
+                let task = Task::Deliver(peer, Input::Consensus(host, message));
+                scheduler.schedule_task(queueing_delay + self.get_latency(host, peer), task);
+                return;
+            }
+        };
         let [initiator, acceptor] = &self.connections[connection].ends;
         // The TCP and TLS handshakes take two round trips together.
         let trip_count = if matches!(segment, Segment::Open) {
@@ -315,7 +450,8 @@ impl Network {
         } else {
             1
         };
-        let delay = self.get_latency(initiator.host, acceptor.host) * trip_count
+        let delay = queueing_delay
+            + self.get_latency(initiator.host, acceptor.host) * trip_count
             + scheduler.draw_micros(0..500);
         let incoming = &mut self.connections[connection].ends[end].incoming;
         if incoming.is_empty() {

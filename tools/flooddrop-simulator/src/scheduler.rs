@@ -33,6 +33,8 @@ pub(crate) enum Task {
         connection: usize,
         end: usize,
     },
+    /// Refills the egress queue of a replica.
+    AdmitPackets(HostIndex),
     SampleTraffic,
     Observe,
 }

@@ -151,6 +151,11 @@ impl Simulation {
         &self.config
     }
 
+    /// Gives each pair of sites its own round trip. Call it before the simulation runs.
+    pub fn set_site_rtts(&mut self, site_rtts: Vec<Vec<Duration>>) {
+        self.network.site_rtts = site_rtts;
+    }
+
     /// Returns the virtual time.
     pub const fn now(&self) -> MonotonicTime {
         self.scheduler.now
@@ -179,6 +184,7 @@ impl Simulation {
                         self.deliver_input(host, Input::Link(service, event));
                     }
                 }
+                Task::AdmitPackets(host) => self.network.admit_packets(&mut self.scheduler, host),
                 Task::SampleTraffic => self.sample_traffic(),
                 Task::Observe => {
                     self.maintain_consensus();

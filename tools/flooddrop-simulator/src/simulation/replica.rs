@@ -71,10 +71,8 @@ impl Simulation {
             if !self.network.is_blocked(host, peer)
                 && (is_reply || !self.network.blocked_ports.contains(&peer))
             {
-                self.scheduler.schedule_task(
-                    self.network.get_latency(host, peer),
-                    Task::Deliver(peer, Input::Consensus(host, message)),
-                );
+                self.network
+                    .send_consensus_message(&mut self.scheduler, host, peer, message);
             }
         }
         if std::mem::take(&mut replica.needs_sync) {
@@ -103,8 +101,24 @@ impl Simulation {
         self.config.replicas().find(|&host| {
             self.find_replica(host).is_some_and(Replica::is_leader)
                 && self.get_host(host).replica_disk.term == self.latest_term
-                && self.iter_reachable_voters(host).count() >= self.config.count_majority()
+                && (self.iter_reachable_voters(host))
+                    .filter(|voter| !self.network.is_starved(self.now(), host, *voter))
+                    .count()
+                    >= self.config.count_majority()
         })
+    }
+
+    /// Returns the number of elections so far.
+    pub const fn get_latest_term(&self) -> u64 {
+        self.latest_term
+    }
+
+    /// Puts each replica behind a link of `bytes_per_s`, with one FIFO of 200 ms that Raft shares.
+    /// Call it at most once.
+    pub fn limit_egress(&mut self, bytes_per_s: u32) {
+        for host in self.config.replicas() {
+            self.network.limit_egress(host, bytes_per_s);
+        }
     }
 
     fn poll_replica_logs(&mut self, host: HostIndex) {

@@ -9,6 +9,7 @@ mod local_rules;
 mod log_clock;
 mod operator;
 mod operator_reports;
+mod overload;
 mod overrides;
 mod partial_faults;
 mod publishing;
