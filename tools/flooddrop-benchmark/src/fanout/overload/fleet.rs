@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use flooddrop_config::{ProvisionedHost, provision};
+use flooddrop_config::{DIRECTORY_FILE, FleetDirectory, ProvisionedHost, provision};
 use flooddrop_core::{PeerIdentity, rank_servers};
 use flooddrop_log::RELAY_RANKING_SEED;
 use flooddrop_net::{Conditions, Cut, iter_site_placements};
@@ -106,13 +106,16 @@ impl Fleet {
             });
         }
         agent_namespace.enter()?;
+        let hub_sites =
+            FleetDirectory::load(&directory.join(DIRECTORY_FILE))?.rank_hub_sites(options.hubs);
         for hosts in agent_hosts.chunks(options.servers_per_site.into()) {
             let hosts = rank_hosts(hosts);
             let mut process =
                 ChildProcess::spawn(std::env::current_exe()?, &["site"], Stdio::inherit())?;
             process.send_json(&SiteSettings {
                 config_files: hosts.iter().map(|host| host.config_file.clone()).collect(),
-                directory: agent_hosts.iter().map(|host| host.endpoint).collect(),
+                members: hosts.iter().map(|host| host.endpoint).collect(),
+                hub_sites: hub_sites.clone(),
                 token: provisioned.token.clone(),
             })?;
             fleet.sites.push(process);

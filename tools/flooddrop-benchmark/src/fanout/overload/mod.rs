@@ -15,6 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use clap::{ValueEnum, value_parser};
+use flooddrop_config::FleetDirectory;
 
 use self::links::EgressLimit;
 pub(crate) use self::site::run_site;
@@ -30,6 +31,9 @@ pub(crate) struct Options {
     sites: u16,
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(2..=240))]
     servers_per_site: u16,
+    /// The number of hubs. With 0, or with at most twice as many sites, all stream from the leader
+    #[arg(long, default_value_t = FleetDirectory::HUB_COUNT)]
+    hubs: usize,
     #[arg(long, default_value_t = 200)]
     wan_rtt_ms: u32,
     /// Takes the round trips from the sites' distances on the world map

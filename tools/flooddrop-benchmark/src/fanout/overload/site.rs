@@ -23,8 +23,8 @@ use crate::process::{read_clock, read_json_line};
 pub(super) struct SiteSettings {
     /// The last server writes.
     pub(super) config_files: Vec<PathBuf>,
-    /// Every agent of the fleet.
-    pub(super) directory: Vec<Endpoint>,
+    pub(super) members: Vec<Endpoint>,
+    pub(super) hub_sites: Vec<Vec<Endpoint>>,
     pub(super) token: String,
 }
 
@@ -193,9 +193,11 @@ fn run_server(
     build_runtime()?.block_on(async {
         let (_, answers) = commands.recv().await.context("the site has ended")?;
         let identity = node.identity;
+        let mut connection = ConnectedClient::connect(node, &settings.members)?;
+        (connection.client).set_hub_sites(connection.read_time(), &settings.hub_sites);
         let server = Server {
             identity,
-            connection: ConnectedClient::connect(node, &settings.directory)?,
+            connection,
             writer: Writer::new(settings.token.as_str().into(), identity.site.0),
             is_writing,
             revision: 0,
