@@ -64,6 +64,15 @@ impl Topology {
         let agent_summary = match agents[..] {
             [] => None,
             [agent] => Some(self.get_name(agent)),
+            [first, .., last] if self.get_site(first) != self.get_site(last) => {
+                let sites =
+                    agents.chunk_by(|left, right| self.get_site(*left) == self.get_site(*right));
+                Some(format!(
+                    "{} servers of {} sites",
+                    agents.len(),
+                    sites.count()
+                ))
+            }
             [agent, ..] => Some(format!(
                 "{} servers of site {}",
                 agents.len(),

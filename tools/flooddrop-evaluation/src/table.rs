@@ -19,10 +19,11 @@ const TARGET_COLUMNS: [(&str, &[Target]); 5] = [
         &[Target::Coverage, Target::Expiry, Target::OtherPromise],
     ),
 ];
-const FIGURE_COLUMNS: [&str; 7] = [
+const FIGURE_COLUMNS: [&str; 8] = [
     "challenged",
     "median ms",
     "worst ms",
+    "leaked %",
     "victim %",
     "flow %",
     "matches",
@@ -92,6 +93,17 @@ fn build_row(family: &str, scores: &[&CaseScore]) -> Vec<String> {
     for time in [times.get(times.len() / 2), times.last()] {
         row.push(time.map_or(String::new(), |time| time.to_string().replace(" ms", "")));
     }
+
+    let leaks: Vec<_> = (scores.iter())
+        .filter_map(|score| score.report.leaked_fraction)
+        .collect();
+    row.push(match leaks.len() {
+        0 => String::new(),
+        run_count => format!(
+            "{:.2}",
+            100.0 * leaks.iter().sum::<f64>() / run_count as f64
+        ),
+    });
 
     let iter_figures =
         |get_figure: fn(&Report) -> f64| scores.iter().map(move |score| get_figure(&score.report));

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use flooddrop_net::{Region, iter_site_placements};
 use flooddrop_traffic::IndexList;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
@@ -102,6 +103,7 @@ enum ReplicaSelection {
 pub(super) struct FaultTable {
     at_s: Number,
     action: Spanned<FaultAction>,
+    region: Option<Spanned<String>>,
     site: Option<Number>,
     servers: Option<Spanned<IndexList>>,
     #[serde(alias = "duty_holders")]
@@ -158,7 +160,38 @@ impl FaultTable {
         })
     }
 
+    /// Returns the agents and replicas of every site in the region `name`.
+    fn resolve_region(&self, name: &str, topology: Topology) -> Result<FaultTarget, String> {
+        if self.site.is_some()
+            || self.servers.is_some()
+            || self.role_holders.is_some()
+            || self.replicas.is_some()
+        {
+            return Err("cannot be combined with another target".to_owned());
+        }
+        let names: Vec<_> = Region::ALL.iter().map(|region| region.name).collect();
+        if !names.contains(&name) {
+            return Err(format!("{name:?} is not one of {}", names.join(", ")));
+        }
+        let placements = iter_site_placements().take(topology.site_count);
+        let site_regions: Vec<_> = placements.map(|(region, _)| region.name).collect();
+        let nodes: Vec<_> = (topology.nodes())
+            .filter(|&node| site_regions[topology.get_site(node)] == name)
+            .collect();
+        if nodes.is_empty() {
+            return Err(format!(
+                "none of the {} sites is in {name}",
+                topology.site_count
+            ));
+        }
+        Ok(FaultTarget::Nodes(nodes))
+    }
+
     fn resolve_target(&self, topology: Topology) -> Result<FaultTarget, KeyError> {
+        if let Some(name) = &self.region {
+            let target = self.resolve_region(name.get_ref(), topology);
+            return target.map_err(|cause| KeyError::new("fault.region", name, cause));
+        }
         let select_nodes = |list: &IndexList, nodes: Range<usize>| {
             let indexes = list.resolve(nodes.len())?;
             Ok::<_, String>(FaultTarget::Nodes(
@@ -213,7 +246,7 @@ impl FaultTable {
             (None, None, None) => Err(KeyError::new(
                 "fault.action",
                 &self.action,
-                "the fault has no target: set `site` or `replicas`",
+                "the fault has no target: set `site`, `region` or `replicas`",
             )),
         }
     }

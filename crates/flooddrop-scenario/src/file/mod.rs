@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use flooddrop_core::{Match, PacketHeader, Policy};
 
+use flooddrop_net::{Conditions, iter_site_placements};
 use flooddrop_site::ExchangeKind;
 use flooddrop_traffic::{Flow, FlowError, FlowKind};
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,8 @@ pub struct Scenario {
     pub topology: Topology,
     pub sample_rate: u32,
     pub wan_rtt_ms: f64,
+    /// Whether the round trips follow from the sites' distances instead.
+    pub is_on_map: bool,
     pub control_loss: f64,
     pub clock_skew_ms: f64,
     pub exchange: ExchangeKind,
@@ -125,6 +128,19 @@ impl Scenario {
             .iter()
             .enumerate()
             .filter(|(_, flow)| flow.kind == FlowKind::Flood)
+    }
+
+    /// Returns the emulated network while no partition is active.
+    pub fn build_conditions(&self) -> Conditions {
+        let placements = iter_site_placements().take(self.topology.site_count);
+        Conditions {
+            wan_rtt_ms: self.wan_rtt_ms,
+            site_locations: (placements.filter(|_| self.is_on_map))
+                .map(|(_, location)| location)
+                .collect(),
+            datagram_loss: self.control_loss,
+            ..Conditions::default()
+        }
     }
 
     /// Returns the availability without the faults on the leader, whose target is not yet known.

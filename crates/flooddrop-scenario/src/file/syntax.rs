@@ -48,10 +48,17 @@ struct FleetTable {
     log_replicas: Option<Number>,
     sample_rate: Option<Number>,
     wan_rtt_ms: Option<Number>,
+    map: Option<Spanned<MapName>>,
     control_loss: Option<Number>,
     clock_skew_ms: Option<Number>,
     #[serde(default)]
     exchange: ExchangeKind,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum MapName {
+    World,
 }
 
 #[derive(Deserialize)]
@@ -130,6 +137,13 @@ impl ScenarioFile {
             return Err(KeyError::new("thinning", value, cause));
         }
         let policy = deserialize_by_key("policy", &self.policy, Policy::validate)?;
+        if let (Some(map), Some(_)) = (&fleet.map, &fleet.wan_rtt_ms) {
+            return Err(KeyError::new(
+                "fleet.map",
+                map,
+                "cannot be combined with `wan_rtt_ms`",
+            ));
+        }
         let file_stem = source.path.file_stem().unwrap_or_default();
         Ok(Scenario {
             name: self
@@ -147,6 +161,7 @@ impl ScenarioFile {
                 fleet.wan_rtt_ms.as_ref(),
                 MAX_WAN_RTT_MS,
             )?,
+            is_on_map: fleet.map.is_some(),
             control_loss: read_optional_number(
                 "fleet.control_loss",
                 fleet.control_loss.as_ref(),

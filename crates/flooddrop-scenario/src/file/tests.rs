@@ -1,3 +1,4 @@
+use flooddrop_core::SiteId;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -84,6 +85,26 @@ fn resolves_defaults_and_fault_targets() {
 }
 
 #[test]
+fn map_gives_each_pair_of_sites_a_round_trip_and_a_region_fails_with_its_replica() {
+    let text = (VALID_TEXT.replace("wan_rtt_ms = 150.5", "map = \"world\""))
+        .replace("sites = 3", "sites = 6")
+        .replace("site = 0", "region = \"europe\"");
+    let scenario = Scenario::parse_text(&text).unwrap();
+    let nodes = vec![0, 1, 2, 3, 20, 21, 22, 23, 24];
+    assert_eq!(
+        scenario.topology.describe_nodes(&nodes),
+        "8 servers of 2 sites, replica0"
+    );
+    assert_eq!(scenario.faults[1].target, FaultTarget::Nodes(nodes));
+    let conditions = scenario.build_conditions();
+    // Site 2 is in East Asia.
+    for (site, expected_ms) in [(0, 0.0..0.1), (5, 2.0..40.0), (2, 100.0..170.0)] {
+        let rtt_ms = conditions.compute_rtt_ms(SiteId(0), SiteId(site));
+        assert!(expected_ms.contains(&rtt_ms), "site {site}: {rtt_ms} ms");
+    }
+}
+
+#[test]
 fn errors_name_the_file_the_line_and_the_key() {
     for (valid, invalid, line, key) in [
         ("duration_s = 45", "duration_s = nan", 1, "duration_s"),
@@ -97,6 +118,16 @@ fn errors_name_the_file_the_line_and_the_key() {
             "control_loss = 1.5",
             6,
             "control_loss",
+        ),
+        ("wan_rtt_ms = 150.5", "map = \"moon\"", 6, "world"),
+        ("wan_rtt_ms", "map = \"world\"\nwan_rtt_ms", 6, "fleet.map"),
+        ("site = 1", "region = \"europe\"", 20, "another target"),
+        ("site = 0", "region = \"atlantis\"", 26, "east_asia"),
+        (
+            "site = 0",
+            "region = \"oceania\"",
+            26,
+            "none of the 3 sites",
         ),
         ("0.0/15", "0.0/33", 8, "protected_prefixes"),
         ("1e6", "-5", 9, "threshold_pps"),

@@ -110,11 +110,13 @@ mod tests {
             sites: vec![site],
             fleet_time_to_drop_ms: None,
             dropped_fraction: None,
-            leaked_packets: 0,
+            leaked_packets: 49,
+            leaked_fraction: Some(0.98),
         };
         let page = Report {
             name,
             floods: vec![flood],
+            leaked_fraction: Some(0.98),
             exceeded_limits: vec!["the cause".to_owned()],
             ..Report::default()
         }
@@ -124,6 +126,7 @@ mod tests {
         assert!(page.contains("class=\"failed\"") && page.contains("never dropped"));
         assert!(page.contains(">192.0.2.0/28</td>") && page.contains(">3.00Mpps</td>"));
         assert!(page.contains("<br>limit exceeded: the cause</p>"));
+        assert!(page.contains(">49 (98.000%)</td>") && page.contains("; 98.000% of the floods"));
         // The title, the heading, the table and the legend.
         assert_eq!(page.matches("&lt;script&gt;").count(), 4);
     }

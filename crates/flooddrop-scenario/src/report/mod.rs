@@ -136,6 +136,8 @@ pub struct FloodReport {
     /// `None` if no attacked site has traffic in the scored period.
     pub dropped_fraction: Option<f64>,
     pub leaked_packets: u64,
+    /// The share of its packets that `leaked_packets` are. `None` if it had none.
+    pub leaked_fraction: Option<f64>,
 }
 
 /// Fractions of legitimate packets dropped, in the worst second at the worst site.
@@ -233,6 +235,8 @@ pub struct Report {
     pub duration_s: f64,
     pub start_unix_ms: u64,
     pub floods: Vec<FloodReport>,
+    /// The share of all floods' packets that passed. `None` if there were none.
+    pub leaked_fraction: Option<f64>,
     pub collateral: Collateral,
     pub allowlisted_dropped_packets: u64,
     pub automatic_rule_count: usize,

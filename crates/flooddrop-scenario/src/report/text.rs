@@ -61,7 +61,11 @@ impl FloodReport {
             format_time(self.sites.iter().map(|site| site.time_to_drop_ms).max()),
             format_time(self.fleet_time_to_drop_ms),
             self.dropped_fraction.map_or("-".to_owned(), format_percent),
-            format_count(self.leaked_packets as f64),
+            format!(
+                "{} ({})",
+                format_count(self.leaked_packets as f64),
+                self.leaked_fraction.map_or("-".to_owned(), format_percent)
+            ),
         ]
     }
 }
@@ -152,13 +156,17 @@ impl Report {
         violations.chain(limits).chain(warnings).collect()
     }
 
-    pub(super) fn format_verdict(&self) -> &'static str {
-        if self.has_passed() {
+    pub(super) fn format_verdict(&self) -> String {
+        let verdict = if self.has_passed() {
             "PASS: every promise held, and collateral is within its limits"
         } else if self.violations.is_empty() {
             "FAIL: collateral is above its limits"
         } else {
             "FAIL: a promise was broken, or the run did not follow its scenario"
+        };
+        match self.leaked_fraction.map(format_percent) {
+            Some(percent) => format!("{verdict}; {percent} of the floods' packets leaked"),
+            None => verdict.to_owned(),
         }
     }
 }
@@ -180,6 +188,6 @@ impl fmt::Display for Report {
         for finding in self.format_findings() {
             writeln!(formatter, "{finding}")?;
         }
-        formatter.write_str(self.format_verdict())
+        formatter.write_str(&self.format_verdict())
     }
 }

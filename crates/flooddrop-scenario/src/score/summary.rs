@@ -28,6 +28,16 @@ fn iter_servers(sites: &[SiteScore]) -> impl Iterator<Item = &ServerScore> {
     sites.iter().flat_map(|site| &site.servers)
 }
 
+fn sum_run_totals(sites: &[SiteScore], flow_index: usize) -> PacketTotals {
+    sites.iter().map(|site| site.run_totals[flow_index]).sum()
+}
+
+fn compute_leaked_fraction(totals: PacketTotals) -> Option<f64> {
+    let [leaked_count, offered_count] =
+        [totals.offered - totals.dropped, totals.offered].map(round_to_u64);
+    (offered_count > 0).then(|| leaked_count as f64 / offered_count as f64)
+}
+
 impl Scorer<'_> {
     pub(super) fn build_report(&self, sample: &ReplayedHeaders, sites: &[SiteScore]) -> Report {
         let (facts, scenario) = (self.facts, self.facts.scenario);
@@ -43,7 +53,10 @@ impl Scorer<'_> {
             .entries
             .iter()
             .filter_map(|entry| Some(entry.state?.count_limited_rules()));
+        let flood_totals =
+            (self.attacks.iter()).map(|attack| sum_run_totals(sites, attack.flow_index));
         let mut report = Report {
+            leaked_fraction: compute_leaked_fraction(flood_totals.sum()),
             name: scenario.name.clone(),
             seed: scenario.seed,
             thinning: scenario.thinning,
@@ -183,11 +196,9 @@ impl Scorer<'_> {
             .iter()
             .map(|site| site.scored_totals[attack.flow_index])
             .sum();
-        let whole_run: PacketTotals = sites
-            .iter()
-            .map(|site| site.run_totals[attack.flow_index])
-            .sum();
-        let passed_percent = 100.0 * (1.0 - whole_run.get_dropped_fraction().unwrap_or(0.0));
+        let whole_run = sum_run_totals(sites, attack.flow_index);
+        let leaked_fraction = compute_leaked_fraction(whole_run);
+        let passed_percent = 100.0 * leaked_fraction.unwrap_or(1.0);
         report
             .warnings
             .extend(outcome.format_warning(&attack.flow.name, passed_percent));
@@ -200,6 +211,7 @@ impl Scorer<'_> {
             fleet_time_to_drop_ms: fleet_timings.iter().map(|timing| timing.time_to_drop).max(),
             dropped_fraction: scored.get_dropped_fraction(),
             leaked_packets: round_to_u64(whole_run.offered - whole_run.dropped),
+            leaked_fraction,
         });
     }
 

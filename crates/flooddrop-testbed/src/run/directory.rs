@@ -13,7 +13,6 @@ use rand::{RngExt, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::fault_injector::build_conditions;
 use super::{Placement, RunClock};
 use crate::launcher::{FleetManifest, FleetSpec};
 use flooddrop_scenario::record::{HostRecord, Timed, read_records};
@@ -100,7 +99,7 @@ impl RunDirectory {
                 history_limit_mb: HISTORY_LIMIT_MB,
                 ..AgentSettings::default()
             },
-            conditions: build_conditions(scenario),
+            conditions: scenario.build_conditions(),
             clock_offsets_ms: scenario
                 .topology
                 .nodes()

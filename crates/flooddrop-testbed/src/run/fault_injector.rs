@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
-use flooddrop_net::{Conditions, Cut, Selector};
+use flooddrop_net::{Cut, Selector};
 use rustix::process::Signal;
 use walkdir::WalkDir;
 
@@ -176,7 +176,7 @@ impl<'a> ProcessFaultInjector<'a> {
     }
 
     fn save_conditions(&self, fleet: &ProcessFleet) -> anyhow::Result<()> {
-        let mut conditions = build_conditions(self.scenario);
+        let mut conditions = self.scenario.build_conditions();
         for nodes in self.schedule.iter_partitions() {
             let inside = nodes
                 .iter()
@@ -208,15 +208,6 @@ impl<'a> ProcessFaultInjector<'a> {
             self.apply_pauses(fleet, &[node]);
         }
         Ok(())
-    }
-}
-
-/// Returns the emulated network while no partition is active.
-pub(super) fn build_conditions(scenario: &Scenario) -> Conditions {
-    Conditions {
-        wan_rtt_ms: scenario.wan_rtt_ms,
-        datagram_loss: scenario.control_loss,
-        ..Conditions::default()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use flooddrop_core::{Action, MonotonicTime};
+use flooddrop_core::{Action, MonotonicTime, SiteId};
 use flooddrop_log::RuleSpec;
 use flooddrop_scenario::Scenario;
 use flooddrop_scenario::record::{HostRecord, Timed};
@@ -28,19 +28,39 @@ impl SimulatedFleet {
             .allowlist
             .iter()
             .map(|matcher| RuleSpec::new(Action::Allow, matcher.clone()));
+        let (conditions, sites) = (
+            scenario.build_conditions(),
+            (0..topology.site_count.try_into()?).map(SiteId),
+        );
+        let compute_rtts = |site| {
+            let rtts_ms = sites
+                .clone()
+                .map(|other| conditions.compute_rtt_ms(site, other));
+            rtts_ms
+                .map(|rtt_ms| Duration::from_secs_f64(rtt_ms / 1e3))
+                .collect()
+        };
+        let site_rtts: Vec<Vec<_>> = (sites.clone().filter(|_| scenario.is_on_map))
+            .map(compute_rtts)
+            .collect();
         let mut simulation = Simulation::new(FleetConfig {
             seed: scenario.seed,
             seed_address_count: 32,
             site_count: topology.site_count.try_into()?,
             servers_per_site: topology.servers_per_site.try_into()?,
             replica_count: topology.replica_count.try_into()?,
-            wan_rtt: Duration::from_secs_f64(scenario.wan_rtt_ms / 1e3),
+            // The model of consensus waits this long for a poll of all replicas.
+            wan_rtt: (site_rtts.iter().flatten().copied()).fold(
+                Duration::from_secs_f64(scenario.wan_rtt_ms / 1e3),
+                Duration::max,
+            ),
             exchange: scenario.exchange,
             policy: scenario.policy.clone(),
             initial_rules: allowlist.chain(preloaded_rules).collect(),
             generates_traffic: false,
             ..FleetConfig::default()
         });
+        simulation.set_site_rtts(site_rtts);
         let is_ready_after_interval = |_: &usize| {
             simulation.run_for(READY_POLL_INTERVAL);
             simulation.config().agents().all(|host| {

@@ -22,9 +22,16 @@ fn an_exact_rule_has_the_known_figures() {
             "site": 0, "threshold_multiple": 10.0, "time_to_drop_ms": 200, "crashed_fraction": 0.0,
             "slowest_server": "site0-server1", "pulse_time_to_drop_ms": [200]
         }],
-        "fleet_time_to_drop_ms": 500, "dropped_fraction": 1.0, "leaked_packets": 1_500_000
+        "fleet_time_to_drop_ms": 500, "dropped_fraction": 1.0, "leaked_packets": 1_500_000,
+        "leaked_fraction": 0.0075
     }]);
     assert_eq!(json!(report.floods), expected);
+    assert_eq!(report.leaked_fraction, Some(0.0075));
+    assert!(
+        report
+            .to_string()
+            .ends_with("; 0.750% of the floods' packets leaked")
+    );
     assert_eq!(
         json!(report.collateral),
         json!({"all": 0.0, "victim": 0.0, "worst_flow": 0.0})
