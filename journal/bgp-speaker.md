@@ -76,9 +76,13 @@ entry needs a hop limit of 255, which no routed packet has. Another entry with `
 fragments are allowlisted with any TTL. A fleet with hosts of both families has source-only entries for its replicas, and
 those refuse every blackhole of their family.
 
+The check scans the allowlist. With 150,000 entries, `blackhole add` took 0.14 s, and 0.20 s to refuse (once each, in a debug build
+on a busy 32-core VM). That is too rare a request for an index.
+
 Rules expire in log time, which stands still while the log is down. For a blackhole that would be wrong twice: a site that is
 cut off would keep the address offline, and one that ended it by itself would announce it again later. A blackhole therefore
-ends at a wall-clock time, which each server applies, or at its log time, whichever is first.
+ends at a wall-clock time, which each server applies, or at its log time, whichever is first. With the only replica
+paused, BIRD lost a blackhole of 5 s after 5.02 s.
 
 ## Not tested
 

@@ -11,12 +11,17 @@ use serde_json::json;
 use crate::exporters::run_during_flood;
 use crate::{Fleet, get_binary, wait_until};
 
-/// The FlowSpec NLRIs of each established session, by the speaker's address.
+/// The NLRIs of each established session, by the speaker's address.
 type Tables = Arc<Mutex<BTreeMap<IpAddr, BTreeSet<Vec<u8>>>>>;
 
-/// Applies the `MP_REACH_NLRI` and `MP_UNREACH_NLRI` of an UPDATE that withdraws no IPv4 prefix.
-fn apply_update(body: &[u8], table: &mut BTreeSet<Vec<u8>>) {
-    let mut attributes = &body[4..];
+/// Applies an UPDATE that has FlowSpec routes, or one IPv4 prefix.
+fn apply_update(mut body: &[u8], table: &mut BTreeSet<Vec<u8>>) {
+    let [withdrawn_prefix, mut attributes] = [(); 2].map(|()| {
+        let length = u16::from_be_bytes([body[0], body[1]]);
+        &body.split_off(..2 + usize::from(length)).unwrap()[2..]
+    });
+    table.remove(withdrawn_prefix);
+    table.extend((!body.is_empty()).then(|| body.to_vec()));
     while let [flags, kind, rest @ ..] = attributes {
         let (length, rest) = rest.split_at(if flags & 0x10 == 0 { 1 } else { 2 });
         let value;
@@ -179,4 +184,34 @@ fn a_site_without_settings_says_so() {
     let fleet = Fleet::start();
     fleet.assert_output("upstream list --site site1", "Site site1 has no uplink_bps");
     fleet.assert_error("upstream list --site nowhere", "nowhere");
+}
+
+#[test]
+fn a_blackhole_ends_with_an_allowlist_entry_and_by_its_ttl_without_the_log() {
+    let (fleet, tables) = start_site();
+    fleet.get_text("blackhole add 198.18.0.9 --ttl 1h");
+    wait_for_routes(&tables, 1);
+    assert!(
+        (tables.lock().unwrap().values()).all(|table| table.contains(&[32, 198, 18, 0, 9][..]))
+    );
+    fleet.get_text("allow add dst_addr=198.18.0.9 protocol=tcp");
+    wait_for_routes(&tables, 0);
+
+    fleet.get_text("blackhole add 198.18.0.10 --ttl 1h");
+    wait_for_routes(&tables, 1);
+    fleet.get_text("blackhole add 198.18.0.10 --ttl 3s");
+    wait_until("every server has the new TTL", || {
+        (0..4).all(|server| {
+            let reply: serde_json::Value = fleet
+                .0
+                .fetch_json(server, "GET /v1/blackholes", "")
+                .unwrap();
+            let get_time = |key: &str| reply["blackholes"][0][key].as_u64().unwrap_or(0);
+            get_time("expires_at_unix_ms") - get_time("created_at_unix_ms") <= 3000
+        })
+    });
+    let replica =
+        rustix::process::Pid::from_raw(fleet.0.get_pid(4).unwrap().cast_signed()).unwrap();
+    rustix::process::kill_process(replica, rustix::process::Signal::KILL).unwrap();
+    wait_for_routes(&tables, 0);
 }
