@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use flooddrop_core::{Action, FeatureLevel, Field, Match, Rule, SiteId};
 
+use crate::prefix_map::match_index::{MatchIndex, MatchRelation};
 use crate::{Effect, EncodedRule, LogState, Outcome, Proposal};
 
 /// This many unmatched headers are a leak: 5% of a full sample. In a small sample, half are too.
@@ -92,21 +93,18 @@ impl LogState {
 
     /// Compares a proposal of `site` that no rule covers with the live rules and with `pending`
     /// ones, which are not yet committed. Only a replica has `unix_ms`, the clock of creation times.
-    pub(crate) fn compare_with_variants<'a>(
+    pub(crate) fn compare_with_variants(
         &self,
         proposal: &Proposal,
         site: SiteId,
-        pending: impl Iterator<Item = &'a Rule>,
+        pending: &MatchIndex<Rule>,
         unix_ms: Option<u64>,
     ) -> Agreement {
         let key = build_vector_key(&proposal.matcher);
         let is_variant = |action, matcher: &Match| {
             subsumes_action(action, proposal.action) && matcher.overlaps(&key)
         };
-        let nearby = key
-            .dst_addr
-            .into_iter()
-            .flat_map(|prefix| self.rules().iter_by_destination(prefix));
+        let nearby = (self.rules()).iter_candidates(&key, MatchRelation::Overlapping);
         let live: Vec<_> = nearby
             .take(MAX_COMPARED_RULES)
             .filter(|rule| {
@@ -115,10 +113,13 @@ impl LogState {
             })
             .map(EncodedRule::decode)
             .collect();
-        let mut variants: Vec<_> = pending
-            .take(MAX_COMPARED_RULES)
-            .filter(|rule| is_variant(rule.action, &rule.matcher))
-            .collect();
+        let mut variants: Vec<_> = (pending
+            .find_candidates(&key, MatchRelation::Overlapping)
+            .into_iter())
+        .map(|(_, rule)| rule)
+        .take(MAX_COMPARED_RULES)
+        .filter(|rule| is_variant(rule.action, &rule.matcher))
+        .collect();
         variants.extend(&live);
         if self.feature_level() == FeatureLevel::V1
             || variants.iter().all(|rule| rule.author.site == site)

@@ -1,4 +1,4 @@
-//! The live global rules, with an index of the automatic ones by destination.
+//! The live global rules, with an index of the automatic ones by match.
 
 use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::EncodedRule;
 use crate::paged_map::PagedMap;
-use crate::prefix_map::PrefixMap;
+use crate::prefix_map::match_index::{IndexKey, MatchIndex, MatchRelation};
 
 /// The rules that share one buffer once they are repacked.
 const RULES_PER_BUFFER: usize = 256;
@@ -28,7 +28,7 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Debug, Default)]
 pub struct RuleTable {
     rules: PagedMap<EncodedRule>,
-    automatic_index: PrefixMap<()>,
+    automatic_index: MatchIndex<()>,
     allowlist_entry_count: usize,
     /// The number of the ID at which the sweep continues.
     next_repacked_number: u64,
@@ -113,51 +113,39 @@ impl RuleTable {
 
     /// Returns the automatic rules that cover `matcher`, longest destination prefix first.
     pub fn iter_covering(&self, matcher: &Match) -> impl Iterator<Item = &EncodedRule> {
-        let rules = matcher
-            .dst_addr
-            .into_iter()
-            .flat_map(|prefix| self.iter_around(prefix, prefix.length() + 1));
+        let rules = self.iter_candidates(matcher, MatchRelation::Covering);
         rules.filter(|rule| rule.decode_match().1.covers(matcher))
     }
 
     /// Returns the automatic rules that `matcher` covers; none if it has no destination.
     pub fn iter_covered(&self, matcher: &Match) -> impl Iterator<Item = &EncodedRule> {
-        let rules = matcher
-            .dst_addr
-            .into_iter()
-            .flat_map(|prefix| self.iter_inside(prefix));
+        let rules = self.iter_candidates(matcher, MatchRelation::Covered);
         rules.filter(|rule| matcher.covers(&rule.decode_match().1))
     }
 
     /// Returns the automatic rules that overlap `matcher`; none if it has no destination.
     pub fn iter_overlapping(&self, matcher: &Match) -> impl Iterator<Item = &EncodedRule> {
-        let rules = matcher
-            .dst_addr
-            .into_iter()
-            .flat_map(|prefix| self.iter_by_destination(prefix));
+        let rules = self.iter_candidates(matcher, MatchRelation::Overlapping);
         rules.filter(|rule| matcher.overlaps(&rule.decode_match().1))
     }
 
     /// Returns the automatic rules whose destination overlaps `prefix`.
     pub fn iter_by_destination(&self, prefix: Prefix) -> impl Iterator<Item = &EncodedRule> {
-        self.iter_around(prefix, prefix.length())
-            .chain(self.iter_inside(prefix))
+        self.iter_candidates(&Match::from_destination(prefix), MatchRelation::Any)
     }
 
-    /// Returns the automatic rules whose destination covers `prefix`, and has a length below
-    /// `length_limit`.
-    fn iter_around(&self, prefix: Prefix, length_limit: u8) -> impl Iterator<Item = &EncodedRule> {
-        let numbers = self.automatic_index.iter_around(prefix, length_limit);
-        numbers.filter_map(|(number, ())| self.rules.get(number))
-    }
-
-    fn iter_inside(&self, prefix: Prefix) -> impl Iterator<Item = &EncodedRule> {
-        let numbers = self.automatic_index.iter_inside(prefix);
-        numbers.filter_map(|(number, ())| self.rules.get(number))
+    /// Returns a superset of the automatic rules that have `relation` to `matcher`.
+    pub(crate) fn iter_candidates<'a>(
+        &'a self,
+        matcher: &Match,
+        relation: MatchRelation,
+    ) -> impl Iterator<Item = &'a EncodedRule> + use<'a> {
+        let candidates = self.automatic_index.find_candidates(matcher, relation);
+        (candidates.into_iter()).filter_map(|(number, ())| self.rules.get(number))
     }
 
     pub(crate) fn count_automatic_rules(&self, destination: Prefix) -> usize {
-        self.automatic_index.iter_at(destination).count()
+        self.automatic_index.count_entries_at(destination)
     }
 
     /// Loads what changing the rules `ids` will access. These loads are independent of each other,
@@ -229,16 +217,13 @@ impl RuleTable {
         self.allowlist_entry_count -=
             usize::from(rule.is_some_and(EncodedRule::is_allowlist_entry));
         if let Some(key) = rule.and_then(build_index_key) {
-            self.automatic_index.remove(&key);
+            self.automatic_index.remove(key);
         }
     }
 }
 
-fn build_index_key(rule: &EncodedRule) -> Option<(Prefix, u64)> {
-    Some((
-        rule.decode_automatic_match()?.dst_addr?,
-        rule.decode_id().number(),
-    ))
+fn build_index_key(rule: &EncodedRule) -> Option<IndexKey> {
+    IndexKey::new(&rule.decode_automatic_match()?, rule.decode_id().number())
 }
 
 impl Serialize for RuleTable {

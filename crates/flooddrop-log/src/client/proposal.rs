@@ -4,6 +4,7 @@ use flooddrop_core::{FeatureLevel, SiteId};
 
 use super::Request;
 use crate::agreement::Agreement;
+use crate::prefix_map::match_index::MatchIndex;
 use crate::{LogState, Operation, Proposal, Reply};
 
 /// With more unanswered requests than this, a proposal carries only [`BURST_SAMPLE_LENGTH`] headers.
@@ -43,7 +44,7 @@ pub(super) fn reduce_proposal(
         .next()
         .is_none()
     {
-        match state.compare_with_variants(proposal, site, std::iter::empty(), None) {
+        match state.compare_with_variants(proposal, site, &MatchIndex::default(), None) {
             Agreement::Distinct => {}
             Agreement::Renewal(renewal) => *proposal = *renewal,
             Agreement::Superseded => return Some(Ok(state.build_superseded_outcome())),

@@ -4,14 +4,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flooddrop_core::{Author, MonotonicTime, Origin, Prefix, Rule, RuleId};
+use flooddrop_core::{Author, MonotonicTime, Origin, Rule, RuleId};
 use foldhash::HashMap;
 
 use super::LogServer;
 use crate::agreement::{Agreement, subsumes_action};
 use crate::format::encode;
 use crate::machine::ProposalPlan;
-use crate::prefix_map::PrefixMap;
+use crate::prefix_map::match_index::{IndexKey, MatchIndex, MatchRelation};
 use crate::{Operation, Outcome, Proposal, Refusal, RefusalKind, Submission};
 
 /// A proposal that is still uncommitted after this time may have been lost, so it no longer makes
@@ -34,26 +34,26 @@ pub(super) enum ProposalRoute {
 /// The rules that admitted proposals will create or renew once they are committed.
 #[derive(Default)]
 pub(super) struct PendingRules {
-    /// By destination and request ID.
-    rules: PrefixMap<Rule>,
-    destinations: HashMap<u64, Prefix>,
+    /// By match and request ID.
+    rules: MatchIndex<Rule>,
+    keys: HashMap<u64, IndexKey>,
     deadlines: VecDeque<(MonotonicTime, u64)>,
 }
 
 impl PendingRules {
     pub(super) fn insert_request(&mut self, now: MonotonicTime, request_id: u64, rule: Rule) {
         self.remove_request(request_id);
-        if let Some(destination) = rule.matcher.dst_addr {
-            self.rules.insert((destination, request_id), rule);
-            self.destinations.insert(request_id, destination);
+        if let Some(key) = IndexKey::new(&rule.matcher, request_id) {
+            self.rules.insert(key, rule);
+            self.keys.insert(request_id, key);
             self.deadlines
                 .push_back((now + PENDING_RULE_TIMEOUT, request_id));
         }
     }
 
     pub(super) fn remove_request(&mut self, request_id: u64) {
-        if let Some(destination) = self.destinations.remove(&request_id) {
-            self.rules.remove(&(destination, request_id));
+        if let Some(key) = self.keys.remove(&request_id) {
+            self.rules.remove(key);
         }
     }
 
@@ -64,16 +64,6 @@ impl PendingRules {
         {
             self.remove_request(request_id);
         }
-    }
-
-    /// Returns the rules whose destination overlaps that of `proposal`.
-    fn iter_nearby(&self, proposal: &Proposal) -> impl Iterator<Item = &Rule> {
-        let entries = proposal
-            .matcher
-            .dst_addr
-            .into_iter()
-            .flat_map(|prefix| self.rules.iter_overlapping(prefix));
-        entries.map(|(_, rule)| rule)
     }
 }
 
@@ -129,7 +119,7 @@ impl LogServer {
             Ok(ProposalPlan::Renew(_)) => is_renewal = true,
             Ok(ProposalPlan::Create(_)) if self.is_log_full(&proposal, submission) => {}
             Ok(ProposalPlan::Create(_)) => {
-                let pending = self.pending_rules.iter_nearby(&proposal);
+                let pending = &self.pending_rules.rules;
                 match state.compare_with_variants(&proposal, site, pending, Some(unix_ms)) {
                     Agreement::Distinct => {}
                     Agreement::Renewal(renewal) => (proposal, is_renewal) = (*renewal, true),
@@ -158,7 +148,9 @@ impl LogServer {
     }
 
     fn is_covered_by_pending_rule(&self, proposal: &Proposal, ttl: Duration) -> bool {
-        self.pending_rules.iter_nearby(proposal).any(|rule| {
+        let candidates =
+            (self.pending_rules.rules).find_candidates(&proposal.matcher, MatchRelation::Covering);
+        candidates.into_iter().any(|(_, rule)| {
             rule.matcher.covers(&proposal.matcher)
                 && subsumes_action(rule.action, proposal.action)
                 && !self.state().is_renewal_due(rule, ttl)
