@@ -172,7 +172,13 @@ impl LogService {
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
+            // Raft goes first: its role and its committed entries never wait for agents' requests.
             tokio::select! {
+                biased;
+                result = self.role.changed() => {
+                    result?;
+                    self.update_role();
+                }
                 Some(job) = self.jobs.recv() => {
                     let now = self.read_clock();
                     job(&mut self.server, now);
@@ -186,10 +192,6 @@ impl LogService {
                     for event in events {
                         self.server.handle_link_event(now, event);
                     }
-                }
-                result = self.role.changed() => {
-                    result?;
-                    self.update_role();
                 }
                 () = &mut timer => {}
             }
