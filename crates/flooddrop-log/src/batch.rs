@@ -1,6 +1,8 @@
 //! The encoding of a batch's changes: a count, then each entry.
 //!
-//! At feature level 1 every entry is a [`Change`]. Level 2 adds two tags that no variant uses.
+//! At feature level 1 every entry is a [`Change`]. Levels 2 and 4 add tags that no variant uses.
+
+pub(crate) mod bulk;
 
 use std::sync::Arc;
 
@@ -8,29 +10,33 @@ use bytes::Bytes;
 use flooddrop_core::{Author, RuleId};
 use serde::{Serialize, Serializer};
 
+use self::bulk::BulkChange;
 use crate::format::{decode_prefix, strip_version};
 use crate::{Change, EncodedRule, FormatError};
 
 /// The encoded variant indexes of [`Change::Create`] and [`Change::Update`].
 const CREATE_TAG: u8 = 0;
 const UPDATE_TAG: u8 = 1;
+const BULK_TAG: u8 = 125;
 const RENEWAL_TAG: u8 = 126;
 const ATTRIBUTED_CHANGE_TAG: u8 = 127;
 
-/// One revision, as the stream carries it.
+/// One revision, or with [`Self::Bulk`] many, as the stream carries it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum BatchEntry {
     /// A change, and [`crate::AppliedChange::author`].
     Change(Change, Option<Arc<Author>>),
     /// The next version of a global rule, which differs only in its expiry.
     Renewal { number: u64, expiry_ms: u64 },
+    /// Many changes of one kind.
+    Bulk(Box<BulkChange>),
 }
 
 impl BatchEntry {
     /// Returns the rule that the entry replaces or ends.
     pub(crate) fn get_replaced_id(&self) -> Option<RuleId> {
         match self {
-            Self::Change(Change::Create(_), _) => None,
+            Self::Change(Change::Create(_), _) | Self::Bulk(_) => None,
             Self::Change(change, _) => change.get_rule_id(),
             Self::Renewal { number, .. } => Some(RuleId::Global(*number)),
         }
@@ -44,6 +50,7 @@ impl Serialize for BatchEntry {
             Self::Change(change, Some(author)) => {
                 (ATTRIBUTED_CHANGE_TAG, change, author).serialize(serializer)
             }
+            Self::Bulk(bulk) => (BULK_TAG, bulk).serialize(serializer),
             Self::Renewal { number, expiry_ms } => {
                 (RENEWAL_TAG, number, expiry_ms).serialize(serializer)
             }
@@ -86,6 +93,10 @@ fn decode_entry<'a>(
                 BatchEntry::Change(build_change(EncodedRule::from_shared(buffer, rule)?), None),
                 remainder,
             )
+        }
+        [BULK_TAG, body @ ..] => {
+            let (bulk, remainder) = decode_prefix(body)?;
+            (BatchEntry::Bulk(bulk), remainder)
         }
         [RENEWAL_TAG, body @ ..] => {
             let ((number, expiry_ms), remainder) = decode_prefix(body)?;

@@ -73,6 +73,31 @@ impl EncodedRule {
         }
     }
 
+    /// Encodes `rules` into buffers that they share.
+    pub(crate) fn encode_together(mut rules: impl Iterator<Item = Rule>) -> Vec<Self> {
+        const RULES_PER_BUFFER: usize = 256;
+        let (mut encoded, mut bytes, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            for rule in rules.by_ref().take(RULES_PER_BUFFER) {
+                let start = bytes.len();
+                append_value(&mut bytes, &rule);
+                ranges.push(start..bytes.len());
+            }
+            let (buffer, is_last) = (
+                Arc::new(Bytes::copy_from_slice(&bytes)),
+                ranges.len() < RULES_PER_BUFFER,
+            );
+            let shared = ranges
+                .drain(..)
+                .map(|range| Self::from_shared(&buffer, &buffer[range]));
+            encoded.extend(shared.map(|rule| rule.expect(HEADER_INVARIANT)));
+            if is_last {
+                return encoded;
+            }
+            bytes.clear();
+        }
+    }
+
     /// Moves `rules` to one new buffer, except those that are too long to share it.
     pub(crate) fn repack_rules(mut rules: Vec<&mut Self>) {
         rules.retain(|rule| u8::try_from(rule.bytes().len()).is_ok());

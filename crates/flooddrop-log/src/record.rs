@@ -63,6 +63,12 @@ pub enum RecordError {
     Unauthenticated,
 }
 
+/// Returns what a batch counts toward repacking the rules. A bulk entry frees more than its bytes.
+fn count_change_bytes(encoded_changes: &[u8], change_count: usize) -> usize {
+    const MIN_BYTES_PER_CHANGE: usize = 4;
+    (encoded_changes.len()).max(change_count.saturating_mul(MIN_BYTES_PER_CHANGE))
+}
+
 impl LogState {
     /// Encodes a record that brings any earlier state, the empty one included, to this one.
     pub fn encode_snapshot(&self) -> Bytes {
@@ -116,7 +122,10 @@ impl LogState {
                 }
                 let changes =
                     self.apply_batch(decode_entries(record, batch.changes)?, batch.time_ms);
-                self.advance_hash(running_hash, batch.changes.len());
+                self.advance_hash(
+                    running_hash,
+                    count_change_bytes(batch.changes, changes.len()),
+                );
                 self.set_attestation(attestation);
                 Ok(AppliedRecord::Batch(changes))
             }
@@ -164,7 +173,12 @@ impl LogState {
     /// their unsigned record.
     pub(crate) fn finish_batch(&mut self, previous: Cursor, changes: &[BatchEntry]) -> Bytes {
         let changes = encode(changes);
-        self.advance_hash(self.compute_next_hash(&changes), changes.len());
+        let change_count =
+            usize::try_from(self.revision().0.saturating_sub(previous.revision.0)).unwrap_or(0);
+        self.advance_hash(
+            self.compute_next_hash(&changes),
+            count_change_bytes(&changes, change_count),
+        );
         encode(&Record::<&Self>::Batch(Batch {
             previous,
             hash: self.cursor().hash,

@@ -1,5 +1,7 @@
 //! What agents ask of the log.
 
+pub(crate) mod staging;
+
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use flooddrop_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::staging::{PartId, RulePart, StagedKind};
 use crate::{Refusal, RefusalKind, SiteSizes, TokenSpec};
 
 pub(crate) const SPARES_ESTABLISHED_REASON: &str = "spares established connections";
@@ -321,11 +324,20 @@ pub enum Operation {
     },
     /// Ends the blackhole of an address.
     RemoveBlackhole(IpAddr),
+    /// Stores a part of a long list, which has no effect yet. A [`crate::LogClient`] cuts lists itself.
+    StageRules(RulePart),
+    /// Runs the operation whose rules are those of `parts`.
+    CommitStaged {
+        /// The operation.
+        kind: StagedKind,
+        /// Its parts, in order.
+        parts: Vec<PartId>,
+    },
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 18;
+    pub(crate) const VARIANT_COUNT: u32 = 20;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -358,6 +370,9 @@ impl Operation {
                     && let Some(feature) = spec.find_level_4_feature() =>
             {
                 return refuse_feature(feature, FeatureLevel::V4);
+            }
+            Self::StageRules(_) | Self::CommitStaged { .. } if level < FeatureLevel::V4 => {
+                return refuse_feature("an import in parts", FeatureLevel::V4);
             }
             _ if level >= FeatureLevel::V2 => None,
             Self::Propose(proposal) => find_level_2_feature(proposal.action, &proposal.matcher),
@@ -395,6 +410,8 @@ impl Operation {
         };
         match self {
             Self::Propose(_) => Priority::Automatic,
+            Self::StageRules(_) => Priority::Staging,
+            Self::CommitStaged { .. } => Priority::Routine,
             // It only carries an agent's refusal to the log.
             Self::Import(specs) if specs.is_empty() => Priority::Routine,
             _ if self.iter_specs().enumerate().all(is_urgent) => Priority::Urgent,
@@ -412,6 +429,8 @@ pub(crate) enum Priority {
     Automatic,
     /// An operator's other rules.
     Routine,
+    /// The parts of a long list. The leader serves them as routine writes.
+    Staging,
 }
 
 #[cfg(test)]

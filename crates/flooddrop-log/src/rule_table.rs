@@ -2,7 +2,9 @@
 
 use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use flooddrop_core::{Match, Prefix, RuleId};
 use serde::de::Error;
 use serde::ser::SerializeSeq;
@@ -144,10 +146,6 @@ impl RuleTable {
         (candidates.into_iter()).filter_map(|(number, ())| self.rules.get(number))
     }
 
-    pub(crate) fn count_automatic_rules(&self, destination: Prefix) -> usize {
-        self.automatic_index.count_entries_at(destination)
-    }
-
     /// Loads what changing the rules `ids` will access. These loads are independent of each other,
     /// so their cache misses overlap, which those of the changes themselves do not.
     pub(crate) fn prefetch_rules(&self, ids: impl Iterator<Item = RuleId>) {
@@ -240,10 +238,19 @@ impl<'de> Deserialize<'de> for RuleTable {
         let mut table = Self::default();
         let mut previous_number = None;
         for group in Vec::<&[u8]>::deserialize(deserializer)?.chunks(RULES_PER_BUFFER) {
-            let rules = group.iter().copied().map(EncodedRule::from_slice);
-            let mut rules: Vec<_> = rules.collect::<Result<_, _>>().map_err(Error::custom)?;
-            EncodedRule::repack_rules(rules.iter_mut().collect());
-            for rule in rules {
+            let can_share = |bytes: &&[u8]| u8::try_from(bytes.len()).is_ok();
+            let shared_parts: Vec<_> = group.iter().copied().filter(can_share).collect();
+            let buffer = Arc::new(Bytes::from(shared_parts.concat()));
+            let mut remainder = &buffer[..];
+            for bytes in group {
+                let rule = if can_share(bytes) {
+                    let shared_bytes;
+                    (shared_bytes, remainder) = remainder.split_at(bytes.len());
+                    EncodedRule::from_shared(&buffer, shared_bytes)
+                } else {
+                    EncodedRule::from_slice(bytes)
+                };
+                let rule = rule.map_err(Error::custom)?;
                 let id = rule.decode_id();
                 if previous_number.replace(id.number()) >= Some(id.number()) {
                     return Err(Error::custom(format_args!(

@@ -10,6 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::Lineage;
+use crate::request::staging::{PartId, StagedRules};
 use crate::{
     Blackhole, BlackholeEndCause, Cursor, EpochTail, NamedToken, Suppression, TokenVerifier,
 };
@@ -52,6 +53,17 @@ pub enum Setting {
     BlackholeAdded(Arc<Blackhole>),
     /// The blackhole of this address ended. Needs feature level 4.
     BlackholeEnded(IpAddr, BlackholeEndCause),
+    /// These rules of an import arrived, and have no effect yet. Needs feature level 4.
+    RulesStaged(StagedRules),
+    /// These parts of an import were committed, or have expired. Needs feature level 4.
+    StagedRulesRemoved(Arc<[PartId]>),
+}
+
+impl Setting {
+    /// Returns whether the change only prepares an import, so that history omits it.
+    pub const fn is_staging(&self) -> bool {
+        matches!(self, Self::RulesStaged(_) | Self::StagedRulesRemoved(_))
+    }
 }
 
 /// The sentence that history shows.
@@ -84,6 +96,20 @@ impl fmt::Display for Setting {
             }
             Self::BlackholeEnded(address, cause) => {
                 write!(formatter, "the blackhole of {address} {cause}")
+            }
+            Self::RulesStaged(rules) => {
+                write!(
+                    formatter,
+                    "{} rules of an import were staged",
+                    rules.rule_count
+                )
+            }
+            Self::StagedRulesRemoved(ids) => {
+                write!(
+                    formatter,
+                    "{} staged parts of an import were released",
+                    ids.len()
+                )
             }
             Self::EpochEnded(tail) => write!(
                 formatter,
@@ -143,6 +169,7 @@ pub(crate) struct Level3Settings {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Level4Settings {
     pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
+    pub(crate) staged_rules: Arc<BTreeMap<PartId, StagedRules>>,
 }
 
 /// The named tokens by name.
@@ -186,6 +213,13 @@ impl ExtendedSettings {
             }
             Setting::BlackholeEnded(address, _) => {
                 self.level_4.blackholes.remove(address);
+            }
+            Setting::RulesStaged(rules) => {
+                Arc::make_mut(&mut self.level_4.staged_rules).insert(rules.id, rules.clone());
+            }
+            Setting::StagedRulesRemoved(ids) => {
+                let staged_rules = Arc::make_mut(&mut self.level_4.staged_rules);
+                ids.iter().for_each(|id| drop(staged_rules.remove(id)));
             }
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{
-    Digest, Endpoint, FeatureLevel, Match, Policy, Revision, Rule, RuleId, ServerId, SiteId,
+    Author, Digest, Endpoint, FeatureLevel, Match, Policy, Revision, Rule, RuleId, ServerId, SiteId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::cursor::Relation;
 use crate::format::append_value;
+use crate::request::staging::{PartId, StagedRules};
 use crate::settings::Settings;
 use crate::{
     AppliedChange, Blackhole, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression,
@@ -104,6 +105,10 @@ impl LogState {
         Some(*self.site_sizes().server_counts.get(&site)? as usize)
     }
 
+    pub(crate) fn staged_rules(&self) -> &BTreeMap<PartId, StagedRules> {
+        &self.settings.extended.level_4.staged_rules
+    }
+
     /// Returns the named tokens. [`crate::find_token`] looks up a bearer token in them.
     pub const fn tokens(&self) -> &Arc<TokenTable> {
         &self.settings.extended.tokens
@@ -177,33 +182,58 @@ impl LogState {
             self.rules
                 .prefetch_rules(group.filter_map(BatchEntry::get_replaced_id));
             let group = entries.by_ref().take(CHANGES_PER_PREFETCH);
-            changes.extend(group.map(|entry| self.apply_entry(entry)));
+            for entry in group {
+                match entry {
+                    BatchEntry::Change(change, author) => {
+                        changes.push(self.apply_attributed_change(change, author));
+                    }
+                    BatchEntry::Renewal { number, expiry_ms } => {
+                        changes.push(self.apply_renewal(number, expiry_ms));
+                    }
+                    BatchEntry::Bulk(bulk) => {
+                        let expanded = self.expand_changes(&bulk).into_iter();
+                        changes.extend(
+                            expanded.map(|change| self.apply_attributed_change(change, None)),
+                        );
+                    }
+                }
+            }
         }
         changes
     }
 
-    /// Applies one entry. The state machine and subscribers share this, so they cannot disagree.
-    pub(crate) fn apply_entry(&mut self, entry: BatchEntry) -> AppliedChange {
-        let is_renewal = matches!(entry, BatchEntry::Renewal { .. });
-        let (previous, change, author) = match entry {
-            BatchEntry::Change(change, author) => (self.apply_change(&change), change, author),
-            BatchEntry::Renewal { number, expiry_ms } => {
-                self.cursor.revision = self.revision().next();
-                let (previous, renewed) = self.rules.renew(number, expiry_ms).unzip();
-                // A replica renews only live rules. For any other, the revision changes nothing.
-                (
-                    previous,
-                    renewed.map_or(Change::Expire(RuleId::Global(number)), Change::Update),
-                    None,
-                )
-            }
-        };
+    /// Applies one change. The state machine and subscribers share this, so they cannot disagree.
+    pub(crate) fn apply_attributed_change(
+        &mut self,
+        change: Change,
+        author: Option<Arc<Author>>,
+    ) -> AppliedChange {
+        let previous = self.apply_change(&change);
         AppliedChange {
             revision: self.revision(),
             change,
             previous,
             author,
-            is_renewal,
+            is_renewal: false,
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn apply_entry(&mut self, entry: BatchEntry) -> AppliedChange {
+        self.apply_batch(vec![entry], self.time_ms).remove(0)
+    }
+
+    /// Applies a [`BatchEntry::Renewal`].
+    pub(crate) fn apply_renewal(&mut self, number: u64, expiry_ms: u64) -> AppliedChange {
+        self.cursor.revision = self.revision().next();
+        let (previous, renewed) = self.rules.renew(number, expiry_ms).unzip();
+        AppliedChange {
+            revision: self.revision(),
+            // A replica renews only live rules. For any other, the revision changes nothing.
+            change: renewed.map_or(Change::Expire(RuleId::Global(number)), Change::Update),
+            previous,
+            author: None,
+            is_renewal: true,
         }
     }
 

@@ -1,5 +1,7 @@
 //! This server's own requests, from their submission to their reply or timeout.
 
+mod staging;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use flooddrop_core::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::staging::StagingRequest;
 use super::send_window::SendWindow;
 use super::upstream_set::{Route, UpstreamSet};
 use crate::format::{decode, encode};
@@ -189,6 +192,15 @@ impl PendingRequest {
     }
 }
 
+fn check_operation_bytes(byte_count: usize) -> Result<(), Refusal> {
+    if byte_count > MAX_OPERATION_BYTES {
+        return Err(RefusalKind::Invalid.with_message(format!(
+            "the request encodes to {byte_count} bytes, but the limit is {MAX_OPERATION_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
 pub(super) struct PendingRequests {
     identity: PeerIdentity,
     verifier: Arc<dyn StreamVerifier>,
@@ -197,6 +209,7 @@ pub(super) struct PendingRequests {
     last_id: RequestId,
     /// Also in the order of their deadlines.
     requests: BTreeMap<RequestId, PendingRequest>,
+    staging_requests: BTreeMap<RequestId, StagingRequest>,
     /// The position that each held outcome waits for.
     saved: BTreeMap<(Revision, RequestId), Cursor>,
     windows: BTreeMap<Priority, SendWindow>,
@@ -224,6 +237,7 @@ impl PendingRequests {
             ),
             last_id: RequestId::default(),
             requests: BTreeMap::new(),
+            staging_requests: BTreeMap::new(),
             saved: BTreeMap::new(),
             windows: BTreeMap::new(),
             flood_quota: Quota::default(),
@@ -248,12 +262,13 @@ impl PendingRequests {
         self.allocate_id().0.wrapping_add(self.wire_id_offset)
     }
 
-    pub(super) fn insert_request(
+    fn queue_request(
         &mut self,
         now: MonotonicTime,
         state: &LogState,
         id: RequestId,
         request: Request,
+        deadline: MonotonicTime,
     ) -> Result<(), Refusal> {
         let Request {
             operation,
@@ -282,11 +297,7 @@ impl PendingRequests {
         submission.idempotency_key = idempotency_key.as_deref().map(hash_idempotency_key);
         preconditions.secret_hash = named_token.map(|token| token.spec.verifier.secret_hash);
         let byte_count = submission.estimate_encoded_bytes();
-        if byte_count > MAX_OPERATION_BYTES {
-            return Err(RefusalKind::Invalid.with_message(format!(
-                "the request encodes to {byte_count} bytes, but the limit is {MAX_OPERATION_BYTES}"
-            )));
-        }
+        check_operation_bytes(byte_count)?;
         let priority = operation.get_priority();
         let window = self
             .windows
@@ -311,7 +322,7 @@ impl PendingRequests {
                 submission,
                 token,
                 priority,
-                deadline: now + REQUEST_TIMEOUT,
+                deadline,
                 needs_current_position,
                 route: None,
                 byte_count,
@@ -471,6 +482,13 @@ impl PendingRequests {
             Err(Refusal { kind, .. }) if is_operator && is_committed && is_conflict(kind) => {
                 message.cursor.revision
             }
+            // `poll_applied` passes it on to the request that the part belongs to.
+            Err(_) if request.priority == Priority::Staging => {
+                request.held_reply = Some((Revision::default(), message.reply));
+                self.saved
+                    .insert((Revision::default(), id), Cursor::default());
+                return None;
+            }
             Err(refusal) => {
                 let mut refusal = request.interpret_refusal(refusal);
                 if is_operator && request.is_retransmitted && !is_committed {
@@ -506,15 +524,35 @@ impl PendingRequests {
 
     /// Returns a held reply that `state` includes, so that a caller reads its own write.
     pub(super) fn poll_applied(&mut self, state: &LogState) -> Option<(RequestId, Reply)> {
-        let (&(_, id), _) = self
-            .saved
-            .first_key_value()
-            .filter(|(_, cursor)| state.cursor().has_reached(cursor))?;
-        Some((id, self.remove_request(id)?))
+        loop {
+            let (&(_, id), _) = self
+                .saved
+                .first_key_value()
+                .filter(|(_, cursor)| state.cursor().has_reached(cursor))?;
+            let reply = self.remove_request(id)?;
+            if let resolved @ Some(_) = self.resolve_reply(state, id, reply) {
+                return resolved;
+            }
+            // The part's credit, or the commit, can be sent now.
+            self.needs_flush = true;
+        }
     }
 
     /// Returns the reply to a request whose deadline has passed.
     pub(super) fn poll_expired(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+    ) -> Option<(RequestId, Reply)> {
+        loop {
+            let (id, reply) = self.take_expired_request(now, state)?;
+            if let resolved @ Some(_) = self.resolve_reply(state, id, reply) {
+                return resolved;
+            }
+        }
+    }
+
+    fn take_expired_request(
         &mut self,
         now: MonotonicTime,
         state: &LogState,

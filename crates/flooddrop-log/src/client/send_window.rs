@@ -16,6 +16,9 @@ const INITIAL_CREDIT: usize = 4096;
 /// The same for each burst of proposals. When all sites report the same victims, the rules of the
 /// first round trip make most of the remaining proposals unnecessary.
 const INITIAL_PROPOSAL_CREDIT: usize = 64;
+/// The same for the parts of a list, whose window only doubles. They share a connection with the
+/// site's urgent requests, and so must not outrun its congestion window.
+const INITIAL_PART_CREDIT: usize = 8;
 /// A proposal that has waited this long goes first, or a steady flow of new ones would starve it.
 const MAX_ROTATION_AGE: Duration = Duration::from_millis(700);
 /// The window grows by this factor in each round trip.
@@ -63,13 +66,18 @@ impl SendWindow {
     pub(super) const fn reset_credit(&mut self) {
         self.credit = match self.priority {
             Priority::Automatic => INITIAL_PROPOSAL_CREDIT,
+            Priority::Staging => INITIAL_PART_CREDIT,
             Priority::Urgent | Priority::Routine => INITIAL_CREDIT,
         };
     }
 
     /// Grows the window after a reply. The request's own credit returns with [`Self::remove_request`].
     pub(super) const fn add_reply_credit(&mut self) {
-        self.credit = self.credit.saturating_add(CREDIT_PER_REPLY - 1);
+        let added_credit = match self.priority {
+            Priority::Staging => 1,
+            _ => CREDIT_PER_REPLY - 1,
+        };
+        self.credit = self.credit.saturating_add(added_credit);
     }
 
     /// Returns whether the leader would probably refuse one more request.
@@ -110,7 +118,9 @@ impl SendWindow {
             .credit
             .saturating_add((!self.unsent.remove(&key)).into());
         self.usage.remove_request(byte_count);
-        if self.priority == Priority::Automatic && self.usage.request_count() == 0 {
+        if matches!(self.priority, Priority::Automatic | Priority::Staging)
+            && self.usage.request_count() == 0
+        {
             self.reset_credit();
         }
     }

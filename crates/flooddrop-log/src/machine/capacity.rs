@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flooddrop_core::{Action, Author, FeatureLevel, Origin, Policy, Rule, RuleId, SiteId};
+use flooddrop_core::{Action, Author, FeatureLevel, Origin, Policy, Prefix, Rule, RuleId, SiteId};
 
 use super::StateMachine;
 use crate::{EncodedRule, MAX_TOKENS, Refusal, RefusalKind, RuleSpec, TokenVerifier};
@@ -99,6 +99,7 @@ pub(super) struct RuleCounts {
     operator: usize,
     automatic: usize,
     automatic_by_site: BTreeMap<SiteId, usize>,
+    automatic_by_destination: BTreeMap<Prefix, usize>,
     /// The rules and allowlist entries that each named token wrote last.
     by_token: BTreeMap<Arc<str>, usize>,
 }
@@ -112,6 +113,10 @@ impl RuleCounts {
         self.adjust_counts(rule, -1);
     }
 
+    pub(super) fn count_automatic_rules(&self, destination: Prefix) -> usize {
+        (self.automatic_by_destination.get(&destination).copied()).unwrap_or(0)
+    }
+
     fn adjust_counts(&mut self, rule: &Rule, difference: isize) {
         if let Some(name) = &rule.author.token {
             adjust_count(&mut self.by_token, name, difference);
@@ -121,6 +126,9 @@ impl RuleCounts {
             (_, Origin::Operator) => &mut self.operator,
             (_, Origin::Automatic) => {
                 adjust_count(&mut self.automatic_by_site, &rule.author.site, difference);
+                if let Some(destination) = &rule.matcher.dst_addr {
+                    adjust_count(&mut self.automatic_by_destination, destination, difference);
+                }
                 &mut self.automatic
             }
         };

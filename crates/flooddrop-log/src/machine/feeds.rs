@@ -1,6 +1,7 @@
 //! The index of rules by feed, which makes an operation cost as much as its own feed.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use flooddrop_core::{Action, Author, Match, Rule};
@@ -8,7 +9,7 @@ use flooddrop_core::{Action, Author, Match, Rule};
 use super::StateMachine;
 use crate::{
     CONTROL_FEED, Effect, FeedChangeCounts, Outcome, Refusal, RefusalKind, Reply, RuleSpec,
-    validate_name,
+    compute_fingerprint, validate_name,
 };
 
 /// Checks the name of a feed that an operator writes.
@@ -29,6 +30,20 @@ pub(super) fn build_control_specs(control_allowlist: &[Match]) -> Vec<RuleSpec> 
     control_allowlist.iter().map(build_spec).collect()
 }
 
+/// How many feed rules have each hash of a feed, an action and a match.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct FeedKeys(foldhash::HashMap<u64, u32>);
+
+impl Hash for FeedKeys {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.len().hash(hasher);
+    }
+}
+
+fn hash_feed_entry(name: &str, action: Action, matcher: &Match) -> u64 {
+    compute_fingerprint(&(name, action, matcher))
+}
+
 impl StateMachine {
     pub(super) fn index_feed_rule(&mut self, rule: &Rule) {
         if let Some(name) = &rule.feed {
@@ -36,12 +51,26 @@ impl StateMachine {
                 .entry(Arc::clone(name))
                 .or_default()
                 .insert(rule.id);
+            let key = hash_feed_entry(name, rule.action, &rule.matcher);
+            *self.feed_keys.0.entry(key).or_default() += 1;
         }
     }
 
+    /// Returns whether the feed has a rule with the action and match of `spec`, or their hash.
+    pub(super) fn may_have_feed_entry(&self, name: &str, spec: &RuleSpec) -> bool {
+        let key = hash_feed_entry(name, spec.action, &spec.matcher);
+        self.feed_keys.0.contains_key(&key)
+    }
+
     pub(super) fn unindex_feed_rule(&mut self, rule: &Rule) {
-        if let Some(name) = &rule.feed
-            && let Some(ids) = self.feeds.get_mut(name)
+        let Some(name) = &rule.feed else {
+            return;
+        };
+        let key = hash_feed_entry(name, rule.action, &rule.matcher);
+        if let Some(count @ 2..) = self.feed_keys.0.remove(&key) {
+            self.feed_keys.0.insert(key, count - 1);
+        }
+        if let Some(ids) = self.feeds.get_mut(name)
             && ids.remove(&rule.id)
             && ids.is_empty()
         {
@@ -71,21 +100,23 @@ impl StateMachine {
         author: &Author,
     ) -> Reply {
         RuleSpec::validate_all(rules)?;
-        let mut added: Vec<_> = rules.iter().map(|spec| (spec, None)).collect();
+        let mut lists = vec![(None, rules, rules.iter().collect::<Vec<_>>())];
         for (name, specs) in feeds {
             check_feed_name(name)?;
             RuleSpec::validate_all(specs)?;
             let difference = self.state.compare_feed(self.iter_feed_rules(name), specs);
-            added.extend(difference.added.into_iter().map(|spec| (spec, Some(name))));
+            lists.push((Some(name), specs, difference.added));
         }
-        let specs = added.iter().map(|(spec, _)| *spec);
+        let added: Vec<_> = lists.iter().flat_map(|(_, _, added)| added).collect();
+        let specs = added.iter().map(|spec| **spec);
         let actions = specs.clone().map(|spec| spec.action);
         self.counts
             .check_operator_rules(self.state.policy(), actions, None)?;
         self.check_rule_usage(specs, None, author)?;
         let mut first_rule = None;
-        for (spec, feed) in &added {
-            first_rule = first_rule.or(self.insert_operator_rule(spec, *feed, author).rule);
+        for (feed, list, added) in &lists {
+            first_rule =
+                first_rule.or(self.insert_listed_rules(list, added.iter().copied(), *feed, author));
         }
         Ok(Outcome {
             effect: Effect::Imported(added.len()),

@@ -11,6 +11,7 @@ mod lost_changes;
 mod operator;
 mod proposal;
 mod reply_cache;
+mod staging;
 mod tombstone;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,13 +33,15 @@ pub use self::lost_changes::{RenewalReport, RenewalSource};
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
+use self::staging::{StagedLocations, StagedParts};
 use self::tombstone::Tombstones;
 use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
+use crate::batch::bulk::{BulkItem, build_end, compact_last_entry};
 use crate::format::{decode_prefix, encode, strip_version};
 use crate::{
-    Change, Command, Effect, EpochTail, FormatError, Genesis, LogState, Operation, Outcome,
-    Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
+    AppliedChange, Change, Command, Effect, EpochTail, FormatError, Genesis, LogState, Operation,
+    Outcome, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
 };
 
 /// A submission is refused this long after the log time that its author had seen. Replies and
@@ -73,10 +76,12 @@ pub struct StateMachine {
     derived_rules: DerivedRules,
     /// The positions before this epoch's last batches, from feature level 3 on.
     epoch_tail: EpochTail,
-    /// Derived from the rules, as are `expiries`, `feeds` and `rule_bytes`.
+    staged_parts: StagedParts,
+    /// Derived from the rules, as are `expiries`, `feeds`, `feed_keys` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
     feeds: BTreeMap<Arc<str>, BTreeSet<RuleId>>,
+    feed_keys: feeds::FeedKeys,
     rule_bytes: usize,
     batch: OpenBatch,
 }
@@ -90,6 +95,7 @@ struct OpenBatch {
     entries: Vec<BatchEntry>,
     /// What `entries` did.
     changes: Vec<Change>,
+    staged_locations: StagedLocations,
 }
 
 /// A copy of a [`StateMachine`] without its indexes, to be encoded on another thread.
@@ -109,18 +115,22 @@ pub struct MachineSnapshot {
     /// Follows `derived_rules`.
     #[serde(skip)]
     epoch_tail: EpochTail,
+    /// Follows `epoch_tail` from feature level 4 on.
+    #[serde(skip)]
+    staged_parts: StagedParts,
 }
 
 impl MachineSnapshot {
     /// Encodes the input of [`StateMachine::decode`].
     pub fn encode(&self) -> Bytes {
-        if self.state.feature_level() >= FeatureLevel::V3 {
-            encode(&(
-                self,
-                &self.batch_replies,
-                &self.derived_rules,
-                &self.epoch_tail,
-            ))
+        let (level, level_3) = (
+            self.state.feature_level(),
+            (&self.batch_replies, &self.derived_rules, &self.epoch_tail),
+        );
+        if level >= FeatureLevel::V4 {
+            encode(&(self, level_3, &self.staged_parts))
+        } else if level >= FeatureLevel::V3 {
+            encode(&(self, level_3))
         } else {
             encode(self)
         }
@@ -148,6 +158,7 @@ impl StateMachine {
             batch_replies: self.batch_replies.entries().clone(),
             derived_rules: self.derived_rules.clone(),
             epoch_tail: self.epoch_tail.clone(),
+            staged_parts: self.staged_parts.clone(),
         }
     }
 
@@ -169,6 +180,9 @@ impl StateMachine {
                 remainder,
             ) = decode_prefix(remainder)?;
         }
+        if level >= FeatureLevel::V4 {
+            (snapshot.staged_parts, remainder) = decode_prefix(remainder)?;
+        }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
                 "{} bytes follow the snapshot",
@@ -183,6 +197,7 @@ impl StateMachine {
             batch_replies: snapshot.batch_replies.into(),
             derived_rules: snapshot.derived_rules,
             epoch_tail: snapshot.epoch_tail,
+            staged_parts: snapshot.staged_parts,
             ..Self::index_state(snapshot.state)
         })
     }
@@ -239,6 +254,7 @@ impl StateMachine {
         }
         self.expire_rules();
         self.expire_suppressions();
+        self.expire_staged_parts();
         self.expire_blackholes();
         let replies = command
             .submissions
@@ -274,7 +290,7 @@ impl StateMachine {
         });
         self.commit_change(Change::Policy(genesis.policy.clone(), author.clone()));
         for spec in &genesis.rules {
-            self.insert_operator_rule(spec, None, &author);
+            self.insert_operator_rule(spec, &author);
         }
     }
 
@@ -310,7 +326,7 @@ impl StateMachine {
             && expiry_ms <= self.state.time_ms()
         {
             self.expiries.pop_first();
-            self.commit_change(Change::Expire(id));
+            self.commit_end(id, None);
         }
     }
 
@@ -347,7 +363,12 @@ impl StateMachine {
         if !matches!(operation, Operation::AdoptLog { .. }) {
             self.check_submission_age(submission)?;
         }
-        let reply = self.execute_once_per_key(&operation, &preconditions, submission);
+        let reply = match &operation {
+            Operation::CommitStaged { kind, parts } if self.has_level_4() => {
+                self.commit_staged_rules(kind, parts, &preconditions, submission)
+            }
+            _ => self.execute_once_per_key(&operation, &preconditions, submission),
+        };
         // Refusals are cached too, or a delayed duplicate could save what the caller saw refused.
         self.replies_by_request_id
             .insert(submission.request_id, 0, time_ms, reply.clone());
@@ -431,6 +452,10 @@ impl StateMachine {
             }
             Operation::ImportWithFeeds { rules, feeds } => {
                 self.import_with_feeds(rules, feeds, author)
+            }
+            Operation::StageRules(part) => self.stage_rules(part, submission),
+            Operation::CommitStaged { .. } => {
+                Err(RefusalKind::Invalid.with_message("only a replica has the staged rules"))
             }
             Operation::CreateToken(spec) => Ok(Outcome {
                 effect: preconditions
@@ -528,22 +553,38 @@ impl StateMachine {
     }
 
     fn commit_change(&mut self, change: Change) {
-        self.commit_entry(BatchEntry::Change(change, None));
+        self.commit_entry(change, None);
+    }
+
+    /// Withdraws a rule without a suppression or, without an author, expires it.
+    fn commit_end(&mut self, id: RuleId, author: Option<&Author>) {
+        self.commit_change(build_end(id, author.cloned()));
+        self.compact_last_change(id, &BulkItem::End(author));
+    }
+
+    /// Writes the last change, which was `item` to the rule `id`, as a part of a bulk entry.
+    fn compact_last_change(&mut self, id: RuleId, item: &BulkItem) {
+        if self.has_level_4() {
+            compact_last_entry(&mut self.batch.entries, id.number(), item);
+        }
     }
 
     /// Commits a change that has no field for its author.
     fn commit_attributed_change(&mut self, change: Change, author: &Author) -> Outcome {
         let is_encodable = self.has_level_2() || matches!(change, Change::Setting(_));
-        self.commit_entry(BatchEntry::Change(
-            change,
-            is_encodable.then(|| Arc::new(author.clone())),
-        ));
+        self.commit_entry(change, is_encodable.then(|| Arc::new(author.clone())));
         self.build_outcome(None)
     }
 
-    /// Applies an entry, adds it to the batch, and removes the version it replaced from the indexes.
-    fn commit_entry(&mut self, entry: BatchEntry) {
-        let applied = self.state.apply_entry(entry.clone());
+    fn commit_entry(&mut self, change: Change, author: Option<Arc<Author>>) {
+        let applied = self
+            .state
+            .apply_attributed_change(change.clone(), author.clone());
+        self.record_entry(BatchEntry::Change(change, author), applied);
+    }
+
+    /// Adds an applied entry to the batch, and removes the version it replaced from the indexes.
+    fn record_entry(&mut self, entry: BatchEntry, applied: AppliedChange) {
         if let Change::Create(rule) | Change::Update(rule) = &applied.change {
             self.rule_bytes += rule.bytes().len();
         }

@@ -8,6 +8,7 @@ use flooddrop_core::{
 
 use super::StateMachine;
 use super::feeds::build_control_specs;
+use crate::batch::bulk::{BulkItem, WriteContext};
 use crate::prefix_map::PrefixMap;
 use crate::{
     CONTROL_FEED, Change, Effect, EncodedRule, Outcome, Refusal, RefusalKind, Reply, RuleSpec,
@@ -23,7 +24,7 @@ impl StateMachine {
         self.counts
             .check_operator_rules(self.state.policy(), [spec.action].into_iter(), None)?;
         self.check_rule_usage([spec], None, author)?;
-        Ok(self.insert_operator_rule(spec, None, author))
+        Ok(self.insert_operator_rule(spec, author))
     }
 
     pub(super) fn import_rules(&mut self, specs: &[RuleSpec], author: &Author) -> Reply {
@@ -34,10 +35,7 @@ impl StateMachine {
             None,
         )?;
         self.check_rule_usage(specs, None, author)?;
-        let mut first_rule = None;
-        for spec in specs {
-            first_rule = first_rule.or(self.insert_operator_rule(spec, None, author).rule);
-        }
+        let first_rule = self.insert_listed_rules(specs, specs, None, author);
         Ok(self.build_outcome(first_rule))
     }
 
@@ -66,44 +64,62 @@ impl StateMachine {
         }
         // Withdrawals come first, so that no revision exceeds the limit.
         self.withdraw_without_suppression(&difference.removed, author);
+        let context = self.build_write_context(Some(name), author);
         for (id, spec) in &difference.updated {
             let previous = self.get_live_rule(*id)?;
-            self.commit_rule(&self.build_next_version(&previous, spec, Some(name), author));
+            self.commit_rule(&self.state.build_next_version(&previous, spec, &context));
+            self.compact_last_change(*id, &BulkItem::Update(&context, spec));
         }
-        for spec in &difference.added {
-            self.insert_operator_rule(spec, Some(name), author);
-        }
+        self.insert_listed_rules(specs, difference.added.iter().copied(), Some(name), author);
         Ok(Outcome {
             effect: Effect::FeedReplaced(difference.count_changes()),
             ..self.build_outcome(None)
         })
     }
 
-    pub(super) fn insert_operator_rule(
-        &mut self,
-        spec: &RuleSpec,
-        feed: Option<&Arc<str>>,
-        author: &Author,
-    ) -> Outcome {
-        let id = self.allocate_rule_id();
-        self.commit_rule(&self.build_operator_rule(id, spec, feed, author))
+    pub(super) fn insert_operator_rule(&mut self, spec: &RuleSpec, author: &Author) -> Outcome {
+        let (id, context) = (
+            self.allocate_rule_id(),
+            self.build_write_context(None, author),
+        );
+        self.commit_rule(&self.state.build_operator_rule(id, spec, &context))
     }
 
-    fn build_operator_rule(
-        &self,
-        id: RuleId,
-        spec: &RuleSpec,
+    /// Creates the rules `added`, which are elements of the operation's `list` for `feed`, and
+    /// returns the first.
+    pub(super) fn insert_listed_rules<'a>(
+        &mut self,
+        list: &[RuleSpec],
+        added: impl IntoIterator<Item = &'a RuleSpec>,
         feed: Option<&Arc<str>>,
         author: &Author,
-    ) -> Rule {
-        Rule {
-            created_at_unix_ms: self.get_unix_ms(),
-            expires_at_unix_ms: spec.ttl.map(|ttl| self.state.compute_expiry_ms(ttl)),
-            author: author.clone(),
-            mode: spec.mode,
-            sites: spec.get_sorted_sites(),
+    ) -> Option<(RuleId, u32)> {
+        let context = self.build_write_context(feed, author);
+        let locations = self
+            .batch
+            .staged_locations
+            .remove(&context.feed)
+            .unwrap_or_default();
+        let mut first_rule = None;
+        for spec in added {
+            let id = self.allocate_rule_id();
+            let outcome = self.commit_rule(&self.state.build_operator_rule(id, spec, &context));
+            first_rule = first_rule.or(outcome.rule);
+            if let Some((part, index)) = list
+                .element_offset(spec)
+                .and_then(|offset| *locations.get(offset)?)
+            {
+                self.compact_last_change(id, &BulkItem::Create(&context, part, index));
+            }
+        }
+        first_rule
+    }
+
+    fn build_write_context(&self, feed: Option<&Arc<str>>, author: &Author) -> WriteContext {
+        WriteContext {
+            unix_ms: self.get_unix_ms(),
             feed: feed.cloned(),
-            ..Rule::new(id, Origin::Operator, spec.action, spec.matcher.clone())
+            author: author.clone(),
         }
     }
 
@@ -123,7 +139,9 @@ impl StateMachine {
             [previous.clone()],
         )?;
         self.check_rule_usage([spec], [id], author)?;
-        let mut rule = self.build_next_version(&previous, spec, None, author);
+        let mut rule =
+            self.state
+                .build_next_version(&previous, spec, &self.build_write_context(None, author));
         if keeps_expiry {
             rule.expires_at_unix_ms = previous.expires_at_unix_ms;
         }
@@ -135,21 +153,6 @@ impl StateMachine {
                 .take_if(|_| !spec.matcher.covers(&previous.matcher));
         }
         Ok(self.commit_rule(&rule))
-    }
-
-    fn build_next_version(
-        &self,
-        previous: &Rule,
-        spec: &RuleSpec,
-        feed: Option<&Arc<str>>,
-        author: &Author,
-    ) -> Rule {
-        Rule {
-            version: previous.version.saturating_add(1),
-            created_at_unix_ms: previous.created_at_unix_ms,
-            evidence: previous.evidence.clone(),
-            ..self.build_operator_rule(previous.id, spec, feed, author)
-        }
     }
 
     pub(super) fn withdraw_rule(&mut self, id: RuleId, author: &Author) -> Reply {
@@ -186,11 +189,7 @@ impl StateMachine {
 
     fn withdraw_without_suppression(&mut self, ids: &[RuleId], author: &Author) {
         for &id in ids {
-            self.commit_change(Change::Withdraw {
-                id,
-                author: author.clone(),
-                suppression: None,
-            });
+            self.commit_end(id, Some(author));
         }
     }
 

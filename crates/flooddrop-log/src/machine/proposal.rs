@@ -164,7 +164,7 @@ impl StateMachine {
     ) -> Result<(), Refusal> {
         self.counts
             .check_automatic_rule(self.state.policy(), site)?;
-        if self.state.rules().count_automatic_rules(destination) >= MAX_RULES_PER_DESTINATION {
+        if self.counts.count_automatic_rules(destination) >= MAX_RULES_PER_DESTINATION {
             return Err(RefusalKind::RuleLimit.with_message(format!(
                 "dst_addr {destination} has the limit of {MAX_RULES_PER_DESTINATION} automatic rules"
             )));
@@ -196,10 +196,9 @@ impl StateMachine {
         rule.version = rule.version.saturating_add(1);
         rule.expires_at_unix_ms = Some(expiry_ms);
         if self.has_level_2() {
-            self.commit_entry(BatchEntry::Renewal {
-                number: rule.id.number(),
-                expiry_ms,
-            });
+            let number = rule.id.number();
+            let applied = self.state.apply_renewal(number, expiry_ms);
+            self.record_entry(BatchEntry::Renewal { number, expiry_ms }, applied);
             self.index_rule(&rule);
         } else {
             self.commit_rule(&rule);

@@ -126,10 +126,6 @@ impl<T> MatchIndex<T> {
         self.0.remove(&key.0);
     }
 
-    pub(crate) fn count_entries_at(&self, destination: Prefix) -> usize {
-        self.0.iter_at(destination).count()
-    }
-
     /// Returns a superset of the entries that have `relation` to `matcher`, with their numbers.
     ///
     /// The state machine's results depend on the order: first the destinations around that of
@@ -318,7 +314,7 @@ mod tests {
             };
             let mut index = MatchIndex::default();
             (100..1100).for_each(|value| {
-                index.insert(IndexKey::new(&build_match(value), value).unwrap(), ())
+                index.insert(IndexKey::new(&build_match(value), value).unwrap(), ());
             });
             let candidates = index.find_candidates(&build_match(500), MatchRelation::Overlapping);
             assert_eq!(candidates, [(500, &())], "{template}");

@@ -12,8 +12,7 @@ const SITE_COUNT: usize = 16;
 /// The last site has no load, and sends only urgent writes.
 const QUIET_SITE: usize = SITE_COUNT - 1;
 const STEP: Duration = Duration::from_millis(10);
-const MAX_URGENT_LATENCY: Duration = Duration::from_millis(700);
-const MAX_ONSET_LATENCY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_URGENT_LATENCY: Duration = Duration::from_millis(700);
 
 /// What happened to the writes of one period of load.
 #[derive(Debug, Default)]
@@ -127,19 +126,16 @@ fn build_flood(index: u32) -> Operation {
     Operation::Propose(Proposal::new(matcher))
 }
 
-/// Runs tenfold overload on a link of 20 Mbit/s, which carries about 2,500 writes a second.
-fn check_overload(build_write: fn(u32) -> Operation) {
-    let mut loaded = LoadedFleet::start(20.0);
+/// Overloads a link of 20 Mbit/s, which carries about 4,000 writes a second.
+fn check_overload(
+    mut loaded: LoadedFleet,
+    build_write: fn(u32) -> Operation,
+    max_latency: Duration,
+) {
     assert_eq!(loaded.run_load(2, 1000, build_write).refused_count, 0);
-    // The leader finds the link's limit only by exceeding it once.
-    let onset = loaded.run_load(4, 25_000, build_write);
-    assert!(onset.max_urgent_latency < MAX_ONSET_LATENCY, "{onset:?}");
-    let overload = loaded.run_load(4, 25_000, build_write);
-    assert!(
-        overload.max_urgent_latency <= MAX_URGENT_LATENCY,
-        "{overload:?}"
-    );
-    assert!(overload.saved_count > 4 * 1500, "{overload:?}");
+    let overload = loaded.run_load(8, 25_000, build_write);
+    assert!(overload.max_urgent_latency <= max_latency, "{overload:?}");
+    assert!(overload.saved_count > 8 * 2000, "{overload:?}");
     loaded.run_load(4, 1000, build_write);
     let recovery = loaded.run_load(1, 1000, build_write);
     assert!(
@@ -149,20 +145,31 @@ fn check_overload(build_write: fn(u32) -> Operation) {
 }
 
 #[test]
-fn tenfold_overload_of_creations_delays_no_urgent_write_and_ends_with_its_cause() {
-    check_overload(build_create);
+fn overload_of_creations_delays_no_urgent_write_and_ends_with_its_cause() {
+    check_overload(LoadedFleet::start(20.0), build_create, MAX_URGENT_LATENCY);
 }
 
 #[test]
-fn tenfold_overload_of_proposals_delays_no_other_sites_flood() {
-    check_overload(build_flood);
+fn a_congested_stream_is_noticed_although_raft_has_priority() {
+    let mut loaded = LoadedFleet::start(20.0);
+    loaded.fleet.has_raft_priority = true;
+    // No delay precedes the limit here, so the leader finds it only by exceeding it once.
+    check_overload(loaded, build_create, Duration::from_secs(1));
+}
+
+#[test]
+fn overload_of_proposals_delays_no_other_sites_flood() {
+    check_overload(LoadedFleet::start(20.0), build_flood, MAX_URGENT_LATENCY);
 }
 
 #[test]
 fn more_withdrawals_than_the_link_carries_leave_its_queue_short() {
     let mut loaded = LoadedFleet::start(20.0);
     let report = loaded.run_load(5, 10_000, build_withdrawal);
-    assert!(report.max_urgent_latency < MAX_ONSET_LATENCY, "{report:?}");
+    assert!(
+        report.max_urgent_latency <= MAX_URGENT_LATENCY,
+        "{report:?}"
+    );
     assert_eq!(report.refused_count, 0);
     assert!(loaded.fleet.network.max_egress_delay < Duration::from_millis(400));
 }

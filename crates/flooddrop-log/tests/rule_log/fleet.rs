@@ -16,7 +16,7 @@ use flooddrop_log::{
     Operation, RELAY_RANKING_SEED, Reply, Request, RequestId, ServerConfig, StateMachine,
 };
 
-use crate::fixture::{START_UNIX_MS, build_genesis, build_policy};
+use crate::fixture::{START_UNIX_MS, TestLog, build_genesis, build_policy};
 use crate::network::{Network, WAN_DELAY};
 
 pub(crate) const OPERATOR_TOKEN: &str = "operator-token";
@@ -115,6 +115,8 @@ pub(crate) struct Fleet {
     /// The key of replicas that start from now on.
     pub(crate) signer: Arc<dyn StreamSigner>,
     pub(crate) commit_latency: Duration,
+    /// Whether entries overtake the queue of the leader's link.
+    pub(crate) has_raft_priority: bool,
     /// Limits the throughput of consensus.
     pub(crate) commit_time_per_byte: Duration,
     /// The leader's entries, with the times at which a majority has them.
@@ -122,6 +124,7 @@ pub(crate) struct Fleet {
     /// The committed entries that each replica has yet to apply, with their arrival times.
     unapplied_entries: [VecDeque<(MonotonicTime, Bytes)>; REPLICA_COUNT],
     servers_per_site: usize,
+    first_machine: StateMachine,
     pub(crate) history_bytes: usize,
     /// The first sites are the hubs, and the next as many are the reserve sites.
     hub_count: usize,
@@ -143,6 +146,13 @@ impl Fleet {
         fleet.restart_agent(0, LogState::default());
         fleet.wait_until_current(Duration::from_secs(3));
         fleet
+    }
+
+    /// At that feature level an import is one long record.
+    pub(crate) fn start_at_level_3(site_count: usize, servers_per_site: usize) -> Self {
+        Self::start_custom(site_count, servers_per_site, |fleet| {
+            fleet.first_machine = TestLog::with_level(build_policy(), FeatureLevel::V3).machine;
+        })
     }
 
     pub(crate) fn start_with_history(
@@ -180,15 +190,18 @@ impl Fleet {
             max_required_level: FeatureLevel::V1,
             signer: Arc::new(SimulatedStreamKey::default()),
             commit_latency: WAN_DELAY * 2,
+            has_raft_priority: false,
             commit_time_per_byte: Duration::ZERO,
             uncommitted_entries: VecDeque::new(),
             unapplied_entries: Default::default(),
             servers_per_site,
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
             hub_count: 0,
+            first_machine: StateMachine::default(),
         };
         configure(&mut fleet);
-        fleet.restart_replicas(&build_genesis(build_policy()), &StateMachine::default(), 0);
+        let machine = std::mem::take(&mut fleet.first_machine);
+        fleet.restart_replicas(&build_genesis(build_policy()), &machine, 0);
         fleet.agents = (0..site_count * servers_per_site)
             .map(|index| fleet.build_agent(index, LogState::default()))
             .collect();
@@ -433,6 +446,7 @@ impl Fleet {
                 let duration = self.commit_time_per_byte.mul_f64(entry.len() as f64);
                 let raft_bytes = entry.len() * (REPLICA_COUNT - 1);
                 let sent_at = self.network.reserve_egress(now, identity, raft_bytes);
+                let sent_at = if self.has_raft_priority { now } else { sent_at };
                 self.uncommitted_entries.push_back((
                     previous_time.max(sent_at + self.commit_latency) + duration,
                     entry,

@@ -43,7 +43,7 @@ fn start_import(fleet: &mut Fleet, slow_replica_count: usize, bytes_per_ms: usiz
 #[test]
 fn a_site_behind_a_slow_link_downloads_a_change_once() {
     for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
-        let mut fleet = Fleet::start(1, server_count);
+        let mut fleet = Fleet::start_at_level_3(1, server_count);
         let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
         // The relay tries other replicas at first.
         let delay = Duration::from_secs(2);
@@ -53,7 +53,7 @@ fn a_site_behind_a_slow_link_downloads_a_change_once() {
 
 #[test]
 fn a_transfer_continues_after_pauses() {
-    let mut fleet = Fleet::start(1, 1);
+    let mut fleet = Fleet::start_at_level_3(1, 1);
     let copy_duration = start_import(&mut fleet, REPLICA_COUNT, 50);
     let start = fleet.now;
     while fleet.agents[0].client.state().rules().is_empty() {
@@ -68,7 +68,7 @@ fn a_transfer_continues_after_pauses() {
 #[test]
 fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_record() {
     for has_failed in [false, true] {
-        let mut fleet = Fleet::start(1, 6);
+        let mut fleet = Fleet::start_at_level_3(1, 6);
         let copy_duration = start_import(&mut fleet, 1, 20);
         assert!(copy_duration > Duration::from_secs(10));
         fleet.run_for(Duration::from_millis(500));
@@ -81,7 +81,7 @@ fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_record() {
 
 #[test]
 fn a_relay_that_started_late_takes_the_record_from_the_one_that_has_it() {
-    let mut fleet = Fleet::start(1, 2);
+    let mut fleet = Fleet::start_at_level_3(1, 2);
     let late_relay = get_agent_id(fleet.rank_agents(0)[0]);
     fleet.network.servers_without_wan.insert(late_relay);
     fleet.run_for(Duration::from_secs(5));

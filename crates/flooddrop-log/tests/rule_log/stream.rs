@@ -245,7 +245,7 @@ fn a_recovery_that_lost_nothing_continues_the_stream() {
 
 #[test]
 fn a_slow_subscriber_holds_a_bounded_queue_and_delays_no_other() {
-    let mut fleet = Fleet::start(1, 3);
+    let mut fleet = Fleet::start_at_level_3(1, 3);
     let ranked = fleet.rank_agents(0);
     fleet.network.paused_servers.insert(get_agent_id(ranked[2]));
     for index in 0..36 {

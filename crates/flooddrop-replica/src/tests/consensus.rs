@@ -211,8 +211,14 @@ async fn leader_hands_over_before_it_shuts_down() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn snapshot_of_several_frames_reaches_an_empty_replica_over_a_wan() {
     let mut cluster = Cluster::start(3).await;
-    let import = Operation::Import((0..60_000).map(build_rule).collect());
-    cluster.agent.submit_operation(import).await.unwrap();
+    // The first write's entries are a third of its rules' size. The others cause the compaction.
+    for _ in 0..3 {
+        let feed = Operation::ReplaceFeed {
+            name: "feed".into(),
+            rules: (0..60_000).map(build_rule).collect(),
+        };
+        cluster.agent.submit_operation(feed).await.unwrap();
+    }
     let [leader, follower] = cluster.list_from_leader().await;
     let has_snapshot =
         async |index| (cluster.get_status(index).await.snapshot_bytes > 2 << 20).then_some(());

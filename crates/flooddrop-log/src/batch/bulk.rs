@@ -1,0 +1,248 @@
+//! Batch entries of feature level 4 that stand for many changes, so that an import, the replacement
+//! of a feed and the end of their rules each take a short batch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_core::{Author, Mode, Origin, Rule, RuleId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::BatchEntry;
+use crate::format::decode;
+use crate::request::staging::PartId;
+use crate::{Change, EncodedRule, LogState, RuleSpec};
+
+/// Ascending numbers, as runs: the gap before each, and its length.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct NumberSet {
+    runs: Vec<(u64, u64)>,
+    /// One above the last number.
+    end: u64,
+}
+
+impl NumberSet {
+    fn from_number(number: u64) -> Self {
+        let mut set = Self::default();
+        set.push_number(number);
+        set
+    }
+
+    /// Appends `number` if it is above all others, and returns whether it was.
+    pub(crate) fn push_number(&mut self, number: u64) -> bool {
+        let (Some(gap), Some(end)) = (number.checked_sub(self.end), number.checked_add(1)) else {
+            return false;
+        };
+        match self.runs.last_mut() {
+            Some((_, length)) if gap == 0 => *length += 1,
+            _ => self.runs.push((gap, 1)),
+        }
+        self.end = end;
+        true
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = u64> {
+        let ranges = self.runs.iter().scan(0_u64, |end, (gap, length)| {
+            let start = end.saturating_add(*gap);
+            *end = start.saturating_add(*length);
+            Some(start..*end)
+        });
+        ranges.flatten()
+    }
+}
+
+/// What an operator's write gives each of its rules, besides the rule's specification.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct WriteContext {
+    pub(crate) unix_ms: u64,
+    pub(crate) feed: Option<Arc<str>>,
+    pub(crate) author: Author,
+}
+
+/// Consecutive changes, which take one revision each.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum BulkChange {
+    /// Creates the staged rules at these indexes, with consecutive IDs.
+    Create {
+        context: WriteContext,
+        first_number: u64,
+        parts: Vec<(PartId, NumberSet)>,
+    },
+    /// Writes the next version of these rules, with the same action and match.
+    Update {
+        context: WriteContext,
+        terms: RuleTerms,
+        numbers: NumberSet,
+    },
+    /// Withdraws these rules without a suppression or, without an author, expires them.
+    End(Option<Author>, NumberSet),
+}
+
+/// A rule's TTL, mode and sites.
+pub(crate) type RuleTerms = (Option<Duration>, Mode, Vec<SiteId>);
+
+impl LogState {
+    /// Builds the first version of an operator's rule.
+    pub(crate) fn build_operator_rule(
+        &self,
+        id: RuleId,
+        spec: &RuleSpec,
+        context: &WriteContext,
+    ) -> Rule {
+        Rule {
+            created_at_unix_ms: context.unix_ms,
+            expires_at_unix_ms: spec.ttl.map(|ttl| self.compute_expiry_ms(ttl)),
+            author: context.author.clone(),
+            mode: spec.mode,
+            sites: spec.get_sorted_sites(),
+            feed: context.feed.clone(),
+            ..Rule::new(id, Origin::Operator, spec.action, spec.matcher.clone())
+        }
+    }
+
+    pub(crate) fn build_next_version(
+        &self,
+        previous: &Rule,
+        spec: &RuleSpec,
+        context: &WriteContext,
+    ) -> Rule {
+        Rule {
+            version: previous.version.saturating_add(1),
+            created_at_unix_ms: previous.created_at_unix_ms,
+            evidence: previous.evidence.clone(),
+            ..self.build_operator_rule(previous.id, spec, context)
+        }
+    }
+
+    /// Returns the changes that a replica made in this state and wrote as `bulk`.
+    pub(crate) fn expand_changes(&self, bulk: &BulkChange) -> Vec<Change> {
+        match bulk {
+            BulkChange::Create {
+                context,
+                first_number,
+                parts,
+            } => {
+                let mut changes = Vec::new();
+                for (id, indexes) in parts {
+                    let staged = self.staged_rules().get(id);
+                    let specs: Option<Vec<RuleSpec>> =
+                        staged.and_then(|staged| decode(&staged.specs).ok());
+                    let specs = specs.unwrap_or_default();
+                    let selected = indexes
+                        .iter()
+                        .map_while(|index| specs.get(usize::try_from(index).ok()?));
+                    let numbers = first_number.wrapping_add(changes.len() as u64)..;
+                    let rules = std::iter::zip(selected, numbers).map(|(spec, number)| {
+                        self.build_operator_rule(RuleId::Global(number), spec, context)
+                    });
+                    changes.extend(
+                        EncodedRule::encode_together(rules)
+                            .into_iter()
+                            .map(Change::Create),
+                    );
+                }
+                changes
+            }
+            BulkChange::Update {
+                context,
+                terms: (ttl, mode, sites),
+                numbers,
+            } => {
+                let live = numbers
+                    .iter()
+                    .map_while(|number| self.rules().get(RuleId::Global(number)));
+                let rules = live.map(EncodedRule::decode).map(|previous| {
+                    let spec = RuleSpec {
+                        ttl: *ttl,
+                        mode: *mode,
+                        sites: sites.clone(),
+                        ..RuleSpec::new(previous.action, previous.matcher.clone())
+                    };
+                    self.build_next_version(&previous, &spec, context)
+                });
+                EncodedRule::encode_together(rules)
+                    .into_iter()
+                    .map(Change::Update)
+                    .collect()
+            }
+            BulkChange::End(author, numbers) => {
+                let ids = numbers.iter().map(RuleId::Global).take(self.rules().len());
+                ids.map(|id| build_end(id, author.clone())).collect()
+            }
+        }
+    }
+}
+
+/// Returns the withdrawal of a rule without a suppression or, without an author, its expiry.
+pub(crate) fn build_end(id: RuleId, author: Option<Author>) -> Change {
+    author.map_or(Change::Expire(id), |author| Change::Withdraw {
+        id,
+        author,
+        suppression: None,
+    })
+}
+
+/// One change of a global rule, in the terms of a [`BulkChange`].
+pub(crate) enum BulkItem<'a> {
+    /// The creation of the staged rule at this index.
+    Create(&'a WriteContext, PartId, u64),
+    Update(&'a WriteContext, &'a RuleSpec),
+    End(Option<&'a Author>),
+}
+
+/// Replaces the last of `entries`, which changed the rule `number` as `item` says, with a part of
+/// the bulk entry before it or with a new one.
+pub(crate) fn compact_last_entry(entries: &mut Vec<BatchEntry>, number: u64, item: &BulkItem) {
+    entries.pop();
+    if let Some(BatchEntry::Bulk(bulk)) = entries.last_mut()
+        && bulk.extend(number, item)
+    {
+        return;
+    }
+    let bulk = match *item {
+        BulkItem::Create(context, id, index) => BulkChange::Create {
+            context: context.clone(),
+            first_number: number,
+            parts: vec![(id, NumberSet::from_number(index))],
+        },
+        BulkItem::Update(context, spec) => BulkChange::Update {
+            context: context.clone(),
+            terms: (spec.ttl, spec.mode, spec.sites.clone()),
+            numbers: NumberSet::from_number(number),
+        },
+        BulkItem::End(author) => BulkChange::End(author.cloned(), NumberSet::from_number(number)),
+    };
+    entries.push(BatchEntry::Bulk(bulk.into()));
+}
+
+impl BulkChange {
+    /// Appends the change of the rule `number` if it fits, and returns whether it did.
+    fn extend(&mut self, number: u64, item: &BulkItem) -> bool {
+        match (self, item) {
+            // Any other creation would be an entry between the two, so the IDs are consecutive.
+            (Self::Create { context, parts, .. }, BulkItem::Create(other, id, index))
+                if context == *other =>
+            {
+                let last_part = parts.last_mut().filter(|(last_id, _)| last_id == id);
+                if !last_part.is_some_and(|(_, indexes)| indexes.push_number(*index)) {
+                    parts.push((*id, NumberSet::from_number(*index)));
+                }
+                true
+            }
+            (
+                Self::Update {
+                    context,
+                    terms: (ttl, mode, sites),
+                    numbers,
+                },
+                BulkItem::Update(other, spec),
+            ) => {
+                (&*context, *ttl, *mode, &*sites) == (other, spec.ttl, spec.mode, &spec.sites)
+                    && numbers.push_number(number)
+            }
+            (Self::End(author, numbers), BulkItem::End(other)) => {
+                author.as_ref() == *other && numbers.push_number(number)
+            }
+            _ => false,
+        }
+    }
+}

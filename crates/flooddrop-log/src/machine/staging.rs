@@ -1,0 +1,165 @@
+//! The parts of imports, from feature level 4 on.
+//!
+//! The commit runs the whole operation at its own revision, like one that was never staged. What
+//! servers were sent in advance only shortens its batch, so a wrong prediction changes no result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flooddrop_core::FeatureLevel;
+use serde::{Deserialize, Serialize};
+
+use super::StateMachine;
+use crate::batch::bulk::NumberSet;
+use crate::format::{decode, encode};
+use crate::request::staging::{PartId, RulePart, StagedKind, StagedRules};
+use crate::{Change, Operation, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission};
+
+/// Long enough for several retries of an import that is too long for one request's timeout.
+const PART_RETENTION_MS: u64 = 120_000;
+/// Two requests of the greatest size.
+const MAX_BYTES_PER_TOKEN: usize = 48 << 20;
+/// Named tokens together cannot take the room of the fleet's operator token.
+const MAX_NAMED_TOKEN_BYTES: usize = 2 * MAX_BYTES_PER_TOKEN;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct StagedPart {
+    /// The encoded [`Operation::StageRules`].
+    operation: Bytes,
+    /// The indexes of the rules that every server holds.
+    streamed_indexes: NumberSet,
+    /// Only this named token can commit the part.
+    token: Option<Arc<str>>,
+    expires_at_ms: u64,
+}
+
+pub(super) type StagedParts = BTreeMap<PartId, StagedPart>;
+
+/// For each rule of each list that is being committed, its part and its index in [`StagedRules`].
+pub(super) type StagedLocations = BTreeMap<Option<Arc<str>>, Vec<Option<(PartId, u64)>>>;
+
+impl StateMachine {
+    pub(super) fn stage_rules(&mut self, part: &RulePart, submission: &Submission) -> Reply {
+        let (operation, token) = (submission.split_operation()?.1, &submission.author.token);
+        let id = PartId::new(operation);
+        let expires_at_ms = self.state.time_ms().saturating_add(PART_RETENTION_MS);
+        if let Some(staged) = self.staged_parts.get_mut(&id) {
+            staged.expires_at_ms = expires_at_ms;
+            return Ok(self.build_outcome(None));
+        }
+        self.check_staging_room(token.as_ref(), operation.len())?;
+        let (mut streamed_indexes, mut specs) = (NumberSet::default(), Vec::new());
+        let entries = (part.lists.iter())
+            .flat_map(|(feed, specs)| specs.iter().map(move |spec| (feed, spec)));
+        for (index, (feed, spec)) in (0..).zip(entries) {
+            if !feed
+                .as_ref()
+                .is_some_and(|name| self.may_have_feed_entry(name, spec))
+            {
+                streamed_indexes.push_number(index);
+                specs.push(spec);
+            }
+        }
+        if !specs.is_empty() {
+            let rules = StagedRules {
+                id,
+                rule_count: specs.len(),
+                specs: encode(&specs),
+            };
+            self.commit_change(Change::Setting(Setting::RulesStaged(rules)));
+        }
+        let staged = StagedPart {
+            operation: Bytes::copy_from_slice(operation),
+            streamed_indexes,
+            token: token.clone(),
+            expires_at_ms,
+        };
+        self.staged_parts.insert(id, staged);
+        Ok(self.build_outcome(None))
+    }
+
+    fn check_staging_room(
+        &self,
+        token: Option<&Arc<str>>,
+        added_bytes: usize,
+    ) -> Result<(), Refusal> {
+        let (mut own_bytes, mut named_bytes) = (added_bytes, added_bytes);
+        for part in self.staged_parts.values() {
+            // The entry's own size bounds the number of short parts.
+            let byte_count = part.operation.len().max(1024);
+            own_bytes += byte_count * usize::from(part.token.as_ref() == token);
+            named_bytes += byte_count * usize::from(part.token.is_some());
+        }
+        if own_bytes > MAX_BYTES_PER_TOKEN || token.is_some() && named_bytes > MAX_NAMED_TOKEN_BYTES
+        {
+            return Err(RefusalKind::Overloaded.with_message(format!(
+                "unfinished imports have reached the limit of {MAX_BYTES_PER_TOKEN} bytes for one token, or \
+                 {MAX_NAMED_TOKEN_BYTES} for all named tokens; retry within {} s",
+                PART_RETENTION_MS / 1000
+            )));
+        }
+        Ok(())
+    }
+
+    /// Runs the operation of `kind` with the rules of the parts `ids`, and removes those parts.
+    pub(super) fn commit_staged_rules(
+        &mut self,
+        kind: &StagedKind,
+        ids: &[PartId],
+        preconditions: &Preconditions,
+        submission: &Submission,
+    ) -> Reply {
+        let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), StagedLocations::new());
+        let mut remaining = self.staged_parts.clone();
+        for id in ids {
+            let staged =
+                (remaining.remove(id)).filter(|part| part.token == submission.author.token);
+            let staged = staged.ok_or_else(|| {
+                RefusalKind::Unavailable.with_message(
+                    "a part of the import has expired, or a request with the same Idempotency-Key has used it; retry",
+                )
+            })?;
+            let Operation::StageRules(part) = decode(&staged.operation)? else {
+                continue;
+            };
+            let mut streamed = (0..).zip(staged.streamed_indexes.iter()).peekable();
+            let mut part_locations = (0..).map(|index| {
+                let entry = streamed.next_if(|(_, streamed_index)| *streamed_index == index);
+                entry.map(|(position, _)| (*id, position))
+            });
+            for (feed, mut specs) in part.lists {
+                let list_locations = locations.entry(feed.clone()).or_default();
+                list_locations.extend(part_locations.by_ref().take(specs.len()));
+                lists.entry(feed).or_default().append(&mut specs);
+            }
+        }
+        self.batch.staged_locations = locations;
+        let reply = self.execute_once_per_key(&kind.join_lists(lists), preconditions, submission);
+        self.batch.staged_locations.clear();
+        self.remove_staged_parts(|id, _| !remaining.contains_key(id));
+        reply
+    }
+
+    pub(super) fn expire_staged_parts(&mut self) {
+        let time_ms = self.state.time_ms();
+        self.remove_staged_parts(|_, part| part.expires_at_ms <= time_ms);
+    }
+
+    fn remove_staged_parts(&mut self, is_removed: impl Fn(&PartId, &StagedPart) -> bool) {
+        let removed = self
+            .staged_parts
+            .extract_if(.., |id, part| is_removed(id, part));
+        let streamed_ids: Arc<[_]> = removed
+            .map(|(id, _)| id)
+            .filter(|id| self.state.staged_rules().contains_key(id))
+            .collect();
+        if !streamed_ids.is_empty() {
+            self.commit_change(Change::Setting(Setting::StagedRulesRemoved(streamed_ids)));
+        }
+    }
+
+    pub(super) fn has_level_4(&self) -> bool {
+        self.state.feature_level() >= FeatureLevel::V4
+    }
+}

@@ -1,0 +1,133 @@
+//! A long list of rules, sent in parts that have no effect until one short operation commits them.
+//!
+//! One entry with the whole list would hold up every urgent change behind it, on each link of the
+//! fleet. `journal/paced-imports.md` has the alternatives.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Operation, RuleSpec};
+
+/// A part takes the leader about 30 ms on a 20 Mbit/s link, with four followers and 16 streams.
+const PART_BYTES: usize = 8 << 10;
+
+/// The hash of an encoded [`Operation::StageRules`], so that no other part can take its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId([u8; 16]);
+
+impl PartId {
+    pub(crate) fn new(encoded_operation: &[u8]) -> Self {
+        Self(blake3::hash(encoded_operation).as_bytes().as_chunks().0[0])
+    }
+}
+
+/// The rules of one feed, or of none.
+pub(crate) type RuleList = (Option<Arc<str>>, Vec<RuleSpec>);
+
+/// Consecutive rules of an import or of a feed's replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RulePart {
+    /// With `index`, it gives equal rules of different requests or positions different IDs.
+    scope: u64,
+    index: usize,
+    pub(crate) lists: Vec<RuleList>,
+}
+
+/// The rules of a part that every server holds: those that the commit will probably create.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StagedRules {
+    pub(crate) id: PartId,
+    pub(crate) rule_count: usize,
+    /// An encoded `Vec<RuleSpec>`.
+    pub(crate) specs: Bytes,
+}
+
+/// The operation whose rules were staged.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StagedKind {
+    /// [`Operation::Import`].
+    Import,
+    /// [`Operation::ImportWithFeeds`].
+    ImportWithFeeds,
+    /// [`Operation::ReplaceFeed`] of this feed.
+    ReplaceFeed(Arc<str>),
+}
+
+impl StagedKind {
+    /// Separates a write of many rules into its kind and its lists, or returns any other operation.
+    pub(crate) fn split_operation(operation: &mut Operation) -> Option<(Self, Vec<RuleList>)> {
+        use std::mem::take;
+        Some(match operation {
+            Operation::Import(rules) => (Self::Import, vec![(None, take(rules))]),
+            Operation::ImportWithFeeds { rules, feeds } => {
+                let feeds = take(feeds)
+                    .into_iter()
+                    .map(|(name, rules)| (Some(name), rules));
+                let lists = [(None, take(rules))].into_iter().chain(feeds);
+                (Self::ImportWithFeeds, lists.collect())
+            }
+            Operation::ReplaceFeed { name, rules } => {
+                let list = (Some(Arc::clone(name)), take(rules));
+                (Self::ReplaceFeed(Arc::clone(name)), vec![list])
+            }
+            _ => return None,
+        })
+    }
+
+    /// Reverses [`Self::split_operation`]. Lists that this kind does not have are ignored.
+    pub(crate) fn join_lists(
+        &self,
+        mut lists: BTreeMap<Option<Arc<str>>, Vec<RuleSpec>>,
+    ) -> Operation {
+        let mut take_list = |name| lists.remove(&name).unwrap_or_default();
+        match self {
+            Self::Import => Operation::Import(take_list(None)),
+            Self::ReplaceFeed(name) => Operation::ReplaceFeed {
+                name: Arc::clone(name),
+                rules: take_list(Some(Arc::clone(name))),
+            },
+            Self::ImportWithFeeds => Operation::ImportWithFeeds {
+                rules: take_list(None),
+                feeds: (lists
+                    .into_iter()
+                    .filter_map(|(name, rules)| Some((name?, rules))))
+                .collect(),
+            },
+        }
+    }
+}
+
+/// Cuts `lists` into parts. Equal arguments give equal parts, so a retry finds those of its predecessor.
+pub(crate) fn build_parts(scope: u64, lists: Vec<RuleList>) -> Vec<RulePart> {
+    let (mut parts, mut byte_count) = (Vec::<RulePart>::new(), PART_BYTES);
+    for (name, specs) in lists {
+        let mut specs = specs.into_iter().peekable();
+        loop {
+            if byte_count >= PART_BYTES {
+                let (index, lists) = (parts.len(), Vec::new());
+                parts.push(RulePart {
+                    scope,
+                    index,
+                    lists,
+                });
+                byte_count = 0;
+            }
+            byte_count += name.as_deref().map_or(0, str::len);
+            let mut list = Vec::new();
+            while let Some(spec) = specs.next_if(|_| byte_count < PART_BYTES) {
+                byte_count += postcard::serialized_size(&spec).unwrap_or(PART_BYTES);
+                list.push(spec);
+            }
+            if let Some(part) = parts.last_mut() {
+                part.lists.push((name.clone(), list));
+            }
+            if specs.peek().is_none() {
+                break;
+            }
+        }
+    }
+    parts
+}

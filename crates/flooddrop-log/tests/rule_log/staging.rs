@@ -1,0 +1,235 @@
+//! Long imports and feeds, which travel in parts and take effect in one batch.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use flooddrop_core::{FeatureLevel, Mode, Policy, Rule, SiteId};
+use flooddrop_log::{Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RuleSpec};
+
+use crate::egress::{LoadedFleet, MAX_URGENT_LATENCY};
+use crate::fixture::*;
+use crate::fleet::{Fleet, OPERATOR_TOKEN, build_replica_endpoint};
+
+fn build_feed(indexes: impl Iterator<Item = u32>, ttl_s: u64) -> Operation {
+    let build_spec = |index| RuleSpec {
+        ttl: Some(Duration::from_secs(ttl_s)),
+        ..build_drop_spec(index)
+    };
+    Operation::ReplaceFeed {
+        name: "bots".into(),
+        rules: indexes.map(build_spec).collect(),
+    }
+}
+
+fn execute_with_key(fleet: &mut Fleet, agent_index: usize, operation: Operation) -> Reply {
+    let request = Request {
+        token: Some(OPERATOR_TOKEN.into()),
+        idempotency_key: Some("key".into()),
+        ..operation.into()
+    };
+    let id = fleet.agents[agent_index].client.submit(fleet.now, request);
+    fleet.wait_for_reply(agent_index, id)
+}
+
+#[track_caller]
+fn assert_agents_equal_leader(fleet: &mut Fleet) {
+    fleet.wait_until_current(Duration::from_secs(3));
+    for client in fleet.iter_running_clients() {
+        assert!(client.state().rules() == fleet.leader_state().rules());
+    }
+}
+
+/// Returns the rules without what depends on the time of the write.
+fn list_timeless_rules(fleet: &Fleet) -> Vec<Rule> {
+    let rules = fleet.leader_state().rules().iter();
+    let remove_times = |rule: Rule| Rule {
+        created_at_unix_ms: 0,
+        expires_at_unix_ms: rule.expires_at_unix_ms.map(|_| 0),
+        ..rule
+    };
+    rules.map(|rule| remove_times(rule.decode())).collect()
+}
+
+#[test]
+fn staged_writes_have_the_results_of_unstaged_ones() {
+    let build_varied_spec = |index: u32| RuleSpec {
+        ttl: index
+            .is_multiple_of(3)
+            .then(|| Duration::from_secs(1000 + u64::from(index))),
+        mode: [Mode::Enforce, Mode::Observe][index as usize / 700 % 2],
+        sites: [2, 1, 2].map(SiteId)[..index as usize % 4].to_vec(),
+        ..build_drop_spec(index)
+    };
+    let list = |indexes: std::ops::Range<u32>| indexes.map(build_varied_spec).collect::<Vec<_>>();
+    let mut invalid = list(0..5000);
+    invalid[4321].ttl = Some(Duration::ZERO);
+    let operations = [
+        Operation::Import([list(0..3000), list(0..3000)].concat()),
+        build_feed(0..6000, 100),
+        build_feed((2000..9000).rev().filter(|index| index % 7 > 0), 1000),
+        Operation::ImportWithFeeds {
+            rules: list(0..10),
+            feeds: [("bots", 8000..12_000), ("empty", 0..0), ("other", 0..3000)]
+                .map(|(name, indexes)| (name.into(), list(indexes)))
+                .into(),
+        },
+        Operation::ReplaceFeed {
+            name: "bots".into(),
+            rules: list(5000..10_000),
+        },
+        Operation::Import(invalid),
+        build_import(100_000),
+        build_feed(0..0, 1),
+    ];
+    let [mut unstaged, mut staged] = [FeatureLevel::V3, FeatureLevel::V4]
+        .map(|level| Fleet::start_from(&TestLog::with_level(build_policy(), level).machine));
+    for operation in operations {
+        let [expected, actual] = [&mut unstaged, &mut staged].map(|fleet| {
+            let reply = fleet.execute_operation(0, operation.clone());
+            reply.map(|outcome| (outcome.rule, outcome.effect))
+        });
+        assert_eq!(actual, expected);
+        assert!(list_timeless_rules(&staged) == list_timeless_rules(&unstaged));
+        assert_agents_equal_leader(&mut staged);
+    }
+    assert!(staged.leader_state().revision() > unstaged.leader_state().revision());
+}
+
+#[test]
+fn an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link() {
+    let mut loaded = LoadedFleet::start(100.0);
+    // The last two only move the expiry of all rules, which then end together.
+    for operation in [
+        build_import(100_000),
+        build_feed(0..50_000, 100),
+        build_feed(0..50_000, 2),
+    ] {
+        let id = loaded.fleet.submit_operation(0, operation);
+        let report = loaded.run_load(9, 1000, build_create);
+        assert!(loaded.fleet.agents[0].replies[&id].is_ok());
+        assert!(
+            report.max_urgent_latency <= MAX_URGENT_LATENCY && report.refused_count == 0,
+            "{report:?}"
+        );
+    }
+    assert_eq!(loaded.fleet.leader_state().list_feeds(|_| true), []);
+}
+
+#[test]
+fn an_unchanged_feed_takes_no_revision() {
+    let mut fleet = Fleet::start(1, 1);
+    fleet
+        .execute_operation(0, build_feed(0..10_000, 1000))
+        .unwrap();
+    let cursor = fleet.leader_state().cursor();
+    let outcome = fleet
+        .execute_operation(0, build_feed(0..10_000, 1000))
+        .unwrap();
+    assert_eq!(
+        outcome.effect,
+        Effect::FeedReplaced(flooddrop_log::FeedChangeCounts::default())
+    );
+    assert_eq!(fleet.leader_state().cursor(), cursor);
+}
+
+#[test]
+fn an_import_is_atomic_whenever_the_leader_fails() {
+    for failure_delay_ms in (150..2000).step_by(200) {
+        let mut fleet = Fleet::start(2, 2);
+        let (id, start) = (fleet.submit_operation(0, build_import(20_000)), fleet.now);
+        let mut rule_counts = BTreeSet::new();
+        while !fleet.agents[0].replies.contains_key(&id) {
+            if fleet.now - start == Duration::from_millis(failure_delay_ms) {
+                let leader = build_replica_endpoint(0).identity.server;
+                fleet.network.kill_server(fleet.now, leader);
+                fleet.elect_leader(1);
+                // A replica that starts from a snapshot has the parts too.
+                let machine = fleet.copy_leader_machine();
+                fleet.replicas[2].install_snapshot(fleet.now, machine);
+            }
+            fleet.run_for(Duration::from_millis(10));
+            rule_counts.extend(
+                fleet
+                    .iter_running_clients()
+                    .map(|client| client.state().rules().len()),
+            );
+        }
+        assert!(
+            fleet.agents[0].replies[&id].is_ok(),
+            "{failure_delay_ms} ms"
+        );
+        assert_eq!(rule_counts, [0, 20_000].into());
+        assert_agents_equal_leader(&mut fleet);
+    }
+}
+
+#[test]
+fn a_server_that_starts_during_an_import_gets_the_parts_in_its_snapshot() {
+    let mut fleet = Fleet::start(2, 1);
+    let (id, revision) = (
+        fleet.submit_operation(0, build_import(90_000)),
+        fleet.leader_state().revision(),
+    );
+    fleet.wait_until(Duration::from_secs(1), |fleet| {
+        fleet.leader_state().revision() > revision
+    });
+    fleet.restart_agent(1, flooddrop_log::LogState::default());
+    fleet.wait_until(Duration::from_secs(2), |fleet| {
+        fleet.agents[1].snapshot_count == 1
+    });
+    assert!(fleet.agents[1].client.state().rules().is_empty());
+    fleet.wait_for_reply(0, id).unwrap();
+    assert_agents_equal_leader(&mut fleet);
+    assert_eq!(fleet.agents[1].snapshot_count, 1);
+}
+
+#[test]
+fn an_import_that_outlasts_its_timeout_continues_under_the_same_key() {
+    let mut fleet = LoadedFleet::start(8.0).fleet;
+    let import = build_import(120_000);
+    let refusal = execute_with_key(&mut fleet, 0, import.clone()).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Unavailable);
+    assert!(refusal.message.contains("changed no rule"), "{refusal}");
+    assert!(fleet.leader_state().rules().is_empty());
+    let mut retries = (1..10).map(|index| execute_with_key(&mut fleet, index, import.clone()));
+    retries.find(Result::is_ok).unwrap().unwrap();
+    assert_eq!(fleet.leader_state().rules().len(), 120_000);
+}
+
+#[test]
+fn a_repeated_key_gets_the_first_outcome_also_across_an_upgrade() {
+    let mut fleet = Fleet::start_at_level_3(1, 1);
+    let outcome = execute_with_key(&mut fleet, 0, build_import(5000)).unwrap();
+    fleet
+        .execute_operation(0, Operation::RaiseFeatureLevel(FeatureLevel::V4))
+        .unwrap();
+    assert_eq!(
+        execute_with_key(&mut fleet, 0, build_import(5000)),
+        Ok(outcome)
+    );
+    let conflict = execute_with_key(&mut fleet, 0, build_import(5001));
+    assert_eq!(get_refusal_kind(conflict), RefusalKind::IdempotencyConflict);
+    assert_eq!(fleet.leader_state().rules().len(), 5000);
+}
+
+#[test]
+fn the_parts_of_an_abandoned_or_refused_import_are_released() {
+    let policy = Policy {
+        rule_limit: 10_000,
+        ..build_policy()
+    };
+    let mut fleet = Fleet::start_from(&TestLog::new(policy).machine);
+    let count_bytes = |fleet: &Fleet| fleet.agents[0].client.state().encode_snapshot().len();
+    let max_bytes = count_bytes(&fleet) + 100;
+    let reply = fleet.execute_operation(0, build_import(20_000));
+    assert_eq!(get_refusal_kind(reply), RefusalKind::RuleLimit);
+    assert_agents_equal_leader(&mut fleet);
+    assert!(count_bytes(&fleet) < max_bytes);
+    fleet.submit_operation(0, build_import(20_000));
+    fleet.run_for(Duration::from_millis(600));
+    fleet.restart_agent(0, flooddrop_log::LogState::default());
+    fleet.run_for(REQUEST_TIMEOUT);
+    assert!(count_bytes(&fleet) > max_bytes);
+    fleet.run_for(Duration::from_mins(2));
+    assert!(count_bytes(&fleet) < max_bytes && fleet.leader_state().rules().is_empty());
+}
