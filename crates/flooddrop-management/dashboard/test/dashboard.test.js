@@ -263,6 +263,134 @@ test("a slow withdrawal affects neither the next dialog nor the focused row", as
   assert(await locateWithdrawButton(page, third).evaluate((button) => button.matches(":focus")));
 });
 
+/**
+ * Opens the dialog that withdraws the rule for `source`.
+ * @param {TestContext} context
+ * @param {string} source
+ */
+async function openWithdrawal(context, source) {
+  const page = await openPage(context);
+  await page.getByRole("link", { name: "Rules" }).click();
+  await page.getByLabel("Search rules").fill(source);
+  await locateWithdrawButton(page, source).click();
+  return { page, submitButton: page.getByRole("button", { name: "Withdraw on every server" }) };
+}
+
+test("a withdrawal ends a renewed rule, and not one whose match has changed", async (context) => {
+  const headers = { Authorization: `Bearer ${fleet.token}` };
+  for (const [source, newSource] of /** @type {const} */ ([
+    ["100.68.0.1", "100.68.0.0/24"],
+    ["100.69.0.1", "100.69.0.1"],
+  ])) {
+    const url = fleet.apiUrl + (await createRule(source));
+    const { page, submitButton } = await openWithdrawal(context, source);
+    const body = JSON.stringify({ action: "drop", match: { src_addr: newSource }, ttl_s: 900 });
+    assert.equal((await fetch(url, { method: "PUT", headers, body })).status, 200);
+    await submitButton.click();
+    if (newSource === source) await submitButton.waitFor({ state: "hidden" });
+    else await page.getByText("The rule has changed").waitFor();
+    assert.equal((await fetch(url, { headers })).status, newSource === source ? 404 : 200);
+  }
+});
+
+test("a withdrawal whose reply was lost is saved when it is repeated", async (context) => {
+  const path = await createRule("100.70.0.1");
+  const { page, submitButton } = await openWithdrawal(context, "100.70.0.1");
+  await page.route(
+    (url) => url.pathname === path,
+    (route) => route.fetch().then(() => route.abort()),
+    { times: 1 },
+  );
+  await submitButton.click();
+  await page.getByText("The outcome is unknown").waitFor();
+  await submitButton.click();
+  await submitButton.waitFor({ state: "hidden" });
+});
+
+test("the dialog counts a reason's excess in characters, and closes on Back", async (context) => {
+  await createRule("100.71.0.1");
+  const { page, submitButton } = await openWithdrawal(context, "100.71.0.1");
+  const input = page.getByLabel("Reason");
+  await input.fill("洪".repeat(90));
+  assert.equal(
+    await input.evaluate((/** @type {HTMLInputElement} */ element) => element.validationMessage),
+    "This is 5 characters too long.",
+  );
+  await page.goBack();
+  await submitButton.waitFor({ state: "hidden" });
+});
+
+test("a history search takes a date, and says when the records start", async (context) => {
+  const page = await openPage(context);
+  await page.getByRole("link", { name: "History" }).click();
+  await page.getByLabel("Address or prefix").fill("100.127.0.1");
+  await page.getByLabel("From (UTC)").fill("2020-02-28");
+  await page.getByText("This server's records start at").waitFor();
+  await Promise.all([
+    page.waitForRequest(/since_unix_ms=1582848000000&until_unix_ms=1582934399999/),
+    page.getByLabel("To", { exact: true }).fill("2020-02-28"),
+  ]);
+  await page.getByLabel("To", { exact: true }).fill("2020-02-30");
+  await page.getByText('"2020-02-30" is not a time').first().waitFor();
+});
+
+test("a distant IPv6 attack has a visible link, its rules, and current details", async (context) => {
+  const victim = "2001:db8:1234:5678:9abc:def0:1234:5678";
+  await createRule(victim);
+  const attack = {
+    ...{ id: "1-0000000000000001", site: 1, victim, active: false, status: "unmitigated" },
+    ...{ status_reason: "first reason", started_at_unix_ms: Date.now() - 1000, duration_ms: 1000 },
+    ...{ peak_pps: 1e6, peak_bps: 1e9, dropped_packets: 28e6, passed_packets: 72e6 },
+    ...{ missing_evidence: [], suggested_match: null, matches: [{ dst_addr: victim }] },
+    evidence: {
+      ...{ baseline_pps: 0, threshold_pps: 1, example_headers: [] },
+      factors: [
+        { name: "reflection", points: 16 },
+        { name: "small_sample", points: -3 },
+      ],
+    },
+  };
+  const page = await openPage(context);
+  await page.route(/v1\/attacks\?/, (route) =>
+    route.fulfill({ json: { attacks: [attack], active_count: 0 } }),
+  );
+  await page.route(/v1\/attacks\/1-/, (route) =>
+    sleep(1200).then(() => route.fulfill({ json: attack })),
+  );
+  const link = page.locator("#attacks").getByRole("link");
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    await link.waitFor();
+    assert((await link.evaluate((element) => element.getBoundingClientRect().right)) < width);
+  }
+  await link.click();
+  const details = page.getByRole("dialog");
+  await details.getByText("Total: 13 points").waitFor();
+  await details.getByText("72 M").waitFor();
+  await details.getByRole("row", { name: `src_addr=${victim}` }).waitFor();
+  for (const reason of ["second reason", "third reason"]) {
+    attack.status_reason = reason;
+    // A backoff for these replies would be 24 s.
+    await details.getByText(reason).waitFor({ timeout: 20_000 });
+  }
+});
+
+test("a full uplink is in the headline, and a warning stays in view on a phone", async (context) => {
+  const page = await openPage(context);
+  await page.setViewportSize({ width: 390, height: 400 });
+  await page.route(/v1\/fleet\?/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, alerts: { uplink_full: ["site1"] } } });
+  });
+  await page.locator("#headline.critical", { hasText: "The uplink is full at site1." }).waitFor();
+  await page.locator("#sites").scrollIntoViewIfNeeded();
+  await page.route(/v1\/status/, (route) => route.abort());
+  const warning = page.locator("main > .data-age");
+  await warning.waitFor();
+  const box = await warning.boundingBox();
+  assert(box && box.y >= 0 && box.y + box.height <= 400);
+});
+
 test("a rule in observe mode is shown as only counting", async (context) => {
   await createRule("100.67.0.1", "observe");
   const page = await openPage(context);

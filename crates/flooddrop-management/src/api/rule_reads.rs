@@ -185,11 +185,23 @@ pub(super) async fn get_rule(
     _: NoParameters,
     PathSegments(id): PathSegments<String>,
 ) -> ApiResult<Json<RuleJson>> {
-    let rule = find_rule(&api, parse_rule_id(&id)?).await?;
+    let rule_id = parse_rule_id(&id)?;
+    let rule = find_rule(&api, rule_id).await?;
     let rule = rule.filter(|rule| reader.confinement.includes_rule(rule.get_encoded_rule()));
-    rule.map(Json).ok_or_else(|| {
+    let mut rule = rule.ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!("rule {id} is unknown or has ended"))
-    })
+    })?;
+    if !rule_id.is_local() && rule.get_encoded_rule().decode_origin() == Origin::Automatic {
+        // The filter counts a packet for only one rule, which may be the local copy.
+        let read = api.context.control.read_node(move |node, now| {
+            let mut local_rules = node.list_rules(now, Some(LAST_GLOBAL_ID));
+            let copy = local_rules.find(|rule| find_global_copy(node, rule) == Some(rule_id));
+            copy.map(|copy| copy.rule.decode_id())
+        });
+        let counter = (read.await?).and_then(|id| api.context.data_plane.get_rule_counter(id));
+        rule.add_counter(counter.unwrap_or_default());
+    }
+    Ok(Json(rule))
 }
 
 pub(super) async fn find_rule(api: &Api, id: RuleId) -> ApiResult<Option<RuleJson>> {

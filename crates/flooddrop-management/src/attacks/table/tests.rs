@@ -1,5 +1,6 @@
 mod delays;
 mod nested;
+mod totals;
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};

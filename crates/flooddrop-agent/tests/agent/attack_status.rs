@@ -1,0 +1,90 @@
+//! An attack's status and totals follow what happens to its packets.
+
+use serde_json::{Value, json};
+
+use crate::client::{Client, wait_until};
+use crate::fleet::TestFleet;
+use crate::floods::start_flood;
+
+fn set_mode(client: &Client, mode: &str) {
+    let mut policy = client.get_json("/v1/policy");
+    policy["mode"] = mode.into();
+    (client.send_request("PUT", "/v1/policy", &policy.to_string())).expect_status(200);
+}
+
+fn wait_for_attack(
+    client: &Client,
+    description: &str,
+    is_reached: impl Fn(&Value) -> bool,
+) -> Value {
+    let mut attack = Value::Null;
+    wait_until(description, || {
+        attack = client.get_json("/v1/attacks")["attacks"][0].clone();
+        is_reached(&attack)
+    });
+    attack
+}
+
+fn wait_for_end(client: &Client) -> Value {
+    wait_for_attack(client, "the attack has ended", |it| it["active"] == false)
+}
+
+#[test]
+fn flood_that_is_dropped_only_at_its_end_is_recorded_as_observed() {
+    let fleet = TestFleet::start_sites(&[2]);
+    let clients = [0, 1].map(|index| fleet.create_client(index));
+    let client = &clients[0];
+    set_mode(client, "observe");
+    let flood_guard = start_flood(&fleet);
+    wait_for_attack(client, "the flood has passed for 8 s", |attack| {
+        attack["duration_ms"].as_u64() > Some(8000)
+    });
+    set_mode(client, "enforce");
+    wait_for_attack(client, "it is dropped", |it| it["status"] == "mitigated");
+    drop(flood_guard);
+    for attack in clients.each_ref().map(wait_for_end) {
+        assert_eq!(attack["status"], "observed", "{attack}");
+        let status = client.get_json("/v1/status");
+        for (key, expected) in [
+            ("passed_packets", &status["packets_passed"]),
+            ("observed_packets", &status["packets_passed"]),
+        ] {
+            let ratio = attack[key].as_f64().unwrap() / expected.as_f64().unwrap();
+            assert!(
+                (0.7..1.2).contains(&ratio),
+                "{key} is {ratio} of {expected}"
+            );
+        }
+    }
+    wait_until("the history has the same status", || {
+        let entry = client.get_json("/v1/history?category=attack")["entries"][0].clone();
+        entry["type"] == "attack_ended" && entry["attack"]["status"] == "observed"
+    });
+}
+
+#[test]
+fn allowlisted_flood_is_not_recorded_as_mitigated() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let _flood_guard = start_flood(&fleet);
+    wait_for_attack(&client, "it is dropped", |it| it["status"] == "mitigated");
+    client.create_rule(&json!({"action": "allow", "match": {"dst_addr": "198.18.0.1"}}));
+    assert_eq!(wait_for_end(&client)["status"], "allowlisted");
+}
+
+#[test]
+fn dropped_flood_is_recorded_as_mitigated_and_counts_for_its_global_rule() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let flood_guard = start_flood(&fleet);
+    wait_for_attack(&client, "it has been dropped for 4 s", |attack| {
+        attack["duration_ms"].as_u64() > Some(4000)
+    });
+    drop(flood_guard);
+    let attack = wait_for_end(&client);
+    assert_eq!(attack["status"], "mitigated", "{attack}");
+    let listed = &client.get_json("/v1/rules?origin=automatic&group=true")["rules"][0];
+    assert!(listed["copy_id"].is_string() && listed["counters"]["packets"] != 0);
+    let shown = client.get_json(&format!("/v1/rules/{}", listed["id"].as_str().unwrap()));
+    assert_eq!(shown["counters"], listed["counters"]);
+}
