@@ -12,7 +12,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "Site {{ $labels.site }} has excess traffic that is not dropped"
+          summary: "Site {{ $labels.site }} has excess traffic that is not dropped, or that saturates it"
       - alert: FlooddropReceiveLoss
         expr: sum by (site) (flooddrop_alert{code="receive_loss"}) > 0
         labels: { severity: critical }

@@ -7,6 +7,7 @@ use super::{Detector, Round};
 use crate::candidate::EXAMPLE_HEADER_COUNT;
 use crate::decision::{Decision, NewRule};
 use crate::guard::recent_services::RecentServices;
+use crate::protocols::{is_from_amplifier, is_unrequested_reply};
 use crate::query::{MAX_COUNTEREXAMPLE_COUNT, Tally};
 use crate::recent::SECOND_WINDOW;
 use crate::vectors::Baseline;
@@ -30,6 +31,16 @@ fn include_recent_service<'a>(
     } else {
         *counted
     }
+}
+
+/// Returns whether the baseline samples that `counted` matches are those of an earlier flood.
+fn is_earlier_reflection(counted: &CountedCandidate, tally: &Tally) -> bool {
+    let headers = tally.counterexamples.iter().map(|example| &example.header);
+    let mut matched =
+        (headers.filter(|header| counted.candidate.selector.matches(header))).peekable();
+    counted.is_past_burst()
+        && matched.peek().is_some()
+        && matched.all(|header| is_unrequested_reply(header) && is_from_amplifier(header))
 }
 
 impl Detector {
@@ -122,7 +133,8 @@ impl Detector {
                         .map(|other| u64::from(other.get_collateral_ppm()))
                         .sum(),
                 )
-                .has_collateral();
+                .has_collateral()
+                && !is_earlier_reflection(&counted, tally);
             decision
                 .holds
                 .extend(self.guard.record_verdict(round.now, id, is_held));

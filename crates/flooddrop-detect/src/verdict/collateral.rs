@@ -9,12 +9,14 @@ use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
 use crate::protocols::{CLIENT_SYN_WINDOWS, is_unrequested_reply};
 use crate::query::MAX_COUNTEREXAMPLE_COUNT;
-use crate::recent::SECOND_WINDOW;
+use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
 use crate::score::Signal;
 use crate::volume::{PPM, scale_count};
 
 /// Sampling cannot protect a slower flow in any case.
 const MAX_PRECURSOR_PPS: u64 = 2000;
+/// A steady flow has this many samples in two adjacent segments, and none in the others, about once in 1,000 times.
+const MIN_BURST_SAMPLE_COUNT: u64 = 6;
 
 impl CountedCandidate<'_> {
     pub(crate) fn get_collateral_ppm(&self) -> u32 {
@@ -122,6 +124,16 @@ impl CountedCandidate<'_> {
             .min(self.sum_baseline(self.site_baseline) * PARAMETERS.site_collateral_ppm)
             .max(precursors * u64::from(self.matches_only_closed_ports()));
         self.count_certain_matches() * PPM > budget.saturating_sub(spent)
+    }
+
+    /// Returns whether the matching baseline samples are one burst that is over. A service is steady.
+    pub(crate) fn is_past_burst(&self) -> bool {
+        let matched = &self.counts.matched_baseline;
+        let total = matched.sum_segments(0..SEGMENT_COUNT);
+        // A burst can straddle two segments. The last segment is the present.
+        total >= MIN_BURST_SAMPLE_COUNT
+            && (2..SEGMENT_COUNT).any(|end| matched.sum_segments(end - 2..end) == total)
+            && self.counts.matched.0[RETAINED_WINDOW].packets == 0
     }
 
     /// Returns whether a match that was not mined at this site would harm its traffic.

@@ -120,3 +120,33 @@ fn foreign_rules_share_the_collateral_budget_of_their_victim() {
         "{enforced_count} rules of 0.4% each are enforced"
     );
 }
+
+#[test]
+fn earlier_reflection_in_the_baseline_holds_no_rule_but_steady_replies_do() {
+    let protect_prefix = |site: &mut TestSite, prefix: &str| {
+        let policy = Policy {
+            protected_prefixes: vec![prefix.parse().unwrap()],
+            ..Policy::default()
+        };
+        for detector in &mut site.detectors {
+            detector.set_policy(&policy);
+        }
+    };
+    let replies = "dst_addr = '198.19.0.9'\nprotocol = 'udp'\nsrc_port = 123\nlength = 468\npayload_prefix = 0xd700032a";
+    for (later_pps, expected_count) in [(0.0, 0), (500.0, 2)] {
+        let mut site = TestSite::new(2);
+        site.add_flow(2e5, WEB);
+        // The site judges no flood at an unprotected address, so it learns this one.
+        protect_prefix(&mut site, "198.18.0.0/16");
+        site.run_for(60_000);
+        site.add_flow(2e6, replies);
+        site.run_for(14_000);
+        site.flows[1].pps = later_pps;
+        site.run_for(660_000);
+        protect_prefix(&mut site, "198.18.0.0/15");
+        install_foreign_rule(&mut site, "dst_addr=198.19.0.9 protocol=udp src_port=123");
+        site.run_for(2000);
+        assert_eq!(count_holds(&mut site), expected_count);
+        assert_eq!(site.detectors[0].list_attacks().len(), expected_count / 2);
+    }
+}

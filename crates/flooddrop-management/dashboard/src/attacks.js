@@ -293,7 +293,7 @@ export async function loadAttack(id) {
       "p",
       "",
       createStatusBadge(attack),
-      ` ${attack.victim} at ${getSiteName(attack)}. ${attack.active ? "Now" : "In all"}: ${attack.status_reason}.`,
+      ` ${attack.victim} at ${getSiteName(attack)}. ${attack.active ? "Now" : "Overall"}: ${attack.status_reason}.`,
     ),
     createLine(
       `Started ${formatDateTime(attack.started_at_unix_ms)} UTC, duration ${formatDuration(attack.duration_ms)}`,

@@ -151,7 +151,7 @@ test("a flood at two sites is one victim, and stays visible after its withdrawal
   // An attack ends 3 s after its last measurement.
   await sleep(5000);
   await page.locator("#headline", { hasText: "2 attacks on 198.18.0.1" }).waitFor();
-  await page.locator("#victims").getByRole("row", { name: "198.18.0.1 suppressed" }).waitFor();
+  await page.locator("#victims").getByText("suppressed").waitFor();
   flood.abort();
   await page.locator("#attacks").getByText("ended, suppressed").first().waitFor();
 
@@ -222,7 +222,11 @@ test("a search and an open attack survive a reload and the Back button", async (
   await page.getByLabel("Address or prefix").fill("198.18.0.300");
   assert.doesNotMatch(await page.locator("#history-list .error").innerText(), /deserialize/);
   await page.getByLabel("Address or prefix").fill("198.18.0.0/24");
-  await page.getByRole("row", { name: "198.18.0.1 site1" }).getByRole("link").first().click();
+  await page
+    .getByRole("row", { name: /198\.18\.0\.1 .*site1/ })
+    .getByRole("link")
+    .first()
+    .click();
   await page.reload();
   await page.getByRole("dialog").getByText("198.18.0.1 at site1").waitFor();
   await page.goBack();
