@@ -24,7 +24,7 @@ impl Jitter {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backoff {
     failure_count: u32,
-    failed_at: MonotonicTime,
+    pub(super) failed_at: MonotonicTime,
     jitter_factor: f64,
 }
 

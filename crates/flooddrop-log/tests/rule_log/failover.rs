@@ -143,6 +143,31 @@ fn the_last_server_finds_its_only_replica_within_5_s() {
 }
 
 #[test]
+fn a_path_that_opens_late_for_the_last_server_is_used_within_5_s() {
+    for reachable_index in 0..REPLICA_COUNT {
+        let mut fleet = Fleet::start(2, 30);
+        let last_index = fleet.rank_agents(0)[29];
+        fleet.network.servers_without_wan = fleet.get_site_agents(0).map(get_agent_id).collect();
+        fleet.execute_operation(30, build_create(1)).unwrap();
+        fleet.run_for(Duration::from_secs(10));
+        fleet
+            .network
+            .servers_without_wan
+            .remove(&get_agent_id(last_index));
+        for index in (0..REPLICA_COUNT).filter(|index| *index != reachable_index) {
+            let replica = build_replica_endpoint(index).identity.server;
+            fleet
+                .network
+                .one_way_cuts
+                .insert((replica, get_agent_id(last_index)));
+        }
+        fleet.wait_until(Duration::from_secs(5), |fleet| {
+            fleet.agents[last_index].client.state().rules().len() == 1
+        });
+    }
+}
+
+#[test]
 fn a_new_leader_is_used_without_a_handshake() {
     for fault in [Fault::Kill, Fault::Pause] {
         let mut fleet = Fleet::start(3, 12);
@@ -175,8 +200,12 @@ fn a_site_that_was_cut_off_fetches_one_snapshot() {
         assert!(!fleet.agents[0].client.is_connected(fleet.now));
         fleet.network.servers_without_wan.clear();
         let snapshot_count = count_sent_snapshots(&fleet);
+        fleet.network.wan_handshake_count = 0;
         let delay = fleet.wait_until_current(Duration::from_secs(2));
-        println!("current {delay:?} after the partition");
+        let handshake_count = fleet.network.wan_handshake_count;
+        println!("current {delay:?} after the partition, with {handshake_count} handshakes");
+        // The relay dials every replica, and each other server at most two at a time.
+        assert!(handshake_count <= REPLICA_COUNT + 59 * 2);
         fleet.run_for(Duration::from_secs(3));
         assert_eq!(count_sent_snapshots(&fleet), snapshot_count + 1);
         assert_steady_topology(&mut fleet, 2);
