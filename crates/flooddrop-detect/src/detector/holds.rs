@@ -7,7 +7,7 @@ use super::{Detector, Round};
 use crate::candidate::EXAMPLE_HEADER_COUNT;
 use crate::decision::{Decision, NewRule};
 use crate::guard::recent_services::RecentServices;
-use crate::protocols::{is_from_amplifier, is_unrequested_reply};
+use crate::protocols::{is_from_amplifier, is_in_session, is_reflected};
 use crate::query::{MAX_COUNTEREXAMPLE_COUNT, Tally};
 use crate::recent::SECOND_WINDOW;
 use crate::vectors::Baseline;
@@ -40,7 +40,9 @@ fn is_earlier_reflection(counted: &CountedCandidate, tally: &Tally) -> bool {
         (headers.filter(|header| counted.candidate.selector.matches(header))).peekable();
     counted.is_past_burst()
         && matched.peek().is_some()
-        && matched.all(|header| is_unrequested_reply(header) && is_from_amplifier(header))
+        && matched.all(|header| {
+            is_from_amplifier(header) && is_reflected(header) && !is_in_session(header)
+        })
 }
 
 impl Detector {
