@@ -1,4 +1,4 @@
-//! Frames over one TLS stream: a big-endian `u32` length, then that many bytes.
+//! Frames over one TLS or QUIC stream: a big-endian `u32` length, then that many bytes.
 
 use std::io;
 use std::pin::pin;
@@ -9,15 +9,21 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use flooddrop_core::{MAX_FRAME_BYTES, PeerIdentity};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tokio_rustls::TlsStream;
 
 use crate::counting_stream::CountingStream;
 use crate::emulation::EmulatedLink;
 use crate::{Network, Service};
 
-type Stream = tokio_rustls::TlsStream<CountingStream>;
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> ByteStream for S {}
+
+type Stream = Box<dyn ByteStream>;
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
@@ -25,6 +31,25 @@ pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_GATHERED_BYTES: usize = 16 << 10;
 /// Room for a short frame, such as the tick after a batch, without a reallocation.
 const SPARE_GATHERED_BYTES: usize = 256;
+
+/// What carries a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// TLS over TCP.
+    Tcp,
+    /// QUIC, with repeated datagrams.
+    Quic,
+}
+
+/// The outcome of a handshake.
+pub(crate) struct Session {
+    pub(crate) peer: PeerIdentity,
+    pub(crate) service: Service,
+    /// The ALPN name.
+    pub(crate) protocol: Vec<u8>,
+    pub(crate) transport: Transport,
+    pub(crate) is_inbound: bool,
+}
 
 /// An authenticated connection. Its halves can move to different tasks; it closes when both drop.
 pub struct Connection {
@@ -34,6 +59,8 @@ pub struct Connection {
     pub service: Service,
     /// Whether the peer lacks the latest version of `service`.
     pub is_peer_outdated: bool,
+    /// What carries the frames.
+    pub transport: Transport,
     /// The sending half.
     pub sender: FrameSender,
     /// The receiving half.
@@ -60,16 +87,56 @@ impl Connection {
         });
     }
 
-    pub(crate) fn new(
+    pub(crate) fn from_tls(
         network: &Network,
         peer: PeerIdentity,
         service: Service,
+        stream: TlsStream<CountingStream<TcpStream>>,
+    ) -> Self {
+        let (socket, tls) = stream.get_ref();
+        let session = Session {
+            peer,
+            service,
+            protocol: tls.alpn_protocol().unwrap_or_default().to_vec(),
+            transport: Transport::Tcp,
+            is_inbound: matches!(stream, TlsStream::Server(_)),
+        };
+        Self::new(
+            network,
+            session,
+            Arc::clone(&socket.received_byte_count),
+            Box::new(stream),
+        )
+    }
+
+    pub(crate) fn from_stream(
+        network: &Network,
+        session: Session,
+        stream: impl ByteStream + 'static,
+    ) -> Self {
+        let stream = CountingStream::from(stream);
+        Self::new(
+            network,
+            session,
+            Arc::clone(&stream.received_byte_count),
+            Box::new(stream),
+        )
+    }
+
+    fn new(
+        network: &Network,
+        session: Session,
+        received_byte_count: Arc<AtomicUsize>,
         stream: Stream,
     ) -> Self {
-        let is_peer_outdated =
-            stream.get_ref().1.alpn_protocol() != service.alpn_names().first().copied();
-        let is_inbound = matches!(stream, Stream::Server(_));
-        let received_byte_count = Arc::clone(&stream.get_ref().0.received_byte_count);
+        let Session {
+            peer,
+            service,
+            protocol,
+            transport,
+            is_inbound,
+        } = session;
+        let is_peer_outdated = protocol != service.alpn_names()[0];
         let (read_half, write_half) = tokio::io::split(stream);
         let reader = FrameReader {
             stream: read_half,
@@ -83,6 +150,7 @@ impl Connection {
             peer,
             service,
             is_peer_outdated,
+            transport,
             sender: FrameSender {
                 stream: write_half,
                 gathered: Vec::new(),

@@ -1,4 +1,4 @@
-//! A TCP stream that counts what it receives. TLS releases no byte before its record of up to
+//! A stream that counts what it receives. TLS releases no byte before its record of up to
 //! 16 KiB is complete, which takes a second on a slow link.
 
 use std::io::{self, IoSlice};
@@ -8,15 +8,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
-pub(crate) struct CountingStream {
-    socket: TcpStream,
+pub(crate) struct CountingStream<S> {
+    socket: S,
     pub(crate) received_byte_count: Arc<AtomicUsize>,
 }
 
-impl From<TcpStream> for CountingStream {
-    fn from(socket: TcpStream) -> Self {
+impl<S> From<S> for CountingStream<S> {
+    fn from(socket: S) -> Self {
         Self {
             socket,
             received_byte_count: Arc::default(),
@@ -24,7 +23,7 @@ impl From<TcpStream> for CountingStream {
     }
 }
 
-impl AsyncRead for CountingStream {
+impl<S: AsyncRead + Unpin> AsyncRead for CountingStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -38,7 +37,7 @@ impl AsyncRead for CountingStream {
     }
 }
 
-impl AsyncWrite for CountingStream {
+impl<S: AsyncWrite + Unpin> AsyncWrite for CountingStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

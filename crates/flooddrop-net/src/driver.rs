@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MAX_FRAME_BYTES};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::{Connection, FrameReceiver, FrameSender, Network, Service};
+use crate::{Connection, FrameReceiver, FrameSender, Network, PathState, Service, Transport};
 
 /// A connection with more unsent bytes than this is closed.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -175,17 +175,38 @@ impl LinkDriver {
             unread_byte_budget: Arc::clone(&self.unread_byte_budget),
             queued_bytes,
         };
+        let path = (self.service == Service::Log).then(|| self.network.path_state.subscribe());
         tokio::spawn(async move {
             let linger = async {
                 let _ = closed.await;
                 tokio::time::sleep(LINGER_TIMEOUT).await;
             };
             tokio::select! {
-                result = link.run_connection(connecting, queue) => tracing::debug!(?id, ?result, "connection ended"),
+                result = link.run_connection(connecting, queue, PathWatcher(path)) => tracing::debug!(?id, ?result, "connection ended"),
                 () = linger => {}
             }
             let _ = link.report_event(LinkEvent::Closed(id)).await;
         });
+    }
+}
+
+/// Follows the [`PathState`], if that concerns the link's service.
+struct PathWatcher(Option<watch::Receiver<PathState>>);
+
+impl PathWatcher {
+    /// Returns once the link `id` should be opened again over the other transport. Cancel-safe.
+    async fn wait_until_unsuitable(&mut self, id: ConnectionId, transport: Transport) -> io::Error {
+        while let Some(states) = &mut self.0
+            && states.changed().await.is_ok()
+        {
+            if let state @ ((Transport::Tcp, PathState::Saturated, _)
+            | (Transport::Quic, PathState::Clear, ConnectionId::Outbound(_))) =
+                (transport, *states.borrow(), id)
+            {
+                return io::Error::other(format!("the path's state has changed: {state:?}"));
+            }
+        }
+        std::future::pending().await
     }
 }
 
@@ -202,14 +223,19 @@ impl Link {
         &self,
         connecting: impl Future<Output = io::Result<Connection>>,
         queue: mpsc::UnboundedReceiver<Outgoing>,
+        mut path: PathWatcher,
     ) -> io::Result<()> {
-        let connection = connecting.await?;
+        let connection = tokio::select! {
+            connection = connecting => connection?,
+            error = path.wait_until_unsuitable(self.id, Transport::Tcp) => return Err(error),
+        };
         self.report_event(LinkEvent::Connected(self.id, connection.peer))
             .await?;
         tokio::select! {
             biased;
             result = self.write_frames(connection.sender, queue) => result,
             result = self.read_frames(connection.receiver) => result,
+            error = path.wait_until_unsuitable(self.id, connection.transport) => Err(error),
         }
     }
 

@@ -12,13 +12,15 @@ pub mod host;
 mod http;
 mod listener;
 mod network;
+mod quic;
+mod repeater;
 mod socket;
 mod stalled_paths;
 #[cfg(test)]
 mod tests;
 mod tls;
 
-pub use connection::{Connection, FrameReceiver, FrameSender};
+pub use connection::{Connection, FrameReceiver, FrameSender, Transport};
 pub use driver::LinkDriver;
 pub use emulation::{
     Conditions, Cut, Direction, Emulator, Location, Region, Selector, iter_site_placements,
@@ -26,5 +28,7 @@ pub use emulation::{
 pub use http::{ReservedConnection, find_bearer_token, serve_http};
 pub use listener::Listener;
 pub use network::{Network, Service};
+pub use quic::{PathState, QuicInput};
+pub use repeater::Repeater;
 pub use socket::bind_tcp;
 pub use tls::KeyGenerations;

@@ -2,27 +2,32 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use flooddrop_config::{ConfigError, Credentials, NodeConfig, format_dns_name};
 use flooddrop_core::{Endpoint, PeerIdentity, Role};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{AlertDescription, Error as TlsError, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::counting_stream::CountingStream;
 use crate::failure_log::FailureLog;
+use crate::quic::{PathState, QuicEndpoint};
 use crate::socket::connect_tcp;
 use crate::stalled_paths::StalledPaths;
 use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
 use crate::{Connection, Emulator, Listener};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// While QUIC is preferred, TCP starts this much later. It reaches a peer of an earlier release, or
+/// one behind a firewall that passes no UDP.
+const TCP_FALLBACK_DELAY: Duration = Duration::from_millis(500);
 
 /// The protocol that a connection carries, negotiated by ALPN together with its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +87,10 @@ fn explain_version_mismatch(error: io::Error) -> io::Error {
 pub struct Network {
     identity: PeerIdentity,
     source_address: IpAddr,
-    tls: Arc<TlsConfigs>,
+    pub(crate) tls: Arc<TlsConfigs>,
+    /// Set once the node listens on a UDP socket.
+    pub(crate) quic: Arc<OnceLock<QuicEndpoint>>,
+    pub(crate) path_state: watch::Sender<PathState>,
     emulator: Emulator,
     refused_count: Arc<AtomicU64>,
     stalled_paths: Arc<StalledPaths>,
@@ -98,6 +106,8 @@ impl Network {
             identity: node.identity,
             source_address: node.peer_address.ip(),
             tls: Arc::new(tls),
+            quic: Arc::default(),
+            path_state: watch::Sender::default(),
             emulator: Emulator::new(node.identity, node.emulation.conditions_file.clone()),
             refused_count: Arc::default(),
             stalled_paths: Arc::default(),
@@ -139,8 +149,36 @@ impl Network {
         Listener::bind(self.clone(), address, Handle::current())
     }
 
+    /// Chooses the transport of the Log service.
+    pub fn set_path_state(&self, state: PathState) {
+        (self.path_state).send_if_modified(|current| std::mem::replace(current, state) != state);
+    }
+
+    pub(crate) fn get_quic_endpoint(&self) -> Option<&QuicEndpoint> {
+        self.quic.get()
+    }
+
     /// Connects to `endpoint`, which must prove its identity within 10 s.
     pub async fn connect(&self, endpoint: Endpoint, service: Service) -> io::Result<Connection> {
+        let prefers_quic = service == Service::Log && *self.path_state.borrow() != PathState::Clear;
+        let Some(quic) = self.get_quic_endpoint().filter(|_| prefers_quic) else {
+            return self.connect_tls(endpoint, service).await;
+        };
+        let over_quic = async {
+            self.emulator.wait_for_handshake(endpoint.identity).await;
+            Box::pin(quic.connect(self, endpoint)).await
+        };
+        let over_tcp = async {
+            sleep(TCP_FALLBACK_DELAY).await;
+            Box::pin(self.connect_tls(endpoint, service)).await
+        };
+        tokio::select! {
+            Ok(connection) = over_quic => Ok(connection),
+            result = over_tcp => result,
+        }
+    }
+
+    async fn connect_tls(&self, endpoint: Endpoint, service: Service) -> io::Result<Connection> {
         let name =
             ServerName::try_from(format_dns_name(endpoint.identity)).map_err(io::Error::other)?;
         let connector = TlsConnector::from(self.tls.clients[service as usize].clone());
@@ -170,7 +208,7 @@ impl Network {
                 self.failures
                     .log_failure("cannot connect to a peer", peer, error);
             })?;
-        Ok(Connection::new(
+        Ok(Connection::from_tls(
             self,
             endpoint.identity,
             service,
@@ -185,24 +223,43 @@ impl Network {
             .await?
             .map_err(explain_version_mismatch)?;
         let session = stream.get_ref().1;
-        let peer = session
-            .peer_certificates()
-            .and_then(|chain| get_certificate_identity(chain.first()?))
-            .ok_or_else(|| io::Error::other("the peer's certificate names no node"))?;
-        let service = Service::ALL
-            .into_iter()
-            .find(|service| {
-                service
-                    .alpn_names()
-                    .contains(&session.alpn_protocol().unwrap_or_default())
-            })
-            .filter(|service| {
-                matches!(service, Service::Log | Service::Query | Service::Exchange)
-                    || peer.role == Role::Replica
-            })
-            .ok_or_else(|| {
-                io::Error::other(format!("{peer} asked for no service that it may use"))
-            })?;
-        Ok(Connection::new(self, peer, service, stream.into()))
+        let protocol = session.alpn_protocol().unwrap_or_default();
+        let (peer, service) = authorize_peer(session.peer_certificates(), protocol)?;
+        Ok(Connection::from_tls(self, peer, service, stream.into()))
     }
+
+    /// Sends the `result` of a handshake with `address` to `sender`, or reports its failure.
+    pub(crate) async fn deliver_connection(
+        &self,
+        result: io::Result<Connection>,
+        address: SocketAddr,
+        sender: &mpsc::Sender<Connection>,
+    ) {
+        match result {
+            Ok(connection) => drop(sender.send(connection).await),
+            Err(error) => {
+                self.count_refusal();
+                (self.failures).log_failure("refused a peer connection", address, &error);
+            }
+        }
+    }
+}
+
+/// Returns the node that the verified `chain` names, and the service of the ALPN name `protocol`.
+pub(crate) fn authorize_peer(
+    chain: Option<&[CertificateDer]>,
+    protocol: &[u8],
+) -> io::Result<(PeerIdentity, Service)> {
+    let peer = chain
+        .and_then(|chain| get_certificate_identity(chain.first()?))
+        .ok_or_else(|| io::Error::other("the peer's certificate names no node"))?;
+    let service = Service::ALL
+        .into_iter()
+        .find(|service| service.alpn_names().contains(&protocol))
+        .filter(|service| {
+            matches!(service, Service::Log | Service::Query | Service::Exchange)
+                || peer.role == Role::Replica
+        })
+        .ok_or_else(|| io::Error::other(format!("{peer} asked for no service that it may use")))?;
+    Ok((peer, service))
 }

@@ -61,6 +61,8 @@ pub(crate) struct TlsConfigs {
     pub(crate) key_generations: KeyGenerations,
     /// Indexed by [`Service`].
     pub(crate) clients: [Arc<ClientConfig>; Service::ALL.len()],
+    /// For the Log service. QUIC pads its own handshake.
+    pub(crate) quic_client: Arc<ClientConfig>,
     pub(crate) peer_server: Arc<ServerConfig>,
     pub(crate) api_server: Arc<ServerConfig>,
 }
@@ -115,6 +117,8 @@ impl TlsConfigs {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate], key)?;
         client.resumption = Resumption::disabled();
+        client.alpn_protocols = list_alpn_names(Service::Log);
+        let quic_client = Arc::new(client.clone());
         let clients = Service::ALL.map(|service| {
             client.alpn_protocols = list_alpn_names(service);
             // Servers ignore unknown names. These make the first message fill a TCP segment, so that
@@ -125,6 +129,7 @@ impl TlsConfigs {
         Ok(Self {
             key_generations,
             clients,
+            quic_client,
             peer_server: Arc::new(peer_server),
             api_server: Arc::new(api_server),
         })

@@ -108,6 +108,15 @@ impl Replica {
             Listener::bind(network.clone(), node.peer_address, link_runtime.clone())?,
             bind_tcp(node.api_address)?,
         );
+        // QUIC's tasks stay off the thread of Raft.
+        let udp_result = {
+            let _context = link_runtime.enter();
+            listener.bind_udp_socket()
+        };
+        if let Err(error) = udp_result {
+            let address = node.peer_address;
+            tracing::warn!(%error, "cannot bind UDP {address}, so saturated sites get no rule changes from this replica");
+        }
         let mark = HighWaterMark::open(&node.runtime_directory).with_context(|| {
             format!(
                 "cannot open runtime_directory {}",

@@ -47,6 +47,11 @@ impl Redundancy {
         };
     }
 
+    /// Returns whether this server or a peer needs copies.
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.own_extra_count > 0 || !self.peer_requests.is_empty()
+    }
+
     pub(crate) fn get_copy_count(&self, recipient: SessionId) -> u8 {
         let request = self.peer_requests.get(&recipient);
         1 + request

@@ -70,6 +70,9 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
         ] {
             add_case(name, &|trial| trial.load = Load::Flood(vector));
         }
+        add_case("pulses of 50 ms", &|trial| {
+            trial.load = Load::Pulses(Duration::from_millis(50));
+        });
         add_case("SYN at 2x", &|trial| trial.load_factor = 2);
         add_case("SYN below the threshold", &|trial| {
             trial.threshold_pps = defaults.threshold_pps;

@@ -1,6 +1,7 @@
 //! Framing, queue limits and emulation on real loopback sockets.
 
 mod authentication;
+mod quic;
 
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};

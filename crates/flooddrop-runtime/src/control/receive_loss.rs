@@ -1,16 +1,49 @@
-//! Passes on what the data plane loses before its filter: to the node, the samples and the operator.
+//! Passes on what the data plane loses before its filter: to the node, the samples, the links and
+//! the operator.
+
+use std::time::Duration;
 
 use flooddrop_core::number::format_count;
 use flooddrop_core::{MonotonicTime, Sample};
+use flooddrop_net::PathState;
 use flooddrop_node::{LossMeter, LossReading, Node};
 
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
 
+/// At this loss, TCP delays one segment in 125 by over a second.
+const MAX_TCP_LOSS: f64 = 0.2;
+/// Most floods get their rule sooner, and their site should not lose its links while it publishes that.
+const LINK_CHANGE_DELAY: Duration = Duration::from_millis(300);
+/// Peers must prefer QUIC before a saturated relay closes their links.
+const PEER_DELAY: Duration = Duration::from_millis(150);
+/// The pauses of a pulsed flood change no transport.
+const PATH_HOLD_DURATION: Duration = Duration::from_secs(10);
+
+/// Follows a condition that must last for a delay, and then holds for [`PATH_HOLD_DURATION`].
+#[derive(Default)]
+struct LastingCondition {
+    start_time: Option<MonotonicTime>,
+    hold_end_time: MonotonicTime,
+}
+
+impl LastingCondition {
+    /// Records whether the condition `is_met` at `now`, and returns whether it holds.
+    fn update_state(&mut self, now: MonotonicTime, is_met: bool, delay: Duration) -> bool {
+        self.start_time = is_met.then(|| self.start_time.unwrap_or(now));
+        if self.start_time.is_some_and(|time| now - time >= delay) {
+            self.hold_end_time = now + PATH_HOLD_DURATION;
+        }
+        now < self.hold_end_time
+    }
+}
+
 #[derive(Default)]
 pub(super) struct LossTracker {
     meter: LossMeter,
     lost_packets: Option<u64>,
+    own_loss: LastingCondition,
+    site_loss: LastingCondition,
 }
 
 impl LossTracker {
@@ -25,8 +58,21 @@ impl LossTracker {
         if self.meter.is_reading_due(now) {
             self.read_counters(context, now);
             node.set_receive_loss(now, self.meter.get_loss());
+            (context.network).set_path_state(self.choose_path_state(now, node.get_site_lost_pps()));
         }
         self.meter.get_loss().scale_weights(samples);
+    }
+
+    fn choose_path_state(&mut self, now: MonotonicTime, site_lost_pps: u64) -> PathState {
+        let has_heavy_loss = self.meter.get_loss().get_ratio() >= MAX_TCP_LOSS;
+        match (
+            (self.own_loss).update_state(now, has_heavy_loss, LINK_CHANGE_DELAY),
+            (self.site_loss).update_state(now, site_lost_pps > 0, PEER_DELAY),
+        ) {
+            (true, _) => PathState::Saturated,
+            (_, true) => PathState::PeerSaturated,
+            _ => PathState::Clear,
+        }
     }
 
     fn read_counters(&mut self, context: &AgentContext, time: MonotonicTime) {

@@ -1,28 +1,34 @@
 //! Sends site datagrams, with one system call for all fragments to one recipient.
 
-use std::io::{self, IoSlice};
+use std::io::IoSlice;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
+use flooddrop_net::Repeater;
 use flooddrop_site::Transmit;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
-
-use super::repeater::Repeater;
 
 /// Keeps one call within the 64 KiB of a UDP length field.
 const MAX_SEGMENT_COUNT: usize = 40;
 
 /// Sends the site's datagrams, and their further copies.
 pub(super) struct SiteSender {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     repeater: Repeater<Transmit>,
 }
 
 impl SiteSender {
-    pub(super) fn new(socket: UdpSocket) -> io::Result<Self> {
-        let copy_socket = socket.try_clone()?;
-        let repeater = Repeater::start(move |copies| _ = send_datagrams(&copy_socket, copies))?;
-        Ok(Self { socket, repeater })
+    pub(super) fn new(socket: UdpSocket) -> Self {
+        let socket = Arc::new(socket);
+        // The repeater's thread must not keep the port open.
+        let copy_socket = Arc::downgrade(&socket);
+        let repeater = Repeater::new(move |copies| {
+            if let Some(socket) = copy_socket.upgrade() {
+                send_datagrams(&socket, copies);
+            }
+        });
+        Self { socket, repeater }
     }
 
     /// Returns how many first copies of `transmits` the socket did not accept.

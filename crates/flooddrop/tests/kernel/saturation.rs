@@ -28,3 +28,22 @@ fn saturated_site_drops_its_flood_and_raises_an_alert() {
     assert!(report.rule_time.is_some() && report.alert_time.is_some());
     assert_eq!(report.actions, ["drop"]);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn operator_rule_reaches_a_saturated_site() {
+    let trial = Trial {
+        load: Load::Flood(FloodVector::DnsQuery),
+        duration: 2 * MAX_TIME_TO_DROP,
+        has_operator: true,
+        ..TRIAL
+    };
+    let report = trial.run(Some(EXECUTABLE.as_ref())).unwrap();
+    println!("{report:?}");
+    assert!(report.actions.is_empty() && report.lost_ratio > 0.5);
+    assert!(
+        report
+            .operator_rule_time
+            .is_some_and(|time| time <= MAX_TIME_TO_DROP)
+    );
+}

@@ -18,6 +18,7 @@ use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use serde_json::Value;
 
 use self::requests::{RequestKind, create_runtime, send_requests, start_services};
@@ -37,6 +38,8 @@ const CLIENT_RATES: [(RequestKind, u32); 3] = [
 const PACKETS_PER_CONNECTION: u32 = 5;
 /// A generator that was descheduled skips older frames, and sends no burst.
 const MAX_GENERATOR_LAG: Duration = Duration::from_micros(200);
+/// More than a full receive queue holds.
+const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// When an operator adds a rule, after the start of the load.
 const OPERATOR_DELAY: Duration = Duration::from_millis(500);
 const OPERATOR_RULE: &str = r#"{"action": "drop", "match": {"src_addr": "192.0.2.1"}}"#;
@@ -47,8 +50,28 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub enum Load {
     /// Frames with spoofed sources.
     Flood(FloodVector),
+    /// Pulses of this length with equal pauses, which take turns among four vectors.
+    Pulses(Duration),
     /// Real HTTP clients, each with one request.
     Crowd,
+}
+
+impl Load {
+    /// Returns the frames that are sent `elapsed` after the start, if any.
+    fn select_vector(self, elapsed: Duration) -> Option<FloodVector> {
+        use FloodVector::{Ack, BareSyn, RandomUdp};
+        match self {
+            Self::Flood(vector) => Some(vector),
+            Self::Pulses(length) => match elapsed.as_nanos() / length.as_nanos() % 8 {
+                0 => Some(RandomUdp(Some(9999))),
+                2 => Some(RandomUdp(Some(53))),
+                4 => Some(BareSyn),
+                6 => Some(Ack),
+                _ => None,
+            },
+            Self::Crowd => None,
+        }
+    }
 }
 
 /// The settings of one trial.
@@ -245,8 +268,7 @@ impl Trial {
             .filter(|time| *time < self.duration);
         report.operator_rule_time = operator_unix_ms.and_then(|unix_ms| {
             find_slowest_time(&servers, unix_ms, |rule| {
-                rule["match"]["src_addr"] == "192.0.2.1/32"
-                    || rule["match"]["src_addr"] == "192.0.2.1"
+                rule["match"]["src_addr"] == "192.0.2.1"
             })
         });
         for rule in servers[0].iter().map(|event| &event["rule"]) {
@@ -264,10 +286,12 @@ impl Trial {
 
     /// Floods `server` until `end_time`, and returns the share of frames that found its queue full.
     fn send_flood(&self, network: &TestNetwork, server: u8, end_time: Instant) -> Result<f64> {
-        let Load::Flood(vector) = self.load else {
+        if let Load::Crowd = self.load {
             return Ok(0.0);
-        };
+        }
         let socket = FrameSocket::open(&network.clients, &format!("server{server}"))?;
+        // A full send buffer would slow the flood down to the server's pace.
+        set_socket_send_buffer_size_force(&socket, SEND_BUFFER_BYTES)?;
         let mut random = SmallRng::from_rng(&mut rand::rng());
         let interval = Duration::from_secs(1) / (self.capacity_pps * self.load_factor);
         let (mut due_time, mut sent_count, mut lost_count) = (Instant::now(), 0, 0);
@@ -275,7 +299,9 @@ impl Trial {
         while let now = Instant::now()
             && now < end_time
         {
-            if now >= due_time {
+            if now >= due_time
+                && let Some(vector) = self.load.select_vector(now + self.duration - end_time)
+            {
                 due_time += interval + (now - due_time).saturating_sub(MAX_GENERATOR_LAG);
                 let frame = vector.build_frame(draw_source_address(&mut random), &mut random)?;
                 lost_count += 1 - socket.send_frames(&[frame])?;

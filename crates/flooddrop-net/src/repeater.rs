@@ -3,7 +3,7 @@
 //! A full receive queue accepts packets only as fast as its owner frees slots, so copies that
 //! arrive together are lost together. `journal/saturation.md` has the measurements.
 
-use std::io;
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -12,24 +12,32 @@ const COPY_INTERVAL: Duration = Duration::from_micros(30);
 /// A site's combiner has about 600 datagrams to repeat. Beyond this many, the oldest get no more copies.
 const MAX_PENDING_COUNT: usize = 2048;
 
-/// A thread that repeats datagrams of type `T`. It ends when this is dropped.
+/// Each datagram with its number of further copies. `None` if the thread could not be started.
+type Queue<T> = Option<SyncSender<(T, u8)>>;
+
+/// A thread that repeats datagrams of type `T`. It starts with the first one, and ends when this is dropped.
 #[derive(Debug)]
-pub(super) struct Repeater<T>(SyncSender<(T, u8)>);
+pub struct Repeater<T>(LazyLock<Queue<T>, Box<dyn FnOnce() -> Queue<T> + Send>>);
 
 impl<T: Send + 'static> Repeater<T> {
-    /// Starts a thread that passes each pending datagram to `send_datagrams`, in their order.
-    pub(super) fn start(send_datagrams: impl FnMut(&[T]) + Send + 'static) -> io::Result<Self> {
-        let (sender, receiver) = sync_channel(MAX_PENDING_COUNT);
-        std::thread::Builder::new()
-            .name("repeater".to_owned())
-            .spawn(move || repeat_datagrams(&receiver, send_datagrams))?;
-        Ok(Self(sender))
+    /// Creates a repeater that passes the pending datagrams to `send_datagrams`, in their order.
+    pub fn new(send_datagrams: impl FnMut(&[T]) + Send + 'static) -> Self {
+        Self(LazyLock::new(Box::new(|| {
+            let (sender, receiver) = sync_channel(MAX_PENDING_COUNT);
+            let thread = std::thread::Builder::new()
+                .name("repeater".to_owned())
+                .spawn(move || repeat_datagrams(&receiver, send_datagrams))
+                .inspect_err(|error| tracing::warn!(%error, "no thread repeats datagrams"));
+            thread.ok().map(|_| sender)
+        })))
     }
 
     /// Sends `extra_count` copies of `datagram`, unless the thread is far behind. Never blocks.
-    pub(super) fn repeat_datagram(&self, datagram: T, extra_count: u8) {
-        if extra_count > 0 {
-            drop(self.0.try_send((datagram, extra_count)));
+    pub fn repeat_datagram(&self, datagram: T, extra_count: u8) {
+        if extra_count > 0
+            && let Some(sender) = &*self.0
+        {
+            drop(sender.try_send((datagram, extra_count)));
         }
     }
 }
@@ -65,7 +73,7 @@ mod tests {
     fn each_datagram_gets_its_own_number_of_copies() {
         let (sender, copies) = std::sync::mpsc::channel();
         let send_all = move |datagrams: &[char]| sender.send(datagrams.to_vec()).unwrap();
-        let repeater = Repeater::start(send_all).unwrap();
+        let repeater = Repeater::new(send_all);
         for (datagram, extra_count) in [('a', 3), ('b', 0), ('c', 1)] {
             repeater.repeat_datagram(datagram, extra_count);
         }

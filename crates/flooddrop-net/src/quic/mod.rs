@@ -1,0 +1,189 @@
+//! Connections of the Log service over QUIC, for a site whose receive queues are saturated.
+//!
+//! TCP sends a segment once per timeout and doubles that, so at 85% loss a connection stalls for
+//! minutes, and a new one never opens. QUIC's datagrams can be repeated, and it discards the
+//! duplicates. The certificates and frames are those of TCP.
+
+mod socket;
+
+use std::io;
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flooddrop_config::format_dns_name;
+use flooddrop_core::Endpoint;
+use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn::{ClientConfig, EndpointConfig, Incoming, ServerConfig, TokioRuntime, TransportConfig};
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+pub use self::socket::QuicInput;
+use self::socket::RepeatingSocket;
+use crate::connection::Session;
+use crate::network::{HANDSHAKE_TIMEOUT, authorize_peer};
+use crate::tls::TlsConfigs;
+use crate::{Connection, Network, Service, Transport};
+
+/// The time to a handshake's first retransmission is three times this. Copies make that rare.
+const INITIAL_RTT: Duration = Duration::from_millis(50);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+const IDLE_TIMEOUT_MS: u32 = 10_000;
+/// With its copies, this much in flight is 4 MB per round trip.
+const WINDOW_BYTES: u32 = 128 << 10;
+/// Further handshakes are ignored. It is what a replica allows for TCP.
+const MAX_CONNECTION_COUNT: usize = 8192;
+/// Packets that wait for their handshake to be accepted.
+const MAX_INCOMING_BYTES: u64 = 4 << 20;
+
+/// How the saturation of its site affects an agent's connections to the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PathState {
+    /// Connections use TCP. Those that this node opened over QUIC are closed.
+    #[default]
+    Clear,
+    /// Another server of the site is saturated, so new connections try QUIC first.
+    PeerSaturated,
+    /// The same for this server. Entering this state closes its connections over TCP.
+    Saturated,
+}
+
+fn build_transport_config() -> Arc<TransportConfig> {
+    let mut config = TransportConfig::default();
+    config
+        .initial_rtt(INITIAL_RTT)
+        .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
+        .max_idle_timeout(Some(quinn::VarInt::from(IDLE_TIMEOUT_MS).into()))
+        .mtu_discovery_config(None)
+        .datagram_receive_buffer_size(None)
+        .max_concurrent_bidi_streams(1_u8.into())
+        .max_concurrent_uni_streams(0_u8.into())
+        .stream_receive_window(WINDOW_BYTES.into())
+        .send_window(WINDOW_BYTES.into());
+    config.into()
+}
+
+/// Opens and accepts connections on one UDP socket.
+#[derive(Clone)]
+pub(crate) struct QuicEndpoint {
+    endpoint: quinn::Endpoint,
+    socket: Arc<RepeatingSocket>,
+}
+
+impl QuicEndpoint {
+    /// Sends on `socket`, and receives what the returned input is offered.
+    pub(crate) fn new(tls: &TlsConfigs, socket: &Arc<UdpSocket>) -> io::Result<(Self, QuicInput)> {
+        let (socket, input) = RepeatingSocket::new(Arc::downgrade(socket));
+        let crypto = QuicServerConfig::try_from(Arc::clone(&tls.peer_server));
+        let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+        server
+            .transport_config(build_transport_config())
+            .incoming_buffer_size_total(MAX_INCOMING_BYTES)
+            .max_incoming(MAX_CONNECTION_COUNT)
+            .migration(false);
+        let crypto = QuicClientConfig::try_from(Arc::clone(&tls.quic_client));
+        let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
+        client.transport_config(build_transport_config());
+        let mut config = EndpointConfig::default();
+        // That bit tells QUIC from site datagrams.
+        config.grease_quic_bit(false);
+        let runtime = Arc::new(TokioRuntime);
+        let mut endpoint = quinn::Endpoint::new_with_abstract_socket(
+            config,
+            Some(server),
+            socket.clone(),
+            runtime,
+        )?;
+        endpoint.set_default_client_config(client);
+        Ok((Self { endpoint, socket }, input))
+    }
+
+    pub(crate) async fn connect(
+        &self,
+        network: &Network,
+        peer: Endpoint,
+    ) -> io::Result<Connection> {
+        self.socket.add_peer(peer.address);
+        let connecting = self
+            .endpoint
+            .connect(peer.address, &format_dns_name(peer.identity));
+        let connection = connecting.map_err(io::Error::other)?.await?;
+        let (mut sender, receiver) = connection.open_bi().await?;
+        // The peer learns of a stream from its first byte.
+        sender.write_u8(0).await?;
+        let session = Session {
+            peer: peer.identity,
+            service: Service::Log,
+            protocol: get_protocol(&connection),
+            transport: Transport::Quic,
+            is_inbound: false,
+        };
+        Ok(Connection::from_stream(
+            network,
+            session,
+            tokio::io::join(receiver, sender),
+        ))
+    }
+
+    /// Sends each authenticated connection to `sender`.
+    pub(crate) async fn accept_connections(
+        self,
+        network: Network,
+        sender: mpsc::Sender<Connection>,
+    ) {
+        while let Some(incoming) = self.endpoint.accept().await {
+            if self.endpoint.open_connections() >= MAX_CONNECTION_COUNT {
+                incoming.ignore();
+            } else if incoming.remote_address_validated() {
+                let (address, network, sender) =
+                    (incoming.remote_address(), network.clone(), sender.clone());
+                self.socket.add_peer(address);
+                tokio::spawn(async move {
+                    let result =
+                        timeout(HANDSHAKE_TIMEOUT, accept_stream(&network, incoming)).await;
+                    let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+                    network.deliver_connection(result, address, &sender).await;
+                });
+            } else {
+                // Copies of the handshake would flood a spoofed address.
+                drop(incoming.retry());
+            }
+        }
+    }
+}
+
+fn get_protocol(connection: &quinn::Connection) -> Vec<u8> {
+    let data = connection
+        .handshake_data()
+        .and_then(|data| data.downcast::<HandshakeData>().ok());
+    data.and_then(|data| data.protocol).unwrap_or_default()
+}
+
+async fn accept_stream(network: &Network, incoming: Incoming) -> io::Result<Connection> {
+    let connection = incoming.await?;
+    let chain =
+        (connection.peer_identity()).and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
+    let protocol = get_protocol(&connection);
+    let (peer, service) = authorize_peer(chain.as_ref().map(|chain| &chain[..]), &protocol)?;
+    if service != Service::Log {
+        return Err(io::Error::other(format!(
+            "{peer} asked for {service:?} over QUIC"
+        )));
+    }
+    let (sender, mut receiver) = connection.accept_bi().await?;
+    receiver.read_u8().await?;
+    let session = Session {
+        peer,
+        service,
+        protocol,
+        transport: Transport::Quic,
+        is_inbound: true,
+    };
+    Ok(Connection::from_stream(
+        network,
+        session,
+        tokio::io::join(receiver, sender),
+    ))
+}
