@@ -1,7 +1,7 @@
 //! Commands through an agent that has restarted without the log, or whose files have changed.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -24,6 +24,14 @@ fn stop_fleet(fleet: &mut Fleet) {
         let executable = PathBuf::from(format!("/proc/{}/exe", node["pid"]));
         wait_until("the node has exited", || !executable.exists());
     }
+    // An exiting process loses its executable before it closes its sockets.
+    let node = load_config(fleet).node;
+    wait_until("the agent's ports are free", || {
+        UdpSocket::bind(node.peer_address).is_ok()
+            && [node.peer_address, node.api_address]
+                .iter()
+                .all(|address| TcpListener::bind(address).is_ok())
+    });
 }
 
 /// Starts only the first agent, and returns the file of its standard error.

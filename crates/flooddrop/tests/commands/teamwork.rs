@@ -46,7 +46,7 @@ fn a_named_token_is_recorded_confined_and_revoked() {
     }
     let is_accepted_elsewhere = || {
         fleet
-            .run_command("token list --token-file alice --server site1-server0")
+            .run_command("rule list --token-file alice --server site1-server0")
             .status
             .success()
     };
