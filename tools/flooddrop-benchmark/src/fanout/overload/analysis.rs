@@ -12,8 +12,8 @@ use super::site::{Activity, ServerRecords};
 use super::writer::{WriteKind, WriteRecord};
 use crate::report::{Series, format_number};
 
-/// The shares of the servers, in percent, for which arrival times are kept.
-pub(super) const SERVER_PERCENTS: [usize; 4] = [50, 90, 99, 100];
+/// The shares of the servers, in percent, for which arrival times are kept. 0 is the first server.
+pub(super) const SERVER_PERCENTS: [usize; 5] = [0, 50, 90, 99, 100];
 
 pub(super) struct Measurements {
     pub(super) writes: Vec<WriteRecord>,
@@ -80,8 +80,9 @@ impl Measurements {
                 .map(find_time_us)
                 .collect::<Option<_>>()?;
             times_us.sort_unstable();
-            let get_time_us =
-                |percent: usize| times_us[(times_us.len() * percent).div_ceil(100) - 1];
+            let get_time_us = |percent: usize| {
+                times_us[(times_us.len() * percent).div_ceil(100).saturating_sub(1)]
+            };
             Some((
                 revision,
                 SERVER_PERCENTS.map(get_time_us).map(Duration::from_micros),

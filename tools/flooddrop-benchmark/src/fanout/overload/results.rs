@@ -69,7 +69,7 @@ impl TrialResults<'_> {
             self.add_figure(&format!("current_{percent}_percent"), "ms", value, target)
         });
         (self.details).push(format!(
-            "50 / 90 / 99 / 100% current in {} ms",
+            "first / 50 / 90 / 99 / 100% current in {} ms",
             cells.join(" / ")
         ));
     }
@@ -93,6 +93,28 @@ impl TrialResults<'_> {
         };
         let cell = self.add_figure("recovery", "ms", value, target_ms);
         self.details.push(format!("normal after {cell} ms"));
+    }
+
+    /// Adds when the median flood's rule reached each share of the servers.
+    fn add_spread(&mut self) {
+        let measurements = self.measurements;
+        let cells = SERVER_PERCENTS.map(|percent| {
+            let floods = measurements
+                .iter_writes(&measurements.fault_times, |kind| kind == WriteKind::Flood);
+            let value = measurements
+                .collect_latencies_ms(floods, percent)
+                .get_median();
+            self.add_figure(
+                &format!("flood_at_{percent}_percent"),
+                "ms",
+                value,
+                NO_TARGET,
+            )
+        });
+        self.details.push(format!(
+            "median flood at first / 50 / 90 / 99 / 100% in {} ms",
+            cells.join(" / ")
+        ));
     }
 
     fn add_import(&mut self) {
@@ -151,6 +173,7 @@ pub(super) fn add_results(
     match trial {
         Trial::KillLeader => results.add_recovery(fault_times.start, NO_TARGET),
         Trial::Overload | Trial::OverloadSlowLink => results.add_recovery(fault_times.end, 5000.0),
+        Trial::Steady => results.add_spread(),
         Trial::Import => results.add_import(),
         Trial::Reconnect => results.add_catch_up(fault_times.end, 3000.0),
         Trial::EmptyStart => results.add_catch_up(fault_times.start, 4000.0),
