@@ -34,6 +34,7 @@ const GROUPS: &[&[Benchmark]] = &[
         "--wan-rtt-ms 200 --duration-s 60",
         "--wan-rtt-ms 200 --duration-s 10",
     ]],
+    &[["rule-log-overload", "", "kill-leader"]],
 ];
 const BLOCK_END: &str = "<!-- end -->";
 
