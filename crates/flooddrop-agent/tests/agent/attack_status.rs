@@ -1,5 +1,9 @@
 //! An attack's status and totals follow what happens to its packets.
 
+use std::sync::Arc;
+
+use flooddrop_agent::{Agent, DataPlane, Filter};
+use flooddrop_filter::LossCounter;
 use serde_json::{Value, json};
 
 use crate::client::{Client, wait_until};
@@ -87,4 +91,61 @@ fn dropped_flood_is_recorded_as_mitigated_and_counts_for_its_global_rule() {
     assert!(listed["copy_id"].is_string() && listed["counters"]["packets"] != 0);
     let shown = client.get_json(&format!("/v1/rules/{}", listed["id"].as_str().unwrap()));
     assert_eq!(shown["counters"], listed["counters"]);
+}
+
+/// Loses one packet for each that reaches its filter.
+#[derive(Default)]
+struct LossyDataPlane(Filter);
+
+impl DataPlane for LossyDataPlane {
+    fn get_filter(&self) -> &Filter {
+        &self.0
+    }
+
+    fn get_loss_counter(&self) -> LossCounter {
+        let totals = self.get_totals();
+        LossCounter {
+            packets: totals.passed.packets + totals.dropped.packets,
+            ..LossCounter::default()
+        }
+    }
+}
+
+/// Floods the fleet's only agent for 5 s, and returns the record of the ended attack.
+fn record_saturated_attack(fleet: &TestFleet) -> Value {
+    let client = fleet.create_client(0);
+    let flood_guard = start_flood(fleet);
+    wait_for_attack(&client, "the site is saturated after 5 s", |attack| {
+        attack["status"] == "saturated" && attack["duration_ms"].as_u64() > Some(5000)
+    });
+    assert_eq!(client.read_metric("flooddrop_unmitigated_attacks"), 1);
+    drop(flood_guard);
+    let attack = wait_for_end(&client);
+    assert_eq!(attack["status"], "saturated", "{attack}");
+    attack
+}
+
+#[test]
+fn dropped_flood_is_saturated_if_half_of_it_is_lost_before_the_filter() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    fleet.stop_agent(0);
+    let data_plane = Arc::new(LossyDataPlane::default());
+    let agent = Agent::start_with_data_plane(fleet.configs[0].clone(), |_| Ok(data_plane.clone()));
+    fleet.agents[0] = Some(agent.unwrap());
+    let attack = record_saturated_attack(&fleet);
+    let expected = json!(data_plane.get_loss_counter().packets);
+    let ratio = attack["lost_packets"].as_f64().unwrap() / expected.as_f64().unwrap();
+    assert!(
+        (0.5..1.5).contains(&ratio),
+        "lost_packets is {ratio} of {expected}"
+    );
+}
+
+#[test]
+fn dropped_flood_is_saturated_if_it_fills_the_uplink() {
+    let mut fleet = TestFleet::provision_sites(&[1]);
+    fleet.configs[0].agent.uplink_bps = Some(1_000_000_000);
+    let attack = record_saturated_attack(&fleet.start_nodes());
+    let reason = attack["status_reason"].as_str().unwrap();
+    assert!(reason.contains("uplink was full"), "{reason}");
 }

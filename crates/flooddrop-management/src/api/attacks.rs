@@ -147,7 +147,16 @@ async fn search_one_site(api: &Api, site: SiteId, query: &PeerQuery) -> ApiResul
         .into_iter()
         .flat_map(|answer| answer.records)
         .collect();
-    records.sort_by_key(|record| (record.id, !record.is_active(), Reverse(record.duration_ms)));
+    records.sort_by_key(|record| {
+        // A server of release 0.3.0 has no totals, and only the status of the last measurement.
+        let lacks_totals = record.progress.totals.is_none();
+        (
+            record.id,
+            !record.is_active(),
+            lacks_totals,
+            Reverse(record.duration_ms),
+        )
+    });
     records.dedup_by_key(|record| record.id);
     Ok(AttackAnswer {
         records,
