@@ -43,11 +43,16 @@ impl ReceiveLoss {
 
     /// Makes `samples` stand for the lost packets too. A full queue loses every flow equally.
     pub fn scale_weights(self, samples: &mut [Sample]) {
+        self.scale_each_weight(samples.iter_mut().map(|sample| &mut sample.weight));
+    }
+
+    pub(crate) fn scale_each_weight<'a>(self, weights: impl Iterator<Item = &'a mut u32>) {
         if self.lost_pps > 0 {
             let factor = (1.0 / (1.0 - self.get_ratio())).min(MAX_WEIGHT_FACTOR);
-            for sample in samples {
-                let weight = round_to_u64(f64::from(sample.weight) * factor);
-                sample.weight = weight.try_into().unwrap_or(u32::MAX);
+            for weight in weights {
+                *weight = round_to_u64(f64::from(*weight) * factor)
+                    .try_into()
+                    .unwrap_or(u32::MAX);
             }
         }
     }

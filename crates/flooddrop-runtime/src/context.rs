@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::alerts::{AlertSet, SiteFlags};
 use crate::control_client::ControlClient;
 use crate::counters::AtomicCounters;
+use crate::onset_monitor::AgentOnsetMonitor;
 use crate::sample_queue::SampleQueue;
 use crate::sources::SourceRegistry;
 use crate::storage::WriteQueue;
@@ -42,6 +43,7 @@ pub struct AgentContext {
     /// The alerts that do not follow from the node's status.
     pub alerts: AlertSet,
     pub(crate) samples: SampleQueue,
+    pub(crate) onset_monitor: Arc<AgentOnsetMonitor>,
     /// Set once a thread has ended without a request to stop.
     pub(crate) has_failed: AtomicBool,
     pub(crate) site_flags: AtomicU64,

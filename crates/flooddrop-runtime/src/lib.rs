@@ -15,6 +15,7 @@ mod enforcer;
 mod error;
 #[cfg(test)]
 mod fixtures;
+mod onset_monitor;
 mod runtime;
 mod sample_queue;
 mod server_alerts;

@@ -20,6 +20,7 @@ use crate::control_client::ControlClient;
 use crate::counters::AtomicCounters;
 use crate::enforcer::Enforcer;
 use crate::error::AgentError;
+use crate::onset_monitor::AgentOnsetMonitor;
 use crate::sample_queue::SampleQueue;
 use crate::sources::SourceRegistry;
 use crate::storage::{WriteQueue, run_storage_writer};
@@ -84,6 +85,7 @@ impl AgentRuntime {
             filter: data_plane.get_filter().clone(),
             control,
             sources: SourceRegistry::new(data_plane.get_status().attachments),
+            onset_monitor: Arc::new(AgentOnsetMonitor::new(Arc::clone(&data_plane))),
             data_plane,
             writes: WriteQueue::default(),
             traffic: TrafficSeries::default(),

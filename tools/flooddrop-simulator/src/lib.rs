@@ -24,4 +24,4 @@ pub use flooddrop_scenario::report::{Promise, Violation};
 pub use history::{AppliedBatch, History, Observation, OperationRecord, Tick};
 pub use network::{Cut, DatagramFaults};
 pub use scenario::{run_seed, run_seed_with_faults};
-pub use simulation::{DiskFault, Fault, Simulation};
+pub use simulation::{DenseSource, DiskFault, Fault, Simulation};

@@ -47,12 +47,10 @@ impl Detector {
         Some(DirectQuery { id, query })
     }
 
-    /// Counts `direct` for the next summary, and returns whether it is valid.
-    pub fn answer_direct_query(&mut self, now: MonotonicTime, direct: &DirectQuery) -> bool {
-        let is_valid = direct.id.kind == QueryKind::Signature && direct.query.is_valid();
-        if is_valid {
+    /// Counts `direct` for the next summary, if it is valid.
+    pub fn answer_direct_query(&mut self, now: MonotonicTime, direct: &DirectQuery) {
+        if direct.id.kind == QueryKind::Signature && direct.query.is_valid() {
             self.answer_query(now, direct.id, &direct.query, &mut Decision::default());
         }
-        is_valid
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
+use flooddrop_site::RoundTrigger;
 
 use super::Node;
 
@@ -18,6 +19,10 @@ enum Timer {
     ClockCheck,
     /// When to mine the last round's headers. That follows the enforcement of the round's rules.
     Mining,
+    /// When to contribute without the round's direct query.
+    DirectQuery,
+    /// When to start a round for surprising samples.
+    Onset,
     /// When the site exchange starts a round, or repeats a message.
     Site,
     /// When an aggregator of the exchange between sites sends its updates.
@@ -37,9 +42,11 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 12] = [
         Self::ClockCheck,
         Self::Mining,
+        Self::DirectQuery,
+        Self::Onset,
         Self::Site,
         Self::Fleet,
         Self::Log,
@@ -86,6 +93,8 @@ impl Node {
             Timer::Mining => {
                 (self.detection.detector.has_due_proposals()).then_some(self.clock.now)
             }
+            Timer::DirectQuery => self.onset.deferred_round.map(|(_, time)| time),
+            Timer::Onset => self.get_onset_deadline(),
             Timer::Site => Some(self.site.poll_timeout()),
             Timer::Fleet => self.fleet.poll_timeout(),
             Timer::Log => Some(self.log.poll_timeout()),
@@ -104,6 +113,8 @@ impl Node {
         match timer {
             Timer::ClockCheck => self.correct_lost_time(self.clock.lost_time.read_site_time(now)),
             Timer::Mining => self.propose_due_queries(),
+            Timer::DirectQuery => self.send_deferred_contribution(),
+            Timer::Onset => drop(self.site.request_round(now, RoundTrigger::Onset)),
             Timer::Site => self.site.handle_timeout(now),
             Timer::Fleet => self.fleet.handle_timeout(now),
             Timer::Log => {

@@ -16,6 +16,8 @@ use crate::subsampler::Subsampler;
 const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
 /// The interval between readings of the data plane's totals, which take a system call.
 const TOTALS_INTERVAL: Duration = Duration::from_millis(100);
+/// The samples of a batch reach the onset test at least this often. Rounds alone may be 200 ms apart.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct ExporterReceiver {
     collector: Collector,
@@ -24,6 +26,8 @@ pub(super) struct ExporterReceiver {
     local_collector: Collector,
     duplicate_filter: DuplicateFilter,
     next_totals_time: MonotonicTime,
+    /// When to release samples again, if a collector still holds some.
+    pub(super) release_time: Option<MonotonicTime>,
 }
 
 impl ExporterReceiver {
@@ -34,6 +38,7 @@ impl ExporterReceiver {
             local_collector: Collector::default(),
             duplicate_filter: DuplicateFilter::default(),
             next_totals_time: MonotonicTime::ZERO,
+            release_time: None,
         }
     }
 
@@ -100,6 +105,9 @@ impl ExporterReceiver {
         }
         let mut flow_samples = self.collector.release_samples(now);
         let mut local_samples = self.local_collector.release_samples(now);
+        self.release_time = (self.collector.has_pending_samples()
+            || self.local_collector.has_pending_samples())
+        .then_some(now + RELEASE_INTERVAL);
         self.deduct_duplicates(context, &mut local_samples);
         flow_samples.append(&mut local_samples);
         let mut samples = self.count_samples(context, &flow_samples);

@@ -27,8 +27,8 @@ pub(super) fn register_reader(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd
 /// the datagrams that arrived in time.
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
-    /// The same socket, used only to wait. `None` if a datagram must not wake the thread.
-    registration: Option<AsyncFd<OwnedFd>>,
+    /// The same socket, used only to wait.
+    registration: AsyncFd<OwnedFd>,
     buffer: Box<[u8]>,
     has_backlog: bool,
 }
@@ -40,30 +40,18 @@ impl DatagramSocket {
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         Ok(Self {
-            registration: Some(register_reader(socket.try_clone()?.into())?),
+            registration: register_reader(socket.try_clone()?.into())?,
             socket,
             buffer: vec![0; MAX_DATAGRAM_BYTES].into(),
             has_backlog: false,
         })
     }
 
-    /// Binds a socket that the caller reads at least once per round. Its datagrams cause no wake-up,
-    /// unless the kernel granted too small a buffer to hold those of a round.
-    pub(super) fn bind_for_polling(address: SocketAddr) -> io::Result<Self> {
-        let mut socket = Self::bind(address)?;
-        if rustix::net::sockopt::socket_recv_buffer_size(&socket.socket)? >= SOCKET_BUFFER_BYTES {
-            socket.registration = None;
-        }
-        Ok(socket)
-    }
-
     /// Waits for a datagram. The caller must then call [`Self::read_datagrams`]. Cancel-safe.
     pub(super) async fn wait_until_readable(&self) {
         if self.has_backlog {
             tokio::task::yield_now().await;
-        } else if let Some(registration) = &self.registration
-            && let Ok(mut readiness) = registration.readable().await
-        {
+        } else if let Ok(mut readiness) = self.registration.readable().await {
             // The next datagram sets the readiness again.
             readiness.clear_ready();
         } else {

@@ -3,6 +3,7 @@
 mod agent;
 mod fault;
 mod observation;
+mod onset;
 mod recovery;
 mod replica;
 mod saturation;
@@ -15,6 +16,7 @@ use flooddrop_log::RequestId;
 use flooddrop_node::{EnforcementLevel, FleetLayout, Node, StoredState};
 
 pub use self::fault::{DiskFault, Fault};
+pub use self::onset::DenseSource;
 use crate::consensus::{Replica, ReplicaDisk};
 use crate::network::{LinkService, Network};
 use crate::scheduler::{Input, Scheduler, Task, TaskKey};
@@ -36,6 +38,7 @@ struct Agent {
     dropped_mask: u64,
     /// The node receives these before its next input.
     queued_samples: Vec<Sample>,
+    onset_monitor: std::sync::Arc<onset::SimulatedMonitor>,
     receive_queue: saturation::ReceiveQueue,
     /// The site datagrams that this process has sent, and their bytes.
     sent_totals: (u64, u64),

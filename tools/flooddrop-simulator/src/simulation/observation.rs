@@ -134,6 +134,9 @@ impl Simulation {
                 }
                 (agent.receive_queue.meter.get_loss()).scale_weights(&mut samples);
                 agent.node.add_samples(now, &samples);
+                if agent.onset_monitor.score_batch(now, &samples) {
+                    self.raise_onset_alarm(*host);
+                }
                 samples.clear();
             }
         }

@@ -71,8 +71,7 @@ pub(super) struct ExporterSockets {
 impl ExporterSockets {
     pub(super) fn bind(config: &AgentConfig) -> Result<Self, AgentError> {
         let settings = &config.agent;
-        let bind_socket =
-            |key, address| bind_address(key, address, DatagramSocket::bind_for_polling);
+        let bind_socket = |key, address| bind_address(key, address, DatagramSocket::bind);
         let sflow = ProtocolSocket {
             key_prefix: "sflow",
             socket: bind_socket("agent.sflow_address", settings.sflow_address)?,
