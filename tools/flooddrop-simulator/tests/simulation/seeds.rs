@@ -1,6 +1,9 @@
 //! The fixed set of seeds, and the planted bugs that show that each checker can fail.
 
-use flooddrop_simulator::{PlantedBug, Promise, check_promises, run_seed};
+use std::time::Duration;
+
+use flooddrop_simulator::traffic::{Flood, Vector};
+use flooddrop_simulator::{FleetConfig, PlantedBug, Promise, Simulation, check_promises, run_seed};
 
 fn list_broken_promises(seed: u64, bug: Option<PlantedBug>) -> Vec<Promise> {
     check_promises(&run_seed(seed, bug, false))
@@ -68,8 +71,31 @@ fn fixed_seeds_keep_every_promise() {
 #[test]
 #[should_panic(expected = "the repeated flood passes")]
 fn known_bug_syn_flood_that_repeats_one_from_the_first_second_is_dropped() {
-    let broken_promises = list_broken_promises(84_008_977, None);
-    assert_eq!(broken_promises, [], "the repeated flood passes");
+    // Nine in ten seeds fail.
+    for seed in 0..5 {
+        let mut fleet = Simulation::new(FleetConfig {
+            seed,
+            site_count: 1,
+            servers_per_site: 4,
+            ..FleetConfig::default()
+        });
+        let flood = Flood {
+            pps_per_site: 440_000,
+            ..Flood::new(0, Vector::Syn, [0])
+        };
+        fleet.run_for(Duration::from_millis(600));
+        let first = fleet.start_flood(flood.clone());
+        fleet.run_for(Duration::from_millis(500));
+        fleet.stop_flood(first);
+        fleet.run_for(Duration::from_secs(7));
+        fleet.start_flood(flood);
+        fleet.run_for(Duration::from_secs(4));
+        assert_eq!(
+            check_promises(&fleet.into_history()),
+            [],
+            "the repeated flood passes"
+        );
+    }
 }
 
 #[test]
