@@ -15,6 +15,9 @@ use crate::wire::SessionId;
 const MAX_COPY_COUNT: u8 = 64;
 /// The share of datagrams of which every copy may be lost. One in 20 rounds then needs a retry.
 const MAX_RESIDUAL_LOSS: f64 = 0.005;
+/// Beyond this loss, one datagram in seven loses all its copies. The parts of results that still
+/// arrive would only keep a server from deciding alone.
+const MAX_ROUND_LOSS: f64 = 0.97;
 /// In a large site, a peer's next datagram may come seconds after its loss has ended.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -30,12 +33,15 @@ fn compute_copy_count(loss_ratio: f64) -> u8 {
 pub(crate) struct Redundancy {
     /// The copies that this server needs, besides the first.
     pub(crate) own_extra_count: u8,
-    /// The same for each peer that needs any, and when it said so.
+    /// Whether this server loses so much that it ignores its peers' rounds, and runs its own.
+    pub(crate) is_isolated: bool,
+    /// The further copies for each peer that needs any, and when it said so.
     peer_requests: BTreeMap<SessionId, (u8, MonotonicTime)>,
 }
 
 impl Redundancy {
     pub(crate) fn set_loss(&mut self, now: MonotonicTime, loss_ratio: f64) {
+        self.is_isolated = loss_ratio > MAX_ROUND_LOSS;
         self.own_extra_count = compute_copy_count(loss_ratio) - 1;
         (self.peer_requests).retain(|_, (_, time)| now - *time < REQUEST_LIFETIME);
     }

@@ -25,6 +25,8 @@ const INITIATOR: usize = 0;
 const ACCEPTOR: usize = 1;
 /// The time between two copies of a datagram, as in a real agent.
 const COPY_INTERVAL: Duration = Duration::from_micros(100);
+/// The time that a datagram waits in a full receive queue.
+const FULL_QUEUE_DELAY: Duration = Duration::from_millis(8);
 const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
 
 /// A partition.
@@ -294,7 +296,9 @@ impl Network {
         else {
             return;
         };
-        let latency = self.get_latency(source, destination) + COPY_INTERVAL * copy_index.into();
+        let latency = self.get_latency(source, destination)
+            + COPY_INTERVAL * copy_index.into()
+            + FULL_QUEUE_DELAY * u32::from(loss > 0.0);
         let copy_count = 1 + usize::from(scheduler.rng.random_bool(faults.duplication));
         for payload in std::iter::repeat_n(payload.clone(), copy_count) {
             let max_jitter_us = if scheduler.rng.random_bool(faults.reordering) {

@@ -121,17 +121,19 @@ fn server_that_hears_nobody_decides_alone_and_the_site_confirms() {
         let mut fleet = start_fleet(seed, 3, 3);
         let flood = start_load(&mut fleet, Vector::Ntp, 1000);
         let has_cause = |fleet: &Simulation, cause| {
-            (0..3).any(|host| list_causes(fleet, host).contains(&Some(cause)))
+            (0..3).any(|host| list_causes(fleet, host).contains(&cause))
         };
         fleet
             .run_until(SECOND, |fleet| {
-                has_cause(fleet, SaturationCause::Unconfirmed)
+                has_cause(fleet, Some(SaturationCause::Unconfirmed))
             })
             .expect("a server decides alone");
         let confirmation = fleet.run_until(2 * SECOND, |fleet| {
-            let is_confirmed = has_cause(fleet, SaturationCause::BelowThreshold);
+            // A complete round confirms the rule, or derives one that replaces it.
+            let is_confirmed =
+                has_cause(fleet, Some(SaturationCause::BelowThreshold)) || has_cause(fleet, None);
             assert!(is_confirmed || fleet.list_automatic_ids(3, false).is_empty());
-            is_confirmed && !has_cause(fleet, SaturationCause::Unconfirmed)
+            is_confirmed && !has_cause(fleet, Some(SaturationCause::Unconfirmed))
         });
         assert!(confirmation.is_some(), "seed {seed}");
         fleet.wait_until_dropped(0..3, flood, SECOND / 4);
