@@ -159,13 +159,15 @@ impl Detector {
     ) -> (Verdict, Option<SaturationCause>) {
         let verdict = counted.judge_vector(all, &self.thresholds);
         let isolation = (self.saturation.is_isolated()).then_some(SaturationCause::Unconfirmed);
-        match (&verdict, &self.saturation.lowered) {
-            (Verdict::Mitigate(_), _) | (_, None) => (verdict, isolation),
-            (_, Some((_, lowered))) => (
-                counted.judge_vector(all, lowered),
-                isolation.or(Some(SaturationCause::BelowThreshold)),
-            ),
+        // A challenge needs no score, and a crowd that saturates its servers retransmits its SYNs.
+        if let Some((_, lowered)) = &self.saturation.lowered
+            && !matches!(verdict, Verdict::Mitigate(_))
+            && counted.complete_score().is_flood()
+        {
+            let cause = isolation.unwrap_or(SaturationCause::BelowThreshold);
+            return (counted.judge_vector(all, lowered), Some(cause));
         }
+        (verdict, isolation)
     }
 
     /// Returns whether `group`, the renewed rules of one victim, may be proposed to the log even if

@@ -108,7 +108,7 @@ fn crowd_gets_an_alert_and_no_rule() {
             .expect("the crowd is reported");
         let offered_pps = 5 * 3 * CAPACITY_PPS;
         assert!(
-            last.report.attack.excess_pps.abs_diff(offered_pps) < offered_pps / 4,
+            last.report.attack.peak_pps.abs_diff(offered_pps) < offered_pps / 4,
             "{last:?}"
         );
         assert!(fleet.find_node(0).unwrap().get_site_lost_pps() > offered_pps / 2);
