@@ -84,6 +84,12 @@ impl SaturationState {
         self.unconfirmed_rules.values().take(max_count).cloned()
     }
 
+    /// Returns whether datagrams wait in full queues. Onset rounds would then follow each other
+    /// faster than a miner's query reaches its peers.
+    pub(super) const fn delays_rounds(&self) -> bool {
+        self.site.lost_pps > 0 && self.member_count > 1
+    }
+
     /// Returns whether the last round's rules need the confirmation of the whole site.
     const fn is_isolated(&self) -> bool {
         self.lowered.is_some() && !self.has_majority
