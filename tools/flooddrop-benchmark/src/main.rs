@@ -36,6 +36,8 @@ enum Command {
     Detection(detection::Arguments),
     /// Many floods in each case of the time-to-drop targets
     TimeToDrop(scenarios::TimeToDropArguments),
+    /// One site's time-to-drop over hundreds of floods and pulses
+    EarlyRounds(scenarios::EarlyRoundsArguments),
     /// A site's datagrams at several site sizes
     Chatter(scenarios::ChatterArguments),
     /// An agent's CPU, memory and disk writes, idle and under churn of each kind of rule
@@ -79,6 +81,7 @@ fn main() -> anyhow::Result<()> {
         Command::Saturation(arguments) => arguments.run_benchmark(report),
         Command::Detection(arguments) => arguments.run_benchmark(report),
         Command::TimeToDrop(arguments) => arguments.run_benchmark(report),
+        Command::EarlyRounds(arguments) => arguments.run_benchmark(report),
         Command::Chatter(arguments) => arguments.run_benchmark(report),
         Command::AgentCost(arguments) => arguments.run_benchmark(report),
         Command::Endpoints(product) => interfaces::time_endpoints(&product.executable, report),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::runner::BenchmarkScenario;
+use super::runner::{BenchmarkScenario, FLEET_THINNING};
 use crate::flows::{FLOOD_VECTORS, format_flood, format_legitimate_flows, format_victim};
 
 /// With fewer sites, a majority of the five replicas would be at one site and commit without the WAN.
@@ -154,6 +154,7 @@ impl TimeToDropCase {
             duration_s: start_s + self.compute_flood_duration_s() + 0.5,
             site_count: SITE_COUNT,
             servers_per_site,
+            thinning: FLEET_THINNING,
             control_loss: if self.condition == FleetCondition::DatagramLoss {
                 0.1
             } else {

@@ -1,7 +1,7 @@
 //! Site chatter by site size, and an agent's cost by kind of churn. Both go from idle to an attack.
 
 use super::cases::BASELINE_S;
-use super::runner::{BenchmarkScenario, Runner, get_number};
+use super::runner::{BenchmarkScenario, FLEET_THINNING, Runner, get_number};
 use crate::flows::{format_flood, format_legitimate_flows, format_victim};
 use crate::report::{Report, Series, format_number};
 
@@ -29,6 +29,7 @@ fn build_scenario(
         duration_s: compute_start_s(FLOOD_COUNT),
         site_count: 1,
         servers_per_site: server_count,
+        thinning: FLEET_THINNING,
         control_loss: 0.0,
         tables,
     }

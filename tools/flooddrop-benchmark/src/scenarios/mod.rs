@@ -2,8 +2,10 @@
 
 mod cases;
 mod cost;
+mod early_rounds;
 mod runner;
 mod time_to_drop;
 
 pub(crate) use cost::{AgentCostArguments, ChatterArguments};
+pub(crate) use early_rounds::EarlyRoundsArguments;
 pub(crate) use time_to_drop::TimeToDropArguments;

@@ -10,6 +10,9 @@ use serde_json::Value;
 
 use crate::report::Report;
 
+/// At this thinning, 32 cores generate the traffic of several sites.
+pub(super) const FLEET_THINNING: u32 = 500;
+
 #[derive(clap::Args)]
 pub(super) struct Runner {
     #[command(flatten)]
@@ -34,6 +37,7 @@ pub(super) struct BenchmarkScenario {
     pub(super) site_count: usize,
     pub(super) servers_per_site: usize,
     pub(super) control_loss: f64,
+    pub(super) thinning: u32,
     /// Further keys of the policy, and then flows, faults and churn.
     pub(super) tables: String,
 }
@@ -109,6 +113,7 @@ impl Runner {
             site_count,
             servers_per_site,
             control_loss,
+            thinning,
             tables,
             ..
         } = scenario;
@@ -122,7 +127,7 @@ impl Runner {
             r#"name = "{name}"
 seed = {seed}
 duration_s = {duration_s}
-thinning = 500
+thinning = {thinning}
 
 [fleet]
 sites = {site_count}

@@ -1,0 +1,159 @@
+//! One site's time-to-drop over hundreds of short floods, thinned little enough for dense samples.
+
+use clap::builder::{PossibleValuesParser, RangedU64ValueParser};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+
+use super::cases::BASELINE_S;
+use super::runner::{BenchmarkScenario, Runner, get_number};
+use crate::flows::{format_flood, format_legitimate_flows, format_victim};
+use crate::report::{Report, Series, format_number};
+
+/// Every generated packet is then a dense sample.
+const THINNING: u32 = 100;
+/// Floods start at a random phase of the longest interval between rounds.
+const MAX_PHASE_S: f64 = 0.2;
+
+#[derive(Clone, Copy)]
+struct Case {
+    name: &'static str,
+    threshold_multiple: f64,
+    duration_s: f64,
+    /// The time from the start of one flood to that of the next.
+    period_s: f64,
+    /// Whether a random third of the site is killed as each flood starts.
+    has_crashes: bool,
+}
+
+const CASES: [Case; 6] = [
+    Case::new("5x", 5.0, 0.3, 0.5),
+    Case::new("50x", 50.0, 0.3, 0.5),
+    Case::new("300x", 300.0, 0.3, 0.5),
+    Case {
+        has_crashes: true,
+        ..Case::new("third_killed", 5.0, 0.4, 2.5)
+    },
+    Case::new("pulses_250ms", 20.0, 0.25, 0.25),
+    Case::new("pulses_2s", 20.0, 2.0, 2.0),
+];
+
+#[derive(clap::Args)]
+pub(crate) struct EarlyRoundsArguments {
+    #[command(flatten)]
+    runner: Runner,
+    /// The cases to run, instead of all
+    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(CASES.map(|case| case.name)))]
+    cases: Vec<String>,
+    /// The number of floods in each case
+    #[arg(long, default_value_t = 300, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1000))]
+    floods: usize,
+    /// The number of servers at the site
+    #[arg(long, default_value_t = 60)]
+    servers: usize,
+}
+
+impl Case {
+    const fn new(
+        name: &'static str,
+        threshold_multiple: f64,
+        duration_s: f64,
+        period_s: f64,
+    ) -> Self {
+        Self {
+            name,
+            threshold_multiple,
+            duration_s,
+            period_s,
+            has_crashes: false,
+        }
+    }
+
+    fn add_row(self, report: &mut Report, run: &Value) {
+        let floods = run["floods"].as_array().map_or(&[][..], Vec::as_slice);
+        let read_numbers = |pointer| floods.iter().map(move |flood| get_number(flood, pointer));
+        let times: Series = read_numbers("/sites/0/time_to_drop_ms").collect();
+        let offered_count = self.threshold_multiple
+            * crate::flows::THRESHOLD_PPS
+            * self.duration_s
+            * floods.len() as f64;
+        let leaked_percent = 100.0 * read_numbers("/leaked_packets").sum::<f64>() / offered_count;
+        let [median, p99] = [500, 990].map(|per_mille| times.get_quantile(per_mille));
+        report.add_value(&format!("{}_median", self.name), "ms", median);
+        report.add_value(&format!("{}_p99", self.name), "ms", p99);
+        report.add_row(vec![
+            ("case", self.name.to_owned()),
+            ("floods", floods.len().to_string()),
+            ("median, ms", format_number(median)),
+            ("p99, ms", format_number(p99)),
+            ("worst, ms", format_number(times.get_maximum())),
+            ("leaked", format!("{leaked_percent:.2}%")),
+            (
+                "victim collateral",
+                format!("{:.2}%", 100.0 * get_number(run, "/collateral/victim")),
+            ),
+        ]);
+    }
+}
+
+impl EarlyRoundsArguments {
+    pub(crate) fn run_benchmark(&self, report: &mut Report) -> anyhow::Result<()> {
+        let is_selected =
+            |case: &Case| self.cases.is_empty() || self.cases.iter().any(|name| name == case.name);
+        let cases: Vec<_> = CASES.into_iter().filter(is_selected).collect();
+        let scenarios: Vec<_> = cases
+            .iter()
+            .map(|case| self.build_scenario(*case))
+            .collect();
+        for (case, run) in cases
+            .iter()
+            .zip(self.runner.run_scenarios(&scenarios, report)?)
+        {
+            case.add_row(report, &run);
+        }
+        Ok(())
+    }
+
+    fn build_scenario(&self, case: Case) -> BenchmarkScenario {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.runner.seed.into());
+        // A rule that a moving flood has widened must end before its vector returns.
+        let mut tables = vec![
+            "rule_ttl_s = 1\n".to_owned(),
+            format_legitimate_flows(1_000_000.0),
+        ];
+        for index in 0..self.floods {
+            let phase_s =
+                random.random_range(0.0..=MAX_PHASE_S.min(case.period_s - case.duration_s));
+            let start_s = BASELINE_S + index as f64 * case.period_s + phase_s;
+            let schedule = format!("start_s = {start_s}\nduration_s = {}", case.duration_s);
+            // Every seventh flood is spread over a prefix.
+            let destination = match index % 7 {
+                6 => format!("198.19.{}.0/24", index % 256),
+                _ => format_victim(index),
+            };
+            tables.push(format_flood(
+                &destination,
+                index,
+                case.threshold_multiple,
+                &schedule,
+            ));
+            if case.has_crashes {
+                let servers = rand::seq::index::sample(&mut random, self.servers, self.servers / 3);
+                tables.push(format!(
+                    "\n[[fault]]\nat_s = {start_s}\naction = \"kill\"\nsite = 0\nservers = {:?}\nduration_s = {}\n",
+                    servers.into_vec(),
+                    case.duration_s
+                ));
+            }
+        }
+        BenchmarkScenario {
+            name: case.name.to_owned(),
+            duration_s: BASELINE_S + self.floods as f64 * case.period_s + 0.5,
+            site_count: 1,
+            servers_per_site: self.servers,
+            control_loss: 0.0,
+            thinning: THINNING,
+            tables: tables.concat(),
+        }
+    }
+}
