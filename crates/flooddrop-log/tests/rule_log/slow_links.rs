@@ -100,3 +100,19 @@ fn a_relay_that_started_late_takes_the_record_from_the_one_that_has_it() {
     });
     fleet.wait_until_current(Duration::from_millis(1500));
 }
+
+#[test]
+fn a_snapshot_leaves_room_on_the_link_of_its_source() {
+    let mut fleet = Fleet::start(1, 1);
+    fleet
+        .execute_operation(0, build_random_import(90_000))
+        .unwrap();
+    let bytes_per_s = 1e6;
+    let copy_duration =
+        Duration::from_secs_f64(count_compressed_bytes(&fleet) as f64 / bytes_per_s);
+    fleet.network.egress_bytes_per_s = Some(bytes_per_s);
+    fleet.restart_agent(0, flooddrop_log::LogState::default());
+    fleet.wait_until_current(copy_duration + Duration::from_millis(1500));
+    let delay = fleet.network.max_egress_delay;
+    assert!(delay < copy_duration / 4, "{delay:?} of {copy_duration:?}");
+}

@@ -290,3 +290,23 @@ fn a_wiped_server_in_a_cut_off_site_takes_the_state_of_its_catch_up_peer() {
         assert!(!fleet.agents[index].client.is_connected(fleet.now));
     }
 }
+
+#[test]
+fn a_divergence_is_reported_although_other_frames_replace_every_keepalive() {
+    let mut fleet = Fleet::start(1, 1);
+    let backup = fleet.copy_leader_machine();
+    fleet.execute_operation(0, build_import(5)).unwrap();
+    fleet.restart_replicas(&build_genesis(build_policy()), &backup, 1);
+    for _ in 0..100 {
+        // Each is answered by a frame.
+        fleet.submit_operation(0, build_proposal(NARROW_MATCH));
+        fleet.run_for(Duration::from_millis(20));
+    }
+    assert!(
+        fleet.agents[0]
+            .client
+            .get_status(fleet.now)
+            .diverged_from
+            .is_some()
+    );
+}

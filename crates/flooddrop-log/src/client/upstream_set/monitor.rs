@@ -104,7 +104,8 @@ impl StreamMonitor {
             * (1 << self.count_recent_changes(now).min(max_exponent))
     }
 
-    /// Returns whether `source` has delivered nothing for its timeout while another was ahead.
+    /// Returns whether `source` has delivered nothing for its timeout while another was ahead. One
+    /// that waits for a leader sends keepalives, so a silence counts from its start.
     pub(super) fn is_stalled(&self, now: MonotonicTime, source: &Upstream) -> bool {
         let timeout = self.get_timeout(now, MAX_SILENT_EXPONENT);
         let least_timeout = if source.is_transferring() {
@@ -112,7 +113,12 @@ impl StreamMonitor {
         } else {
             source.handshake_duration.min(PROGRESS_TIMEOUT)
         };
-        self.get_lag(now) >= timeout && now - source.last_progress_at >= timeout.max(least_timeout)
+        let stall_duration = if source.is_live() {
+            self.get_lag(now)
+        } else {
+            now - source.last_heard_at
+        };
+        stall_duration >= timeout && now - source.last_progress_at >= timeout.max(least_timeout)
     }
 
     /// Ends a measurement if one is due, and returns whether it shows that `source` is too slow.

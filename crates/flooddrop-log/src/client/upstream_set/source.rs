@@ -297,7 +297,11 @@ impl UpstreamSet {
             // Only a standing subscription is taken, which costs no round trip.
             Preference::Follower => other.is_subscribed() && other.leader_since.is_some(),
             Preference::Hub => {
-                is_settled && Self::offers_stream(other) && other.advertisement.is_current
+                is_settled
+                    && Self::offers_stream(other)
+                    && other.advertisement.is_current
+                    // It may have failed with the previous source.
+                    && other.last_heard_at > self.selected_at
             }
             Preference::AnyReplica => false,
         })?;

@@ -93,8 +93,8 @@ fn a_site_streams_from_the_hub_of_its_region() {
 fn no_particular_hub_is_needed() {
     for (fault, site_count, timeout_ms) in [
         (Fault::Kill, 1, 550),
-        (Fault::Pause, 1, 1400),
-        (Fault::LoseWan, 1, 1400),
+        (Fault::Pause, 1, 920),
+        (Fault::LoseWan, 1, 920),
         (Fault::Kill, HUB_COUNT - 1, 1200),
         (Fault::Pause, HUB_COUNT - 1, 2000),
         (Fault::Kill, HUB_COUNT, 1200),
@@ -112,6 +112,12 @@ fn no_particular_hub_is_needed() {
         assert!(delay.as_millis() <= timeout_ms);
         if site_count <= HUB_COUNT {
             assert!(count_streams(&fleet) <= 2 * HUB_COUNT);
+        }
+        // No later move leads back to a failed hub.
+        for _ in 0..80 {
+            fleet.run_for(Duration::from_millis(100));
+            let mut agents = fleet.agents[list_agents(site_count..SITE_COUNT)].iter();
+            assert!(agents.all(|it| it.client.get_status(fleet.now).tick_age_ms < Some(400)));
         }
         fleet.network.paused_servers.clear();
         fleet.network.servers_without_wan.clear();
