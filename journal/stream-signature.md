@@ -44,6 +44,8 @@ and did nothing for agents, so the codes replaced it. They add about 550 bytes p
 per server on the replica. A code covers the signature's bytes too. Otherwise a relay could corrupt the signature
 that a server stores, and that server's snapshots would later be refused.
 
+The codes were later removed with the move to hubs; see [rule-path-topology.md](rule-path-topology.md).
+
 ## What remains
 
 A review by a model that did not write the code found no way to alter rules. It found three ways to delay: a false
