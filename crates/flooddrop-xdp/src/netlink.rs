@@ -166,7 +166,7 @@ impl Interface {
         Ok((self.query_links(0, address.index, attribute.as_slice())?).swap_remove(0))
     }
 
-    /// Returns the indexes of the members of a bond, team or bridge.
+    /// Returns the indexes of the members of a bond or team.
     pub(crate) fn list_members(&self) -> io::Result<Vec<u32>> {
         let attribute = encode_attribute(libc::IFLA_MASTER, &self.index.to_le_bytes());
         let links = self.query_links(libc::NLM_F_DUMP, 0, &[attribute])?;

@@ -111,12 +111,13 @@ impl Device {
 /// Adds the index of `interface` to `indexes`, or those of its members: a bond sums their
 /// counters, whatever these mean.
 fn collect_device_indexes(interface: &Interface, indexes: &mut BTreeSet<u32>) {
-    let members = interface.list_members().unwrap_or_default();
-    if members.is_empty() {
+    if let Ok("bonding" | "team") = interface.read_driver_name().as_deref() {
+        let members = interface.list_members().unwrap_or_default();
+        for member in members.into_iter().flat_map(Interface::open) {
+            collect_device_indexes(&member, indexes);
+        }
+    } else {
         indexes.insert(interface.index);
-    }
-    for member in members.into_iter().flat_map(Interface::open) {
-        collect_device_indexes(&member, indexes);
     }
 }
 

@@ -5,20 +5,37 @@ use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
 use flooddrop_xdp::{AttachMode, XdpConfig};
 
-use crate::network::{Network, build_server_config, wait_until};
-use crate::{apply_changes, build_frame, create_data_plane};
+use crate::network::{Network, wait_until};
+use crate::{apply_changes, build_config, build_frame, create_data_plane};
 
 const FRAME_COUNT: usize = 4000;
 
 #[test]
 #[ignore = "needs root"]
 fn each_frame_is_counted_once_as_passed_dropped_or_lost() {
-    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    check_counts(&Network::create(), "eth0");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn bond_counts_the_loss_of_its_members() {
+    let network = Network::create();
+    let commands = "ip link add name uplink up type bond mode active-backup
+                    ip link set eth0 down
+                    ip link set eth0 master uplink";
+    network.server.run_commands(commands).unwrap();
+    check_counts(&network, "uplink");
+}
+
+/// Overflows the queue of the server's `eth0`, with the filter on `interface`.
+fn check_counts(network: &Network, interface: &str) {
+    let pins = PinDirectory::create().unwrap();
     network.server.enable_threaded_napi("eth0").unwrap();
     let data_plane = create_data_plane(&XdpConfig {
+        interfaces: vec![interface.to_owned()],
         mode: AttachMode::Native,
         next_program: Some(pins.pin_delay_program(100_000).unwrap()),
-        ..build_server_config()
+        ..build_config()
     });
     let matcher = "protocol=udp dst_port=2".parse().unwrap();
     let rule = Rule::new(RuleId::Global(1), Origin::Operator, Action::Drop, matcher).into();

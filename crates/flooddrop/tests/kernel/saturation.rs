@@ -40,7 +40,7 @@ fn operator_rule_reaches_a_saturated_site() {
     };
     let report = trial.run(Some(EXECUTABLE.as_ref())).unwrap();
     println!("{report:?}");
-    assert!(report.actions.is_empty() && report.lost_ratio > 0.5);
+    assert!(report.actions.is_empty() && report.alert_time.is_some());
     assert!(
         report
             .operator_rule_time
