@@ -213,7 +213,8 @@ impl PinDirectory {
         self.pin_program("drop-all", &build_drop_program())
     }
 
-    /// Pins an XDP program that spends `delay_ns`, at most 100,000, on each frame and passes it.
+    /// Pins an XDP program that spends `delay_ns` on each frame and passes it. On a fast processor,
+    /// it ends a delay of over 100 µs early.
     pub fn pin_delay_program(&self, delay_ns: u32) -> io::Result<PathBuf> {
         self.pin_program("delay", &build_delay_program(delay_ns))
     }

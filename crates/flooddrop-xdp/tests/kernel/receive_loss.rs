@@ -8,7 +8,9 @@ use flooddrop_xdp::{AttachMode, XdpConfig};
 use crate::network::{Network, wait_until};
 use crate::{apply_changes, build_config, build_frame, create_data_plane};
 
-const FRAME_COUNT: usize = 4000;
+const FRAME_COUNT: usize = 1000;
+/// Longer than an emulated processor takes to send a frame.
+const DELAY_NS: u32 = 5_000_000;
 
 #[test]
 #[ignore = "needs root"]
@@ -34,7 +36,7 @@ fn check_counts(network: &Network, interface: &str) {
     let data_plane = create_data_plane(&XdpConfig {
         interfaces: vec![interface.to_owned()],
         mode: AttachMode::Native,
-        next_program: Some(pins.pin_delay_program(100_000).unwrap()),
+        next_program: Some(pins.pin_delay_program(DELAY_NS).unwrap()),
         ..build_config()
     });
     let matcher = "protocol=udp dst_port=2".parse().unwrap();
@@ -56,6 +58,8 @@ fn check_counts(network: &Network, interface: &str) {
     let socket = FrameSocket::open(&network.client, "eth0").unwrap();
     // The first reading of the device is its zero.
     wait_until(|| data_plane.get_loss_counter().update_interval > std::time::Duration::ZERO);
+    // A full send buffer would block the sender before the queue overflows.
+    rustix::net::sockopt::set_socket_send_buffer_size_force(&socket, 8 << 20).unwrap();
     let (mut sent_count, mut lost_count) = (0, 0);
     wait_until(|| {
         sent_count += FRAME_COUNT as u64;
