@@ -159,8 +159,17 @@ impl Stream {
                 .split_off(..set.header.length.into())
                 .unwrap_or_default();
             match &set.body {
-                FlowSetBody::TemplateSet { .. } | FlowSetBody::OptionsTemplateSet { .. } => {
-                    is_new |= self.template_sets.add_set(set_bytes);
+                FlowSetBody::TemplateSet { records } => {
+                    let ids = records
+                        .iter()
+                        .filter_map(|it| Some(it.definition()?.template_id));
+                    is_new |= self.template_sets.add_set(ids.collect(), set_bytes);
+                }
+                FlowSetBody::OptionsTemplateSet { records } => {
+                    let ids = records
+                        .iter()
+                        .filter_map(|it| Some(it.definition()?.template_id));
+                    is_new |= self.template_sets.add_set(ids.collect(), set_bytes);
                 }
                 FlowSetBody::OptionsData(data) => {
                     for fields in &data.fields {

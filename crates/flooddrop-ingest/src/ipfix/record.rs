@@ -21,6 +21,9 @@ const ETHERNET_FRAME: u64 = 1;
 /// Of `flowDirection`.
 const EGRESS: u64 = 1;
 
+/// A selector's ID, and the index of the interface that it samples. `None` stands for any.
+pub(super) type Sampler = (Option<u64>, Option<u64>);
+
 #[derive(Clone, Copy)]
 pub(super) struct Record<'a>(pub(super) &'a [IPFixFieldPair]);
 
@@ -93,13 +96,18 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Returns the ID of the sampler that the record describes, or that took its packet.
-    pub(super) fn get_selector_id(self) -> Option<u64> {
-        self.find_number(&[
+    /// Returns the sampler that the record describes, or that took its packet.
+    pub(super) fn get_sampler(self) -> Sampler {
+        let mut interfaces = [Element::IngressInterface, Element::EgressInterface];
+        if self.find_number(&[Element::FlowDirection]) == Some(EGRESS) {
+            interfaces.reverse();
+        }
+        let selector_id = self.find_number(&[
             Element::SelectorId,
             Element::SamplerId,
             Element::SelectionSequenceId,
-        ])
+        ]);
+        (selector_id, self.find_number(&interfaces))
     }
 
     /// Returns the packets per sample, in any of the forms of RFC 5477 and RFC 7270.

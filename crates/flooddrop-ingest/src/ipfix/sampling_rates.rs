@@ -5,14 +5,13 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use super::record::Record;
+use super::record::{Record, Sampler};
 
 /// One more clears the table, which the exporter's next options refill.
-const MAX_SELECTOR_COUNT: usize = 256;
+const MAX_SAMPLER_COUNT: usize = 1024;
 
-/// By selector ID. `None` stands for the whole observation domain.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct SamplingRates(BTreeMap<Option<u64>, NonZeroU32>);
+pub(super) struct SamplingRates(BTreeMap<Sampler, NonZeroU32>);
 
 impl SamplingRates {
     /// Returns whether `options` state a new rate.
@@ -20,15 +19,15 @@ impl SamplingRates {
         let Some(rate) = options.get_sampling_rate() else {
             return false;
         };
-        let selector_id = options.get_selector_id();
-        if self.0.len() >= MAX_SELECTOR_COUNT && !self.0.contains_key(&selector_id) {
+        let sampler = options.get_sampler();
+        if self.0.len() >= MAX_SAMPLER_COUNT && !self.0.contains_key(&sampler) {
             self.0.clear();
         }
-        self.0.insert(selector_id, rate) != Some(rate)
+        self.0.insert(sampler, rate) != Some(rate)
     }
 
-    /// Returns the record's own rate, that of its selector or its domain, or the one rate that all
-    /// selectors have.
+    /// Returns the record's own rate, that of its selector, its interface or its domain, or the one
+    /// rate that all samplers have.
     pub(super) fn find_rate(&self, record: Record) -> Option<NonZeroU32> {
         let find_common_rate = || {
             let mut rates = self.0.values();
@@ -37,7 +36,17 @@ impl SamplingRates {
                 .filter(|first| rates.all(|rate| rate == *first))
         };
         record.get_sampling_rate().or_else(|| {
-            let stated_rate = self.0.get(&record.get_selector_id()).or(self.0.get(&None));
+            let (selector_id, interface) = record.get_sampler();
+            let samplers = [
+                (selector_id, interface),
+                (selector_id, None),
+                (None, interface),
+            ];
+            // A record without one of the two must not take the domain's rate too early.
+            let mut specific = samplers.iter().filter(|sampler| **sampler != (None, None));
+            let stated_rate = specific
+                .find_map(|sampler| self.0.get(sampler))
+                .or(self.0.get(&(None, None)));
             stated_rate.or_else(find_common_rate).copied()
         })
     }

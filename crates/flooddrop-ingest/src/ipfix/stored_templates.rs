@@ -11,27 +11,28 @@ use super::{HEADER_BYTES, IpfixDecoder, IpfixError, MAX_TEMPLATE_COUNT, StreamKe
 const FORMAT_VERSION: u8 = 1;
 /// For each stream. The most templates that the parser keeps, with the most fields, are this long.
 const MAX_STORED_BYTES: usize = 32 * 1024;
-/// The set's ID, its length, and the ID of its first template.
-const SET_PREFIX_BYTES: usize = 6;
 
-/// The template sets of one stream, as they arrived, oldest first.
+/// The template sets of one stream, as they arrived, oldest first. Each has the IDs of those of its
+/// templates that no later set redefines.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct TemplateSets(Vec<Vec<u8>>);
+pub(super) struct TemplateSets(Vec<(Vec<u16>, Vec<u8>)>);
 
 impl TemplateSets {
-    /// Replaces the set that starts with the same template. Returns whether `set` is new.
-    pub(super) fn add_set(&mut self, set: &[u8]) -> bool {
-        if !(SET_PREFIX_BYTES..=MAX_STORED_BYTES).contains(&set.len())
-            || self.0.iter().any(|other| other == set)
+    /// Adds `set`, which defines `template_ids`. Returns whether it is new.
+    pub(super) fn add_set(&mut self, template_ids: Vec<u16>, set: &[u8]) -> bool {
+        if template_ids.is_empty()
+            || set.len() > MAX_STORED_BYTES
+            || (self.0.iter()).any(|(ids, other)| *ids == template_ids && other == set)
         {
             return false;
         }
-        let template_id = set.get(4..SET_PREFIX_BYTES);
-        self.0
-            .retain(|other| other.get(4..SET_PREFIX_BYTES) != template_id);
-        self.0.push(set.to_vec());
+        self.0.retain_mut(|(ids, _)| {
+            ids.retain(|id| !template_ids.contains(id));
+            !ids.is_empty()
+        });
+        self.0.push((template_ids, set.to_vec()));
         while self.0.len() > 2 * MAX_TEMPLATE_COUNT
-            || self.0.iter().map(Vec::len).sum::<usize>() > MAX_STORED_BYTES
+            || self.0.iter().map(|(_, set)| set.len()).sum::<usize>() > MAX_STORED_BYTES
         {
             self.0.remove(0);
         }
@@ -63,7 +64,12 @@ impl IpfixDecoder {
         let streams: Vec<StoredStream> = postcard::from_bytes(body)
             .map_err(|error| IpfixError::StoredTemplates(error.to_string()))?;
         for (key, template_sets, sampling_rates) in streams {
-            let sets = template_sets.0.concat();
+            let sets: Vec<u8> = template_sets
+                .0
+                .iter()
+                .flat_map(|(_, set)| set)
+                .copied()
+                .collect();
             let length = u16::try_from(HEADER_BYTES + sets.len()).unwrap_or_default();
             let mut message = [VERSION, length].map(u16::to_be_bytes).concat();
             message.resize(HEADER_BYTES, 0);

@@ -15,6 +15,7 @@ use crate::mutation::fuzz_parser;
 
 const PACKET_DELTA_COUNT: u16 = 2;
 const INGRESS_INTERFACE: u16 = 10;
+const EGRESS_INTERFACE: u16 = 14;
 const SAMPLING_INTERVAL: u16 = 34;
 const FLOW_DIRECTION: u16 = 61;
 const SELECTOR_ID: u16 = 302;
@@ -380,4 +381,52 @@ fn a_restored_decoder_has_the_latest_templates_and_rates() {
     let samples = decode_sets(&mut restored, std::slice::from_ref(&data)).samples;
     assert_eq!(samples, decode_sets(&mut decoder, &[data]).samples);
     assert_eq!(samples[0].sampling_rate, 500);
+}
+
+#[test]
+fn each_interface_has_its_own_rate() {
+    let decoder = &mut IpfixDecoder::new(None);
+    for (interface, rate) in [(5, 1000), (6, 16_000)] {
+        let options = [(INGRESS_INTERFACE, interface), (SAMPLING_INTERVAL, rate)];
+        decode_sets(decoder, &encode_options(&options));
+    }
+    let options = [(EGRESS_INTERFACE, 8), (SAMPLING_INTERVAL, 64)];
+    decode_sets(decoder, &encode_options(&options));
+    for (numbers, expected) in [
+        (&[(INGRESS_INTERFACE, 5), (EGRESS_INTERFACE, 8)][..], 1000),
+        (&[(INGRESS_INTERFACE, 6)], 16_000),
+        (
+            &[
+                (INGRESS_INTERFACE, 5),
+                (EGRESS_INTERFACE, 8),
+                (FLOW_DIRECTION, 1),
+            ],
+            64,
+        ),
+        // An unknown rate must not invent a flood.
+        (&[(INGRESS_INTERFACE, 7)], 1),
+    ] {
+        let datagram = decode_sets(decoder, &encode_samples(numbers, 1));
+        assert_eq!(datagram.samples[0].sampling_rate, expected, "{numbers:?}");
+    }
+}
+
+#[test]
+fn a_restored_decoder_has_the_latest_templates_of_overlapping_sets() {
+    let [template, data] = encode_samples(&[(SAMPLING_INTERVAL, 500)], 1);
+    let [redefinition, _] = encode_samples(&[], 1);
+    let other = encode_words([TEMPLATE_ID + 1, 1, PACKET_DELTA_COUNT, 4]);
+    let both = encode_set(2, &[&other, &template[4..]].concat());
+    for sets in [
+        vec![both.clone(), encode_set(2, &other)],
+        vec![both.clone(), redefinition, both],
+    ] {
+        let [mut decoder, mut restored] = [None; 2].map(IpfixDecoder::new);
+        decode_sets(&mut decoder, &sets);
+        let bytes = decoder.encode_new_templates().unwrap();
+        restored.restore_templates(&bytes).unwrap();
+        let samples = decode_sets(&mut restored, std::slice::from_ref(&data)).samples;
+        let rates: Vec<_> = samples.iter().map(|it| it.sampling_rate).collect();
+        assert_eq!(rates, [500]);
+    }
 }
