@@ -11,7 +11,7 @@ It also imported 98,980 rules, after which the operator's own import was refused
 | Where are others' entries removed? | At the server that searches, before it counts the page | Filtering the finished page. Among 100,000 rules, a customer would page through hundreds of empty pages, and a site reports only 8 attacks and 50 local rules |
 | How does a search reach other sites? | New query variants, which 0.3.0 refuses | A trailing field, which 0.3.0 ignores. Its unfiltered answer would need a second filter. Now such a site reads as unreachable until one of its servers is upgraded |
 | Authors, example headers and wide matches | One pass over the reply's JSON | A flag in each of six serializers. Other sites' local rules arrive as JSON anyway. Only confined tokens pay for it |
-| An attack on a wider prefix | Omitted | Showing it cut to the customer's prefix. Its rates are sums over other customers, and no record has them per prefix |
+| An attack on a wider prefix | Omitted, unless [one of its matches is the customer's](bugs/customer-misses-shared-attack.md) | Showing it cut to the customer's prefix. Its rates are sums over other customers, and no record has them per prefix |
 | Where is the quota counted? | In the state machine, by each rule's last author | At the agent. Writes through two agents would both pass |
 | Whose quota? | The token's name | The prefixes'. Tokens can overlap. A replaced token of the same name inherits the count, which is what a rotation needs |
 

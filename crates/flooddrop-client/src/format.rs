@@ -175,7 +175,7 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         .as_f64()
         .unwrap_or_default()
         / 1e4;
-    vec![
+    let mut properties = vec![
         (
             "Traffic",
             format!(
@@ -215,5 +215,10 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
             "Examples",
             join_items(&evidence["example_headers"], "\n", format_fields),
         ),
-    ]
+    ];
+    // A token with prefixes does not get the rates of a victim that has other customers.
+    if evidence.get("rate_pps").is_some_and(Value::is_null) {
+        properties.retain(|(name, _)| !["Traffic", "Baseline"].contains(name));
+    }
+    properties
 }

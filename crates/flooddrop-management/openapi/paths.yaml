@@ -444,7 +444,7 @@ paths:
       responses:
         "200":
           description: Saved
-          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/BlackholeReply" } } }
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "409": { $ref: "#/components/responses/RuleLimit" }

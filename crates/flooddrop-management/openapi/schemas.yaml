@@ -67,9 +67,9 @@ Evidence:
   description: What the detector measured. Rates are totals of one site
   properties:
     victim: { type: [string, "null"] }
-    rate_pps: { $ref: "#/components/schemas/Count" }
-    rate_bps: { $ref: "#/components/schemas/Count" }
-    baseline_pps: { $ref: "#/components/schemas/Count" }
+    rate_pps: { $ref: "#/components/schemas/OptionalCount" }
+    rate_bps: { $ref: "#/components/schemas/OptionalCount" }
+    baseline_pps: { $ref: "#/components/schemas/OptionalCount" }
     threshold_pps: { $ref: "#/components/schemas/Count" }
     threshold_bps: { $ref: "#/components/schemas/OptionalCount" }
     server_count: { $ref: "#/components/schemas/Count" }
@@ -230,9 +230,9 @@ Attack:
     started_at_unix_ms: { $ref: "#/components/schemas/Count" }
     ended_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
     duration_ms: { $ref: "#/components/schemas/Count" }
-    excess_pps: { $ref: "#/components/schemas/Count" }
-    peak_pps: { $ref: "#/components/schemas/Count" }
-    peak_bps: { $ref: "#/components/schemas/Count" }
+    excess_pps: { $ref: "#/components/schemas/OptionalCount" }
+    peak_pps: { $ref: "#/components/schemas/OptionalCount" }
+    peak_bps: { $ref: "#/components/schemas/OptionalCount" }
     matches: { type: array, items: { $ref: "#/components/schemas/Match" } }
     evidence: { $ref: "#/components/schemas/Evidence" }
     status_reason: { type: string }
@@ -600,6 +600,12 @@ FeedReply:
     rule_count: { type: integer }
     changes: { type: object, properties: { added: { type: integer }, updated: { type: integer }, removed: { type: integer } } }
     revision: { type: integer, description: Absent after a dry run }
+BlackholeReply:
+  type: object
+  required: [revision, mode]
+  properties:
+    revision: { $ref: "#/components/schemas/Count" }
+    mode: { enum: [enforce, observe], description: The address's mode at this server. A site that observes it announces no route }
 BlackholeRequest:
   type: object
   additionalProperties: false

@@ -31,9 +31,21 @@ impl Confinement {
         !self.is_confined() || self.includes_match(&rule.decode_match().1)
     }
 
-    /// The figures of an attack with a wider victim include other customers' traffic.
+    pub(crate) fn includes_destination(&self, prefix: Prefix) -> bool {
+        self.includes_match(&Match::from_destination(prefix))
+    }
+
+    /// The detector reports simultaneous floods on nearby addresses as one attack on a wider victim.
     pub(crate) fn includes_attack(&self, record: &AttackRecord) -> bool {
-        !self.is_confined() || self.includes_match(&Match::from_destination(record.victim))
+        self.includes_destination(record.victim)
+            || record.matches.iter().any(|it| self.includes_match(it))
+    }
+
+    /// Returns the shortest of the prefixes that cover the destination of `matcher`.
+    pub(crate) fn find_covering_prefix(&self, matcher: &Match) -> Option<Prefix> {
+        let destination = matcher.dst_addr?;
+        let covering = self.0.iter().filter(|prefix| prefix.covers(&destination));
+        covering.min_by_key(|prefix| prefix.length()).copied()
     }
 
     pub(crate) fn includes_header(&self, header: &PacketHeader) -> bool {

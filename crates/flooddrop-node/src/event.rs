@@ -28,6 +28,16 @@ pub struct DestinationModes {
     pub tunnel_sources: Vec<Prefix>,
 }
 
+impl DestinationModes {
+    /// Returns the mode of the longest prefix that covers `destination`.
+    pub fn get_mode(&self, destination: &Prefix) -> Mode {
+        let covering = (self.prefixes.iter())
+            .filter(|(prefix, _)| prefix.covers(destination))
+            .max_by_key(|(prefix, _)| prefix.length());
+        covering.map_or(self.default, |(_, mode)| *mode)
+    }
+}
+
 /// The operator who asked for a change. `None` if the log made it, and at feature level 1.
 type Requester = Option<Arc<Author>>;
 

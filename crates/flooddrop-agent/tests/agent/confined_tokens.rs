@@ -64,13 +64,17 @@ fn get_checked_json(client: &Client, path: &str) -> Value {
     body
 }
 
-/// Floods both victims at agent 0, with different vectors, until the result is dropped.
-fn start_floods(fleet: &TestFleet) -> mpsc::Sender<()> {
+/// Floods [`OWN_VICTIM`] and `other_victim` at agent 0, until the result is dropped.
+fn start_floods(fleet: &TestFleet, other_victim: &str, has_one_vector: bool) -> mpsc::Sender<()> {
     let mut worker = fleet.create_worker();
     let (flood_guard, stop_signal) = mpsc::channel();
-    let other_address = Family::split_address(OTHER_VICTIM.parse().unwrap()).1;
+    let other_address = Family::split_address(other_victim.parse().unwrap()).1;
     let build_header = move |index| match build_flood_header(index) {
         header if index % 2 == 0 => header,
+        header if has_one_vector => PacketHeader {
+            dst_addr: other_address,
+            ..header
+        },
         header => PacketHeader {
             dst_addr: other_address,
             src_port: 11211,
@@ -129,7 +133,7 @@ fn every_documented_read_is_refused_or_shows_nothing_of_others() {
         let body = json!({"rules": [build_drop_rule(address)]});
         (client.send_request("PUT", &format!("/v1/feeds/{name}"), &body)).expect_status(200);
     }
-    let _flood_guard = start_floods(&fleet);
+    let _flood_guard = start_floods(&fleet, OTHER_VICTIM, false);
     let find_attack_id = |victim: &str| {
         let list = operator.get_json(&format!("/v1/attacks?address={victim}"));
         list["attacks"][0]["id"].as_str().map(str::to_owned)
@@ -207,6 +211,47 @@ fn every_documented_read_is_refused_or_shows_nothing_of_others() {
         let capture =
             read_capture_from(&*client.send_request("GET", &path, "").body, path.as_ref());
         assert!(!capture.unwrap().packets.is_empty());
+    }
+}
+
+#[test]
+fn an_attack_on_several_customers_is_shown_to_each_without_the_others() {
+    const NEIGHBOR: &str = "198.18.0.200";
+    let fleet = TestFleet::start_sites(&[1]);
+    let operator = fleet.create_client(0);
+    let [own, unaffected] =
+        [("shop", "198.18.0.0/28"), ("bank", "198.18.0.64/28")].map(|(name, prefix)| {
+            let body = json!({"name": name, "access": "operator", "prefixes": [prefix]});
+            create_token(&operator, &body)
+        });
+    let _flood_guard = start_floods(&fleet, NEIGHBOR, true);
+    wait_until("one attack has a match for each victim", || {
+        let list = operator.get_json("/v1/attacks");
+        list["attacks"][0]["matches"][1].is_object()
+    });
+    assert_eq!(unaffected.get_json("/v1/attacks")["attacks"], json!([]));
+    let list = own.get_json("/v1/attacks?active=true");
+    let attack = &list["attacks"][0];
+    assert_eq!(
+        (&list["active_count"], &attack["victim"]),
+        (&json!(1), &json!(OWN_VICTIM))
+    );
+    let details = own.get_json(&format!("/v1/attacks/{}", attack["id"].as_str().unwrap()));
+    let rules = own.get_json("/v1/rules?origin=automatic");
+    for reply in [&list, &details, &rules, &own.get_json("/v1/history")] {
+        let text = reply.to_string();
+        for secret in [NEIGHBOR, "198.18.0.0/24"] {
+            assert!(!text.contains(secret), "{secret} is in {text}");
+        }
+    }
+    // These are sums over both victims.
+    let evidence = &details["evidence"];
+    for figure in [
+        &details["peak_pps"],
+        &details["dropped_packets"],
+        &evidence["rate_pps"],
+    ] {
+        assert_eq!(figure, &Value::Null, "{details}");
     }
 }
 

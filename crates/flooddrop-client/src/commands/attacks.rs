@@ -193,11 +193,14 @@ fn format_attack_details(attack: &Value) -> String {
         ("Duration", format_millis(&attack["duration_ms"])),
         (
             "Peak",
-            format!(
-                "{} pps, {} bit/s above the baseline",
-                format_quantity(&attack["peak_pps"]),
-                format_quantity(&attack["peak_bps"])
-            ),
+            match attack.get("peak_pps") {
+                Some(Value::Null) => String::new(),
+                _ => format!(
+                    "{} pps, {} bit/s above the baseline",
+                    format_quantity(&attack["peak_pps"]),
+                    format_quantity(&attack["peak_bps"])
+                ),
+            },
         ),
         (
             "Matches",

@@ -53,15 +53,20 @@ impl BlackholeCommand {
                 address,
                 ttl,
                 write,
-            } => session.save_change(
-                &format!("/v1/blackholes/{address}"),
-                WriteMethod::Put(&json!({"ttl_s": ttl.as_secs_f64()})),
-                &write,
-                &format!(
-                    "Sites with a BGP peer blackhole {address} for {}",
-                    format_duration(ttl)
-                ),
-            ),
+            } => {
+                let body = json!({"ttl_s": ttl.as_secs_f64()});
+                let path = format!("/v1/blackholes/{address}");
+                let reply = session.send_write(&path, WriteMethod::Put(&body), &write)?;
+                let ttl = format_duration(ttl);
+                let confirmation = if reply["mode"] == "observe" {
+                    format!(
+                        "Saved a blackhole of {address} for {ttl}, but a site that observes the address, as this one does, does not announce it"
+                    )
+                } else {
+                    format!("Sites with a BGP peer blackhole {address} for {ttl}")
+                };
+                session.print_confirmation(&reply, &confirmation)
+            }
             Self::List => session.print_list(
                 "blackholes",
                 "No blackholes.",

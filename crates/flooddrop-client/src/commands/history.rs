@@ -171,10 +171,10 @@ fn build_entry_row(entry: &Value) -> [String; 3] {
         describe_key("attack", |attack| {
             let [id, victim, status] =
                 ["id", "victim", "status"].map(|key| format_text(&attack[key]));
-            format!(
-                "{id} on {victim}, peak {} pps, {status}",
-                format_quantity(&attack["peak_pps"])
-            )
+            match format_quantity(&attack["peak_pps"]) {
+                peak if peak.is_empty() => format!("{id} on {victim}, {status}"),
+                peak => format!("{id} on {victim}, peak {peak} pps, {status}"),
+            }
         }),
         describe_key("policy", format_policy),
         describe_key("message", format_text),

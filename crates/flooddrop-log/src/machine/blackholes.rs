@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use crate::request::validate_ttl;
-use crate::{Change, Refusal, RefusalKind, Reply, Setting};
+use crate::{CONTROL_FEED, Change, Refusal, RefusalKind, Reply, Setting};
 
 /// Each one takes an address offline, so more show a faulty script. Routers also limit the routes.
 const MAX_BLACKHOLES: usize = 100;
@@ -141,14 +141,22 @@ impl StateMachine {
         let Some(entry) = conflicts.next() else {
             return Ok(());
         };
+        let entry = entry.decode();
+        // The directory lacks the address from which a host connects to the other family.
+        if entry.feed.as_deref() == Some(CONTROL_FEED) && entry.matcher.dst_addr.is_none() {
+            return Err(RefusalKind::Invalid.with_message(format!(
+                "a blackhole of {address} could drop control traffic that allowlist entry {} protects: it has no dst_addr, \
+                 because the inventory has both IPv4 and IPv6 hosts; list every host under an address of one family",
+                entry.id
+            )));
+        }
         let others = match conflicts.count() {
             0 => String::new(),
             count => format!(", one of {} such entries", count + 1),
         };
         Err(RefusalKind::Invalid.with_message(format!(
             "a blackhole of {address} would drop packets that allowlist entry {} protects{others}: \"{}\"",
-            entry.decode_id(),
-            entry.decode_match().1
+            entry.id, entry.matcher
         )))
     }
 

@@ -193,3 +193,20 @@ fn every_agent_learns_of_a_blackhole_and_of_its_expiry() {
         }
     }
 }
+
+#[test]
+fn a_control_entry_without_a_destination_refuses_with_its_cause_and_remedy() {
+    let mut log = start_log();
+    let entry = "src_addr=2001:db8:1111:2222:3333:4444:5555:6666 protocol=tcp src_port=7400 dst_port=1024-65535";
+    let inventory = Operation::SetInventory {
+        site_sizes: log.state().site_sizes().clone(),
+        control_allowlist: vec![entry.parse().unwrap()],
+    };
+    log.execute_operation(&inventory).unwrap();
+    let addition = build_addition("2001:db8:aaaa:bbbb:cccc:dddd:eeee:ffff");
+    let message = log.execute_operation(&addition).unwrap_err().message;
+    assert!(
+        message.contains("allowlist entry g1 ") && message.ends_with("address of one family"),
+        "{message}"
+    );
+}

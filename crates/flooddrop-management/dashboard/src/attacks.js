@@ -39,7 +39,7 @@ function getSiteName(attack) {
 
 /** @param {number | null} count */
 function formatPackets(count) {
-  return count === null ? "unknown" : formatQuantity(count, "");
+  return formatQuantity(count, "");
 }
 
 /** @param {{active?: boolean, status: string}} attack */

@@ -4,10 +4,11 @@ const UNIT_PREFIXES = ["", "k", "M", "G", "T", "P"];
 
 /**
  * Formats with three significant digits: `2.5 Mpps`.
- * @param {number} value
+ * @param {number | null} value
  * @param {string} unit
  */
 export function formatQuantity(value, unit) {
+  if (value === null) return "unknown";
   const rounded = Number(value.toPrecision(3));
   const exponent = Math.min(
     Math.floor(Math.log10(Math.max(rounded, 1)) / 3),

@@ -31,6 +31,7 @@ export function describeAuthor(author) {
 /** @param {Rule} rule */
 export function describeCause({ origin, evidence, author }) {
   if (origin !== "automatic" || !evidence) return describeAuthor(author);
+  if (evidence.rate_pps === null) return "detector";
   return `detector: ${formatQuantity(evidence.rate_pps, "pps")} to ${evidence.victim}, normally ${formatQuantity(evidence.baseline_pps, "pps")}`;
 }
 

@@ -26,8 +26,8 @@ export interface Rates {
 
 export interface Evidence {
   victim: string | null;
-  rate_pps: number;
-  baseline_pps: number;
+  rate_pps: number | null;
+  baseline_pps: number | null;
   threshold_pps: number;
   sample_count: number;
   matched_sample_count: number;
@@ -66,8 +66,8 @@ export interface Attack {
   status: string;
   started_at_unix_ms: number;
   duration_ms: number;
-  peak_pps: number;
-  peak_bps: number;
+  peak_pps: number | null;
+  peak_bps: number | null;
   status_reason: string;
   dropped_packets: number | null;
   passed_packets: number | null;

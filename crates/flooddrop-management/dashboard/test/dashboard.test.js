@@ -91,6 +91,14 @@ test("a token with prefixes shows only its own attacks and rules", async (contex
   await page.goto(`${ownFleet.apiUrl}/#rules`);
   await page.getByRole("row", { name: "198.18.0.9" }).waitFor();
   assert.equal(await page.getByRole("row", { name: "198.18.7.9" }).count(), 0);
+  // Simultaneous floods on two customers become one attack, whose rates neither may read.
+  for (const victimIndex of [1, 99])
+    void reportFlood(ownFleet.agents[0]?.sflow_address ?? "", flood.signal, victimIndex);
+  await page.goto(`${ownFleet.apiUrl}/#overview`);
+  const row = page.locator("#attacks").getByRole("row", { name: /198\.18\.0\.2.*unknown/ });
+  await row.getByRole("link").first().click();
+  await page.getByRole("dialog").getByText("it has other victims too").waitFor();
+  assert.doesNotMatch(await page.locator("body").innerText(), /198\.18\.0\.100|null|NaN/);
 });
 
 /** @param {string} source */

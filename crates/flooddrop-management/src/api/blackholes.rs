@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use flooddrop_log::Operation;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -13,6 +13,7 @@ use super::auth::OperatorRequest;
 use super::body::JsonBody;
 use super::error::{ApiResult, ErrorCode};
 use super::parameters::{NoParameters, PathSegments};
+use super::reader::Reader;
 use super::rule_body::Ttl;
 use super::state::Api;
 
@@ -31,6 +32,7 @@ fn parse_address(text: &str) -> ApiResult<IpAddr> {
 
 pub(super) async fn list_blackholes(
     State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
     api.require_log_state().await?;
@@ -39,9 +41,12 @@ pub(super) async fn list_blackholes(
         .call_node(|node, _| node.log_state().blackholes().clone())
         .await?;
     let unix_ms = api.context.config.node.emulation.read_unix_ms();
-    let live = blackholes
-        .values()
-        .filter(|blackhole| blackhole.is_live(unix_ms));
+    let live = blackholes.values().filter(|blackhole| {
+        blackhole.is_live(unix_ms)
+            && reader
+                .confinement
+                .includes_destination(blackhole.address.into())
+    });
     let items = live.map(|blackhole| {
         json!({
             "address": blackhole.address,
@@ -54,16 +59,19 @@ pub(super) async fn list_blackholes(
 }
 
 pub(super) async fn add_blackhole(
+    State(api): State<Arc<Api>>,
     operator: OperatorRequest,
     PathSegments(address): PathSegments<String>,
     JsonBody(body): JsonBody<BlackholeBody>,
 ) -> ApiResult<Json<Value>> {
-    let operation = Operation::AddBlackhole {
-        address: parse_address(&address)?,
-        ttl: body.ttl_s.0,
-    };
+    let (address, ttl) = (parse_address(&address)?, body.ttl_s.0);
+    let outcome = operator
+        .save_operation(Operation::AddBlackhole { address, ttl })
+        .await?;
+    let mode = (api.context.control)
+        .call_node(move |node, _| node.destination_modes().get_mode(&address.into()));
     Ok(Json(
-        json!({"revision": operator.save_operation(operation).await?.revision}),
+        json!({"revision": outcome.revision, "mode": mode.await?}),
     ))
 }
 

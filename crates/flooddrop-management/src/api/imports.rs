@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, StatusCode};
-use flooddrop_core::{Action, Origin};
+use flooddrop_core::{Action, FeatureLevel, Origin};
 use flooddrop_log::{
     Effect, FeedChangeCounts, Operation, Outcome, Refusal, RuleSpec, check_feed_name,
     merge_feed_entries,
@@ -96,6 +96,7 @@ pub(super) async fn import_rules(
             }
             let policy = state.policy();
             let free_count = (policy.rule_limit as usize).saturating_sub(total_count);
+            let token = token.filter(|_| state.feature_level() >= FeatureLevel::V4);
             let free_quota = token.and_then(|token| {
                 let quota = token.spec.get_rule_quota()? as usize;
                 let count = count_token_rules(state).remove(&token.spec.name);

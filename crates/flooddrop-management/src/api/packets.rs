@@ -167,12 +167,9 @@ pub(super) async fn estimate_rule(
     dry_run.breadth = snapshot
         .find_breadth(&[&spec.matcher])
         .filter(|_| !spec.confirm_broad);
-    let prefixes = reader.token.iter().flat_map(|token| &token.spec.prefixes);
-    let covering =
-        prefixes.filter(|prefix| spec.matcher.dst_addr.is_some_and(|it| prefix.covers(&it)));
-    if let Some(prefix) = covering.min_by_key(|prefix| prefix.length()) {
+    if let Some(prefix) = reader.confinement.find_covering_prefix(&spec.matcher) {
         // The totals of the servers include other customers' traffic.
-        let own = estimate_match(&api, site_name, Match::from_destination(*prefix)).await?;
+        let own = estimate_match(&api, site_name, Match::from_destination(prefix)).await?;
         let estimate = &mut dry_run.estimate;
         estimate.sample_count =
             (own.estimate.matched_sample_count).max(estimate.matched_sample_count);

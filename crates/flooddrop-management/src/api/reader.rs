@@ -10,17 +10,17 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
-use flooddrop_core::{Match, PacketHeader};
+use flooddrop_core::{Match, PacketHeader, Prefix};
 use flooddrop_log::{NamedToken, Operation, Refusal, RefusalKind};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::error::{ApiResult, ErrorCode};
 use crate::blocking::run_blocking;
 use crate::confinement::Confinement;
 
 /// The log confines the writes among these.
-const CONFINED_ROUTES: [(&str, &[&str]); 20] = [
+const CONFINED_ROUTES: [(&str, &[&str]); 21] = [
     ("/v1/rules", &["GET", "POST"]),
     ("/v1/rules/{id}", &["GET", "PUT", "DELETE"]),
     ("/v1/rules/import", &["POST"]),
@@ -31,6 +31,7 @@ const CONFINED_ROUTES: [(&str, &[&str]); 20] = [
     ("/v1/feeds/{name}", &["PUT", "DELETE"]),
     ("/v1/suppressions", &["GET"]),
     ("/v1/suppressions/{id}", &["DELETE"]),
+    ("/v1/blackholes", &["GET"]),
     ("/v1/classify", &["POST"]),
     ("/v1/explain", &["POST"]),
     ("/v1/events", &["GET"]),
@@ -41,6 +42,22 @@ const CONFINED_ROUTES: [(&str, &[&str]); 20] = [
     ("/v1/status", &["GET"]),
     ("/v1/directory", &["GET"]),
     ("/v1/tokens/{name}", &["DELETE"]),
+];
+
+/// The keys of an attack and of evidence that are sums over the whole victim.
+const VICTIM_TOTAL_KEYS: [&str; 12] = [
+    "excess_pps",
+    "peak_pps",
+    "peak_bps",
+    "passed_pps",
+    "dropped_pps",
+    "dropped_packets",
+    "passed_packets",
+    "observed_packets",
+    "lost_packets",
+    "rate_pps",
+    "rate_bps",
+    "baseline_pps",
 ];
 
 /// Who sent a request. Every request that needs a token has this extension.
@@ -135,6 +152,32 @@ pub(super) fn redact_refusal(mut refusal: Refusal) -> Refusal {
     refusal
 }
 
+/// Reduces an attack or evidence whose victim has other customers too, to the matches of this one.
+fn redact_shared_victim(fields: &mut Map<String, Value>, confinement: &Confinement) {
+    let mut matches =
+        Vec::<Match>::deserialize(fields.get("matches").unwrap_or_default()).unwrap_or_default();
+    matches.retain(|matcher| confinement.includes_match(matcher));
+    let victim = matches.first().and_then(|first| {
+        let has_several_victims = matches.iter().any(|other| other.dst_addr != first.dst_addr);
+        let prefix = confinement.find_covering_prefix(first);
+        prefix.filter(|_| has_several_victims).or(first.dst_addr)
+    });
+    for (key, value) in fields {
+        match (key.as_str(), &mut *value) {
+            ("victim", _) => *value = json!(victim),
+            ("matches", _) => *value = json!(matches),
+            ("missing_evidence", Value::Array(items)) => items.clear(),
+            ("status_reason", Value::String(reason)) => {
+                reason.push_str("; it has other victims too, so its rates are not shown");
+            }
+            (key, _) if key == "suggested_match" || VICTIM_TOTAL_KEYS.contains(&key) => {
+                *value = Value::Null;
+            }
+            _ => {}
+        }
+    }
+}
+
 /// Removes what the included rules and attacks say about hosts, other tokens and other destinations.
 fn redact_value(value: &mut Value, token: &NamedToken, confinement: &Confinement) {
     let fields = match value {
@@ -144,6 +187,11 @@ fn redact_value(value: &mut Value, token: &NamedToken, confinement: &Confinement
         }
         _ => return,
     };
+    if let Some(Ok(victim)) = fields.get("victim").map(Prefix::deserialize)
+        && !confinement.includes_destination(victim)
+    {
+        redact_shared_victim(fields, confinement);
+    }
     let victim = fields.get("victim").cloned();
     let narrow_match = |matcher: &mut Value| {
         if Match::deserialize(&*matcher).is_ok_and(|it| !confinement.includes_match(&it)) {
@@ -165,12 +213,6 @@ fn redact_value(value: &mut Value, token: &NamedToken, confinement: &Confinement
             // One rule can stop the attacks on several customers.
             ("matches", Value::Array(matches)) => matches.iter_mut().for_each(narrow_match),
             ("suggested_match", Value::Object(_)) => narrow_match(value),
-            ("victim", Value::String(prefix)) => {
-                let matcher = prefix.parse().map(Match::from_destination);
-                if !matcher.is_ok_and(|matcher| confinement.includes_match(&matcher)) {
-                    *value = Value::Null;
-                }
-            }
             _ => redact_value(value, token, confinement),
         }
     }

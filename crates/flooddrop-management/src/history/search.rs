@@ -64,10 +64,13 @@ impl Subject {
             Self::Attack(_, record) => confinement.includes_attack(record),
             Self::Evidence(_, headers) => headers.iter().any(|it| confinement.includes_header(it)),
             // The sentence of an override names a host.
-            Self::Note(note) if matches!(&*note.entry_type, "mode" | "suppression") => note
-                .matcher
-                .as_ref()
-                .is_some_and(|matcher| confinement.includes_match(matcher)),
+            Self::Note(note)
+                if matches!(&*note.entry_type, "mode" | "suppression" | "blackhole") =>
+            {
+                note.matcher
+                    .as_ref()
+                    .is_some_and(|matcher| confinement.includes_match(matcher))
+            }
             _ => false,
         }
     }

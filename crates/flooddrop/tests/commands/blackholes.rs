@@ -55,3 +55,30 @@ fn a_blackhole_is_listed_recorded_and_ended_by_an_allowlist_entry() {
     }
     fleet.assert_output("blackhole list", "No blackholes.");
 }
+
+#[test]
+fn a_customer_reads_the_blackholes_of_its_own_addresses() {
+    let fleet = Fleet::start();
+    let token = fleet.get_text("token create customer --prefix 198.18.0.0/28");
+    fleet.write_file("customer.token", &token);
+    for address in ["198.18.0.99", "198.18.0.9"] {
+        fleet.get_text(&format!("blackhole add {address} --ttl 1h --user alice"));
+    }
+    for command in ["blackhole list", "history"] {
+        let read_output = || fleet.get_text(&format!("{command} --token-file customer.token"));
+        wait_until(&format!("{command} has the blackhole"), || {
+            read_output().contains("198.18.0.9 ")
+        });
+        let text = read_output();
+        assert!(!text.contains(".99") && !text.contains("alice"), "{text}");
+    }
+}
+
+#[test]
+fn adding_a_blackhole_in_observe_mode_says_that_it_is_not_announced() {
+    let fleet = Fleet::start();
+    let command = "blackhole add 198.18.0.9 --ttl 1h";
+    assert!(!fleet.get_text(command).contains("observe"));
+    fleet.get_text("policy set mode=observe");
+    fleet.assert_output(command, "does not announce it");
+}

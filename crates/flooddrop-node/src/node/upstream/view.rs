@@ -94,13 +94,8 @@ impl UpstreamView<'_> {
         suppressions.chain(overridden).chain(tunnels).collect()
     }
 
-    /// Returns the mode of the longest prefix that covers `destination`, after the overrides.
     fn get_mode(&self, destination: &Prefix) -> Mode {
-        let modes = self.enforcement.modes.destinations();
-        let covering = (modes.prefixes.iter())
-            .filter(|(prefix, _)| prefix.covers(destination))
-            .max_by_key(|(prefix, _)| prefix.length());
-        covering.map_or(modes.default, |(_, mode)| *mode)
+        self.enforcement.modes.destinations().get_mode(destination)
     }
 }
 
