@@ -11,8 +11,9 @@ use crate::StorageCommand;
 use crate::clock::Clock;
 
 const BASELINE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
-/// A rule needs 68% of the threshold, so any flood that fills a link at 65% of normal load gets one.
-const UPLINK_THRESHOLD_DIVISOR: u64 = 2;
+/// The link caps a flood at this multiple of the threshold, and detection is slower at a lower one:
+/// with 2, it took 2.4 times as long (`journal/upstream-export.md`).
+const UPLINK_THRESHOLD_DIVISOR: u64 = 4;
 
 /// An attack, with where and when it started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

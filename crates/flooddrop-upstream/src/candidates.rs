@@ -8,12 +8,15 @@ use flooddrop_core::{
     AddressRange, Family, Match, MonotonicTime, PacketHeader, Prefix, RuleId, Sample,
 };
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::link::{compute_rate, count_link_bits};
 use crate::{DropRule, ServerView};
 
 /// Enough for 32 headers of each of 128 floods.
 const CAPACITY: usize = 4096;
+/// Bounds the work of a round: the rules that are looked up, each for one destination block.
+const MAX_GROUP_COUNT: usize = 64;
 /// An sFlow exporter may send once a second.
 const WINDOW: Duration = Duration::from_secs(1);
 /// A full queue covers at least this long, even if its samples arrived in one batch.
@@ -24,6 +27,29 @@ const fn get_min_length(family: Family) -> u8 {
     match family {
         Family::V4 => 20,
         Family::V6 => 44,
+    }
+}
+
+/// A bit rate at one or several servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SampledRate {
+    /// The mean over the last second.
+    pub(crate) bps: u64,
+    /// The share of that second since the first sample.
+    active_percent: u8,
+}
+
+impl SampledRate {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.bps = self.bps.saturating_add(other.bps);
+        self.active_percent = self.active_percent.max(other.active_percent);
+    }
+
+    /// Returns the rate since the first sample, so that a new flood is comparable with an old one.
+    pub(crate) fn estimate_bps(self) -> u64 {
+        /// A younger flood's rate is underestimated, because samples arrive in batches.
+        const MIN_ACTIVE_PERCENT: u8 = 10;
+        self.bps.saturating_mul(100) / u64::from(self.active_percent.max(MIN_ACTIVE_PERCENT))
     }
 }
 
@@ -38,19 +64,34 @@ pub(crate) struct RuleSample {
 #[derive(Debug, Default)]
 pub(crate) struct RuleSamples(VecDeque<RuleSample>);
 
-/// Returns the part of `rule` in the widest protected prefix around `header` that a route may have.
-fn confine_rule(rule: &DropRule, header: &PacketHeader, protected: &[Prefix]) -> Option<DropRule> {
-    let (family, host) = (header.family(), Prefix::from(header.destination()));
-    let lengths =
-        (protected.iter()).filter_map(|prefix| prefix.covers(&host).then_some(prefix.length()));
-    let block = AddressRange::from(host.truncate(lengths.min()?.max(get_min_length(family))));
+/// Returns the parts of `rule` that are in `block`, and in one of the widest `protected` prefixes each.
+fn list_protected_parts(rule: &DropRule, block: Prefix, protected: &[Prefix]) -> Vec<DropRule> {
     let [destination, source] = rule.matcher.get_address_ranges();
-    let ([first, last], [block_first, block_last]) =
-        (destination.unwrap_or(block).bounds(), block.bounds());
-    let destination = AddressRange::new(family, first.max(block_first), last.min(block_last))?;
-    let mut part = rule.clone();
-    part.matcher.set_address_ranges([Some(destination), source]);
-    Some(part)
+    let [first, last] = destination.unwrap_or(block.into()).bounds();
+    let build_part = |prefix: Prefix| {
+        let [prefix_first, prefix_last] = AddressRange::from(prefix).bounds();
+        let destination = AddressRange::new(
+            prefix.family(),
+            first.max(prefix_first),
+            last.min(prefix_last),
+        )?;
+        let mut part = rule.clone();
+        part.matcher.set_address_ranges([Some(destination), source]);
+        Some(part)
+    };
+    // A prefix sorts after those that cover it.
+    (protected.iter().filter(|prefix| prefix.overlaps(&block)))
+        .map(|prefix| block.max(*prefix))
+        .sorted_unstable()
+        .coalesce(|wide, next| {
+            if wide.covers(&next) {
+                Ok(wide)
+            } else {
+                Err((wide, next))
+            }
+        })
+        .filter_map(build_part)
+        .collect()
 }
 
 impl RuleSamples {
@@ -78,18 +119,21 @@ impl RuleSamples {
             .skip_while(move |sample| now - sample.time >= WINDOW)
     }
 
-    /// Returns the bit rate that `samples`, which are some of [`Self::iter_samples`], stand for.
-    pub(crate) fn measure_rate(&self, now: MonotonicTime, samples: &[&RuleSample]) -> u64 {
-        let bit_count = samples.iter().map(|sample| sample.bit_count).sum();
-        compute_rate(bit_count, self.get_interval(now))
-    }
-
-    /// Returns the percentage of that rate's interval which has passed since the first of `samples`.
-    pub(crate) fn measure_active_percent(&self, now: MonotonicTime, samples: &[&RuleSample]) -> u8 {
+    /// Returns the rate that `samples`, which are some of [`Self::iter_samples`], stand for.
+    pub(crate) fn measure_rate(&self, now: MonotonicTime, samples: &[&RuleSample]) -> SampledRate {
+        let interval = self.get_interval(now);
         let age = samples
-            .first()
-            .map_or(Duration::ZERO, |first| now - first.time);
-        (100 * age.as_micros() / self.get_interval(now).as_micros()).min(100) as u8
+            .iter()
+            .map(|sample| now - sample.time)
+            .max()
+            .unwrap_or_default();
+        SampledRate {
+            bps: compute_rate(
+                samples.iter().map(|sample| sample.bit_count).sum(),
+                interval,
+            ),
+            active_percent: (100 * age.as_micros() / interval.as_micros()).min(100) as u8,
+        }
     }
 
     fn get_interval(&self, now: MonotonicTime) -> Duration {
@@ -99,7 +143,7 @@ impl RuleSamples {
         })
     }
 
-    /// Returns the drop rules of `samples`, each within one protected prefix, with their rates.
+    /// Returns the heaviest drop rules of `samples`, each within one protected prefix, with their rates.
     pub(crate) fn list_candidates(
         &self,
         now: MonotonicTime,
@@ -109,32 +153,30 @@ impl RuleSamples {
         samples.sort_unstable_by_key(|sample| {
             (sample.rule, sample.header.family(), sample.header.dst_addr)
         });
+        let get_block = |sample: &RuleSample| {
+            let host = Prefix::from(sample.header.destination());
+            (sample.rule, host.truncate(get_min_length(host.family())))
+        };
+        let groups = (samples.chunk_by(|left, right| get_block(left) == get_block(right)))
+            .map(|group| (self.measure_rate(now, group).bps, group))
+            .k_largest_by_key(MAX_GROUP_COUNT, |(rate_bps, _)| *rate_bps);
         let mut candidates = BTreeMap::new();
-        for mut group in samples.chunk_by(|left, right| left.rule == right.rule) {
-            let Some(rule) = view.find_drop_rule(group[0].rule) else {
+        for (_, group) in groups {
+            let (id, block) = get_block(group[0]);
+            let Some(rule) = view.find_drop_rule(id) else {
                 continue;
             };
-            while let [first, ..] = group {
-                let part = confine_rule(&rule, &first.header, view.get_protected_prefixes());
-                let host = Prefix::from(first.header.destination());
-                let block = part
-                    .as_ref()
-                    .and_then(|part| part.matcher.dst_addr)
-                    .unwrap_or(host);
-                let is_inside = |sample: &&&RuleSample| {
-                    block.contains(sample.header.family(), sample.header.dst_addr)
+            for part in list_protected_parts(&rule, block, view.get_protected_prefixes()) {
+                // The rule can have been edited since it matched.
+                let inside =
+                    (group.iter().copied()).filter(|sample| part.matcher.may_match(&sample.header));
+                let rate_bps @ 1.. = self.measure_rate(now, &inside.collect_vec()).bps else {
+                    continue;
                 };
-                let count = 1 + group[1..].iter().take_while(is_inside).count();
-                let inside = group.split_off(..count).unwrap_or_default().iter().copied();
-                if let Some(part) = part {
-                    // The rule can have been edited since it matched.
-                    let inside = inside.filter(|sample| part.matcher.may_match(&sample.header));
-                    let rate_bps = self.measure_rate(now, &inside.collect_vec());
-                    candidates
-                        .entry(part.matcher.clone())
-                        .or_insert((part, 0))
-                        .1 += rate_bps;
-                }
+                candidates
+                    .entry(part.matcher.clone())
+                    .or_insert((part, 0))
+                    .1 += rate_bps;
             }
         }
         candidates

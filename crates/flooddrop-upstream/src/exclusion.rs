@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use flooddrop_core::{Field, Fragment, Match, PacketHeader, TcpFlagsMatch};
+use flooddrop_core::{Family, Field, Fragment, Match, PacketHeader, TcpFlagsMatch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -65,11 +65,11 @@ fn has_field(region: &Region, constants: &FloodConstants, field: Field) -> bool 
         None => region.get_values(Dimension::Field(field)).into_owned(),
     };
     let protocols = get_values(Field::Protocol);
+    let has_protocol =
+        |number| u8::try_from(number).is_ok_and(|number| field.exists_in_protocol(number));
     !field.is_transport()
         || !get_values(Field::Fragment).contains(Fragment::Later as u128)
-            && (0..=u8::MAX).all(|number| {
-                field.exists_in_protocol(number) || !protocols.contains(number.into())
-            })
+            && (protocols.iter_bounds()).all(|[first, last]| (first..=last).all(has_protocol))
 }
 
 /// Returns the cut of `dimension` that separates `region` from `excluded`, and its cost: about the
@@ -100,15 +100,21 @@ fn find_cut(
     (cost < 1.0).then_some((Cut::RemoveValues(dimension), cost))
 }
 
-/// Removes `excluded` from `region`, with the cheapest cut. Returns whether a packet remains.
-fn subtract_region(region: &mut Region, excluded: &Region, constants: &FloodConstants) -> bool {
+/// Removes `excluded` from `region`, with the cheapest cut. Returns false if that leaves none of
+/// the flood; `region` must then not be used.
+#[must_use]
+pub(crate) fn subtract_region(
+    region: &mut Region,
+    excluded: &Region,
+    constants: &FloodConstants,
+) -> bool {
     if !region.overlaps(excluded) {
         return true;
     }
     let flags_cut = constants.tcp_flags.filter(|flags| {
         region.get_tcp_flags().matches(*flags) && !excluded.get_tcp_flags().matches(*flags)
     });
-    let cheapest = Dimension::iter_all()
+    let cheapest = (excluded.iter_conditions())
         .filter_map(|dimension| find_cut(region, excluded, constants, dimension))
         .chain(flags_cut.map(|flags| (Cut::KeepTcpFlags(flags), 0.0)))
         .min_by(|(_, left), (_, right)| left.total_cmp(right));
@@ -127,15 +133,8 @@ fn subtract_region(region: &mut Region, excluded: &Region, constants: &FloodCons
     !region.is_empty()
 }
 
-/// Removes from `region` every packet that `entry` allows, its later fragments included. Returns
-/// false if that leaves none of the flood; `region` must then not be used.
-#[must_use]
-pub(crate) fn subtract_entry(
-    region: &mut Region,
-    entry: &Match,
-    constants: &FloodConstants,
-) -> bool {
-    let family = region.family();
+/// Returns regions of `family` that have every packet that `entry` allows, its later fragments included.
+pub(crate) fn widen_entry(entry: &Match, family: Family) -> Vec<Region> {
     let fragments = [
         entry.get_later_fragment_match(),
         entry.get_extension_fragment_match(),
@@ -143,5 +142,6 @@ pub(crate) fn subtract_entry(
     std::iter::once(entry)
         .chain(fragments.iter().flatten())
         .filter(|part| part.get_family().is_none_or(|own| own == family))
-        .all(|part| subtract_region(region, &Region::widen_match(part, family), constants))
+        .map(|part| Region::widen_match(part, family))
+        .collect()
 }

@@ -228,11 +228,12 @@ impl Exporter {
         summary: &mut UpstreamSummary,
     ) {
         let samples = self.iter_unexported_samples(now).collect_vec();
+        summary.unexported = self.samples.measure_rate(now, &samples);
         summary.candidates = self.samples.list_candidates(now, samples, view);
         summary
             .candidates
             .retain(|_, (rule, _)| !view.get_rule_state(rule).enforcing_ids.is_empty());
-        summary.unexported_bps = summary
+        summary.unexported.bps = summary
             .candidates
             .values()
             .map(|(_, rate_bps)| rate_bps)
@@ -253,13 +254,16 @@ impl Exporter {
         let samples = (self.iter_unexported_samples(now))
             .filter(|sample| query.rule.matcher.matches(&sample.header))
             .collect_vec();
+        let exports = (self.plan.exports.iter())
+            .filter(|export| export.victim.overlaps(&query.victim))
+            .collect_vec();
         let mut tally = query.count_samples(
             view.iter_baseline(query.victim),
+            |header| exports.iter().any(|export| export.adds_packet(header)),
             &samples.iter().map(|sample| sample.header).collect_vec(),
             self.samples.measure_rate(now, &samples),
             self.server_count,
         );
-        tally.active_percent = self.samples.measure_active_percent(now, &samples);
         tally.is_disabled = view.get_rule_state(&query.rule).is_disabled;
         summary.tallies.insert(query, tally);
     }
@@ -291,6 +295,7 @@ impl Exporter {
     pub fn build_summary(&mut self, now: MonotonicTime, view: &impl ServerView) -> UpstreamSummary {
         let get_usage = |(key, state): (&ExportKey, &ExportState)| {
             let usage = Usage {
+                server_count: 1,
                 arriving_bps: state.own_bps,
                 is_enforced: !state.rules.enforcing_ids.is_empty(),
                 is_disabled: state.rules.is_disabled,
@@ -300,6 +305,7 @@ impl Exporter {
         let mut summary = UpstreamSummary {
             server_count: 1,
             link: self.link_meter.measure_rates(now),
+            exclusion_revision: self.exclusion_revision,
             newest_plan: (self.plan.version, self.server),
             is_plan_requested: self.is_plan_outdated,
             plan: std::mem::take(&mut self.is_plan_due).then(|| self.plan.clone()),

@@ -33,6 +33,6 @@ mod view;
 pub use exporter::{ExportConfig, Exporter, RoundOutcome};
 pub use query::{CollateralLimits, DropRule};
 pub use report::{Refusal, RouteReport, UpstreamReport};
-pub use speakers::{MAX_PEER_COUNT, SessionSummary};
+pub use speakers::{MAX_PEER_COUNT, SESSION_LEASE, SessionSummary};
 pub use summary::UpstreamSummary;
 pub use view::{RuleState, ServerView};

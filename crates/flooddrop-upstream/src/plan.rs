@@ -11,11 +11,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::exclusion::FloodConstants;
 use crate::link::count_link_bits;
-use crate::query::{DropRule, Query, SpentCollateral};
+use crate::query::{DropRule, Query};
 use crate::region::Region;
 
-/// A third of the largest summary.
-const MAX_PLAN_BYTES: usize = 16_000;
+/// Holds 128 IPv6 exports, and leaves the detector 20 KB of the largest summary.
+const MAX_PLAN_BYTES: usize = 26_000;
 /// Each export adds its counters to every round.
 const MAX_EXPORT_COUNT: usize = 128;
 /// A route passes at least this multiple of its rule's legitimate traffic, which therefore stays
@@ -52,6 +52,13 @@ pub(crate) struct Export {
 }
 
 impl Export {
+    /// Returns whether the region matches `header`, and the rule does not.
+    pub(crate) fn adds_packet(&self, header: &PacketHeader) -> bool {
+        self.victim.contains(header.family(), header.dst_addr)
+            && self.region.matches(header)
+            && !self.rule.matcher.may_match(header)
+    }
+
     pub(crate) fn new(
         query: &Query,
         rate_bps: u64,
@@ -87,15 +94,9 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn sum_collateral(&self, victim: Prefix) -> SpentCollateral {
-        let mut spent = SpentCollateral::default();
-        for export in &self.exports {
-            spent.at_site_ppm = spent.at_site_ppm.saturating_add(export.site_ppm);
-            if export.victim.overlaps(&victim) {
-                spent.at_victim_ppm = spent.at_victim_ppm.saturating_add(export.site_ppm);
-            }
-        }
-        spent
+    /// Returns the legitimate packets that all exports add to their rules', in parts per million.
+    pub(crate) fn sum_collateral(&self) -> u64 {
+        (self.exports.iter()).fold(0, |sum, export| export.site_ppm.saturating_add(sum))
     }
 
     fn record_change(&mut self, round: u64) {

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use flooddrop_core::{Field, Match, PacketHeader, Prefix, RuleId};
+use flooddrop_core::{Field, Match, PacketHeader, Prefix, RuleId, tcp_flags};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::candidates::SampledRate;
 use crate::narrowing::{narrow_region, select_headers};
 use crate::region::Region;
 
@@ -18,7 +19,7 @@ const MAX_COUNTEREXAMPLE_COUNT: usize = 48;
 const MIN_FLOOD_HEADER_COUNT: usize = 8;
 const MAX_SERVICE_COUNT: usize = 16;
 /// Each attempt takes one round.
-const MAX_ATTEMPT_COUNT: u8 = 5;
+const MAX_ATTEMPT_COUNT: u8 = 6;
 /// The share of the flood's bytes that a region keeps, if it must be narrowed to meet the limits.
 const MIN_FLOOD_SHARE: f64 = 0.5;
 /// The same if it meets them already.
@@ -48,11 +49,13 @@ pub struct DropRule {
     pub collateral_pps: u32,
 }
 
-/// A protocol, and a destination port if the packet has one.
-type Service = (u8, Option<u32>);
+/// A protocol, a destination port, and the flags that open or close a connection. A route that
+/// matched all of a service's SYNs would match few of its packets, and admit no client.
+type Service = (u8, Option<u32>, u8);
 
 fn get_service(header: &PacketHeader) -> Service {
-    (header.protocol, header.get_value(Field::DstPort))
+    let flags = header.tcp_flags & (tcp_flags::SYN | tcp_flags::FIN | tcp_flags::RST);
+    (header.protocol, header.get_value(Field::DstPort), flags)
 }
 
 /// A region for every server to count. Each derives the same queries from the last merged round.
@@ -72,7 +75,7 @@ pub(crate) struct Query {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Counts {
     total: u64,
-    /// Those that the region matches and its rule does not.
+    /// Those that the region or an existing route matches, and its rule does not.
     matched: u64,
 }
 
@@ -93,10 +96,9 @@ pub(crate) struct Tally {
     pub(crate) server_count: u32,
     /// Whether an override or the mode disables the rule at some server.
     pub(crate) is_disabled: bool,
-    /// The flood's rate over the last second, and the share of that second since its first sample.
-    pub(crate) rate_bps: u64,
-    pub(crate) active_percent: u8,
-    site_sample_count: u64,
+    pub(crate) flood_rate: SampledRate,
+    /// Here, `matched` has only the samples that the region adds to the existing routes.
+    site: Counts,
     victim: Counts,
     services: BTreeMap<Service, Counts>,
     /// Sorted, as is `flood`, so that the order of merging does not matter.
@@ -118,9 +120,8 @@ impl Tally {
     pub(crate) fn merge(&mut self, other: &Self) {
         self.server_count = self.server_count.saturating_add(other.server_count);
         self.is_disabled |= other.is_disabled;
-        self.rate_bps = self.rate_bps.saturating_add(other.rate_bps);
-        self.active_percent = self.active_percent.max(other.active_percent);
-        self.site_sample_count = (self.site_sample_count).saturating_add(other.site_sample_count);
+        self.flood_rate.merge(other.flood_rate);
+        self.site.add_counts(other.site);
         self.victim.add_counts(other.victim);
         for (service, counts) in &other.services {
             self.services
@@ -136,24 +137,10 @@ impl Tally {
         }
     }
 
-    /// Returns the flood's rate since it began, which is comparable with that of an older flood.
-    pub(crate) fn estimate_rate_bps(&self) -> u64 {
-        /// A younger flood's rate is underestimated, because samples arrive in batches.
-        const MIN_ACTIVE_PERCENT: u8 = 10;
-        self.rate_bps.saturating_mul(100) / u64::from(self.active_percent.max(MIN_ACTIVE_PERCENT))
-    }
-
     pub(crate) fn compact(&mut self) {
         self.counterexamples = thin_headers(&self.counterexamples, MAX_COUNTEREXAMPLE_COUNT);
         self.flood = thin_headers(&self.flood, MAX_FLOOD_HEADER_COUNT);
     }
-}
-
-/// The collateral of the routes that exist, in parts per million of the site's baseline.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct SpentCollateral {
-    pub(crate) at_site_ppm: u64,
-    pub(crate) at_victim_ppm: u64,
 }
 
 /// What follows from a merged [`Tally`].
@@ -188,17 +175,19 @@ impl Query {
     }
 
     /// Counts one of `server_count` servers' `baseline`, and adds its share of the `flood`'s headers.
+    /// `is_exported` holds for the samples that the existing routes add to their rules.
     pub(crate) fn count_samples<'a>(
         &self,
         baseline: impl Iterator<Item = &'a PacketHeader>,
+        is_exported: impl Fn(&PacketHeader) -> bool,
         flood: &[PacketHeader],
-        own_rate_bps: u64,
+        flood_rate: SampledRate,
         server_count: usize,
     ) -> Tally {
         let services = self.services.iter();
         let mut tally = Tally {
             server_count: 1,
-            rate_bps: own_rate_bps,
+            flood_rate,
             services: services
                 .map(|service| (*service, Counts::default()))
                 .collect(),
@@ -206,106 +195,87 @@ impl Query {
         };
         let mut counterexamples = Vec::new();
         for header in baseline {
-            tally.site_sample_count += 1;
+            tally.site.total += 1;
             if !self.victim.contains(header.family(), header.dst_addr) {
                 continue;
             }
             // The servers drop what the rule matches in any case, the flood's first packets included.
             let is_matched = self.region.matches(header) && !self.rule.matcher.may_match(header);
+            let was_matched = is_exported(header);
+            tally.site.matched += u64::from(is_matched && !was_matched);
             let counts = Counts {
                 total: 1,
-                matched: is_matched.into(),
+                matched: (is_matched || was_matched).into(),
             };
             tally.victim.add_counts(counts);
             if let Some(service) = tally.services.get_mut(&get_service(header)) {
                 service.add_counts(counts);
             }
-            counterexamples.extend(is_matched.then_some(*header));
+            counterexamples.extend((is_matched && !was_matched).then_some(*header));
         }
         let counterexample_count = (2 * MAX_COUNTEREXAMPLE_COUNT).div_ceil(server_count.max(2));
         tally.counterexamples = thin_headers(&counterexamples, counterexample_count.max(4));
-        let flood_count = (own_rate_bps.saturating_mul(MAX_FLOOD_HEADER_COUNT as u64))
-            .div_ceil(self.rate_bps.max(own_rate_bps).max(1));
+        let flood_count = (flood_rate.bps.saturating_mul(MAX_FLOOD_HEADER_COUNT as u64))
+            .div_ceil(self.rate_bps.max(flood_rate.bps).max(1));
         tally.flood = thin_headers(flood, flood_count.try_into().unwrap_or(0));
         tally
     }
 
-    fn is_within_limits(
-        &self,
-        tally: &Tally,
-        limits: CollateralLimits,
-        spent: SpentCollateral,
-    ) -> bool {
-        let spent_count = spent.at_victim_ppm.saturating_mul(tally.site_sample_count) / PPM;
-        let mut victim = tally.victim;
-        victim.matched = victim.matched.saturating_add(spent_count);
-        victim
-            .get_ppm()
-            .saturating_add(self.rule.collateral_ppm.into())
-            <= limits.victim_ppm
-            && get_site_ppm(tally).saturating_add(spent.at_site_ppm) <= limits.site_ppm
-            && (tally.services.values()).all(|counts| counts.get_ppm() <= limits.service_ppm)
-    }
-
+    /// The existing routes match `spent_ppm` of the site's baseline.
     pub(crate) fn evaluate_tally<'a>(
         &self,
         tally: &'a Tally,
         limits: CollateralLimits,
-        spent: SpentCollateral,
+        spent_ppm: u64,
     ) -> Outcome<'a> {
         let flood = select_headers(&self.region, &tally.flood);
         if flood.len() < MIN_FLOOD_HEADER_COUNT {
             return Outcome::Unsampled;
         }
-        let site_ppm = get_site_ppm(tally);
-        if tally.victim.matched == 0 {
+        let site_ppm = tally.site.get_ppm();
+        if tally.site.matched == 0 {
             return Outcome::Accepted { site_ppm, flood };
         }
-        let is_within_limits = self.is_within_limits(tally, limits, spent);
+        let victim_ppm = tally.victim.get_ppm();
+        let services = tally.counterexamples.iter().map(get_service);
+        let services = services
+            .sorted_unstable()
+            .dedup_with_count()
+            .k_largest(MAX_SERVICE_COUNT);
+        let services = services.map(|(_, service)| service).collect_vec();
+        // A small service can lose every packet within the victim's limit, so it is counted too.
+        let service_ppms: Vec<_> = (services.iter())
+            .filter_map(|service| Some(tally.services.get(service)?.get_ppm()))
+            .collect();
+        let is_within_limits = victim_ppm.saturating_add(self.rule.collateral_ppm.into())
+            <= limits.victim_ppm
+            && site_ppm.saturating_add(spent_ppm) <= limits.site_ppm
+            && service_ppms.iter().all(|ppm| *ppm <= limits.service_ppm);
+        let has_all_counts = service_ppms.len() == services.len();
         let min_flood_share = if is_within_limits {
             MIN_FLOOD_SHARE_WITHIN_LIMITS
         } else {
             MIN_FLOOD_SHARE
         };
-        let narrowed = (self.attempt_count.saturating_add(1) < MAX_ATTEMPT_COUNT)
-            .then(|| {
-                narrow_region(
-                    &self.region,
-                    &tally.flood,
-                    &tally.counterexamples,
-                    min_flood_share,
-                )
-            })
-            .flatten();
-        // A small service can lose every packet within the victim's limit, so it is counted too.
-        let needs_service_count = is_within_limits && self.attempt_count == 0;
-        if narrowed.is_some() || needs_service_count {
-            let services = tally.counterexamples.iter().map(get_service);
-            let services = services
-                .sorted_unstable()
-                .dedup_with_count()
-                .k_largest(MAX_SERVICE_COUNT);
-            return Outcome::Narrowed(Box::new(Self {
+        if self.attempt_count < MAX_ATTEMPT_COUNT - 1
+            && let narrowed = narrow_region(
+                &self.region,
+                &tally.flood,
+                &tally.counterexamples,
+                min_flood_share,
+            )
+            && (narrowed.is_some() || is_within_limits && !has_all_counts)
+        {
+            Outcome::Narrowed(Box::new(Self {
                 region: narrowed.unwrap_or_else(|| self.region.clone()),
                 attempt_count: self.attempt_count + 1,
-                services: services.map(|(_, service)| service).collect(),
+                services,
                 ..self.clone()
-            }));
-        }
-        if is_within_limits {
+            }))
+        } else if is_within_limits && has_all_counts {
             Outcome::Accepted { site_ppm, flood }
         } else {
-            Outcome::Refused {
-                victim_ppm: tally.victim.get_ppm(),
-            }
+            Outcome::Refused { victim_ppm }
         }
     }
-}
-
-fn get_site_ppm(tally: &Tally) -> u64 {
-    let counts = Counts {
-        total: tally.site_sample_count,
-        ..tally.victim
-    };
-    counts.get_ppm()
 }

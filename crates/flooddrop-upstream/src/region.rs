@@ -18,9 +18,9 @@ pub(crate) const MAX_RANGE_COUNT: usize = 5;
 /// A part of a header that a route can match by ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Dimension {
+    Field(Field),
     Destination,
     Source,
-    Field(Field),
 }
 
 const PROTOCOL: Dimension = Dimension::Field(Field::Protocol);
@@ -98,10 +98,6 @@ impl Region {
         region
     }
 
-    pub(crate) const fn family(&self) -> Family {
-        self.family
-    }
-
     pub(crate) const fn get_tcp_flags(&self) -> TcpFlagsMatch {
         let (value, mask) = self.tcp_flags;
         TcpFlagsMatch { value, mask }
@@ -164,10 +160,16 @@ impl Region {
         self.restrict_values(PROTOCOL, &ValueSet::from_values([protocol::TCP]));
     }
 
+    /// Returns the dimensions in which [`Self::get_values`] can lack a value.
+    pub(crate) fn iter_conditions(&self) -> impl Iterator<Item = Dimension> {
+        let is_implied = self.needs_transport_header() && !self.sets.contains_key(&FRAGMENT);
+        (self.sets.keys().copied()).chain(is_implied.then_some(FRAGMENT))
+    }
+
     /// Returns false only if no packet is in both regions, which must be of one family.
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         self.get_tcp_flags().overlaps(other.get_tcp_flags())
-            && Dimension::iter_all().all(|dimension| {
+            && (other.iter_conditions()).all(|dimension| {
                 (self.get_values(dimension)).overlaps(&other.get_values(dimension))
             })
     }
@@ -187,8 +189,12 @@ impl Region {
 
     /// Returns the `max_count` largest prefixes of an address dimension, each with its share of it.
     fn list_prefixes(&self, dimension: Dimension, max_count: usize) -> Vec<(Prefix, f64)> {
-        let (values, bit_count) = (self.get_values(dimension), self.family.bit_count());
+        let (mut values, bit_count) = (
+            self.get_values(dimension).into_owned(),
+            self.family.bit_count(),
+        );
         let value_count = values.count_values();
+        values.keep_largest_ranges(max_count);
         let build_prefix = |(first, free_bits): (u128, u32)| {
             let length = bit_count.saturating_sub(free_bits.try_into().unwrap_or(u8::MAX));
             let prefix = Prefix::new(self.family, first << (128 - bit_count), length);

@@ -7,7 +7,7 @@ use flooddrop_bgp::{FlowSpecMatch, RouteError};
 use flooddrop_core::{Match, ServerId};
 
 use crate::DropRule;
-use crate::routes::MAX_EXCLUSION_COUNT;
+use crate::routes::{MAX_CUT_COUNT, MAX_EXCLUSION_COUNT};
 
 /// Why a rule that drops a flood on a congested link has no route.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,7 +22,9 @@ pub enum Refusal {
     #[error("a router cannot tell the flood from `{0}`, which must reach the servers")]
     Excluded(Box<Match>),
     /// The allowlist is too fragmented.
-    #[error("over {MAX_EXCLUSION_COUNT} allowlist entries apply to the victim")]
+    #[error(
+        "over {MAX_EXCLUSION_COUNT} allowlist entries apply to the victim, or over {MAX_CUT_COUNT} overlap the flood"
+    )]
     TooManyExclusions,
     /// The victim is a host of the fleet or a router.
     #[error("the victim is an address of the fleet or of a router")]

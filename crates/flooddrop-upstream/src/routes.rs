@@ -1,5 +1,6 @@
 //! Turns the plan into one server's routes: subtracts its allowlist, and applies the route cap.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
@@ -7,7 +8,7 @@ use flooddrop_bgp::{FlowSpecAction, FlowSpecMatch, Route};
 use flooddrop_core::{Match, PacketHeader, Prefix, covers_destinations};
 use itertools::Itertools;
 
-use crate::exclusion::subtract_entry;
+use crate::exclusion::{subtract_region, widen_entry};
 use crate::plan::{Export, ExportKey};
 use crate::region::{Dimension, Region};
 use crate::value_set::ValueSet;
@@ -17,8 +18,10 @@ use crate::{Refusal, ServerView};
 const TRICKLE_PERCENT: u64 = 2;
 /// Two full-size packets per second.
 const MIN_LIMIT_BPS: u64 = 24_000;
-/// With more allowlist entries at one victim, the routes between them would cover little.
-pub(crate) const MAX_EXCLUSION_COUNT: usize = 4096;
+/// With more allowlist entries in one flood, the routes between them would cover little.
+pub(crate) const MAX_CUT_COUNT: usize = 1024;
+/// Bounds the time that the entries at one victim take, even if they do not overlap its flood.
+pub(crate) const MAX_EXCLUSION_COUNT: usize = 16_384;
 
 /// The routes of one export, largest first, each with its share of the export's addresses.
 type Translation = Result<Vec<(FlowSpecMatch, f64)>, Refusal>;
@@ -28,6 +31,7 @@ struct Remainder<'a> {
     export: &'a Export,
     region: Result<Region, Refusal>,
     exclusion_count: usize,
+    cut_count: usize,
 }
 
 impl<'a> Remainder<'a> {
@@ -48,20 +52,47 @@ impl<'a> Remainder<'a> {
             export,
             region,
             exclusion_count: 0,
+            cut_count: 0,
         }
     }
 
-    fn subtract_exclusion(&mut self, entry: &Match) {
-        let victim = self.export.victim;
+    fn subtract_exclusion(&mut self, exclusion: &Exclusion) {
+        let Export {
+            victim, constants, ..
+        } = self.export;
+        let entry = &exclusion.entry;
         let Ok(region) = &mut self.region else { return };
-        if entry.dst_addr.is_some_and(|other| !other.overlaps(&victim)) {
+        if entry.dst_addr.is_some_and(|other| !other.overlaps(victim)) {
             return;
         }
-        self.exclusion_count += 1;
-        if self.exclusion_count > MAX_EXCLUSION_COUNT {
+        let parts = exclusion.regions[victim.family() as usize]
+            .get_or_init(|| widen_entry(entry, victim.family()));
+        self.exclusion_count += usize::from(!parts.is_empty());
+        let is_overlapping = parts.iter().any(|part| region.overlaps(part));
+        self.cut_count += usize::from(is_overlapping);
+        if self.exclusion_count > MAX_EXCLUSION_COUNT || self.cut_count > MAX_CUT_COUNT {
             self.region = Err(Refusal::TooManyExclusions);
-        } else if !subtract_entry(region, entry, &self.export.constants) {
+        } else if is_overlapping
+            && !parts
+                .iter()
+                .all(|part| subtract_region(region, part, constants))
+        {
             self.region = Err(Refusal::Excluded(Box::new(entry.clone())));
+        }
+    }
+}
+
+/// Traffic that must reach the servers, with its regions in each family once an export needs them.
+struct Exclusion {
+    entry: Match,
+    regions: [OnceCell<Vec<Region>>; 2],
+}
+
+impl From<Match> for Exclusion {
+    fn from(entry: Match) -> Self {
+        Self {
+            entry,
+            regions: Default::default(),
         }
     }
 }
@@ -130,12 +161,12 @@ impl RouteTable {
                 .iter_mut()
                 .filter(|remainder| remainder.export.victim.covers(&prefix))
             {
-                remainder.subtract_exclusion(&Match::from_destination(prefix));
+                remainder.subtract_exclusion(&Match::from_destination(prefix).into());
             }
         }
-        for entry in view.iter_exclusions() {
+        for exclusion in view.iter_exclusions().map(Exclusion::from) {
             for remainder in &mut remainders {
-                remainder.subtract_exclusion(&entry);
+                remainder.subtract_exclusion(&exclusion);
             }
         }
         for Remainder { export, region, .. } in remainders {

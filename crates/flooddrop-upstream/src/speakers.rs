@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most routers of one site. A report has one bit for each.
 pub const MAX_PEER_COUNT: usize = u16::BITS as usize;
+/// A speaker that completes no round for this long closes its sessions, since its routes are stale.
+pub const SESSION_LEASE: Duration = Duration::from_secs(5);
 /// The servers that announce the same routes. A router keeps a route until it has lost all of them.
 const SPEAKER_COUNT: usize = 3;
 /// The servers that try to connect if a router refuses some of the first.
@@ -16,6 +18,10 @@ const CANDIDATE_COUNT: usize = 5;
 const STANDBY_DELAY: Duration = Duration::from_secs(3);
 /// A speaker stays a member for 1.5 s after its last round, so its report counts for as long.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
+/// A speaker that lacks a peer's change of the allowlist for this long closes its sessions.
+const MAX_LOG_LAG: Duration = Duration::from_secs(1);
+/// A server that starts or resumes may run its first rounds alone, and so not know what it lacks.
+const MIN_ROUND_STREAK: Duration = Duration::from_millis(250);
 const SPEAKER_ROLE_KEY: u64 = u64::from_be_bytes(*b"speakers");
 
 /// The state of one server's sessions.
@@ -48,6 +54,10 @@ pub(crate) struct Speakers {
     reports: BTreeMap<ServerId, (SpeakerReport, MonotonicTime)>,
     /// Since when some router has had too few speakers that rank above this server.
     shortage_start_time: Option<MonotonicTime>,
+    /// The first and the last of the rounds since this server last missed many.
+    round_streak: Option<(MonotonicTime, MonotonicTime)>,
+    /// When this server last had the site's newest allowlist.
+    current_time: MonotonicTime,
     pub(crate) is_speaker: bool,
 }
 
@@ -60,6 +70,8 @@ impl Speakers {
             ranking: vec![server],
             reports: BTreeMap::new(),
             shortage_start_time: None,
+            round_streak: None,
+            current_time: MonotonicTime::ZERO,
             is_speaker: false,
         }
     }
@@ -87,14 +99,34 @@ impl Speakers {
         self.reports.values().map(|(report, _)| *report)
     }
 
+    /// Returns whether this server's routes can be trusted to respect the allowlist.
+    fn update_eligibility(&mut self, now: MonotonicTime, is_current: bool) -> bool {
+        let streak = (self.round_streak).filter(|(_, last_time)| now - *last_time < SESSION_LEASE);
+        let start_time = streak.map_or(now, |(start_time, _)| start_time);
+        self.round_streak = Some((start_time, now));
+        self.is_speaker &= streak.is_some();
+        if is_current {
+            self.current_time = now;
+        }
+        let max_lag = if self.is_speaker {
+            MAX_LOG_LAG
+        } else {
+            Duration::ZERO
+        };
+        now - self.current_time <= max_lag
+            && (self.is_speaker || now - start_time >= MIN_ROUND_STREAK)
+    }
+
     /// Records a round's `reports`, and decides whether this server speaks. Its own sessions are
-    /// those of `own_peer_mask`.
+    /// those of `own_peer_mask`, and `is_current` holds if no peer has a newer allowlist.
     pub(crate) fn record_round(
         &mut self,
         now: MonotonicTime,
         reports: &BTreeMap<ServerId, SpeakerReport>,
         own_peer_mask: u16,
+        is_current: bool,
     ) {
+        let is_eligible = self.update_eligibility(now, is_current);
         let timed_reports = reports
             .iter()
             .map(|(server, report)| (*server, (*report, now)));
@@ -120,7 +152,8 @@ impl Speakers {
             (shortage_mask != 0).then(|| self.shortage_start_time.unwrap_or(now));
         let is_standby_due =
             (self.shortage_start_time).is_some_and(|time| now - time >= STANDBY_DELAY);
-        self.is_speaker = self.peer_count > 0
+        self.is_speaker = is_eligible
+            && self.peer_count > 0
             && (predecessors.len() < SPEAKER_COUNT
                 || predecessors.len() < CANDIDATE_COUNT && is_standby_due
                 // A displaced speaker stays until its successors have announced.

@@ -12,7 +12,7 @@ use flooddrop_core::number::format_count;
 use flooddrop_core::{FeatureLevel, MonotonicTime, RuleId};
 use flooddrop_filter::DataPlane;
 use flooddrop_node::Node;
-use flooddrop_upstream::{Exporter, SessionSummary, UpstreamReport};
+use flooddrop_upstream::{Exporter, SESSION_LEASE, SessionSummary, UpstreamReport};
 
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
@@ -20,8 +20,6 @@ use crate::context::AgentContext;
 /// Half the shortest period of the rounds, so that each has a new reading.
 const LINK_READING_INTERVAL: Duration = Duration::from_millis(25);
 const RULE_READING_INTERVAL: Duration = Duration::from_secs(1);
-/// A speaker that completes no round for this long closes its sessions, since its routes are stale.
-const SESSION_LEASE: Duration = Duration::from_secs(5);
 /// Each renewal wakes the speaker's thread.
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A router without a session raises an alert after this time, which spans a change of speakers.

@@ -7,7 +7,7 @@ use flooddrop_core::{MonotonicTime, RuleId};
 use itertools::Itertools;
 
 use super::{DeferredRule, Exporter};
-use crate::plan::Export;
+use crate::plan::{Export, Plan};
 use crate::query::{Outcome, Query, Tally};
 use crate::summary::MAX_QUERY_COUNT;
 use crate::{DropRule, Refusal, ServerView, UpstreamSummary};
@@ -57,8 +57,8 @@ impl Exporter {
         self.round = round;
         self.server_count = merged.server_count as usize;
         self.record_link_rates(now, merged);
-        (self.speakers).record_round(now, &merged.speakers, self.sessions.peer_mask);
-        self.speakers.is_speaker &= view.get_revision().is_some();
+        let is_current = view.get_revision() >= Some(merged.exclusion_revision);
+        (self.speakers).record_round(now, &merged.speakers, self.sessions.peer_mask, is_current);
         self.synchronize_plan(now, merged);
         (self.deferred_rules).retain(|_, deferred| now < deferred.retry_time + REFUSAL_RETENTION);
         let renewals = self.record_usage(now, merged);
@@ -69,7 +69,7 @@ impl Exporter {
         if self.is_exporting() {
             let tallies = merged.tallies.iter();
             for (query, tally) in
-                tallies.sorted_by_key(|(_, tally)| Reverse(tally.estimate_rate_bps()))
+                tallies.sorted_by_key(|(_, tally)| Reverse(tally.flood_rate.estimate_bps()))
             {
                 self.handle_tally(now, query, tally);
             }
@@ -99,7 +99,7 @@ impl Exporter {
 
     fn synchronize_plan(&mut self, now: MonotonicTime, merged: &UpstreamSummary) {
         if let Some(plan) = (merged.plan.as_ref()).filter(|plan| plan.version > self.plan.version) {
-            self.plan.clone_from(plan);
+            self.adopt_plan(now, plan.clone(), merged);
         }
         let (newest_version, holder) = merged.newest_plan;
         self.is_plan_outdated = self.plan.version < newest_version;
@@ -107,6 +107,25 @@ impl Exporter {
         {
             self.is_plan_due = true;
             self.next_plan_transfer_time = now + PLAN_TRANSFER_INTERVAL;
+        }
+    }
+
+    /// Keeps the busy exports that most servers have. A server that was cut off has ended those for
+    /// lack of traffic, and so has the newest version.
+    fn adopt_plan(&mut self, now: MonotonicTime, plan: Plan, merged: &UpstreamSummary) {
+        for export in std::mem::replace(&mut self.plan, plan).exports {
+            let (usage, state) = (merged.usage.get(&export.key), self.states.get(&export.key));
+            if usage.is_some_and(|usage| {
+                usage.server_count > merged.server_count / 2 && !usage.is_disabled
+            }) && state.is_some_and(|state| now - state.last_flood_time < IDLE_TIMEOUT / 2)
+                && self
+                    .plan
+                    .exports
+                    .iter()
+                    .all(|other| other.key != export.key)
+            {
+                (self.plan).add_export(self.round, export, self.config.max_routes, |_| false);
+            }
         }
     }
 
@@ -159,8 +178,7 @@ impl Exporter {
         if tally.server_count as usize <= self.server_count / 2 {
             return;
         }
-        let spent = self.plan.sum_collateral(query.victim);
-        let refusal = match query.evaluate_tally(tally, self.limits, spent) {
+        let refusal = match query.evaluate_tally(tally, self.limits, self.plan.sum_collateral()) {
             _ if tally.is_disabled => Some(Refusal::Disabled),
             Outcome::Narrowed(next) => return self.queries.push(*next),
             Outcome::Unsampled => {
@@ -171,7 +189,7 @@ impl Exporter {
             Outcome::Accepted { site_ppm, flood } => {
                 match self.add_export(
                     now,
-                    Export::new(query, tally.estimate_rate_bps(), site_ppm, &flood),
+                    Export::new(query, tally.flood_rate.estimate_bps(), site_ppm, &flood),
                 ) {
                     Ok(()) => return drop(self.deferred_rules.remove(&query.rule.matcher)),
                     Err(refusal) => refusal,
@@ -204,7 +222,7 @@ impl Exporter {
     /// Starts to count the heaviest candidates. This depends on `merged` alone, so servers agree.
     fn add_queries(&mut self, now: MonotonicTime, merged: &UpstreamSummary) {
         if now >= self.congestion_end_time
-            || merged.unexported_bps < self.get_link_share(MIN_UNEXPORTED_PERCENT)
+            || merged.unexported.estimate_bps() < self.get_link_share(MIN_UNEXPORTED_PERCENT)
         {
             return;
         }

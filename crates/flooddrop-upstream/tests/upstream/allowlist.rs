@@ -195,7 +195,7 @@ fn many_sources_leave_the_largest_prefixes_and_too_many_leave_none() {
     add_sources(&mut site, 500);
     assert_eq!(site.list_routes().len(), 100);
     assert!(site.measure_matched_share(NTP_FLOOD) > 0.95);
-    add_sources(&mut site, 5000);
+    add_sources(&mut site, 1100);
     assert!(site.list_routes().is_empty());
     assert_eq!(
         site.build_report().refusals[0].1,
@@ -234,5 +234,31 @@ fn entry_is_confirmed_only_after_every_speakers_routes_have_changed() {
         // The router's hold time ends a paused speaker's routes.
         site.run_for_ms(if is_paused { 1100 } else { 100 });
         assert_eq!(get_state(&site), (Revision(2), false));
+    }
+}
+
+#[test]
+fn speaker_that_lacks_an_entry_stops_and_does_not_resume_without_it() {
+    for is_paused in [false, true] {
+        let mut site = start_exporting_site(6);
+        let index = (site
+            .servers
+            .iter()
+            .position(|server| server.announced.is_some()))
+        .unwrap();
+        site.servers[index].is_paused = true;
+        site.change_log(|view| view.allowlist.push(parse_match("src_addr=192.0.2.0/24")));
+        site.servers[index].is_paused = is_paused;
+        site.run_for_ms(1200);
+        if is_paused {
+            site.run_for_ms(9000);
+            (site.servers[index].is_paused, site.servers[index].announced) = (false, None);
+        }
+        assert_eq!(site.list_routes().len(), 24);
+        site.assert_stable_routes(5000);
+        site.servers[index].view.revision += 1;
+        site.change_log(|view| view.allowlist = vec![parse_match("src_addr=192.0.2.0/24")]);
+        site.assert_stable_routes(1000);
+        assert!(site.servers[index].announced.is_some());
     }
 }

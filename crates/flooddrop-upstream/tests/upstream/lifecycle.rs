@@ -161,11 +161,35 @@ fn many_ipv6_floods_share_the_trickle_and_fit_in_a_summary() {
     }
     site.run_for_ms(4000);
     let routes = site.list_routes();
-    assert!((90..=100).contains(&routes.len()), "{}", routes.len());
+    assert_eq!(routes.len(), 100);
+    let view = site.servers.remove(3).view;
+    site.start_server(ServerId(3), view);
+    site.assert_stable_routes(500);
+    assert_eq!(site.servers[3].exporter.get_routes().1.len(), 100);
     assert!(routes.values().sum::<u64>() <= UPLINK_BPS / 50);
     assert!(
         site.max_summary_bytes < 32_000,
         "{}",
         site.max_summary_bytes
     );
+}
+
+#[test]
+fn server_that_ended_a_route_while_cut_off_does_not_end_it_for_the_site() {
+    let mut site = start_exporting_site(6);
+    let index = (site
+        .servers
+        .iter()
+        .position(|server| server.announced.is_none()))
+    .unwrap();
+    // The same site, of which only this server runs, and without the flood's packets.
+    let mut minority = start_exporting_site(6);
+    minority.servers = vec![site.servers.remove(index)];
+    minority.floods.clear();
+    minority.run_for_ms(12_000);
+    assert!(minority.build_report().routes.is_empty());
+    site.assert_stable_routes(12_000);
+    site.servers.append(&mut minority.servers);
+    site.assert_stable_routes(15_000);
+    assert_eq!(site.servers[5].exporter.get_routes().1.len(), 1);
 }

@@ -93,15 +93,22 @@ fn routes_have_only_sampled_protected_destinations_of_at_most_a_slash_20() {
     // No server samples this rule.
     site.start_flood("dst_addr=198.19.0.1", "dst_addr=198.19.0.1", 0);
     site.run_for_ms(1000);
-    let routes = site.list_routes();
-    let destinations: Vec<_> = routes
-        .keys()
-        .map(|route| route.dst_addr.to_string())
-        .collect();
-    assert_eq!(destinations, ["198.18.32.0/20", "198.18.48.0/20"]);
+    let list_destinations = |site: &Site| -> Vec<_> {
+        (site.list_routes().keys())
+            .map(|route| route.dst_addr.to_string())
+            .collect()
+    };
+    assert_eq!(
+        list_destinations(&site),
+        ["198.18.32.0/20", "198.18.48.0/20"]
+    );
     site.change_log(|view| view.protected = vec!["198.18.32.0/20".parse().unwrap()]);
     site.run_round();
     assert_eq!(site.list_routes().len(), 1);
+    let narrow = ["198.18.49.0/24", "198.18.49.0/25", "198.18.50.0/23"];
+    site.change_log(|view| view.protected = narrow.map(|text| text.parse().unwrap()).into());
+    site.run_for_ms(2000);
+    assert_eq!(list_destinations(&site), [narrow[0], narrow[2]]);
 }
 
 #[test]
@@ -150,4 +157,14 @@ fn flood_that_leaves_its_narrowed_route_gets_another() {
     site.floods[0].0 = format!("{moved} ttl=0").parse().unwrap();
     site.run_for_ms(1000);
     assert!(site.measure_matched_share(&moved) >= 1.0);
+}
+
+#[test]
+fn route_that_would_match_a_services_syns_is_refused() {
+    // They are within every limit on the service's packets.
+    let syns = format!("{WEB} tcp_flags=S length=52");
+    for count in [3, 6, 12] {
+        let site = export_flood(&[(&format!("{syns} ttl=128"), count)], &syns, &syns);
+        assert!(site.list_routes().is_empty(), "{:?}", site.list_routes());
+    }
 }
