@@ -9,6 +9,6 @@ mod table;
 mod target;
 
 pub use case::{Case, FloodFamily, SurgeFamily, get_file_stem, select_in_turn};
-pub use run::evaluate_scenario;
+pub use run::{ExportScore, evaluate_exports, evaluate_scenario};
 pub use table::format_table;
 pub use target::{CaseScore, Miss, Target};

@@ -7,10 +7,10 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum, value_parser};
 use flooddrop_evaluation::{
-    Case, CaseScore, FloodFamily, SurgeFamily, evaluate_scenario, format_table, get_file_stem,
-    select_in_turn,
+    Case, CaseScore, ExportScore, FloodFamily, SurgeFamily, evaluate_exports, evaluate_scenario,
+    format_table, get_file_stem, select_in_turn,
 };
-use flooddrop_scenario::{ScenarioOverrides, ScenarioSource};
+use flooddrop_scenario::{Scenario, ScenarioOverrides, ScenarioSource};
 use indicatif::ProgressBar;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -50,6 +50,9 @@ struct Arguments {
     /// Print each run's rules and report
     #[arg(long, global = true)]
     trace: bool,
+    /// Score the export of each run's rules as FlowSpec routes, instead of the detector
+    #[arg(long, global = true, conflicts_with = "json")]
+    upstream: bool,
     /// Print the scenario file of --seed instead of running it
     #[arg(long, global = true)]
     print: bool,
@@ -113,6 +116,9 @@ fn run_cases(mut arguments: Arguments) -> Result<ExitCode> {
         .num_threads(arguments.threads)
         .build_global()?;
     let progress = ProgressBar::new(run_count);
+    if arguments.upstream {
+        return run_export_cases(&arguments, run_count, &progress);
+    }
     let scores = (0..run_count)
         .par_bridge()
         .map(|index| run_case(&arguments, index, &progress))
@@ -151,11 +157,38 @@ fn list_scenario_files(path: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn run_case(
+fn run_export_cases(
     arguments: &Arguments,
-    index: u64,
+    run_count: u64,
     progress: &ProgressBar,
-) -> Result<(String, CaseScore)> {
+) -> Result<ExitCode> {
+    let run_export_case = |index| {
+        let (name, scenario) = build_scenario(arguments, index)?;
+        let score = evaluate_exports(&scenario).with_context(|| name.clone())?;
+        let lines = score
+            .misses
+            .iter()
+            .chain(score.trace.iter().filter(|_| arguments.trace));
+        let text = lines.fold(String::new(), |text, line| {
+            text + &format!("seed {} {name}: {line}\n", scenario.seed)
+        });
+        progress.suspend(|| write!(stdout(), "{text}"))?;
+        progress.inc(1);
+        Ok(score)
+    };
+    let scores = (0..run_count)
+        .par_bridge()
+        .map(run_export_case)
+        .collect::<Result<Vec<_>>>()?;
+    progress.finish_and_clear();
+    writeln!(stdout(), "{}", ExportScore::format_summary(&scores))?;
+    Ok(ExitCode::from(u8::from(
+        scores.iter().any(|score| !score.misses.is_empty()),
+    )))
+}
+
+/// Returns the name and the scenario of the run at `index`.
+fn build_scenario(arguments: &Arguments, index: u64) -> Result<(String, Scenario)> {
     let (case, seed) = build_case(arguments, index)?;
     let overrides = ScenarioOverrides {
         seed: Some(seed),
@@ -168,7 +201,16 @@ fn run_case(
         Mode::Files { .. } => get_file_stem(case.family.as_ref()),
         _ => case.family.clone(),
     };
-    let mut score = evaluate_scenario(&case.parse_scenario(overrides)?).context(case.family)?;
+    Ok((name, case.parse_scenario(overrides)?))
+}
+
+fn run_case(
+    arguments: &Arguments,
+    index: u64,
+    progress: &ProgressBar,
+) -> Result<(String, CaseScore)> {
+    let (name, scenario) = build_scenario(arguments, index)?;
+    let mut score = evaluate_scenario(&scenario).with_context(|| name.clone())?;
     // Only plots use the time series, and thousands of runs are kept.
     score.report.traffic = Vec::new();
     progress.suspend(|| print_score(arguments, &name, &score))?;

@@ -7,17 +7,17 @@ use super::traffic::{BINS_PER_S, PacketTotals, SiteTraffic};
 use crate::file::Scenario;
 
 /// Sampling cannot see a flow below this rate at a site. Path MTU messages count at any rate.
-const MIN_SCORED_FLOW_PPS: f64 = 2_000.0;
+pub const MIN_SCORED_FLOW_PPS: f64 = 2_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CollateralKind {
+pub enum CollateralKind {
     All,
     Victim,
     WorstFlow,
 }
 
 impl CollateralKind {
-    pub(super) fn get_limit(self) -> f64 {
+    pub fn get_limit(self) -> f64 {
         match self {
             Self::All => 0.001,
             Self::Victim => 0.01,

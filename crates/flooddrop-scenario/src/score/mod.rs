@@ -22,6 +22,7 @@ mod traffic;
 
 use rayon::prelude::*;
 
+pub use self::collateral::{CollateralKind, MIN_SCORED_FLOW_PPS};
 use self::population::ReplayedHeaders;
 use self::run_facts::RunFacts;
 use self::site::SiteScore;
