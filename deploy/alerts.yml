@@ -18,6 +18,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Servers of {{ $labels.site }} that lose packets before the filter: {{ $value }}"
+      - alert: FlooddropUplinkFull
+        expr: max by (site) (flooddrop_alert{code="uplink_full"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The link into {{ $labels.site }} is full, so legitimate packets are lost"
+      - alert: FlooddropUpstreamRoutes
+        expr: max by (site) (flooddrop_upstream_routes + flooddrop_upstream_blackholes) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "Site {{ $labels.site }} has {{ $value }} routes for its routers"
       - alert: FlooddropSuppressedFlood
         expr: max by (site) (flooddrop_alert{code="suppressed_flood"}) == 1
         for: 30s
@@ -133,7 +143,7 @@ groups:
           summary: "{{ $labels.instance }} abandoned an attack notification"
       # Every code that has no rule of its own, except observe_mode, which is a choice.
       - alert: FlooddropServerAlert
-        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|receive_loss|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|webhook_failing"}) > 0
+        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|receive_loss|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|uplink_full|webhook_failing"}) > 0
         for: 1m
         labels: { severity: warning }
         annotations:

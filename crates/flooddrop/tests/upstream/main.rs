@@ -11,7 +11,7 @@ mod traffic;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use flooddrop_config::AgentSettings;
 use flooddrop_core::Policy;
@@ -29,6 +29,8 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(5);
 struct TrialReport {
     /// The goodput over the whole flood, as a share of that before it.
     goodput_share: f64,
+    /// From the flood's first packet until the site has a rule.
+    rule_delay: Duration,
     /// From the flood's first packet until the router's BGP table has a route.
     route_delay: Duration,
     /// From the flood's last packet until that table is empty.
@@ -93,7 +95,7 @@ fn run_trial(flood_duration: Duration) -> TrialReport {
     );
     sleep(Duration::from_secs(1));
     let normal_bps = uploads.measure_goodput(|| sleep(WARM_UP_DURATION));
-    let start_time = Instant::now();
+    let (start_time, start_wall_time) = (Instant::now(), SystemTime::now());
     let flood_bps = uploads.measure_goodput(|| {
         std::thread::scope(|scope| {
             scope.spawn(|| send_flood(&router.internet, 4 * LINK_BPS, flood_duration));
@@ -122,7 +124,17 @@ fn run_trial(flood_duration: Duration) -> TrialReport {
         remaining.is_empty() && *withdrawal_time > end_time,
         "the routes changed during the flood: {changes:#?}"
     );
+    let page = get_json(&fleet, speakers[2], "/v1/events?after=0");
+    let mut rules = page["events"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|event| &event["rule"]);
+    let rule_unix_ms =
+        rules.find(|rule| rule["scope"] == "local").unwrap()["created_at_unix_ms"].as_u64();
+    let rule_time = UNIX_EPOCH + Duration::from_millis(rule_unix_ms.unwrap());
     let report = TrialReport {
+        rule_delay: rule_time.duration_since(start_wall_time).unwrap(),
         goodput_share: flood_bps / normal_bps,
         route_delay: *announcement_time - start_time,
         withdrawal_delay: *withdrawal_time - end_time,
@@ -130,6 +142,7 @@ fn run_trial(flood_duration: Duration) -> TrialReport {
     println!(
         "{announced:?}\n{normal_bps:.0} bit/s before and {flood_bps:.0} bit/s during the flood: {report:?}"
     );
+    assert!(report.rule_delay < report.route_delay);
     report
 }
 
