@@ -1,6 +1,6 @@
 //! What agents ask of the log.
 
-pub(crate) mod staging;
+pub(crate) mod upload;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -13,7 +13,7 @@ use flooddrop_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::staging::{PartId, RulePart, StagedKind};
+use self::upload::{PartId, RulePart, UploadKind};
 use crate::{Refusal, RefusalKind, SiteSizes, TokenSpec};
 
 pub(crate) const SPARES_ESTABLISHED_REASON: &str = "spares established connections";
@@ -325,11 +325,11 @@ pub enum Operation {
     /// Ends the blackhole of an address.
     RemoveBlackhole(IpAddr),
     /// Stores a part of a long list, which has no effect yet. A [`crate::LogClient`] cuts lists itself.
-    StageRules(RulePart),
+    UploadPart(RulePart),
     /// Runs the operation whose rules are those of `parts`.
-    CommitStaged {
+    CommitUpload {
         /// The operation.
-        kind: StagedKind,
+        kind: UploadKind,
         /// Its parts, in order.
         parts: Vec<PartId>,
     },
@@ -371,7 +371,7 @@ impl Operation {
             {
                 return refuse_feature(feature, FeatureLevel::V4);
             }
-            Self::StageRules(_) | Self::CommitStaged { .. } if level < FeatureLevel::V4 => {
+            Self::UploadPart(_) | Self::CommitUpload { .. } if level < FeatureLevel::V4 => {
                 return refuse_feature("an import in parts", FeatureLevel::V4);
             }
             _ if level >= FeatureLevel::V2 => None,
@@ -410,8 +410,8 @@ impl Operation {
         };
         match self {
             Self::Propose(_) => Priority::Automatic,
-            Self::StageRules(_) => Priority::Staging,
-            Self::CommitStaged { .. } => Priority::Routine,
+            Self::UploadPart(_) => Priority::Upload,
+            Self::CommitUpload { .. } => Priority::Routine,
             // It only carries an agent's refusal to the log.
             Self::Import(specs) if specs.is_empty() => Priority::Routine,
             _ if self.iter_specs().enumerate().all(is_urgent) => Priority::Urgent,
@@ -430,7 +430,7 @@ pub(crate) enum Priority {
     /// An operator's other rules.
     Routine,
     /// The parts of a long list. The leader serves them as routine writes.
-    Staging,
+    Upload,
 }
 
 #[cfg(test)]

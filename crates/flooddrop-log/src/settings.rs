@@ -10,7 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::Lineage;
-use crate::request::staging::{PartId, StagedRules};
+use crate::request::upload::{PartId, UploadedRules};
 use crate::{
     Blackhole, BlackholeEndCause, Cursor, EpochTail, NamedToken, Suppression, TokenVerifier,
 };
@@ -54,15 +54,15 @@ pub enum Setting {
     /// The blackhole of this address ended. Needs feature level 4.
     BlackholeEnded(IpAddr, BlackholeEndCause),
     /// These rules of an import arrived, and have no effect yet. Needs feature level 4.
-    RulesStaged(StagedRules),
+    PartUploaded(UploadedRules),
     /// These parts of an import were committed, or have expired. Needs feature level 4.
-    StagedRulesRemoved(Arc<[PartId]>),
+    PartsReleased(Arc<[PartId]>),
 }
 
 impl Setting {
     /// Returns whether the change only prepares an import, so that history omits it.
-    pub const fn is_staging(&self) -> bool {
-        matches!(self, Self::RulesStaged(_) | Self::StagedRulesRemoved(_))
+    pub const fn is_upload(&self) -> bool {
+        matches!(self, Self::PartUploaded(_) | Self::PartsReleased(_))
     }
 }
 
@@ -97,17 +97,17 @@ impl fmt::Display for Setting {
             Self::BlackholeEnded(address, cause) => {
                 write!(formatter, "the blackhole of {address} {cause}")
             }
-            Self::RulesStaged(rules) => {
+            Self::PartUploaded(rules) => {
                 write!(
                     formatter,
-                    "{} rules of an import were staged",
+                    "{} rules of an import were uploaded",
                     rules.rule_count
                 )
             }
-            Self::StagedRulesRemoved(ids) => {
+            Self::PartsReleased(ids) => {
                 write!(
                     formatter,
-                    "{} staged parts of an import were released",
+                    "{} uploaded parts of an import were released",
                     ids.len()
                 )
             }
@@ -169,7 +169,7 @@ pub(crate) struct Level3Settings {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Level4Settings {
     pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
-    pub(crate) staged_rules: Arc<BTreeMap<PartId, StagedRules>>,
+    pub(crate) uploaded_rules: Arc<BTreeMap<PartId, UploadedRules>>,
 }
 
 /// The named tokens by name.
@@ -214,12 +214,12 @@ impl ExtendedSettings {
             Setting::BlackholeEnded(address, _) => {
                 self.level_4.blackholes.remove(address);
             }
-            Setting::RulesStaged(rules) => {
-                Arc::make_mut(&mut self.level_4.staged_rules).insert(rules.id, rules.clone());
+            Setting::PartUploaded(rules) => {
+                Arc::make_mut(&mut self.level_4.uploaded_rules).insert(rules.id, rules.clone());
             }
-            Setting::StagedRulesRemoved(ids) => {
-                let staged_rules = Arc::make_mut(&mut self.level_4.staged_rules);
-                ids.iter().for_each(|id| drop(staged_rules.remove(id)));
+            Setting::PartsReleased(ids) => {
+                let uploaded_rules = Arc::make_mut(&mut self.level_4.uploaded_rules);
+                ids.iter().for_each(|id| drop(uploaded_rules.remove(id)));
             }
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);

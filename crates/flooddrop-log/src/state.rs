@@ -14,7 +14,7 @@ use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::cursor::Relation;
 use crate::format::append_value;
-use crate::request::staging::{PartId, StagedRules};
+use crate::request::upload::{PartId, UploadedRules};
 use crate::settings::Settings;
 use crate::{
     AppliedChange, Blackhole, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression,
@@ -105,8 +105,8 @@ impl LogState {
         Some(*self.site_sizes().server_counts.get(&site)? as usize)
     }
 
-    pub(crate) fn staged_rules(&self) -> &BTreeMap<PartId, StagedRules> {
-        &self.settings.extended.level_4.staged_rules
+    pub(crate) fn uploaded_rules(&self) -> &BTreeMap<PartId, UploadedRules> {
+        &self.settings.extended.level_4.uploaded_rules
     }
 
     /// Returns the named tokens. [`crate::find_token`] looks up a bearer token in them.

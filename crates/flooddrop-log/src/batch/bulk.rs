@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BatchEntry;
 use crate::format::decode;
-use crate::request::staging::PartId;
+use crate::request::upload::PartId;
 use crate::{Change, EncodedRule, LogState, RuleSpec};
 
 /// Ascending numbers, as runs: the gap before each, and its length.
@@ -61,7 +61,7 @@ pub(crate) struct WriteContext {
 /// Consecutive changes, which take one revision each.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum BulkChange {
-    /// Creates the staged rules at these indexes, with consecutive IDs.
+    /// Creates the uploaded rules at these indexes, with consecutive IDs.
     Create {
         context: WriteContext,
         first_number: u64,
@@ -123,9 +123,9 @@ impl LogState {
             } => {
                 let mut changes = Vec::new();
                 for (id, indexes) in parts {
-                    let staged = self.staged_rules().get(id);
+                    let uploaded = self.uploaded_rules().get(id);
                     let specs: Option<Vec<RuleSpec>> =
-                        staged.and_then(|staged| decode(&staged.specs).ok());
+                        uploaded.and_then(|uploaded| decode(&uploaded.specs).ok());
                     let specs = specs.unwrap_or_default();
                     let selected = indexes
                         .iter()
@@ -183,7 +183,7 @@ pub(crate) fn build_end(id: RuleId, author: Option<Author>) -> Change {
 
 /// One change of a global rule, in the terms of a [`BulkChange`].
 pub(crate) enum BulkItem<'a> {
-    /// The creation of the staged rule at this index.
+    /// The creation of the uploaded rule at this index.
     Create(&'a WriteContext, PartId, u64),
     Update(&'a WriteContext, &'a RuleSpec),
     End(Option<&'a Author>),

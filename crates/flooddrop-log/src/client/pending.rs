@@ -1,6 +1,6 @@
 //! This server's own requests, from their submission to their reply or timeout.
 
-mod staging;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use flooddrop_core::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::staging::StagingRequest;
+use self::upload::Upload;
 use super::send_window::SendWindow;
 use super::upstream_set::{Route, UpstreamSet};
 use crate::format::{decode, encode};
@@ -209,7 +209,7 @@ pub(super) struct PendingRequests {
     last_id: RequestId,
     /// Also in the order of their deadlines.
     requests: BTreeMap<RequestId, PendingRequest>,
-    staging_requests: BTreeMap<RequestId, StagingRequest>,
+    uploads: BTreeMap<RequestId, Upload>,
     /// The position that each held outcome waits for.
     saved: BTreeMap<(Revision, RequestId), Cursor>,
     windows: BTreeMap<Priority, SendWindow>,
@@ -237,7 +237,7 @@ impl PendingRequests {
             ),
             last_id: RequestId::default(),
             requests: BTreeMap::new(),
-            staging_requests: BTreeMap::new(),
+            uploads: BTreeMap::new(),
             saved: BTreeMap::new(),
             windows: BTreeMap::new(),
             flood_quota: Quota::default(),
@@ -483,7 +483,7 @@ impl PendingRequests {
                 message.cursor.revision
             }
             // `poll_applied` passes it on to the request that the part belongs to.
-            Err(_) if request.priority == Priority::Staging => {
+            Err(_) if request.priority == Priority::Upload => {
                 request.held_reply = Some((Revision::default(), message.reply));
                 self.saved
                     .insert((Revision::default(), id), Cursor::default());

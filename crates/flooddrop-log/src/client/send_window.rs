@@ -66,7 +66,7 @@ impl SendWindow {
     pub(super) const fn reset_credit(&mut self) {
         self.credit = match self.priority {
             Priority::Automatic => INITIAL_PROPOSAL_CREDIT,
-            Priority::Staging => INITIAL_PART_CREDIT,
+            Priority::Upload => INITIAL_PART_CREDIT,
             Priority::Urgent | Priority::Routine => INITIAL_CREDIT,
         };
     }
@@ -74,7 +74,7 @@ impl SendWindow {
     /// Grows the window after a reply. The request's own credit returns with [`Self::remove_request`].
     pub(super) const fn add_reply_credit(&mut self) {
         let added_credit = match self.priority {
-            Priority::Staging => 1,
+            Priority::Upload => 1,
             _ => CREDIT_PER_REPLY - 1,
         };
         self.credit = self.credit.saturating_add(added_credit);
@@ -118,7 +118,7 @@ impl SendWindow {
             .credit
             .saturating_add((!self.unsent.remove(&key)).into());
         self.usage.remove_request(byte_count);
-        if matches!(self.priority, Priority::Automatic | Priority::Staging)
+        if matches!(self.priority, Priority::Automatic | Priority::Upload)
             && self.usage.request_count() == 0
         {
             self.reset_credit();

@@ -11,8 +11,8 @@ mod lost_changes;
 mod operator;
 mod proposal;
 mod reply_cache;
-mod staging;
 mod tombstone;
+mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,8 +33,8 @@ pub use self::lost_changes::{RenewalReport, RenewalSource};
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
-use self::staging::{StagedLocations, StagedParts};
 use self::tombstone::Tombstones;
+use self::upload::{PartLocations, UploadedParts};
 use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::batch::bulk::{BulkItem, build_end, compact_last_entry};
@@ -76,7 +76,7 @@ pub struct StateMachine {
     derived_rules: DerivedRules,
     /// The positions before this epoch's last batches, from feature level 3 on.
     epoch_tail: EpochTail,
-    staged_parts: StagedParts,
+    uploaded_parts: UploadedParts,
     /// Derived from the rules, as are `expiries`, `feeds`, `feed_keys` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
@@ -95,7 +95,7 @@ struct OpenBatch {
     entries: Vec<BatchEntry>,
     /// What `entries` did.
     changes: Vec<Change>,
-    staged_locations: StagedLocations,
+    part_locations: PartLocations,
 }
 
 /// A copy of a [`StateMachine`] without its indexes, to be encoded on another thread.
@@ -117,7 +117,7 @@ pub struct MachineSnapshot {
     epoch_tail: EpochTail,
     /// Follows `epoch_tail` from feature level 4 on.
     #[serde(skip)]
-    staged_parts: StagedParts,
+    uploaded_parts: UploadedParts,
 }
 
 impl MachineSnapshot {
@@ -128,7 +128,7 @@ impl MachineSnapshot {
             (&self.batch_replies, &self.derived_rules, &self.epoch_tail),
         );
         if level >= FeatureLevel::V4 {
-            encode(&(self, level_3, &self.staged_parts))
+            encode(&(self, level_3, &self.uploaded_parts))
         } else if level >= FeatureLevel::V3 {
             encode(&(self, level_3))
         } else {
@@ -158,7 +158,7 @@ impl StateMachine {
             batch_replies: self.batch_replies.entries().clone(),
             derived_rules: self.derived_rules.clone(),
             epoch_tail: self.epoch_tail.clone(),
-            staged_parts: self.staged_parts.clone(),
+            uploaded_parts: self.uploaded_parts.clone(),
         }
     }
 
@@ -181,7 +181,7 @@ impl StateMachine {
             ) = decode_prefix(remainder)?;
         }
         if level >= FeatureLevel::V4 {
-            (snapshot.staged_parts, remainder) = decode_prefix(remainder)?;
+            (snapshot.uploaded_parts, remainder) = decode_prefix(remainder)?;
         }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
@@ -197,7 +197,7 @@ impl StateMachine {
             batch_replies: snapshot.batch_replies.into(),
             derived_rules: snapshot.derived_rules,
             epoch_tail: snapshot.epoch_tail,
-            staged_parts: snapshot.staged_parts,
+            uploaded_parts: snapshot.uploaded_parts,
             ..Self::index_state(snapshot.state)
         })
     }
@@ -254,7 +254,7 @@ impl StateMachine {
         }
         self.expire_rules();
         self.expire_suppressions();
-        self.expire_staged_parts();
+        self.expire_uploaded_parts();
         self.expire_blackholes();
         let replies = command
             .submissions
@@ -364,8 +364,8 @@ impl StateMachine {
             self.check_submission_age(submission)?;
         }
         let reply = match &operation {
-            Operation::CommitStaged { kind, parts } if self.has_level_4() => {
-                self.commit_staged_rules(kind, parts, &preconditions, submission)
+            Operation::CommitUpload { kind, parts } if self.has_level_4() => {
+                self.commit_upload(kind, parts, &preconditions, submission)
             }
             _ => self.execute_once_per_key(&operation, &preconditions, submission),
         };
@@ -453,9 +453,9 @@ impl StateMachine {
             Operation::ImportWithFeeds { rules, feeds } => {
                 self.import_with_feeds(rules, feeds, author)
             }
-            Operation::StageRules(part) => self.stage_rules(part, submission),
-            Operation::CommitStaged { .. } => {
-                Err(RefusalKind::Invalid.with_message("only a replica has the staged rules"))
+            Operation::UploadPart(part) => self.upload_part(part, submission),
+            Operation::CommitUpload { .. } => {
+                Err(RefusalKind::Invalid.with_message("only a replica has the uploaded rules"))
             }
             Operation::CreateToken(spec) => Ok(Outcome {
                 effect: preconditions

@@ -97,7 +97,7 @@ impl StateMachine {
         let context = self.build_write_context(feed, author);
         let locations = self
             .batch
-            .staged_locations
+            .part_locations
             .remove(&context.feed)
             .unwrap_or_default();
         let mut first_rule = None;

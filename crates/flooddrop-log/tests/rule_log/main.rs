@@ -18,7 +18,7 @@ mod network;
 mod preconditions;
 mod requests;
 mod slow_links;
-mod staging;
 mod stream;
 mod tokens;
+mod upload;
 mod withdrawal;

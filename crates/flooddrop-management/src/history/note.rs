@@ -79,7 +79,7 @@ impl Note {
                 let addresses: Vec<_> = replicas.iter().map(|replica| replica.address).collect();
                 Self::new("log", format!("the log's replicas are {addresses:?}"))
             }
-            PolicyChange::Setting(setting, _) if setting.is_staging() => return None,
+            PolicyChange::Setting(setting, _) if setting.is_upload() => return None,
             PolicyChange::Setting(setting, author) => {
                 let address = match setting {
                     Setting::BlackholeAdded(blackhole) => Some(blackhole.address),

@@ -83,6 +83,16 @@ fn register_gauges(registry: &mut Registry, status: &Status) {
         "Requests awaiting commit",
         status.server.pending_request_count as u64,
     );
+    register_gauge(
+        "egress_budget_bytes_per_second",
+        "What writes may make the leader send",
+        status.server.egress_budget_bytes_per_s,
+    );
+    register_gauge(
+        "queueing_delay_milliseconds",
+        "What queues add to a change's way from the leader to its subscribers",
+        status.server.queueing_delay_ms,
+    );
 }
 
 fn register_counters(registry: &mut Registry, status: &Status, context: &ReplicaContext) {

@@ -1,6 +1,6 @@
 //! The parts of imports, from feature level 4 on.
 //!
-//! The commit runs the whole operation at its own revision, like one that was never staged. What
+//! The commit runs the whole operation at its own revision, like one that was sent whole. What
 //! servers were sent in advance only shortens its batch, so a wrong prediction changes no result.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::StateMachine;
 use crate::batch::bulk::NumberSet;
 use crate::format::{decode, encode};
-use crate::request::staging::{PartId, RulePart, StagedKind, StagedRules};
+use crate::request::upload::{PartId, RulePart, UploadKind, UploadedRules};
 use crate::{Change, Operation, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission};
 
 /// Long enough for several retries of an import that is too long for one request's timeout.
@@ -24,8 +24,8 @@ const MAX_BYTES_PER_TOKEN: usize = 48 << 20;
 const MAX_NAMED_TOKEN_BYTES: usize = 2 * MAX_BYTES_PER_TOKEN;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct StagedPart {
-    /// The encoded [`Operation::StageRules`].
+pub(super) struct UploadedPart {
+    /// The encoded [`Operation::UploadPart`].
     operation: Bytes,
     /// The indexes of the rules that every server holds.
     streamed_indexes: NumberSet,
@@ -34,21 +34,21 @@ pub(super) struct StagedPart {
     expires_at_ms: u64,
 }
 
-pub(super) type StagedParts = BTreeMap<PartId, StagedPart>;
+pub(super) type UploadedParts = BTreeMap<PartId, UploadedPart>;
 
-/// For each rule of each list that is being committed, its part and its index in [`StagedRules`].
-pub(super) type StagedLocations = BTreeMap<Option<Arc<str>>, Vec<Option<(PartId, u64)>>>;
+/// For each rule of each list that is being committed, its part and its index in [`UploadedRules`].
+pub(super) type PartLocations = BTreeMap<Option<Arc<str>>, Vec<Option<(PartId, u64)>>>;
 
 impl StateMachine {
-    pub(super) fn stage_rules(&mut self, part: &RulePart, submission: &Submission) -> Reply {
+    pub(super) fn upload_part(&mut self, part: &RulePart, submission: &Submission) -> Reply {
         let (operation, token) = (submission.split_operation()?.1, &submission.author.token);
         let id = PartId::new(operation);
         let expires_at_ms = self.state.time_ms().saturating_add(PART_RETENTION_MS);
-        if let Some(staged) = self.staged_parts.get_mut(&id) {
-            staged.expires_at_ms = expires_at_ms;
+        if let Some(uploaded) = self.uploaded_parts.get_mut(&id) {
+            uploaded.expires_at_ms = expires_at_ms;
             return Ok(self.build_outcome(None));
         }
-        self.check_staging_room(token.as_ref(), operation.len())?;
+        self.check_upload_room(token.as_ref(), operation.len())?;
         let (mut streamed_indexes, mut specs) = (NumberSet::default(), Vec::new());
         let entries = (part.lists.iter())
             .flat_map(|(feed, specs)| specs.iter().map(move |spec| (feed, spec)));
@@ -62,30 +62,30 @@ impl StateMachine {
             }
         }
         if !specs.is_empty() {
-            let rules = StagedRules {
+            let rules = UploadedRules {
                 id,
                 rule_count: specs.len(),
                 specs: encode(&specs),
             };
-            self.commit_change(Change::Setting(Setting::RulesStaged(rules)));
+            self.commit_change(Change::Setting(Setting::PartUploaded(rules)));
         }
-        let staged = StagedPart {
+        let uploaded = UploadedPart {
             operation: Bytes::copy_from_slice(operation),
             streamed_indexes,
             token: token.clone(),
             expires_at_ms,
         };
-        self.staged_parts.insert(id, staged);
+        self.uploaded_parts.insert(id, uploaded);
         Ok(self.build_outcome(None))
     }
 
-    fn check_staging_room(
+    fn check_upload_room(
         &self,
         token: Option<&Arc<str>>,
         added_bytes: usize,
     ) -> Result<(), Refusal> {
         let (mut own_bytes, mut named_bytes) = (added_bytes, added_bytes);
-        for part in self.staged_parts.values() {
+        for part in self.uploaded_parts.values() {
             // The entry's own size bounds the number of short parts.
             let byte_count = part.operation.len().max(1024);
             own_bytes += byte_count * usize::from(part.token.as_ref() == token);
@@ -103,27 +103,27 @@ impl StateMachine {
     }
 
     /// Runs the operation of `kind` with the rules of the parts `ids`, and removes those parts.
-    pub(super) fn commit_staged_rules(
+    pub(super) fn commit_upload(
         &mut self,
-        kind: &StagedKind,
+        kind: &UploadKind,
         ids: &[PartId],
         preconditions: &Preconditions,
         submission: &Submission,
     ) -> Reply {
-        let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), StagedLocations::new());
-        let mut remaining = self.staged_parts.clone();
+        let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), PartLocations::new());
+        let mut remaining = self.uploaded_parts.clone();
         for id in ids {
-            let staged =
+            let uploaded =
                 (remaining.remove(id)).filter(|part| part.token == submission.author.token);
-            let staged = staged.ok_or_else(|| {
+            let uploaded = uploaded.ok_or_else(|| {
                 RefusalKind::Unavailable.with_message(
                     "a part of the import has expired, or a request with the same Idempotency-Key has used it; retry",
                 )
             })?;
-            let Operation::StageRules(part) = decode(&staged.operation)? else {
+            let Operation::UploadPart(part) = decode(&uploaded.operation)? else {
                 continue;
             };
-            let mut streamed = (0..).zip(staged.streamed_indexes.iter()).peekable();
+            let mut streamed = (0..).zip(uploaded.streamed_indexes.iter()).peekable();
             let mut part_locations = (0..).map(|index| {
                 let entry = streamed.next_if(|(_, streamed_index)| *streamed_index == index);
                 entry.map(|(position, _)| (*id, position))
@@ -134,28 +134,28 @@ impl StateMachine {
                 lists.entry(feed).or_default().append(&mut specs);
             }
         }
-        self.batch.staged_locations = locations;
+        self.batch.part_locations = locations;
         let reply = self.execute_once_per_key(&kind.join_lists(lists), preconditions, submission);
-        self.batch.staged_locations.clear();
-        self.remove_staged_parts(|id, _| !remaining.contains_key(id));
+        self.batch.part_locations.clear();
+        self.remove_uploaded_parts(|id, _| !remaining.contains_key(id));
         reply
     }
 
-    pub(super) fn expire_staged_parts(&mut self) {
+    pub(super) fn expire_uploaded_parts(&mut self) {
         let time_ms = self.state.time_ms();
-        self.remove_staged_parts(|_, part| part.expires_at_ms <= time_ms);
+        self.remove_uploaded_parts(|_, part| part.expires_at_ms <= time_ms);
     }
 
-    fn remove_staged_parts(&mut self, is_removed: impl Fn(&PartId, &StagedPart) -> bool) {
+    fn remove_uploaded_parts(&mut self, is_removed: impl Fn(&PartId, &UploadedPart) -> bool) {
         let removed = self
-            .staged_parts
+            .uploaded_parts
             .extract_if(.., |id, part| is_removed(id, part));
         let streamed_ids: Arc<[_]> = removed
             .map(|(id, _)| id)
-            .filter(|id| self.state.staged_rules().contains_key(id))
+            .filter(|id| self.state.uploaded_rules().contains_key(id))
             .collect();
         if !streamed_ids.is_empty() {
-            self.commit_change(Change::Setting(Setting::StagedRulesRemoved(streamed_ids)));
+            self.commit_change(Change::Setting(Setting::PartsReleased(streamed_ids)));
         }
     }
 

@@ -51,7 +51,7 @@ fn list_timeless_rules(fleet: &Fleet) -> Vec<Rule> {
 }
 
 #[test]
-fn staged_writes_have_the_results_of_unstaged_ones() {
+fn uploads_have_the_results_of_whole_requests() {
     let build_varied_spec = |index: u32| RuleSpec {
         ttl: index
             .is_multiple_of(3)
@@ -81,18 +81,18 @@ fn staged_writes_have_the_results_of_unstaged_ones() {
         build_import(100_000),
         build_feed(0..0, 1),
     ];
-    let [mut unstaged, mut staged] = [FeatureLevel::V3, FeatureLevel::V4]
+    let [mut whole, mut uploaded] = [FeatureLevel::V3, FeatureLevel::V4]
         .map(|level| Fleet::start_from(&TestLog::with_level(build_policy(), level).machine));
     for operation in operations {
-        let [expected, actual] = [&mut unstaged, &mut staged].map(|fleet| {
+        let [expected, actual] = [&mut whole, &mut uploaded].map(|fleet| {
             let reply = fleet.execute_operation(0, operation.clone());
             reply.map(|outcome| (outcome.rule, outcome.effect))
         });
         assert_eq!(actual, expected);
-        assert!(list_timeless_rules(&staged) == list_timeless_rules(&unstaged));
-        assert_agents_equal_leader(&mut staged);
+        assert!(list_timeless_rules(&uploaded) == list_timeless_rules(&whole));
+        assert_agents_equal_leader(&mut uploaded);
     }
-    assert!(staged.leader_state().revision() > unstaged.leader_state().revision());
+    assert!(uploaded.leader_state().revision() > whole.leader_state().revision());
 }
 
 #[test]

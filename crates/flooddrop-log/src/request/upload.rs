@@ -14,7 +14,7 @@ use super::{Operation, RuleSpec};
 /// A part takes the leader about 30 ms on a 20 Mbit/s link, with four followers and 16 streams.
 const PART_BYTES: usize = 8 << 10;
 
-/// The hash of an encoded [`Operation::StageRules`], so that no other part can take its place.
+/// The hash of an encoded [`Operation::UploadPart`], so that no other part can take its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartId([u8; 16]);
 
@@ -38,16 +38,16 @@ pub struct RulePart {
 
 /// The rules of a part that every server holds: those that the commit will probably create.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StagedRules {
+pub struct UploadedRules {
     pub(crate) id: PartId,
     pub(crate) rule_count: usize,
     /// An encoded `Vec<RuleSpec>`.
     pub(crate) specs: Bytes,
 }
 
-/// The operation whose rules were staged.
+/// The operation whose rules were uploaded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum StagedKind {
+pub enum UploadKind {
     /// [`Operation::Import`].
     Import,
     /// [`Operation::ImportWithFeeds`].
@@ -56,7 +56,7 @@ pub enum StagedKind {
     ReplaceFeed(Arc<str>),
 }
 
-impl StagedKind {
+impl UploadKind {
     /// Separates a write of many rules into its kind and its lists, or returns any other operation.
     pub(crate) fn split_operation(operation: &mut Operation) -> Option<(Self, Vec<RuleList>)> {
         use std::mem::take;

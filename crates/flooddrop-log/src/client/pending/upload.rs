@@ -9,14 +9,14 @@ use super::{PendingRequests, REQUEST_TIMEOUT, Request, RequestId};
 use crate::format::encode;
 use crate::preconditions::hash_idempotency_key;
 use crate::request::Priority;
-use crate::request::staging::{PartId, StagedKind, build_parts};
+use crate::request::upload::{PartId, UploadKind, build_parts};
 use crate::{LogState, Operation, Refusal, RefusalKind, Reply};
 
 /// About 2,000 addresses. A shorter list delays others less than its parts would delay the list.
-const MIN_STAGED_BYTES: usize = 32 << 10;
+const MIN_UPLOAD_BYTES: usize = 32 << 10;
 
 /// A request whose parts are on their way.
-pub(super) struct StagingRequest {
+pub(super) struct Upload {
     commit: Request,
     deadline: MonotonicTime,
     part_count: usize,
@@ -39,14 +39,14 @@ impl PendingRequests {
         ) && request.operation.get_priority() == Priority::Routine;
         let encoded = (is_list && state.feature_level() >= FeatureLevel::V4)
             .then(|| encode(&request.operation));
-        let Some(encoded) = encoded.filter(|encoded| encoded.len() >= MIN_STAGED_BYTES) else {
+        let Some(encoded) = encoded.filter(|encoded| encoded.len() >= MIN_UPLOAD_BYTES) else {
             return self.queue_request(now, state, id, request, deadline);
         };
         super::check_operation_bytes(encoded.len())?;
-        let Some((kind, mut lists)) = StagedKind::split_operation(&mut request.operation) else {
+        let Some((kind, mut lists)) = UploadKind::split_operation(&mut request.operation) else {
             return self.queue_request(now, state, id, request, deadline);
         };
-        // The log takes the same fingerprint of a request that is not staged.
+        // The log takes the same fingerprint of a request that is sent whole.
         (request.preconditions.fingerprint).get_or_insert_with(|| xxh3_64(&encoded));
         if request.preconditions.refusal.is_some() {
             lists.clear();
@@ -56,12 +56,12 @@ impl PendingRequests {
         let (mut parts, mut unanswered_parts) = (Vec::new(), BTreeSet::new());
         for operation in build_parts(scope, lists)
             .into_iter()
-            .map(Operation::StageRules)
+            .map(Operation::UploadPart)
         {
             let part_id = PartId::new(&encode(&operation));
             parts.push(part_id);
             // An earlier attempt with the same key has saved it.
-            if state.staged_rules().contains_key(&part_id) {
+            if state.uploaded_rules().contains_key(&part_id) {
                 continue;
             }
             let part = Request {
@@ -76,17 +76,17 @@ impl PendingRequests {
             unanswered_parts.insert(part_request_id);
         }
         let part_count = parts.len();
-        request.operation = Operation::CommitStaged { kind, parts };
+        request.operation = Operation::CommitUpload { kind, parts };
         if unanswered_parts.is_empty() {
             return self.queue_request(now, state, id, request, deadline);
         }
-        let staging = StagingRequest {
+        let upload = Upload {
             commit: request,
             deadline,
             part_count,
             unanswered_parts,
         };
-        self.staging_requests.insert(id, staging);
+        self.uploads.insert(id, upload);
         Ok(())
     }
 
@@ -104,25 +104,25 @@ impl PendingRequests {
         reply: Reply,
     ) -> Option<(RequestId, Reply)> {
         // A request's parts take the IDs that follow its own.
-        let parent = self.staging_requests.range_mut(..id).next_back();
-        let Some((&parent_id, staging)) =
-            parent.filter(|(_, staging)| staging.unanswered_parts.contains(&id))
+        let parent = self.uploads.range_mut(..id).next_back();
+        let Some((&parent_id, upload)) =
+            parent.filter(|(_, upload)| upload.unanswered_parts.contains(&id))
         else {
             return Some((id, reply));
         };
-        staging.unanswered_parts.remove(&id);
-        if reply.is_ok() && !staging.unanswered_parts.is_empty() {
+        upload.unanswered_parts.remove(&id);
+        if reply.is_ok() && !upload.unanswered_parts.is_empty() {
             return None;
         }
-        let staging = self.staging_requests.remove(&parent_id)?;
-        let saved_count = staging.part_count - staging.unanswered_parts.len() - 1;
-        self.remove_requests(staging.unanswered_parts);
+        let upload = self.uploads.remove(&parent_id)?;
+        let saved_count = upload.part_count - upload.unanswered_parts.len() - 1;
+        self.remove_requests(upload.unanswered_parts);
         let refusal = match reply {
-            Ok(_) => self.queue_request(self.last_polled_at, state, parent_id, staging.commit, staging.deadline).err()?,
+            Ok(_) => self.queue_request(self.last_polled_at, state, parent_id, upload.commit, upload.deadline).err()?,
             Err(refusal) if refusal.kind == RefusalKind::Unavailable => refusal.kind.with_message(format!(
                 "only {saved_count} of the list's {} parts reached the rule log in time, so this request changed no rule; \
                  a retry with the same Idempotency-Key continues it",
-                staging.part_count
+                upload.part_count
             )),
             Err(refusal) => refusal,
         };
