@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub(crate) struct CountingStream<S> {
-    socket: S,
+    pub(crate) socket: S,
     pub(crate) received_byte_count: Arc<AtomicUsize>,
 }
 

@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::counting_stream::CountingStream;
 use crate::failure_log::FailureLog;
 use crate::quic::{PathState, QuicEndpoint};
-use crate::socket::connect_tcp;
+use crate::socket::{connect_tcp, raise_priority};
 use crate::stalled_paths::StalledPaths;
 use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
 use crate::{Connection, Emulator, Listener};
@@ -162,7 +162,7 @@ impl Network {
     pub async fn connect(&self, endpoint: Endpoint, service: Service) -> io::Result<Connection> {
         let prefers_quic = service == Service::Log && *self.path_state.borrow() != PathState::Clear;
         let Some(quic) = self.get_quic_endpoint().filter(|_| prefers_quic) else {
-            return self.connect_tls(endpoint, service).await;
+            return self.connect_tls(endpoint, service, false).await;
         };
         let over_quic = async {
             self.emulator.wait_for_handshake(endpoint.identity).await;
@@ -170,7 +170,7 @@ impl Network {
         };
         let over_tcp = async {
             sleep(TCP_FALLBACK_DELAY).await;
-            Box::pin(self.connect_tls(endpoint, service)).await
+            Box::pin(self.connect_tls(endpoint, service, false)).await
         };
         tokio::select! {
             Ok(connection) = over_quic => Ok(connection),
@@ -178,7 +178,21 @@ impl Network {
         }
     }
 
-    async fn connect_tls(&self, endpoint: Endpoint, service: Service) -> io::Result<Connection> {
+    /// Connects over TCP, for short messages that go first when they leave this host.
+    pub async fn connect_with_priority(
+        &self,
+        endpoint: Endpoint,
+        service: Service,
+    ) -> io::Result<Connection> {
+        self.connect_tls(endpoint, service, true).await
+    }
+
+    async fn connect_tls(
+        &self,
+        endpoint: Endpoint,
+        service: Service,
+        has_priority: bool,
+    ) -> io::Result<Connection> {
         let name =
             ServerName::try_from(format_dns_name(endpoint.identity)).map_err(io::Error::other)?;
         let connector = TlsConnector::from(self.tls.clients[service as usize].clone());
@@ -190,6 +204,9 @@ impl Network {
             if service == Service::Log {
                 // An orderly close would go on retransmitting an abandoned proposal.
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+            }
+            if has_priority {
+                raise_priority(&socket)?;
             }
             let handshake = connector.connect(name, CountingStream::from(socket));
             (self.stalled_paths.monitor_handshake(
@@ -225,6 +242,10 @@ impl Network {
         let session = stream.get_ref().1;
         let protocol = session.alpn_protocol().unwrap_or_default();
         let (peer, service) = authorize_peer(session.peer_certificates(), protocol)?;
+        // What a replica sends on such a connection are its votes and acknowledgements.
+        if service == Service::Raft {
+            raise_priority(&stream.get_ref().0.socket)?;
+        }
         Ok(Connection::from_tls(self, peer, service, stream.into()))
     }
 

@@ -14,6 +14,15 @@ const MAX_SEGMENT_BYTES: u32 = 1280 - 40 - 20;
 /// Keeps packets within the 576 bytes that every IPv4 host accepts.
 const SMALL_SEGMENT_BYTES: u32 = 576 - 20 - 20;
 
+/// `TC_PRIO_INTERACTIVE`, the highest that needs no capability.
+const HIGH_PRIORITY: u32 = 6;
+
+/// Lets the packets of `socket` overtake others in this host's queueing discipline. It sets no DSCP,
+/// because networks on the way may drop or police a class that they have not agreed to.
+pub(crate) fn raise_priority(socket: &TcpStream) -> io::Result<()> {
+    SockRef::from(socket).set_priority(HIGH_PRIORITY)
+}
+
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4(),

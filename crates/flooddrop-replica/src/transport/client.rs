@@ -142,7 +142,7 @@ fn fail_calls(pending_calls: &PendingCalls, cause: &str) {
 }
 
 impl Session {
-    fn open(peer: &Peer) -> Self {
+    fn open(peer: &Peer, channel: Channel) -> Self {
         let (network, endpoint) = (peer.network.clone(), peer.endpoint);
         let is_upgraded = Arc::clone(&peer.is_upgraded);
         let (queue, queued_messages) = mpsc::unbounded_channel();
@@ -152,7 +152,15 @@ impl Session {
         let progress_time = Arc::clone(&last_progress_time);
         let task = tokio::spawn(async move {
             let session = async {
-                let connection = network.connect(endpoint, Service::Raft).await?;
+                let connection = match channel {
+                    Channel::Control => {
+                        network
+                            .connect_with_priority(endpoint, Service::Raft)
+                            .await?
+                    }
+                    // A snapshot with priority would stop the stream, and delay heartbeats again.
+                    Channel::Bulk => network.connect(endpoint, Service::Raft).await?,
+                };
                 is_upgraded.store(!connection.is_peer_outdated, Ordering::Relaxed);
                 run_session(connection, queued_messages, &calls, &progress_time).await
             };
@@ -253,7 +261,9 @@ impl Peer {
     fn get_session(&self, channel: Channel) -> Session {
         let session = &mut self.sessions.lock()[channel as usize];
         session.take_if(|session| session.pending_calls.lock().is_none());
-        session.get_or_insert_with(|| Session::open(self)).clone()
+        session
+            .get_or_insert_with(|| Session::open(self, channel))
+            .clone()
     }
 
     /// Queues `request` at once, and returns the future of its response.
