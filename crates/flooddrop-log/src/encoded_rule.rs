@@ -73,14 +73,27 @@ impl EncodedRule {
         }
     }
 
-    /// Encodes `rules` into buffers that they share.
-    pub(crate) fn encode_together(mut rules: impl Iterator<Item = Rule>) -> Vec<Self> {
+    /// Encodes the fields of `rule` that follow its match.
+    pub(crate) fn encode_tail(rule: &Rule) -> Vec<u8> {
+        let head = (
+            (rule.id, rule.version, rule.origin),
+            rule.action,
+            &rule.matcher,
+        );
+        encode_value(rule).split_off(encode_value(&head).len())
+    }
+
+    /// Returns the rule that `append_rule` encodes for each of `items`, in buffers that they share.
+    pub(crate) fn encode_together<T>(
+        mut items: impl Iterator<Item = T>,
+        mut append_rule: impl FnMut(&mut Vec<u8>, T),
+    ) -> Vec<Self> {
         const RULES_PER_BUFFER: usize = 256;
         let (mut encoded, mut bytes, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
         loop {
-            for rule in rules.by_ref().take(RULES_PER_BUFFER) {
+            for item in items.by_ref().take(RULES_PER_BUFFER) {
                 let start = bytes.len();
-                append_value(&mut bytes, &rule);
+                append_rule(&mut bytes, item);
                 ranges.push(start..bytes.len());
             }
             let (buffer, is_last) = (

@@ -190,12 +190,7 @@ impl LogState {
                     BatchEntry::Renewal { number, expiry_ms } => {
                         changes.push(self.apply_renewal(number, expiry_ms));
                     }
-                    BatchEntry::Bulk(bulk) => {
-                        let expanded = self.expand_changes(&bulk).into_iter();
-                        changes.extend(
-                            expanded.map(|change| self.apply_attributed_change(change, None)),
-                        );
-                    }
+                    BatchEntry::Bulk(bulk) => self.apply_bulk_change(&bulk, &mut changes),
                 }
             }
         }

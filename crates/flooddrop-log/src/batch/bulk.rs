@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Author, Mode, Origin, Rule, RuleId, SiteId};
+use bytes::Bytes;
+use flooddrop_core::{Action, Author, Match, Mode, Origin, Rule, RuleId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::BatchEntry;
-use crate::format::decode;
+use crate::format::{append_value, decode, encode};
 use crate::request::upload::PartId;
-use crate::{Change, EncodedRule, LogState, RuleSpec};
+use crate::{AppliedChange, Change, EncodedRule, LogState, RuleSpec};
 
 /// Ascending numbers, as runs: the gap before each, and its length.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,63 +114,123 @@ impl LogState {
         }
     }
 
-    /// Returns the changes that a replica made in this state and wrote as `bulk`.
-    pub(crate) fn expand_changes(&self, bulk: &BulkChange) -> Vec<Change> {
+    /// Applies the changes that a replica made in this state and wrote as `bulk`.
+    pub(crate) fn apply_bulk_change(
+        &mut self,
+        bulk: &BulkChange,
+        applied: &mut Vec<AppliedChange>,
+    ) {
         match bulk {
             BulkChange::Create {
                 context,
                 first_number,
                 parts,
             } => {
-                let mut changes = Vec::new();
+                let mut rules = Vec::new();
                 for (id, indexes) in parts {
-                    let uploaded = self.uploaded_rules().get(id);
-                    let specs: Option<Vec<RuleSpec>> =
-                        uploaded.and_then(|uploaded| decode(&uploaded.specs).ok());
-                    let specs = specs.unwrap_or_default();
-                    let selected = indexes
-                        .iter()
-                        .map_while(|index| specs.get(usize::try_from(index).ok()?));
-                    let numbers = first_number.wrapping_add(changes.len() as u64)..;
-                    let rules = std::iter::zip(selected, numbers).map(|(spec, number)| {
-                        self.build_operator_rule(RuleId::Global(number), spec, context)
-                    });
-                    changes.extend(
-                        EncodedRule::encode_together(rules)
-                            .into_iter()
-                            .map(Change::Create),
-                    );
+                    let number = first_number.wrapping_add(rules.len() as u64);
+                    rules.append(&mut self.build_uploaded_rules(id, indexes, number, context));
                 }
-                changes
+                self.apply_changes(rules.into_iter().map(Change::Create), applied);
             }
             BulkChange::Update {
                 context,
-                terms: (ttl, mode, sites),
+                terms,
                 numbers,
             } => {
                 let live = numbers
                     .iter()
                     .map_while(|number| self.rules().get(RuleId::Global(number)));
-                let rules = live.map(EncodedRule::decode).map(|previous| {
-                    let spec = RuleSpec {
-                        ttl: *ttl,
-                        mode: *mode,
-                        sites: sites.clone(),
-                        ..RuleSpec::new(previous.action, previous.matcher.clone())
-                    };
-                    self.build_next_version(&previous, &spec, context)
+                let rules = EncodedRule::encode_together(live, |bytes, previous| {
+                    let previous = previous.decode();
+                    let spec = build_spec(previous.action, previous.matcher.clone(), terms);
+                    append_value(bytes, &self.build_next_version(&previous, &spec, context));
                 });
-                EncodedRule::encode_together(rules)
-                    .into_iter()
-                    .map(Change::Update)
-                    .collect()
+                self.apply_changes(rules.into_iter().map(Change::Update), applied);
             }
             BulkChange::End(author, numbers) => {
-                let ids = numbers.iter().map(RuleId::Global).take(self.rules().len());
-                ids.map(|id| build_end(id, author.clone())).collect()
+                let ids: Vec<_> = numbers.iter().take(self.rules().len()).collect();
+                let ends = ids
+                    .into_iter()
+                    .map(|number| build_end(RuleId::Global(number), author.clone()));
+                self.apply_changes(ends, applied);
             }
         }
     }
+
+    fn apply_changes(
+        &mut self,
+        changes: impl ExactSizeIterator<Item = Change>,
+        applied: &mut Vec<AppliedChange>,
+    ) {
+        /// Without room for the batch's other changes, the first of them would move all of these.
+        const SPARE_CHANGES: usize = 1024;
+        if applied.capacity() - applied.len() < changes.len() {
+            applied.reserve(changes.len() + SPARE_CHANGES);
+        }
+        applied.extend(changes.map(|change| self.apply_attributed_change(change, None)));
+    }
+
+    /// Builds the bytes of [`Self::build_operator_rule`] without decoding a match, because each server
+    /// on a batch's way does this before it passes the batch on.
+    fn build_uploaded_rules(
+        &self,
+        id: &PartId,
+        indexes: &NumberSet,
+        first_number: u64,
+        context: &WriteContext,
+    ) -> Vec<EncodedRule> {
+        let part = self.uploaded_rules().get(id);
+        let entries: Option<Vec<(&[u8], RuleTerms)>> =
+            part.and_then(|part| decode(&part.entries).ok());
+        let entries = entries.unwrap_or_default();
+        let selected = indexes
+            .iter()
+            .map_while(|index| entries.get(usize::try_from(index).ok()?));
+        let mut last_tail: Option<(&RuleTerms, Vec<u8>)> = None;
+        EncodedRule::encode_together(
+            selected.zip(0..),
+            |bytes, ((action_and_match, terms), offset)| {
+                last_tail.take_if(|(last_terms, _)| *last_terms != terms);
+                let (_, tail) = last_tail.get_or_insert_with(|| {
+                    let template = build_spec(Action::Drop, Match::default(), terms);
+                    let rule = self.build_operator_rule(RuleId::Global(0), &template, context);
+                    (terms, EncodedRule::encode_tail(&rule))
+                });
+                let id = RuleId::Global(first_number.wrapping_add(offset));
+                append_value(bytes, &(id, 1_u32, Origin::Operator));
+                bytes.extend_from_slice(action_and_match);
+                bytes.extend_from_slice(tail);
+            },
+        )
+    }
+}
+
+fn build_spec(action: Action, matcher: Match, (ttl, mode, sites): &RuleTerms) -> RuleSpec {
+    RuleSpec {
+        ttl: *ttl,
+        mode: *mode,
+        sites: sites.clone(),
+        ..RuleSpec::new(action, matcher)
+    }
+}
+
+/// Encodes `specs` as [`crate::request::upload::UploadedRules::entries`].
+pub(crate) fn encode_entries(specs: &[&RuleSpec]) -> Bytes {
+    let build_entry = |spec: &&RuleSpec| {
+        let mut action_and_match = Vec::new();
+        append_value(&mut action_and_match, &(spec.action, &spec.matcher));
+        (
+            Bytes::from(action_and_match),
+            (spec.ttl, spec.mode, spec.sites.clone()),
+        )
+    };
+    encode(
+        &specs
+            .iter()
+            .map(build_entry)
+            .collect::<Vec<(Bytes, RuleTerms)>>(),
+    )
 }
 
 /// Returns the withdrawal of a rule without a suppression or, without an author, its expiry.

@@ -11,8 +11,8 @@ use flooddrop_core::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::batch::bulk::NumberSet;
-use crate::format::{decode, encode};
+use crate::batch::bulk::{NumberSet, encode_entries};
+use crate::format::decode;
 use crate::request::upload::{PartId, RulePart, UploadKind, UploadedRules};
 use crate::{Change, Operation, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission};
 
@@ -20,6 +20,9 @@ use crate::{Change, Operation, Preconditions, Refusal, RefusalKind, Reply, Setti
 const PART_RETENTION_MS: u64 = 120_000;
 /// Two requests of the greatest size.
 const MAX_BYTES_PER_TOKEN: usize = 48 << 20;
+/// A token with a rule quota gets this much for each rule, so that few cannot fill the room of all.
+const BYTES_PER_QUOTA_RULE: usize = 2 << 10;
+const MIN_BYTES_PER_TOKEN: usize = 2 << 20;
 /// Named tokens together cannot take the room of the fleet's operator token.
 const MAX_NAMED_TOKEN_BYTES: usize = 2 * MAX_BYTES_PER_TOKEN;
 
@@ -61,11 +64,15 @@ impl StateMachine {
                 specs.push(spec);
             }
         }
+        // The commit refuses what exceeds the token's quota, and no server needs to receive that.
+        if !self.fits_rule_quota(token.as_ref(), specs.len()) {
+            (streamed_indexes, specs) = Default::default();
+        }
         if !specs.is_empty() {
             let rules = UploadedRules {
                 id,
                 rule_count: specs.len(),
-                specs: encode(&specs),
+                entries: encode_entries(&specs),
             };
             self.commit_change(Change::Setting(Setting::PartUploaded(rules)));
         }
@@ -77,6 +84,19 @@ impl StateMachine {
         };
         self.uploaded_parts.insert(id, uploaded);
         Ok(self.build_outcome(None))
+    }
+
+    fn get_rule_quota(&self, token: Option<&Arc<str>>) -> Option<usize> {
+        Some(self.state.tokens().get(token?)?.spec.get_rule_quota()? as usize)
+    }
+
+    fn fits_rule_quota(&self, token: Option<&Arc<str>>, added_count: usize) -> bool {
+        self.get_rule_quota(token).is_none_or(|quota| {
+            let own_parts =
+                (self.uploaded_parts.iter()).filter(|(_, part)| part.token.as_ref() == token);
+            let streamed = own_parts.filter_map(|(id, _)| self.state.uploaded_rules().get(id));
+            added_count + streamed.map(|rules| rules.rule_count).sum::<usize>() <= quota
+        })
     }
 
     fn check_upload_room(
@@ -91,10 +111,12 @@ impl StateMachine {
             own_bytes += byte_count * usize::from(part.token.as_ref() == token);
             named_bytes += byte_count * usize::from(part.token.is_some());
         }
-        if own_bytes > MAX_BYTES_PER_TOKEN || token.is_some() && named_bytes > MAX_NAMED_TOKEN_BYTES
-        {
+        let quota = self.get_rule_quota(token).unwrap_or(usize::MAX);
+        let max_own_bytes = (quota.saturating_mul(BYTES_PER_QUOTA_RULE))
+            .clamp(MIN_BYTES_PER_TOKEN, MAX_BYTES_PER_TOKEN);
+        if own_bytes > max_own_bytes || token.is_some() && named_bytes > MAX_NAMED_TOKEN_BYTES {
             return Err(RefusalKind::Overloaded.with_message(format!(
-                "unfinished imports have reached the limit of {MAX_BYTES_PER_TOKEN} bytes for one token, or \
+                "unfinished imports have reached the limit of {max_own_bytes} bytes for this token, or \
                  {MAX_NAMED_TOKEN_BYTES} for all named tokens; retry within {} s",
                 PART_RETENTION_MS / 1000
             )));

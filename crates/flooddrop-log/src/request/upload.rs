@@ -41,8 +41,8 @@ pub struct RulePart {
 pub struct UploadedRules {
     pub(crate) id: PartId,
     pub(crate) rule_count: usize,
-    /// An encoded `Vec<RuleSpec>`.
-    pub(crate) specs: Bytes,
+    /// For each rule, its encoded action and match as a byte string, then its TTL, mode and sites.
+    pub(crate) entries: Bytes,
 }
 
 /// The operation whose rules were uploaded.

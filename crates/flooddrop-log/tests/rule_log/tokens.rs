@@ -392,3 +392,20 @@ fn token_above_its_default_quota_keeps_its_rules_at_level_4() {
         (RefusalKind::RuleLimit, 1001)
     );
 }
+
+#[test]
+fn an_import_above_the_quota_is_not_streamed_and_its_room_is_bounded() {
+    let mut fleet = start_fleet(TokenSpec {
+        rule_quota: Some(1000),
+        ..build_spec()
+    });
+    let revision = fleet.leader_state().revision();
+    let reply = execute_with_token(&mut fleet, build_import(90_000));
+    assert_eq!(get_refusal_kind(reply), RefusalKind::RuleLimit);
+    assert!(fleet.leader_state().revision().0 <= revision.0 + 3);
+    let refusal = execute_with_token(&mut fleet, build_import(200_000)).unwrap_err();
+    assert!(
+        refusal.message.contains("2097152 bytes for this token"),
+        "{refusal}"
+    );
+}
