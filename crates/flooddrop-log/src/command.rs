@@ -14,6 +14,14 @@ const PRECONDITIONS_TAG: u8 = 127;
 /// The variant index of [`Operation::RaiseFeatureLevel`].
 const RAISE_FEATURE_LEVEL_INDEX: u8 = 10;
 
+/// In the position of the format version, says that a Zstandard frame with the entry follows.
+const COMPRESSED_ENTRY_TAG: u8 = 128;
+/// A shorter entry has too few submissions to repeat much.
+const MIN_COMPRESSED_BYTES: usize = 512;
+/// Above a full command and one more request of the greatest size.
+const MAX_ENTRY_BYTES: usize = 64 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
 /// The content of a new log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Genesis {
@@ -142,6 +150,15 @@ implement_extended_serde!(
     added: [required_level, clock_offset_ms]
 );
 
+fn decompress_entry(frame: &[u8]) -> Result<Vec<u8>, FormatError> {
+    let length = zstd::zstd_safe::get_frame_content_size(frame)
+        .ok()
+        .flatten();
+    let capacity = length.map_or(0, |length| usize::try_from(length).unwrap_or(usize::MAX));
+    zstd::bulk::decompress(frame, capacity.min(MAX_ENTRY_BYTES))
+        .map_err(|error| FormatError::Malformed(format!("a compressed entry: {error}")))
+}
+
 impl Command {
     /// Returns the command that creates a log at `level`.
     ///
@@ -176,15 +193,25 @@ impl Command {
             .push(Submission::new(self.time_ms, author, state, operation));
     }
 
-    /// Encodes the command as a consensus entry.
+    /// Encodes the command as a consensus entry. From feature level 4 on a long one is compressed,
+    /// because its four copies are otherwise half of what the leader sends.
     pub fn encode(&self) -> Bytes {
-        encode(self)
+        let entry = encode(self);
+        let is_compressed = self.required_level >= FeatureLevel::V4
+            && (MIN_COMPRESSED_BYTES..=MAX_ENTRY_BYTES).contains(&entry.len());
+        match is_compressed.then(|| zstd::bulk::compress(&entry, COMPRESSION_LEVEL)) {
+            Some(Ok(frame)) => [&[COMPRESSED_ENTRY_TAG], &frame[..]].concat().into(),
+            _ => entry,
+        }
     }
 
     /// Decodes a consensus entry. It fails if this release lacks the entry's feature level or one
     /// of its operations, and the replica must then stop.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let command: Self = decode(bytes)?;
+        let command: Self = match bytes {
+            [COMPRESSED_ENTRY_TAG, frame @ ..] => decode(&decompress_entry(frame)?)?,
+            _ => decode(bytes)?,
+        };
         if command.required_level > FeatureLevel::LATEST {
             return Err(FormatError::UnsupportedLevel(command.required_level));
         }

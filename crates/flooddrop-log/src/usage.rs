@@ -22,7 +22,7 @@ impl Usage {
         let max_request_count = match priority {
             Priority::Urgent => 131_072,
             Priority::Automatic => 8192,
-            Priority::Routine | Priority::Upload => 24_576,
+            Priority::Routine | Priority::Upload => 32_768,
         };
         if self.request_count >= max_request_count
             || self.byte_count + byte_count > MAX_PENDING_BYTES

@@ -36,6 +36,10 @@ impl LatencyFilter {
         };
     }
 
+    fn get_last_delay(&self) -> Duration {
+        self.last_samples[1].saturating_sub(self.minimum.unwrap_or_default())
+    }
+
     fn get_latency(&self) -> Duration {
         self.last_samples[0].min(self.last_samples[1])
     }
@@ -108,6 +112,11 @@ impl Latencies {
     pub(super) fn get_path_latency(&self) -> Duration {
         let commit_latency = self.get_min_commit_latency();
         commit_latency + self.delivery.minimum.unwrap_or(commit_latency)
+    }
+
+    /// Returns the delay of the last samples alone, which their own commands' bursts may have caused.
+    pub(super) fn get_last_delay(&self) -> Duration {
+        self.commit.get_last_delay() + self.delivery.get_last_delay()
     }
 
     pub(super) fn get_queueing_delay(&self) -> Duration {

@@ -252,3 +252,19 @@ fn the_level_is_not_raised_while_a_replica_is_outdated() {
         FeatureLevel::V2
     );
 }
+
+#[test]
+fn only_entries_of_level_4_are_compressed() {
+    let submission = TestLog::new(build_policy()).prepare_submission(0, &build_create(1));
+    let [plain, compressed] = [FeatureLevel::V3, FeatureLevel::V4].map(|required_level| {
+        let command = Command {
+            submissions: vec![submission.clone(); 100],
+            required_level,
+            ..Command::default()
+        };
+        assert_eq!(Command::decode(&command.encode()).as_ref(), Ok(&command));
+        command.encode()
+    });
+    assert!(plain[0] == flooddrop_log::FORMAT_VERSION && compressed.len() < plain.len() / 2);
+    assert!(Command::decode(&compressed[..compressed.len() - 1]).is_err());
+}

@@ -117,7 +117,7 @@ pub(crate) struct Fleet {
     pub(crate) commit_latency: Duration,
     /// Whether entries overtake the queue of the leader's link.
     pub(crate) has_raft_priority: bool,
-    /// Limits the throughput of consensus.
+    /// Limits the throughput of consensus, in bytes before compression.
     pub(crate) commit_time_per_byte: Duration,
     /// The leader's entries, with the times at which a majority has them.
     uncommitted_entries: VecDeque<(MonotonicTime, Bytes)>,
@@ -437,13 +437,17 @@ impl Fleet {
         if replica.poll_timeout() <= now {
             replica.handle_timeout(now);
             while let Some(entry) = replica.poll_command(now) {
-                let level = Command::decode(&entry).unwrap().required_level;
+                let command = Command::decode(&entry).unwrap();
+                let (level, byte_count) = (
+                    command.required_level,
+                    postcard::serialized_size(&command).unwrap(),
+                );
                 self.max_required_level = self.max_required_level.max(level);
                 let previous_time = self
                     .uncommitted_entries
                     .back()
                     .map_or(now, |(time, _)| *time);
-                let duration = self.commit_time_per_byte.mul_f64(entry.len() as f64);
+                let duration = self.commit_time_per_byte.mul_f64(byte_count as f64);
                 let raft_bytes = entry.len() * (REPLICA_COUNT - 1);
                 let sent_at = self.network.reserve_egress(now, identity, raft_bytes);
                 let sent_at = if self.has_raft_priority { now } else { sent_at };

@@ -185,15 +185,15 @@ fn a_server_that_starts_during_an_import_gets_the_parts_in_its_snapshot() {
 
 #[test]
 fn an_import_that_outlasts_its_timeout_continues_under_the_same_key() {
-    let mut fleet = LoadedFleet::start(8.0).fleet;
-    let import = build_import(120_000);
+    let mut fleet = LoadedFleet::start(20.0).fleet;
+    let import = crate::slow_links::build_random_import(70_000);
     let refusal = execute_with_key(&mut fleet, 0, import.clone()).unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::Unavailable);
     assert!(refusal.message.contains("changed no rule"), "{refusal}");
     assert!(fleet.leader_state().rules().is_empty());
     let mut retries = (1..10).map(|index| execute_with_key(&mut fleet, index, import.clone()));
     retries.find(Result::is_ok).unwrap().unwrap();
-    assert_eq!(fleet.leader_state().rules().len(), 120_000);
+    assert_eq!(fleet.leader_state().rules().len(), 70_000);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::support::{build_rule, wait_until};
+use super::support::wait_until;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn isolated_follower_does_not_raise_the_term() {
@@ -211,21 +211,21 @@ async fn leader_hands_over_before_it_shuts_down() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn snapshot_of_several_frames_reaches_an_empty_replica_over_a_wan() {
     let mut cluster = Cluster::start(3).await;
-    // The first write's entries are a third of its rules' size. The others cause the compaction.
-    for _ in 0..3 {
-        let feed = Operation::ReplaceFeed {
-            name: "feed".into(),
-            rules: (0..60_000).map(build_rule).collect(),
-        };
-        cluster.agent.submit_operation(feed).await.unwrap();
-    }
+    let feed = Operation::ReplaceFeed {
+        name: "feed".into(),
+        rules: (0..60_000).map(super::build_random_rule).collect(),
+    };
     let [leader, follower] = cluster.list_from_leader().await;
     let has_snapshot =
         async |index| (cluster.get_status(index).await.snapshot_bytes > 2 << 20).then_some(());
-    wait_until("the leader has compacted", async || {
-        has_snapshot(leader).await
-    })
-    .await;
+    // The entries of one write are far shorter than its rules, so it takes several to compact them.
+    for attempt in 0.. {
+        assert!(attempt < 20, "the leader has not compacted");
+        cluster.agent.submit_operation(feed.clone()).await.unwrap();
+        if has_snapshot(leader).await.is_some() {
+            break;
+        }
+    }
     cluster.fleet.set_conditions(&Conditions {
         wan_rtt_ms: 200.0,
         ..Conditions::default()

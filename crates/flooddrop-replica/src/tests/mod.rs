@@ -13,3 +13,9 @@ mod restore;
 pub(crate) mod support;
 mod transfers;
 mod upgrade;
+
+/// Returns a rule whose address does not compress, so that its entry has a known size.
+fn build_random_rule(index: u64) -> flooddrop_log::RuleSpec {
+    use rand::{RngExt, SeedableRng};
+    support::build_rule(rand::rngs::StdRng::seed_from_u64(index).random())
+}

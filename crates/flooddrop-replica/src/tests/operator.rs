@@ -498,7 +498,7 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
         .clone();
     let get_size = || member.store().size();
     let import_rules = async |numbers: std::ops::Range<u64>| {
-        let import = Operation::Import(numbers.map(super::support::build_rule).collect());
+        let import = Operation::Import(numbers.map(super::build_random_rule).collect());
         cluster.agent.submit_operation(import).await.unwrap();
     };
     import_rules(0..30_000).await;
@@ -507,8 +507,8 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
     })
     .await;
     // After an election on a busy machine an import is appended twice, which compacts the log.
-    for _ in 0..3 {
-        import_rules(30_000..50_000).await;
+    for _ in 0..6 {
+        import_rules(30_000..40_000).await;
         if get_size().bytes_after_snapshot > 256 << 10 {
             break;
         }
