@@ -44,6 +44,10 @@ round trip of 200 ms, and 500 Mbit/s for each replica. The egress budget is part
 | One hub does, before silence counted from its start | 1,747 | 1,700 | 21 |
 | Half of every tenth site does, hubs among them, before that change | 1,693 | 1,200 | 21 |
 
+The comparison with `--hubs 0` has only been run on a VM whose load average was 160 to 220, with two subscribers a site, so its latencies and rates are not valid. Without hubs, the leader
+sent 38 and 45 Mbit/s while the budget refused over 80% of routine writes. With hubs it sent 9 while the budget refused 70%. **Two more runs with hubs lost 84 and 90% of their urgent writes**, and had elections; the runs
+without hubs between them did not. They have no timeline, so it is open whether the VM or the handshakes with hubs caused that.
+
 In virtual time, a rule from another site took this long to reach every running server. The floor is 400 ms, or 500 through a hub.
 
 | Fault, as the rule is proposed | ms | Limit in 0.3.0's test |
