@@ -497,27 +497,26 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
         .unwrap()
         .clone();
     let get_size = || member.store().size();
-    let import_rules = async |numbers: std::ops::Range<u64>| {
-        let import = Operation::Import(numbers.map(super::build_random_rule).collect());
-        cluster.agent.submit_operation(import).await.unwrap();
+    let feed = Operation::ReplaceFeed {
+        name: "feed".into(),
+        rules: (0..30_000).map(super::build_random_rule).collect(),
     };
-    import_rules(0..30_000).await;
-    wait_until("the first import is compacted", async || {
-        (get_size().snapshot_bytes > 500_000).then_some(())
-    })
+    // Each write adds about 270 kB of entries. They must be too few for the periodic compaction.
+    wait_until(
+        "a snapshot has the feed, and entries follow it",
+        async || {
+            cluster.agent.submit_operation(feed.clone()).await.unwrap();
+            let size = get_size();
+            let entry_bytes = 256 << 10..size.snapshot_bytes / 2;
+            (size.snapshot_bytes > 1 << 20 && entry_bytes.contains(&size.bytes_after_snapshot))
+                .then_some(())
+        },
+    )
     .await;
-    // After an election on a busy machine an import is appended twice, which compacts the log.
-    for _ in 0..6 {
-        import_rules(30_000..40_000).await;
-        if get_size().bytes_after_snapshot > 256 << 10 {
-            break;
-        }
-    }
-    assert!(get_size().bytes_after_snapshot > 256 << 10);
     cluster.wipe_disks([follower]).await;
     cluster.start_replicas([follower]).await;
     cluster.check_replicas().await;
-    wait_until("the second import is compacted", async || {
+    wait_until("those entries are compacted", async || {
         let mut replicas = (0..3).filter(|index| *index != follower);
         let is_compacted = |index| {
             let state = cluster.get_lifecycle(index).state();
