@@ -61,7 +61,7 @@ impl TrialResults<'_> {
             .iter()
             .filter(|write| write.replied_at <= time);
         let revision = writes.filter_map(|write| write.outcome.ok()).max();
-        let cells = SERVER_PERCENTS.map(|percent| {
+        let cells = [50, 90, 99, 100].map(|percent| {
             let arrival = revision.and_then(|last| measurements.get_arrival_time(last, percent));
             let value =
                 arrival.map_or(f64::INFINITY, |end| convert_to_ms(end.saturating_sub(time)));
@@ -69,7 +69,7 @@ impl TrialResults<'_> {
             self.add_figure(&format!("current_{percent}_percent"), "ms", value, target)
         });
         (self.details).push(format!(
-            "first / 50 / 90 / 99 / 100% current in {} ms",
+            "50 / 90 / 99 / 100% current in {} ms",
             cells.join(" / ")
         ));
     }
