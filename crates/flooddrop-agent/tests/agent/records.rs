@@ -145,13 +145,18 @@ fn every_server_records_the_verified_author_of_a_change_without_a_rule() {
     client
         .send_request("PUT", "/v1/revocations/999", "")
         .expect_status(200);
-    let list_entries = || remote.get_json("/v1/history?category=policy")["entries"].take();
+    let list_entries = || {
+        let mut entries = remote.get_json("/v1/history?category=policy")["entries"].take();
+        // The policy of the first snapshot is recorded a moment later, possibly between these changes.
+        (entries.as_array_mut().unwrap()).retain(|entry| entry["type"] != "policy_loaded");
+        entries
+    };
     wait_until("the revocation arrives", || {
         list_entries()[0]["type"] == "revocation"
     });
     let entries = list_entries();
     assert_eq!(entries[0]["author"]["token"], "on-call");
-    assert_eq!(entries[1]["author"]["user"], "admin");
+    assert_eq!(entries[1]["author"]["user"], "admin", "{entries}");
 }
 
 #[test]
