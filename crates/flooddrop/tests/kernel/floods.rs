@@ -34,10 +34,10 @@ fn start_counted_connection(network: &TestNetwork) -> Programs {
     programs.start_script(clients, &format_quic_client(60, 10_000));
     let mut port = None;
     wait_until("the QUIC client has a socket", || {
-        let sockets = clients.run_command("ss -Hanu").unwrap();
-        port = sockets
-            .split_whitespace()
-            .nth(3)
+        let sockets = clients.run_command("ss -Hanup").unwrap();
+        // The replica has a UDP socket too.
+        port = (sockets.lines().find(|line| line.contains("gtlsclient")))
+            .and_then(|line| line.split_whitespace().nth(3))
             .and_then(|address| address.rsplit(':').next()?.parse::<u16>().ok());
         port.is_some()
     });
