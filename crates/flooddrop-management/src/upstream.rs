@@ -66,19 +66,21 @@ fn convert_session(session: &SessionStatus) -> Value {
     })
 }
 
-/// Returns `None` if the site has neither `uplink_bps` nor a router.
+/// The report is empty if the site has neither `uplink_bps` nor a router.
 pub(crate) async fn collect_report(
     context: &AgentContext,
-) -> Result<Option<UpstreamReport>, ControlStopped> {
+) -> Result<UpstreamReport, ControlStopped> {
     let control = &context.control;
-    (control.call_node(|node, now| Some(node.exporter()?.build_report(now)))).await
+    (control.call_node(|node, now| {
+        node.exporter()
+            .map(|exporter| exporter.build_report(now))
+            .unwrap_or_default()
+    }))
+    .await
 }
 
 pub(crate) async fn build_answer(context: &AgentContext) -> Result<UpstreamAnswer, ControlStopped> {
-    let (settings, report) = (
-        &context.config.agent,
-        collect_report(context).await?.unwrap_or_default(),
-    );
+    let (settings, report) = (&context.config.agent, collect_report(context).await?);
     let site = json!({
         "uplink_bps": settings.uplink_bps,
         "received_bps": settings.uplink_bps.map(|_| report.received_bps),

@@ -69,9 +69,7 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
             "Ongoing attacks at this site that pass, wholly or in part, in enforce mode, or saturate it";
     }
     metrics.add_traffic(&context.data_plane.get_totals());
-    if let Some(report) = collect_report(context).await? {
-        metrics.add_upstream(context, &report);
-    }
+    metrics.add_upstream(context, &collect_report(context).await?);
     metrics.add_node_counters(&node_counters);
     metrics.add_site_counters(&site_counters);
     metrics.add_gauge(

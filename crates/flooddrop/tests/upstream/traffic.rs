@@ -72,6 +72,8 @@ impl Uploads {
 
 /// Sends large DNS replies that nobody asked for, at `rate_bps` for `duration`.
 pub(crate) fn send_flood(internet: &Namespace, rate_bps: u64, duration: Duration) {
+    // On a busy machine, a sender of normal priority sends bursts, and the link is idle between them.
+    rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20).unwrap();
     let socket = FrameSocket::open(internet, "edge").unwrap();
     let (sources, mut random) = (
         SOURCE_PREFIX.parse::<Prefix>().unwrap(),
