@@ -73,7 +73,7 @@ impl StateMachine {
         };
         let is_own = |rule: &&&EncodedRule| rule.decode().author.token == author.token;
         let increase = added_count.saturating_sub(replaced.iter().filter(is_own).count());
-        let count = self.counts.by_token.get(name).copied().unwrap_or(0);
+        let count = self.counts.count_token_rules(name);
         if increase > 0 && count + increase > quota as usize {
             return Err(RefusalKind::RuleLimit.with_message(format!(
                 "token {name} has {count} rules, and {increase} more would exceed its rule_quota of {quota}"
@@ -115,6 +115,10 @@ impl RuleCounts {
 
     pub(super) fn count_automatic_rules(&self, destination: Prefix) -> usize {
         (self.automatic_by_destination.get(&destination).copied()).unwrap_or(0)
+    }
+
+    pub(super) fn count_token_rules(&self, name: &str) -> usize {
+        self.by_token.get(name).copied().unwrap_or(0)
     }
 
     fn adjust_counts(&mut self, rule: &Rule, difference: isize) {

@@ -99,8 +99,9 @@ impl StateMachine {
         })
     }
 
+    /// Discards the parts of a token that has uploaded more than its quota can need.
     fn check_upload_room(
-        &self,
+        &mut self,
         token: Option<&Arc<str>>,
         added_bytes: usize,
     ) -> Result<(), Refusal> {
@@ -112,8 +113,16 @@ impl StateMachine {
             named_bytes += byte_count * usize::from(part.token.is_some());
         }
         let quota = self.get_rule_quota(token).unwrap_or(usize::MAX);
-        let max_own_bytes = (quota.saturating_mul(BYTES_PER_QUOTA_RULE))
+        // A token that is above its quota may still replace the rules that it has.
+        let max_rule_count = quota.max(token.map_or(0, |name| self.counts.count_token_rules(name)));
+        let max_own_bytes = (max_rule_count.saturating_mul(BYTES_PER_QUOTA_RULE))
             .clamp(MIN_BYTES_PER_TOKEN, MAX_BYTES_PER_TOKEN);
+        if own_bytes > max_own_bytes && max_own_bytes < MAX_BYTES_PER_TOKEN {
+            self.remove_uploaded_parts(|_, part| part.token.as_ref() == token);
+            return Err(RefusalKind::RuleLimit.with_message(format!(
+                "unfinished imports exceed the limit of {max_own_bytes} bytes for this token, whose rule_quota is {quota}"
+            )));
+        }
         if own_bytes > max_own_bytes || token.is_some() && named_bytes > MAX_NAMED_TOKEN_BYTES {
             return Err(RefusalKind::Overloaded.with_message(format!(
                 "unfinished imports have reached the limit of {max_own_bytes} bytes for this token, or \

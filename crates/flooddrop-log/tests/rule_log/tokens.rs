@@ -408,4 +408,34 @@ fn an_import_above_the_quota_is_not_streamed_and_its_room_is_bounded() {
         refusal.message.contains("2097152 bytes for this token"),
         "{refusal}"
     );
+    // No retry can succeed, and the refused parts must not keep out the next import.
+    assert_eq!(refusal.kind, RefusalKind::RuleLimit);
+    let reply = execute_with_token(&mut fleet, build_import(5000));
+    assert!(reply.unwrap_err().message.contains("5000 more"));
+}
+
+#[test]
+fn a_token_above_its_quota_can_upload_its_feed_again() {
+    let mut fleet = start_fleet(build_spec());
+    let build_entry = |index| RuleSpec {
+        action: Action::Allow,
+        ..build_drop_spec(index)
+    };
+    let feed = Operation::ReplaceFeed {
+        name: "partners".into(),
+        rules: (0..180_000).map(build_entry).collect(),
+    };
+    execute_with_token(&mut fleet, feed.clone()).unwrap();
+    let spec = TokenSpec {
+        rule_quota: Some(1000),
+        ..build_spec()
+    };
+    for operation in [
+        Operation::RevokeToken(spec.name.clone()),
+        Operation::CreateToken(spec),
+    ] {
+        fleet.execute_operation(0, operation).unwrap();
+    }
+    fleet.wait_until_current(Duration::from_secs(10));
+    execute_with_token(&mut fleet, feed).unwrap();
 }
