@@ -13,6 +13,7 @@ mod overload;
 mod overrides;
 mod partial_faults;
 mod publishing;
+mod rounds;
 mod rule_scope;
 mod saturation;
 mod seeds;
