@@ -1,7 +1,7 @@
 //! Detection while servers lose packets before their filters.
 //!
 //! A flood that saturates a server harms it whatever the policy's threshold is, so the site lowers
-//! its thresholds to a share of that server's capacity. The evidence that a rule needs stays the same.
+//! its thresholds to what can explain the loss. The evidence that a rule needs stays the same.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,16 +15,19 @@ use crate::parameters::PARAMETERS;
 use crate::query::{MAX_CANDIDATE_COUNT, Tally};
 use crate::renewal::{ActiveRule, PagedRates, list_active_rules, select_renewed_rules};
 use crate::saturation::{Saturation, SaturationCause};
-use crate::summary::Summary;
 use crate::thresholds::Thresholds;
 use crate::verdict::{CountedCandidate, Verdict};
+use crate::volume::scale_count;
 
-/// The threshold is this fraction of the saturated servers' capacity. A rule needs 68% of it, so a
+/// The threshold is at least this fraction of the saturated servers' capacity. A rule needs 68% of it, so a
 /// flood gets one if it saturates servers that were at most 83% busy.
 const CAPACITY_DIVISOR: u64 = 4;
-/// A queue that has stalled receives almost nothing, so a capacity counts as at least the lost rate
-/// divided by this. A flood that causes such a loss is larger still.
-const MAX_OVERLOAD_FACTOR: u64 = 4;
+/// The threshold is at least this share of the lost rate, so a flood needs half of that rate. A crowd
+/// that times out sends bursts of FINs and retransmissions, which score as floods but are far smaller.
+const MIN_LOST_PERCENT: u64 = 75;
+/// While the loss lasts, the threshold rises at once, and falls by a quarter once in this many rounds.
+/// Rates are measured over a second, and the loss of a crowd varies faster.
+const DECAY_ROUND_COUNT: u64 = 8;
 /// No network stack is saturated by less.
 const MIN_THRESHOLD_PPS: u64 = 1024;
 /// The lowered threshold outlasts the last saturation, or renewal that needed it, by this time.
@@ -125,18 +128,25 @@ impl Detector {
         self.saturation.lowered.is_some()
     }
 
-    /// Lowers or restores the thresholds, as the `merged` summary says.
-    pub(super) fn follow_saturation(&mut self, now: MonotonicTime, merged: &Summary) {
-        let (state, site) = (&mut self.saturation, merged.extension.saturation);
+    /// Lowers or restores the thresholds, as the merged summary of `round` says.
+    pub(super) fn follow_saturation(&mut self, round: Round) {
+        let (state, site) = (&mut self.saturation, round.merged.extension.saturation);
         state.site = site;
         let threshold_pps = if site.lost_pps > 0 {
+            let held_pps = match site.held_threshold_pps {
+                // That of an earlier, larger flood would hide this one.
+                _ if round.now >= state.settled_time => 0,
+                pps if round.number.is_multiple_of(DECAY_ROUND_COUNT) => pps - pps / 4,
+                pps => pps,
+            };
             (state.hold_end_time, state.settled_time) =
-                (now + HOLD_DURATION, now + SETTLING_DURATION);
-            // A rule raises what a server receives, which must not raise the threshold of its flood.
-            let held_pps = Some(site.held_threshold_pps).filter(|pps| *pps > 0);
-            let capacity_pps = site.received_pps.max(site.lost_pps / MAX_OVERLOAD_FACTOR);
-            round_down((capacity_pps / CAPACITY_DIVISOR).max(MIN_THRESHOLD_PPS))
-                .min(held_pps.unwrap_or(u64::MAX))
+                (round.now + HOLD_DURATION, round.now + SETTLING_DURATION);
+            let current_pps = (site.received_pps / CAPACITY_DIVISOR).max(scale_count(
+                site.lost_pps,
+                MIN_LOST_PERCENT,
+                100,
+            ));
+            round_down(current_pps.max(held_pps).max(MIN_THRESHOLD_PPS))
         } else {
             site.held_threshold_pps
         };

@@ -141,3 +141,13 @@ fn server_that_hears_nobody_decides_alone_and_the_site_confirms() {
         fleet.assert_promises();
     }
 }
+
+/// A crowd's own retransmissions are such a vector.
+#[test]
+fn vector_that_explains_little_of_the_loss_gets_no_rule() {
+    let mut fleet = start_fleet(0, 3, 20);
+    start_load(&mut fleet, Vector::Web, 5);
+    start_load(&mut fleet, Vector::Ntp, 1);
+    fleet.run_for(4 * SECOND);
+    assert_eq!(list_causes(&fleet, 0), []);
+}
