@@ -165,7 +165,7 @@ fn overload_of_proposals_delays_no_other_sites_flood() {
 #[test]
 fn more_withdrawals_than_the_link_carries_leave_its_queue_short() {
     let mut loaded = LoadedFleet::start(20.0);
-    let report = loaded.run_load(5, 10_000, build_withdrawal);
+    let report = loaded.run_load(4, 25_000, build_withdrawal);
     assert!(
         report.max_urgent_latency <= MAX_URGENT_LATENCY,
         "{report:?}"

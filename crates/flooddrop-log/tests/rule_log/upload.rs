@@ -100,7 +100,7 @@ fn an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link() {
     let mut loaded = LoadedFleet::start(100.0);
     // The last two only move the expiry of all rules, which then end together.
     for operation in [
-        build_import(100_000),
+        crate::slow_links::build_random_import(100_000),
         build_feed(0..50_000, 100),
         build_feed(0..50_000, 2),
     ] {
