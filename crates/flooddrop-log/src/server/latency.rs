@@ -14,6 +14,10 @@ const MAX_DELIVERY_LATENCY: Duration = Duration::from_secs(2);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// Assumed before the first commit, so that a new leader starts at its least rate.
 const INITIAL_COMMIT_LATENCY: Duration = Duration::from_millis(200);
+/// A queue that drains must not count as much jitter, so one sample's fall counts at most this.
+const MAX_JITTER_SAMPLE: Duration = Duration::from_millis(50);
+/// The jitter is a moving average of about this many samples.
+const JITTER_SAMPLE_COUNT: u32 = 16;
 
 #[derive(Default)]
 struct LatencyFilter {
@@ -21,12 +25,18 @@ struct LatencyFilter {
     minimum: Option<Duration>,
     /// The lesser of two samples counts, so that one slow sync or a stalled thread is no congestion.
     last_samples: [Duration; 2],
+    /// The mean fall from one sample to the next. A queue that grows or stands has none.
+    jitter: Duration,
     /// The first sample of this log time or a later one replaces `minimum`.
     probe_time_ms: Option<u64>,
 }
 
 impl LatencyFilter {
     fn record_sample(&mut self, time_ms: u64, latency: Duration) {
+        let fall = self.last_samples[1]
+            .saturating_sub(latency)
+            .min(MAX_JITTER_SAMPLE);
+        self.jitter = (self.jitter * (JITTER_SAMPLE_COUNT - 1) + fall) / JITTER_SAMPLE_COUNT;
         let probe = self.probe_time_ms.take_if(|probe_ms| time_ms >= *probe_ms);
         (self.minimum, self.last_samples) = match self.minimum {
             Some(minimum) if probe.is_none() => {
@@ -112,6 +122,10 @@ impl Latencies {
     pub(super) fn get_path_latency(&self) -> Duration {
         let commit_latency = self.get_min_commit_latency();
         commit_latency + self.delivery.minimum.unwrap_or(commit_latency)
+    }
+
+    pub(super) fn get_jitter(&self) -> Duration {
+        self.commit.jitter + self.delivery.jitter
     }
 
     /// Returns the delay of the last samples alone, which their own commands' bursts may have caused.

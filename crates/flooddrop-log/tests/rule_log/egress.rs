@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use flooddrop_core::{MonotonicTime, RuleId};
 use flooddrop_log::{Operation, Proposal, RefusalKind, RequestId};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
+use crate::network::WAN_DELAY;
 
 const SITE_COUNT: usize = 16;
 /// The last site has no load, and sends only urgent writes.
@@ -25,6 +28,8 @@ pub(crate) struct LoadReport {
 
 pub(crate) struct LoadedFleet {
     pub(crate) fleet: Fleet,
+    /// Each commit takes up to this much longer, at random.
+    max_commit_jitter: Duration,
     write_count: u32,
     unanswered: Vec<(usize, RequestId)>,
     urgent_writes: Vec<(MonotonicTime, RequestId)>,
@@ -48,6 +53,7 @@ impl LoadedFleet {
         fleet.network.egress_bytes_per_s = Some(egress_mbit_per_s * 125_000.0);
         Self {
             fleet,
+            max_commit_jitter: Duration::ZERO,
             write_count: 0,
             unanswered: Vec::new(),
             urgent_writes: Vec::new(),
@@ -62,7 +68,12 @@ impl LoadedFleet {
         build_write: fn(u32) -> Operation,
     ) -> LoadReport {
         let mut report = LoadReport::default();
+        let mut random = SmallRng::seed_from_u64(self.write_count.into());
         for step in 0..duration_s * 100 {
+            if !self.max_commit_jitter.is_zero() {
+                self.fleet.commit_latency =
+                    WAN_DELAY * 2 + self.max_commit_jitter.mul_f64(random.random());
+            }
             for _ in 0..writes_per_s / 100 {
                 self.write_count += 1;
                 let site = self.write_count as usize % QUIET_SITE;
@@ -191,4 +202,18 @@ fn a_longer_path_to_the_majority_is_no_overload() {
     loaded.run_load(3, 10_000, build_create);
     loaded.fleet.commit_latency += Duration::from_millis(150);
     assert_eq!(loaded.run_load(6, 10_000, build_create).refused_count, 0);
+}
+
+#[test]
+fn jitter_from_a_busy_host_is_no_overload() {
+    for jitter_ms in [100, 200] {
+        let mut loaded = LoadedFleet::start(1000.0);
+        loaded.run_load(2, 3000, build_create);
+        loaded.max_commit_jitter = Duration::from_millis(jitter_ms);
+        let report = loaded.run_load(15, 3000, build_create);
+        assert!(
+            report.refused_count == 0 && loaded.unanswered.len() < 3000,
+            "{jitter_ms} ms: {report:?}"
+        );
+    }
 }
