@@ -89,4 +89,4 @@ One server, 100 exports, one run each:
 | The same with 2,000 rules | 68 ms | 5 ms |
 
 Each entry is now widened once, only its own conditions are compared, and a round looks up its 64 heaviest groups of samples.
-The subtraction still runs on every server's control thread, at each change of the allowlist or the policy while routes exist.
+The subtraction still runs on every server's control thread; `bugs/allowlist-change-stalls-exporting-site.md` made it incremental.

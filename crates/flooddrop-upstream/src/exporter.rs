@@ -22,6 +22,9 @@ use crate::{
     CollateralLimits, DropRule, Refusal, RuleState, ServerView, SessionSummary, UpstreamSummary,
 };
 
+/// A removed exclusion widens the routes at most this often, since that reads the whole allowlist.
+const WIDENING_INTERVAL: Duration = Duration::from_secs(3);
+
 /// The settings of an [`Exporter`]. Every server of a site needs the same.
 #[derive(Clone, Debug)]
 pub struct ExportConfig {
@@ -85,6 +88,9 @@ pub struct Exporter {
     next_plan_transfer_time: MonotonicTime,
     states: BTreeMap<ExportKey, ExportState>,
     table: RouteTable,
+    /// When `table` is rebuilt, if it may still spare an exclusion that has ended.
+    widening_time: Option<MonotonicTime>,
+    earliest_widening_time: MonotonicTime,
     speakers: Speakers,
     sessions: SessionSummary,
     /// The version of the routes that `sessions` describes.
@@ -121,6 +127,8 @@ impl Exporter {
             next_plan_transfer_time: MonotonicTime::ZERO,
             states: BTreeMap::new(),
             table: RouteTable::default(),
+            widening_time: None,
+            earliest_widening_time: MonotonicTime::ZERO,
             sessions: SessionSummary::default(),
             session_route_version: 0,
             announced_revision: Revision(0),
@@ -195,8 +203,29 @@ impl Exporter {
         self.update_routes(now, view);
     }
 
+    /// Cuts the `added` exclusions out of the routes at once, without reading the others. If
+    /// `has_removals`, the routes also widen within 3 s.
+    pub fn edit_exclusions(
+        &mut self,
+        now: MonotonicTime,
+        added: impl Iterator<Item = Match>,
+        has_removals: bool,
+        view: &impl ServerView,
+    ) {
+        self.exclusion_revision = view.get_revision().unwrap_or_default();
+        if has_removals {
+            self.widening_time = Some(self.earliest_widening_time);
+        }
+        (self.table).add_exclusions(&self.plan.exports, added, self.config.max_routes);
+        self.update_routes(now, view);
+    }
+
     /// Follows the plan and the rules. A server announces only the exports whose rule it enforces.
     fn update_routes(&mut self, now: MonotonicTime, view: &impl ServerView) {
+        if self.widening_time.take_if(|time| now >= *time).is_some() {
+            self.earliest_widening_time = now + WIDENING_INTERVAL;
+            self.table.discard_translations();
+        }
         let mut old_states = std::mem::take(&mut self.states);
         let mut exports = Vec::new();
         for export in &self.plan.exports {

@@ -23,43 +23,54 @@ pub(crate) const MAX_CUT_COUNT: usize = 1024;
 /// Bounds the time that the entries at one victim take, even if they do not overlap its flood.
 pub(crate) const MAX_EXCLUSION_COUNT: usize = 16_384;
 
-/// The routes of one export, largest first, each with its share of the export's addresses.
-type Translation = Result<Vec<(FlowSpecMatch, f64)>, Refusal>;
-
-/// An export's region, while exclusions are subtracted from it.
-struct Remainder<'a> {
-    export: &'a Export,
+/// An export's region without the exclusions, and its routes.
+#[derive(Debug)]
+struct Translation {
     region: Result<Region, Refusal>,
-    exclusion_count: usize,
     cut_count: usize,
+    /// Largest first, each with its share of the region's addresses. `None` after `region` has changed.
+    routes: Option<Vec<(FlowSpecMatch, f64)>>,
 }
 
-impl<'a> Remainder<'a> {
-    fn new(export: &'a Export, own_addresses: &BTreeSet<Prefix>, protected: &[Prefix]) -> Self {
+impl Translation {
+    fn new(export: &Export, own_addresses: &BTreeSet<Prefix>, view: &impl ServerView) -> Self {
         let inside = own_addresses.range(export.victim..);
         let inside = inside.take_while(|address| export.victim.covers(address));
         let values = inside.map(|address| address.bits() >> (128 - address.length()));
         let mut region = export.region.clone();
         region.remove_values(Dimension::Destination, &ValueSet::from_values(values));
-        let region = if !covers_destinations(protected, &export.rule.matcher) {
+        let region = if !covers_destinations(view.get_protected_prefixes(), &export.rule.matcher) {
             Err(Refusal::Unprotected)
         } else if region.is_empty() {
             Err(Refusal::OwnAddress)
         } else {
             Ok(region)
         };
-        Self {
-            export,
+        let mut translation = Self {
             region,
-            exclusion_count: 0,
             cut_count: 0,
+            routes: None,
+        };
+        // A rule whose whole destination is observed is disabled, unless a longer prefix is enforced.
+        let mut exclusion_count = 0;
+        for prefix in (view.iter_observed_prefixes()).filter(|prefix| export.victim.covers(prefix))
+        {
+            let exclusion = Match::from_destination(prefix).into();
+            translation.subtract_exclusion(export, &exclusion, &mut exclusion_count);
         }
+        translation
     }
 
-    fn subtract_exclusion(&mut self, exclusion: &Exclusion) {
+    /// Adds 1 to `exclusion_count` if `exclusion` applies to the victim.
+    fn subtract_exclusion(
+        &mut self,
+        export: &Export,
+        exclusion: &Exclusion,
+        exclusion_count: &mut usize,
+    ) {
         let Export {
             victim, constants, ..
-        } = self.export;
+        } = export;
         let entry = &exclusion.entry;
         let Ok(region) = &mut self.region else { return };
         if entry.dst_addr.is_some_and(|other| !other.overlaps(victim)) {
@@ -67,18 +78,48 @@ impl<'a> Remainder<'a> {
         }
         let parts = exclusion.regions[victim.family() as usize]
             .get_or_init(|| widen_entry(entry, victim.family()));
-        self.exclusion_count += usize::from(!parts.is_empty());
+        *exclusion_count += usize::from(!parts.is_empty());
         let is_overlapping = parts.iter().any(|part| region.overlaps(part));
         self.cut_count += usize::from(is_overlapping);
-        if self.exclusion_count > MAX_EXCLUSION_COUNT || self.cut_count > MAX_CUT_COUNT {
+        if *exclusion_count > MAX_EXCLUSION_COUNT || self.cut_count > MAX_CUT_COUNT {
             self.region = Err(Refusal::TooManyExclusions);
-        } else if is_overlapping
-            && !parts
-                .iter()
-                .all(|part| subtract_region(region, part, constants))
-        {
+        } else if !is_overlapping {
+            return;
+        } else if !(parts.iter()).all(|part| subtract_region(region, part, constants)) {
             self.region = Err(Refusal::Excluded(Box::new(entry.clone())));
         }
+        self.routes = None;
+    }
+
+    fn update_routes(&mut self, max_routes: usize) {
+        let (Ok(region), None) = (&self.region, &self.routes) else {
+            return;
+        };
+        let routes = region.list_routes(max_routes);
+        // One malformed route makes a router reset the sessions of all speakers.
+        match (routes.iter()).find_map(|(matcher, _)| matcher.encode_nlri().err()) {
+            Some(error) => self.region = Err(Refusal::Unencodable(error)),
+            None => self.routes = Some(routes),
+        }
+    }
+}
+
+/// Subtracts `entries` from each of `translations` in one pass, which ends once all are refused.
+fn subtract_exclusions(
+    translations: &mut [(&Export, Translation)],
+    mut entries: impl Iterator<Item = Match>,
+    max_routes: usize,
+) {
+    let mut exclusion_counts = vec![0; translations.len()];
+    while (translations.iter()).any(|(_, translation)| translation.region.is_ok())
+        && let Some(exclusion) = entries.next().map(Exclusion::from)
+    {
+        for ((export, translation), count) in translations.iter_mut().zip(&mut exclusion_counts) {
+            translation.subtract_exclusion(export, &exclusion, count);
+        }
+    }
+    for (_, translation) in translations {
+        translation.update_routes(max_routes);
     }
 }
 
@@ -125,7 +166,7 @@ impl RouteTable {
     }
 
     pub(crate) fn find_refusal(&self, key: ExportKey) -> Option<&Refusal> {
-        self.translations.get(&key)?.as_ref().err()
+        self.translations.get(&key)?.region.as_ref().err()
     }
 
     pub(crate) fn find_limit_bps(&self, key: ExportKey) -> Option<u64> {
@@ -148,36 +189,33 @@ impl RouteTable {
         view: &impl ServerView,
     ) {
         (self.translations).retain(|key, _| exports.iter().any(|export| export.key == *key));
-        let mut remainders = (exports.iter())
+        let mut translations = (exports.iter())
             .filter(|export| !self.translations.contains_key(&export.key))
-            .map(|export| Remainder::new(export, own_addresses, view.get_protected_prefixes()))
+            .map(|export| (*export, Translation::new(export, own_addresses, view)))
             .collect_vec();
-        if remainders.is_empty() {
-            return;
+        if !translations.is_empty() {
+            subtract_exclusions(&mut translations, view.iter_exclusions(), max_routes);
+            self.insert_translations(translations);
         }
-        // A rule whose whole destination is observed is disabled, unless a longer prefix is enforced.
-        for prefix in view.iter_observed_prefixes() {
-            for remainder in remainders
-                .iter_mut()
-                .filter(|remainder| remainder.export.victim.covers(&prefix))
-            {
-                remainder.subtract_exclusion(&Match::from_destination(prefix).into());
-            }
-        }
-        for exclusion in view.iter_exclusions().map(Exclusion::from) {
-            for remainder in &mut remainders {
-                remainder.subtract_exclusion(&exclusion);
-            }
-        }
-        for Remainder { export, region, .. } in remainders {
-            let translation = region.and_then(|region| {
-                let routes = region.list_routes(max_routes);
-                // One malformed route makes a router reset the sessions of all speakers.
-                let error = routes
-                    .iter()
-                    .find_map(|(matcher, _)| matcher.encode_nlri().err());
-                error.map_or(Ok(routes), |error| Err(Refusal::Unencodable(error)))
-            });
+    }
+
+    /// Subtracts `entries` from the translations of `exports`, and discards any other.
+    pub(crate) fn add_exclusions(
+        &mut self,
+        exports: &[Export],
+        entries: impl Iterator<Item = Match>,
+        max_routes: usize,
+    ) {
+        let mut translations = (exports.iter())
+            .filter_map(|export| Some((export, self.translations.remove(&export.key)?)))
+            .collect_vec();
+        self.discard_translations();
+        subtract_exclusions(&mut translations, entries, max_routes);
+        self.insert_translations(translations);
+    }
+
+    fn insert_translations(&mut self, translations: Vec<(&Export, Translation)>) {
+        for (export, translation) in translations {
             self.translations.insert(export.key, translation);
         }
     }
@@ -190,7 +228,11 @@ impl RouteTable {
         uplink_bps: u64,
     ) -> Vec<RankedRoute> {
         let candidates = exports.iter().flat_map(|export| {
-            let routes = self.translations[&export.key].iter().flatten().enumerate();
+            let routes = self.translations[&export.key]
+                .routes
+                .iter()
+                .flatten()
+                .enumerate();
             routes.map(move |(index, (matcher, share))| {
                 (index > 0, export.rate_bps as f64 * share, *export, matcher)
             })

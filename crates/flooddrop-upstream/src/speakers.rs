@@ -6,6 +6,8 @@ use std::time::Duration;
 use flooddrop_core::{MonotonicTime, Revision, ServerId, rank_servers};
 use serde::{Deserialize, Serialize};
 
+use crate::ServerView;
+
 /// The most routers of one site. A report has one bit for each.
 pub const MAX_PEER_COUNT: usize = u16::BITS as usize;
 /// A speaker that completes no round for this long closes its sessions, since its routes are stale.
@@ -22,6 +24,8 @@ const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
 const MAX_LOG_LAG: Duration = Duration::from_secs(1);
 /// A server that starts or resumes may run its first rounds alone, and so not know what it lacks.
 const MIN_ROUND_STREAK: Duration = Duration::from_millis(250);
+/// Below the 1.5 s after which a server that is cut off loses its peers, and so ranks first.
+const MAX_MINORITY_LOG_SILENCE: Duration = Duration::from_millis(1200);
 const SPEAKER_ROLE_KEY: u64 = u64::from_be_bytes(*b"speakers");
 
 /// The state of one server's sessions.
@@ -84,6 +88,13 @@ impl Speakers {
         self.ranking.iter().copied().take(CANDIDATE_COUNT).collect()
     }
 
+    /// Returns whether this server hears neither the log nor a majority of its site. The others
+    /// may then confirm an allowlist entry or a withdrawal of which it cannot learn.
+    pub(crate) fn is_isolated(&self, view: &impl ServerView) -> bool {
+        self.ranking.len() <= view.get_site_size() / 2
+            && view.get_log_silence() > MAX_MINORITY_LOG_SILENCE
+    }
+
     /// Returns the reports of the servers that are speaking.
     pub(crate) fn iter_reports(
         &self,
@@ -118,7 +129,7 @@ impl Speakers {
     }
 
     /// Records a round's `reports`, and decides whether this server speaks. Its own sessions are
-    /// those of `own_peer_mask`, and `is_current` holds if no peer has a newer allowlist.
+    /// those of `own_peer_mask`, and `is_current` holds if no peer can have a newer allowlist.
     pub(crate) fn record_round(
         &mut self,
         now: MonotonicTime,

@@ -1,6 +1,7 @@
 //! What the exporter reads from the rest of its server.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use flooddrop_core::{Match, PacketHeader, Prefix, Revision, RuleId};
 
@@ -22,6 +23,12 @@ pub trait ServerView {
     /// Returns the last revision applied, or `None` while the server has no confirmed allowlist.
     fn get_revision(&self) -> Option<Revision>;
 
+    /// Returns the number of the site's servers, running or not.
+    fn get_site_size(&self) -> usize;
+
+    /// Returns the time since the log's leader last reached this server.
+    fn get_log_silence(&self) -> Duration;
+
     /// Returns the only destinations that a route may have.
     fn get_protected_prefixes(&self) -> &[Prefix];
 
@@ -31,8 +38,9 @@ pub trait ServerView {
     /// Returns the state of `rule`, which may have been replaced by others.
     fn get_rule_state(&self, rule: &DropRule) -> RuleState;
 
-    /// Returns the allowlist, and the other traffic that must reach the servers. Call
-    /// [`Exporter::handle_exclusion_change`](crate::Exporter::handle_exclusion_change) when it changes.
+    /// Returns the allowlist, and the other traffic that must reach the servers. Report each change to
+    /// [`Exporter::edit_exclusions`](crate::Exporter::edit_exclusions) or
+    /// [`Exporter::handle_exclusion_change`](crate::Exporter::handle_exclusion_change).
     fn iter_exclusions(&self) -> impl Iterator<Item = Match>;
 
     /// Returns the prefixes whose mode is to observe.

@@ -2,12 +2,14 @@
 
 mod view;
 
+use std::time::Duration;
+
 use flooddrop_core::{FeatureLevel, MonotonicTime, Origin, Revision};
 use flooddrop_detect::{Decision, Detector};
 use flooddrop_log::Reply;
 use flooddrop_upstream::{CollateralLimits, ExportConfig, Exporter, UpstreamSummary};
 
-use self::view::{UpstreamView, changes_exclusions};
+use self::view::{ExclusionChange, UpstreamView, classify_event};
 use super::Node;
 use crate::Event;
 
@@ -46,6 +48,8 @@ impl Node {
         &mut self,
         action: impl FnOnce(&mut Exporter, MonotonicTime, &UpstreamView) -> T,
     ) -> Option<T> {
+        let exporter = self.exporter.as_deref_mut()?;
+        let tick_age_ms = self.log.get_status(self.clock.now).tick_age_ms;
         let view = UpstreamView {
             site: self.identity.site,
             state: self.log.state(),
@@ -53,8 +57,8 @@ impl Node {
             detector: &self.detection.detector,
             now: self.clock.get_corrected_time(),
             unix_ms: self.clock.convert_to_unix_ms(self.clock.now),
+            log_silence: tick_age_ms.map_or(Duration::MAX, Duration::from_millis),
         };
-        let exporter = self.exporter.as_deref_mut()?;
         (view.state.feature_level() >= FeatureLevel::V4)
             .then(|| action(exporter, self.clock.now, &view))
     }
@@ -95,9 +99,24 @@ impl Node {
 
     /// Changes the routes together with the filter, if `events` change what they must not match.
     pub(super) fn update_exclusions(&mut self, events: &[Event]) {
-        if self.exporter.is_some() && events.iter().any(changes_exclusions) {
-            self.use_exporter(|exporter, now, view| exporter.handle_exclusion_change(now, view));
+        if events.is_empty() {
+            return;
         }
+        self.use_exporter(|exporter, now, view| {
+            let added = events
+                .iter()
+                .filter_map(|event| view.find_added_entry(event));
+            match events.iter().filter_map(classify_event).max() {
+                None => {}
+                Some(ExclusionChange::RuleEnd | ExclusionChange::Addition) => {
+                    exporter.edit_exclusions(now, added, false, view);
+                }
+                Some(ExclusionChange::Edit) => {
+                    exporter.edit_exclusions(now, added.chain(view.list_exemptions()), true, view);
+                }
+                Some(ExclusionChange::Replacement) => exporter.handle_exclusion_change(now, view),
+            }
+        });
     }
 
     /// Returns the last revision whose allowlist is in force at this server and at the site's routers.
@@ -108,7 +127,7 @@ impl Node {
         })
     }
 
-    /// Returns whether a router may still drop traffic that the write of `reply` has exempted.
+    /// Returns whether a router may still drop traffic that the write of `reply` lets pass.
     pub(super) fn is_awaiting_routers(&self, reply: &Reply) -> bool {
         let (exporter, outcome) = (self.exporter(), reply.as_ref().ok());
         (exporter.zip(outcome)).is_some_and(|(exporter, outcome)| {

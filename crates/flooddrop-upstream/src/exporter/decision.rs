@@ -57,7 +57,8 @@ impl Exporter {
         self.round = round;
         self.server_count = merged.server_count as usize;
         self.record_link_rates(now, merged);
-        let is_current = view.get_revision() >= Some(merged.exclusion_revision);
+        let is_current = view.get_revision() >= Some(merged.exclusion_revision)
+            && !self.speakers.is_isolated(view);
         (self.speakers).record_round(now, &merged.speakers, self.sessions.peer_mask, is_current);
         self.synchronize_plan(now, merged);
         (self.deferred_rules).retain(|_, deferred| now < deferred.retry_time + REFUSAL_RETENTION);

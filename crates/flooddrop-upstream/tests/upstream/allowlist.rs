@@ -1,5 +1,7 @@
 //! No route matches an allowlisted packet.
 
+use std::time::Duration;
+
 use flooddrop_core::{Family, Field, Fragment, Match, PacketHeader, Revision};
 use flooddrop_upstream::Refusal;
 use rand::rngs::SmallRng;
@@ -104,7 +106,7 @@ fn draw_probe(matches: [&Match; 3], random: &mut SmallRng) -> PacketHeader {
 #[test]
 fn no_allowlisted_packet_matches_a_route() {
     let (mut exporting_count, mut protected_count) = (0, 0);
-    for seed in 0..1500 {
+    for (seed, is_incremental) in (0..1500).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut random = SmallRng::seed_from_u64(seed);
         let family = *[Family::V4, Family::V6].choose(&mut random).unwrap();
         let rule = draw_match(family, &[0], &mut random);
@@ -125,7 +127,13 @@ fn no_allowlisted_packet_matches_a_route() {
         let allowlist: Vec<_> = (0..random.random_range(1..5))
             .map(|_| draw_match(family, &[], &mut random))
             .collect();
-        site.change_log(|view| view.allowlist.clone_from(&allowlist));
+        if is_incremental {
+            for entry in &allowlist {
+                site.edit_allowlist(Some(entry));
+            }
+        } else {
+            site.change_log(|view| view.allowlist.clone_from(&allowlist));
+        }
         site.run_round();
         let routes = site.list_routes();
         assert!(routes.len() <= 100 && routes.keys().all(|route| route.encode_nlri().is_ok()));
@@ -150,7 +158,7 @@ fn no_allowlisted_packet_matches_a_route() {
         }
     }
     assert!(
-        exporting_count > 700 && protected_count > 10_000,
+        exporting_count > 1400 && protected_count > 20_000,
         "{exporting_count}, {protected_count}"
     );
 }
@@ -261,4 +269,85 @@ fn speaker_that_lacks_an_entry_stops_and_does_not_resume_without_it() {
         site.assert_stable_routes(1000);
         assert!(site.servers[index].announced.is_some());
     }
+}
+
+#[test]
+fn only_a_majority_of_the_site_announces_without_the_log() {
+    for (server_count, has_log, expected_count) in
+        [(1, false, 0), (3, false, 0), (4, false, 1), (1, true, 1)]
+    {
+        let mut site = start_exporting_site(6);
+        // The servers that remain begin with one that is no speaker.
+        site.servers
+            .sort_by_key(|server| server.announced.is_some());
+        site.servers.truncate(server_count);
+        for server in site.servers.iter_mut().filter(|_| !has_log) {
+            server.view.log_silence = Duration::from_millis(1500);
+        }
+        site.run_for_ms(1200);
+        assert_eq!(
+            site.list_routes().len(),
+            expected_count,
+            "{server_count} servers"
+        );
+        site.assert_stable_routes(15_000);
+    }
+}
+
+#[test]
+fn additions_read_no_other_entry_and_removals_read_them_every_3_s() {
+    let mut site = start_exporting_site(1);
+    let other = parse_match("dst_addr=198.19.0.1");
+    site.change_log(|view| view.allowlist = vec![other.clone(); 1000]);
+    let entry = parse_match("src_addr=192.0.2.0/24");
+    site.edit_allowlist(Some(&entry));
+    site.run_round();
+    assert_eq!(
+        (
+            site.list_routes().len(),
+            site.servers[0].view.read_count.get()
+        ),
+        (24, 1000)
+    );
+    for _ in 0..20 {
+        site.edit_allowlist(None);
+        site.edit_allowlist(Some(&entry));
+        site.run_round();
+        assert_eq!(site.list_routes().len(), 24);
+    }
+    site.edit_allowlist(None);
+    site.run_for_ms(2100);
+    assert_eq!(
+        (
+            site.list_routes().len(),
+            site.servers[0].view.read_count.get()
+        ),
+        (1, 3000)
+    );
+}
+
+#[test]
+fn refusal_ends_the_pass_over_the_allowlist() {
+    let mut site = start_exporting_site(1);
+    site.change_log(|view| view.allowlist = vec![parse_match("dst_addr=198.18.0.1"); 1000]);
+    assert_eq!(site.servers[0].view.read_count.get(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the reply does not wait")]
+fn known_bug_reply_confirms_an_entry_that_a_paused_speakers_route_covers() {
+    let mut site = start_exporting_site(6);
+    site.run_round();
+    site.servers
+        .sort_by_key(|server| server.announced.is_some());
+    site.servers[5].is_paused = true;
+    site.change_log(|view| view.allowlist.push(parse_match("src_addr=192.0.2.0/24")));
+    site.run_for_ms(1600);
+    assert!(
+        site.measure_matched_share(&format!("{NTP_FLOOD} src_addr=192.0.2.0/24")) == 0.0
+            || site.servers[0]
+                .exporter
+                .is_awaiting_routers(site.now, Revision(2)),
+        "the reply does not wait"
+    );
 }

@@ -1,5 +1,6 @@
 //! A site whose router applies every speaker's routes to steady flows.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -59,6 +60,10 @@ pub(crate) fn draw_header(matcher: &Match, random: &mut SmallRng) -> PacketHeade
 #[derive(Clone, Default)]
 pub(crate) struct View {
     pub(crate) revision: u64,
+    pub(crate) site_size: usize,
+    pub(crate) log_silence: Duration,
+    /// The allowlist entries that the exporter has read.
+    pub(crate) read_count: Cell<usize>,
     pub(crate) protected: Vec<Prefix>,
     pub(crate) rules: BTreeMap<RuleId, Match>,
     pub(crate) is_disabled: bool,
@@ -71,6 +76,14 @@ pub(crate) struct View {
 impl ServerView for View {
     fn get_revision(&self) -> Option<Revision> {
         Some(Revision(self.revision))
+    }
+
+    fn get_site_size(&self) -> usize {
+        self.site_size
+    }
+
+    fn get_log_silence(&self) -> Duration {
+        self.log_silence
     }
 
     fn get_protected_prefixes(&self) -> &[Prefix] {
@@ -100,7 +113,7 @@ impl ServerView for View {
     }
 
     fn iter_exclusions(&self) -> impl Iterator<Item = Match> {
-        self.allowlist.iter().cloned()
+        (self.allowlist.iter().cloned()).inspect(|_| self.read_count.set(self.read_count.get() + 1))
     }
 
     fn iter_observed_prefixes(&self) -> impl Iterator<Item = Prefix> {
@@ -174,6 +187,7 @@ impl Site {
         };
         let view = View {
             revision: 1,
+            site_size: server_count as usize,
             protected: ["198.18.0.0/15", "2001:db8::/32"]
                 .map(|text| text.parse().unwrap())
                 .into(),
@@ -207,6 +221,18 @@ impl Site {
             server
                 .exporter
                 .handle_exclusion_change(self.now, &server.view);
+        }
+    }
+
+    /// Adds `entry` to every server's allowlist, or else removes the last entry, as one revision.
+    pub(crate) fn edit_allowlist(&mut self, entry: Option<&Match>) {
+        for Server { view, exporter, .. } in &mut self.servers {
+            match entry {
+                Some(entry) => view.allowlist.push(entry.clone()),
+                None => drop(view.allowlist.pop()),
+            }
+            view.revision += 1;
+            exporter.edit_exclusions(self.now, entry.cloned().into_iter(), entry.is_none(), view);
         }
     }
 

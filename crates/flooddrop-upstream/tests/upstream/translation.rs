@@ -168,3 +168,12 @@ fn route_that_would_match_a_services_syns_is_refused() {
         assert!(site.list_routes().is_empty(), "{:?}", site.list_routes());
     }
 }
+
+#[test]
+#[should_panic(expected = "a route matches the unsampled flow")]
+fn known_bug_route_limits_an_unsampled_flow_that_its_rule_spares() {
+    let mut site = crate::site::start_exporting_site(3);
+    let share = site
+        .measure_matched_share("dst_addr=198.18.0.1 protocol=udp src_port=123 length=76 ttl=64");
+    assert!(share == 0.0, "a route matches the unsampled flow");
+}

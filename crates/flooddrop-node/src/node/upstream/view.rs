@@ -1,6 +1,7 @@
 //! The rules and the baseline, as the exporter of FlowSpec routes reads them.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use flooddrop_core::{
     Action, Field, Match, Mode, MonotonicTime, Origin, PacketHeader, Prefix, Revision, RuleId,
@@ -11,7 +12,7 @@ use flooddrop_log::{EncodedRule, LogState};
 use flooddrop_upstream::{DropRule, RuleState, ServerView};
 
 use crate::enforcement::Enforcement;
-use crate::{EnforcementLevel, Event, EventKind, OverrideTarget};
+use crate::{EnforcementLevel, Event, EventKind, OverrideTarget, PolicyChange};
 
 /// IPv4 in IP, GUE and IPv6 in IP. A router does not see whether the inner packet is allowlisted.
 const TUNNEL_PROTOCOLS: [u8; 3] = [4, protocol::UDP, 41];
@@ -24,21 +25,51 @@ pub(super) struct UpstreamView<'a> {
     /// On the detector's clock.
     pub(super) now: MonotonicTime,
     pub(super) unix_ms: u64,
+    pub(super) log_silence: Duration,
 }
 
 fn is_allowlist_entry(rule: &EncodedRule) -> bool {
     rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
 }
 
-/// Returns whether `event` can change [`ServerView::iter_exclusions`] or the protected prefixes.
-pub(super) fn changes_exclusions(event: &Event) -> bool {
+/// What an event does to [`ServerView::iter_exclusions`], in ascending order of the cost of following it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ExclusionChange {
+    /// Nothing, but it ends a rule, and a speaker that misses it must stop as well.
+    RuleEnd,
+    /// It only adds an allowlist entry.
+    Addition,
+    /// It may also remove an entry, or change the exemptions.
+    Edit,
+    /// It may change anything, or the protected or the observed prefixes.
+    Replacement,
+}
+
+pub(super) fn classify_event(event: &Event) -> Option<ExclusionChange> {
     match &event.kind {
-        EventKind::Create(entry) => is_allowlist_entry(&entry.rule),
+        EventKind::Create(entry) => {
+            is_allowlist_entry(&entry.rule).then_some(ExclusionChange::Addition)
+        }
         // An edit can turn an allowlist entry into another rule.
-        EventKind::Update(entry) => entry.rule.decode_origin() == Origin::Operator,
-        EventKind::Withdraw(rule) | EventKind::Expire(rule) => is_allowlist_entry(rule),
-        EventKind::Policy(_) | EventKind::Snapshot { .. } => true,
-        EventKind::Merge { .. } | EventKind::Refuse { .. } => false,
+        EventKind::Update(entry) => {
+            (entry.rule.decode_origin() == Origin::Operator).then_some(ExclusionChange::Edit)
+        }
+        EventKind::Withdraw(rule) | EventKind::Expire(rule) if is_allowlist_entry(rule) => {
+            Some(ExclusionChange::Edit)
+        }
+        EventKind::Withdraw(_) => Some(ExclusionChange::RuleEnd),
+        // A flood that keeps its route also renews its automatic rule.
+        EventKind::Expire(rule) => {
+            (rule.decode_origin() == Origin::Operator).then_some(ExclusionChange::RuleEnd)
+        }
+        EventKind::Policy(change) => Some(match **change {
+            PolicyChange::RuleMode(_)
+            | PolicyChange::SuppressionStarted(_)
+            | PolicyChange::SuppressionEnded(..) => ExclusionChange::Edit,
+            _ => ExclusionChange::Replacement,
+        }),
+        EventKind::Snapshot { .. } => Some(ExclusionChange::Replacement),
+        EventKind::Merge { .. } | EventKind::Refuse { .. } => None,
     }
 }
 
@@ -68,7 +99,7 @@ impl UpstreamView<'_> {
     }
 
     /// Returns the traffic that an operator has told the servers to pass, other than by the allowlist.
-    fn list_exemptions(&self) -> Vec<Match> {
+    pub(super) fn list_exemptions(&self) -> Vec<Match> {
         let suppressions = (self.state.suppressions().values())
             .filter(|suppression| self.enforcement.has_suppression(suppression.id))
             .map(|suppression| suppression.matcher.clone());
@@ -94,6 +125,23 @@ impl UpstreamView<'_> {
         suppressions.chain(overridden).chain(tunnels).collect()
     }
 
+    /// Returns the match of the allowlist `entry`, if it applies at this site.
+    fn decode_entry(&self, entry: &EncodedRule) -> Option<Match> {
+        (entry.decode_mode_at(self.site) == Some(Mode::Enforce)).then(|| entry.decode_match().1)
+    }
+
+    /// Returns the match of the allowlist entry that `event` creates or updates.
+    pub(super) fn find_added_entry(&self, event: &Event) -> Option<Match> {
+        match &event.kind {
+            EventKind::Create(entry) | EventKind::Update(entry)
+                if is_allowlist_entry(&entry.rule) =>
+            {
+                self.decode_entry(&entry.rule)
+            }
+            _ => None,
+        }
+    }
+
     fn get_mode(&self, destination: &Prefix) -> Mode {
         self.enforcement.modes.destinations().get_mode(destination)
     }
@@ -102,6 +150,14 @@ impl UpstreamView<'_> {
 impl ServerView for UpstreamView<'_> {
     fn get_revision(&self) -> Option<Revision> {
         self.enforcement.is_active().then(|| self.state.revision())
+    }
+
+    fn get_site_size(&self) -> usize {
+        self.state.get_site_size(self.site).unwrap_or(1)
+    }
+
+    fn get_log_silence(&self) -> Duration {
+        self.log_silence
     }
 
     fn get_protected_prefixes(&self) -> &[Prefix] {
@@ -147,8 +203,7 @@ impl ServerView for UpstreamView<'_> {
         let rules = self.state.rules();
         (rules.iter().filter(|rule| is_allowlist_entry(rule)))
             .take(rules.count_allowlist_entries())
-            .filter(|entry| entry.decode_mode_at(self.site) == Some(Mode::Enforce))
-            .map(|entry| entry.decode_match().1)
+            .filter_map(|entry| self.decode_entry(entry))
             .chain(self.list_exemptions())
     }
 
@@ -168,5 +223,30 @@ impl ServerView for UpstreamView<'_> {
 
     fn iter_baseline(&self, victim: Prefix) -> impl Iterator<Item = &PacketHeader> {
         self.detector.iter_baseline(self.now, victim)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::Rule;
+
+    use super::*;
+
+    #[test]
+    fn speakers_must_follow_the_end_of_an_operators_drop_rule() {
+        let matcher = "dst_addr=198.18.0.0/24".parse().unwrap();
+        let rule = EncodedRule::from(&Rule::new(
+            RuleId::Global(1),
+            Origin::Operator,
+            Action::Drop,
+            matcher,
+        ));
+        for kind in [EventKind::Withdraw(rule.clone()), EventKind::Expire(rule)] {
+            let revision = Some(Revision(2));
+            assert_eq!(
+                classify_event(&Event { revision, kind }),
+                Some(ExclusionChange::RuleEnd)
+            );
+        }
     }
 }
