@@ -32,6 +32,8 @@ pub(crate) struct Network {
     pub(crate) servers_with_small_mtu: BTreeSet<ServerId>,
     /// Senders whose WAN frames share one link of [`Self::slow_bytes_per_ms`].
     pub(crate) slow_senders: BTreeSet<ServerId>,
+    /// If this is not empty, only the frames to these servers cross that link.
+    pub(crate) slow_receivers: BTreeSet<ServerId>,
     pub(crate) slow_bytes_per_ms: usize,
     /// What has crossed that link of each socket's next frame, and when the last event was reported.
     partial_frames: BTreeMap<Socket, (usize, MonotonicTime)>,
@@ -49,6 +51,11 @@ pub(crate) struct Network {
     pub(crate) egress_bytes_per_s: Option<f64>,
     egress_idle_times: BTreeMap<ServerId, MonotonicTime>,
     pub(crate) max_egress_delay: Duration,
+}
+
+/// An empty `selection` has every server.
+fn is_selected(selection: &BTreeSet<ServerId>, identity: PeerIdentity) -> bool {
+    selection.is_empty() || selection.contains(&identity.server)
 }
 
 impl Network {
@@ -217,6 +224,7 @@ impl Network {
             if let Some((arrival, sender, LinkEvent::Frame(_, frame))) = queue.front()
                 && *arrival <= now
                 && self.slow_senders.contains(&sender.server)
+                && is_selected(&self.slow_receivers, socket.0)
                 && !self.servers_without_wan.contains(&sender.server)
                 && !self.servers_without_wan.contains(&socket.0.server)
             {
@@ -256,6 +264,7 @@ impl Network {
                         .one_way_cuts
                         .contains(&(sender.server, receiver.server));
                 let is_delayed = self.slow_senders.contains(&sender.server)
+                    && is_selected(&self.slow_receivers, receiver)
                     && std::mem::replace(&mut is_link_busy, true);
                 !is_delayed
                     && *arrival <= now

@@ -1,13 +1,17 @@
 //! Large records over slow links.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use flooddrop_core::Action;
-use flooddrop_log::{Operation, RuleSpec};
+use flooddrop_core::{Action, ServerId};
+use flooddrop_log::{Operation, Request, RuleSpec};
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
+use crate::fixture::build_create;
+use crate::fleet::{Fleet, OPERATOR_TOKEN, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
+use crate::network::Network;
 
 /// Returns an import whose addresses do not compress.
 pub(crate) fn build_random_import(rule_count: u64) -> Operation {
@@ -51,6 +55,77 @@ fn a_site_behind_a_slow_link_downloads_a_change_once() {
     }
 }
 
+fn list_replica_ids() -> BTreeSet<ServerId> {
+    let replicas = (0..REPLICA_COUNT).map(build_replica_endpoint);
+    replicas.map(|replica| replica.identity.server).collect()
+}
+
+/// Offers about 400 kB/s for 30 s through `writer_index`, and returns the most log time that any of
+/// `agent_indexes` lacked.
+fn measure_max_lag(fleet: &mut Fleet, writer_index: usize, agent_indexes: &[usize]) -> Duration {
+    let mut max_lag_ms = 0;
+    let mut random = SmallRng::seed_from_u64(0);
+    for step in 0..300 {
+        for index in 0..50 {
+            let reason = Alphanumeric.sample_string(&mut random, 1000);
+            let request = Request {
+                token: Some(OPERATOR_TOKEN.into()),
+                reason: Some(reason.into()),
+                ..build_create(step * 50 + index).into()
+            };
+            fleet.agents[writer_index].client.submit(fleet.now, request);
+        }
+        fleet.run_for(Duration::from_millis(100));
+        for index in agent_indexes {
+            let time_ms = fleet.agents[*index].client.state().time_ms();
+            max_lag_ms = max_lag_ms.max(fleet.leader_state().time_ms() - time_ms);
+        }
+    }
+    println!("the lag reached {max_lag_ms} ms");
+    Duration::from_millis(max_lag_ms)
+}
+
+#[test]
+fn a_relay_that_falls_behind_on_its_own_link_is_replaced() {
+    let mut fleet = Fleet::start(3, 5);
+    let ranked = fleet.rank_agents(0);
+    fleet.network.slow_senders = list_replica_ids();
+    fleet.network.slow_receivers = [get_agent_id(ranked[0])].into();
+    fleet.network.slow_bytes_per_ms = 220;
+    assert!(measure_max_lag(&mut fleet, 5, &ranked[1..]) < Duration::from_millis(2500));
+}
+
+#[test]
+fn a_hub_that_falls_behind_is_left() {
+    let mut fleet = Fleet::start_with_hubs(10, 1, 3, Network::default());
+    fleet.network.slow_senders = list_replica_ids();
+    let hub = fleet.agents[9]
+        .client
+        .get_status(fleet.now)
+        .upstream
+        .unwrap()
+        .server;
+    fleet.network.slow_receivers = [hub].into();
+    fleet.network.slow_bytes_per_ms = 220;
+    let writer_index = usize::from(hub == get_agent_id(0));
+    let others = Vec::from_iter(3..10);
+    assert!(measure_max_lag(&mut fleet, writer_index, &others) < Duration::from_millis(2500));
+}
+
+#[test]
+fn a_site_whose_link_is_overloaded_changes_its_relay_rarely() {
+    let mut fleet = Fleet::start(3, 5);
+    fleet.network.slow_senders = list_replica_ids();
+    fleet.network.slow_receivers = fleet.get_site_agents(0).map(get_agent_id).collect();
+    fleet.network.slow_bytes_per_ms = 220;
+    fleet.network.wan_handshake_count = 0;
+    assert!(measure_max_lag(&mut fleet, 5, &[0]) > Duration::from_secs(10));
+    let handshake_count = fleet.network.wan_handshake_count;
+    assert!(handshake_count <= 8, "{handshake_count} handshakes");
+    fleet.network.slow_senders.clear();
+    fleet.wait_until_current(Duration::from_secs(3));
+}
+
 #[test]
 fn a_transfer_continues_after_pauses() {
     let mut fleet = Fleet::start_at_level_3(1, 1);
@@ -86,8 +161,7 @@ fn a_relay_that_started_late_takes_the_record_from_the_one_that_has_it() {
     fleet.network.servers_without_wan.insert(late_relay);
     fleet.run_for(Duration::from_secs(5));
     fleet.network.paused_servers.insert(late_relay);
-    let replicas = (0..REPLICA_COUNT).map(build_replica_endpoint);
-    fleet.network.slow_senders = replicas.map(|it| it.identity.server).collect();
+    fleet.network.slow_senders = list_replica_ids();
     // Half of this rate is still too fast for a trial of another upstream.
     fleet.network.slow_bytes_per_ms = 500;
     let writer_index = fleet.rank_agents(0)[1];

@@ -9,7 +9,7 @@ use flooddrop_core::MonotonicTime;
 
 use crate::client::backoff::Jitter;
 use crate::client::upstream::Upstream;
-use crate::timing::PROGRESS_TIMEOUT;
+use crate::timing::{HOLD_DOWN_DURATION, PROGRESS_TIMEOUT, STALL_TIMEOUT};
 
 /// A source may deliver nothing for two thirds of this to all of it, while another is ahead. The
 /// least value spans a retransmission, and the detour through a distant hub.
@@ -18,7 +18,7 @@ const SOURCE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_SILENT_EXPONENT: u32 = 1;
 /// A source's rate is measured over this many timeouts, which spans TCP's slow start.
 const TIMEOUTS_PER_MEASUREMENT: u32 = 3;
-const MAX_SLOW_EXPONENT: u32 = 4;
+pub(super) const MAX_SLOW_EXPONENT: u32 = 4;
 /// A source that is behind and delivers less is slow: 1.6 Mbit/s.
 const MIN_BYTES_PER_S: f64 = 200e3;
 /// Another source starts a record again, and may be as slow. So a record is only abandoned while
@@ -26,12 +26,20 @@ const MIN_BYTES_PER_S: f64 = 200e3;
 const MIN_REMAINING_TIME_FACTOR: u32 = 3;
 /// The timeouts return to their initial values after this time without a change.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
+/// One pause adds at most this much to the drift, since an election or a long record may cause it.
+const MAX_DRIFT_PER_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) struct StreamMonitor {
     /// When any upstream last delivered part of the stream.
     pub(super) last_data_at: MonotonicTime,
     /// A log time that a source has reported and this server has not reached, and since when.
     target: Option<(u64, MonotonicTime)>,
+    /// This server's log time, and when it last advanced.
+    last_advance: (u64, MonotonicTime),
+    /// How much less the log time has advanced than this server's clock, since `drifted_at`.
+    drift: Duration,
+    /// When `drift` last reached its limit.
+    pub(super) drifted_at: Option<MonotonicTime>,
     measurement_start: MonotonicTime,
     /// What the source has delivered since `measurement_start`.
     byte_count: usize,
@@ -46,6 +54,9 @@ impl StreamMonitor {
         Self {
             last_data_at: now,
             target: None,
+            last_advance: (0, now),
+            drift: Duration::ZERO,
+            drifted_at: None,
             measurement_start: now,
             byte_count: 0,
             chunk_count: 0,
@@ -62,13 +73,40 @@ impl StreamMonitor {
         time_ms: u64,
         offered_time_ms: Option<u64>,
     ) {
-        let is_pending = self
-            .target
-            .is_some_and(|(target_ms, since)| time_ms < target_ms || self.last_data_at <= since);
-        if !is_pending || offered_time_ms.is_none() {
+        // An election suspends the offers, but does not end a starvation.
+        let is_pending = self.target.is_some_and(|(target_ms, since)| {
+            time_ms < target_ms && offered_time_ms.is_some() || self.last_data_at <= since
+        });
+        if !is_pending {
             self.target = offered_time_ms.map(|target_ms| (target_ms, now));
             self.start_measurement(now);
         }
+    }
+
+    /// Notes this server's log time, and each time that its drift reaches `max_drift`.
+    pub(super) fn update_drift(&mut self, now: MonotonicTime, time_ms: u64, max_drift: Duration) {
+        let (previous_ms, advanced_at) = self.last_advance;
+        if time_ms == previous_ms {
+            return;
+        }
+        self.last_advance = (time_ms, now);
+        let progress = Duration::from_millis(time_ms.saturating_sub(previous_ms));
+        self.drift = if now - advanced_at < HOLD_DOWN_DURATION {
+            let drift = (self.drift + (now - advanced_at)).saturating_sub(progress);
+            drift.min(self.drift + MAX_DRIFT_PER_PAUSE)
+        } else {
+            Duration::ZERO
+        };
+        if self.drift >= max_drift {
+            (self.drift, self.drifted_at) = (Duration::ZERO, Some(now));
+        }
+    }
+
+    /// Returns whether the stream flows, but more slowly than the log grows. A backlog that shrinks
+    /// does not count.
+    pub(super) fn is_drifting(&self, now: MonotonicTime) -> bool {
+        self.drifted_at
+            .is_some_and(|time| now - time < STALL_TIMEOUT)
     }
 
     /// Returns for how long another source has been ahead of this server.
@@ -86,8 +124,14 @@ impl StreamMonitor {
         self.chunk_count = self.chunk_count.saturating_add(1);
     }
 
-    pub(super) const fn start_measurement(&mut self, now: MonotonicTime) {
+    const fn start_measurement(&mut self, now: MonotonicTime) {
         (self.measurement_start, self.byte_count, self.chunk_count) = (now, 0, 0);
+    }
+
+    /// Starts measuring another upstream.
+    pub(super) const fn record_selection(&mut self, now: MonotonicTime) {
+        (self.drift, self.drifted_at) = (Duration::ZERO, None);
+        self.start_measurement(now);
     }
 
     pub(super) fn record_change(&mut self, now: MonotonicTime, jitter: &mut Jitter) {

@@ -1,14 +1,13 @@
 //! Which server fetches a site's stream, and which peer the others stream from.
 //!
-//! The relay keeps its role for as long as it answers and reaches a source, however slow the
-//! stream is: another server would fetch it over the same WAN. Without a relay, the first in rank
-//! that reaches a source becomes one, and the others wait for it.
+//! The relay keeps its role for as long as it answers, reaches a source and keeps up with the log.
+//! Without a relay, the first in rank that reaches a source becomes one, and the others wait for it.
 
 use std::time::Duration;
 
 use flooddrop_core::{ConnectionId, Endpoint, MonotonicTime};
 
-use super::UpstreamSet;
+use super::{StreamDemand, UpstreamSet};
 use crate::LogState;
 use crate::client::topology::get_order;
 use crate::client::upstream::Upstream;
@@ -23,6 +22,8 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const PREEMPTION_DELAY: Duration = HOLD_DOWN_DURATION;
 /// The same once it has lost the role, since whatever made it fail may recur.
 const REPEATED_PREEMPTION_DELAY: Duration = Duration::from_secs(15);
+/// A server replaces a slow relay at most this often, since the two may share the slow link.
+const REJECTION_INTERVAL: Duration = REPEATED_PREEMPTION_DELAY;
 /// Claims to the role within this time are simultaneous, and the rank decides between them.
 const CLAIM_RESOLUTION: Duration = RETRY_DELAY;
 
@@ -33,6 +34,8 @@ pub(super) struct RelayRole {
     /// Since when this server has had a reason to take the role.
     claimed_since: Option<MonotonicTime>,
     was_lost: bool,
+    /// The last relay that this server left because it fell behind, and when.
+    last_rejection: Option<(ConnectionId, MonotonicTime)>,
 }
 
 impl UpstreamSet {
@@ -78,8 +81,16 @@ impl UpstreamSet {
     ) -> Option<ConnectionId> {
         self.hold_down_stalled_relay(now);
         let has_source = self.get_relay_status().has_source;
+        let last_rejection = self.role.last_rejection;
+        let is_rejected = |peer: &Upstream| {
+            last_rejection.is_some_and(|(relay, time)| {
+                let has_claimed_again = peer.relay_since > Some(time);
+                relay == peer.connection && now - time < HOLD_DOWN_DURATION && !has_claimed_again
+            })
+        };
         let peers = self.upstreams.iter().filter_map(|peer| {
-            let status = peer.is_peer().then(|| self.find_peer_status(peer))??;
+            let is_eligible = peer.is_peer() && !is_rejected(peer);
+            let status = is_eligible.then(|| self.find_peer_status(peer))??;
             Some((status.is_relay, peer))
         });
         let get_peer_order = |(is_relay, peer): &(bool, &Upstream)| {
@@ -96,6 +107,7 @@ impl UpstreamSet {
             let connection = successor.connection;
             self.role = RelayRole {
                 was_lost: true,
+                last_rejection: self.role.last_rejection,
                 ..RelayRole::default()
             };
             return Some(connection);
@@ -124,6 +136,22 @@ impl UpstreamSet {
             return None;
         }
         connection.filter(|_| has_relay || !is_first)
+    }
+
+    /// Leaves a relay that delivers the stream, but falls behind a source of this server.
+    pub(super) fn reject_slow_relay(
+        &mut self,
+        now: MonotonicTime,
+        state: &LogState,
+        demand: StreamDemand,
+    ) {
+        if let Some(relay) = self.get_selected().filter(|it| it.is_peer())
+            && self.monitor.is_drifting(now)
+            && (self.role.last_rejection).is_none_or(|(_, time)| now - time >= REJECTION_INTERVAL)
+            && self.has_faster_source(now, state, demand)
+        {
+            self.role.last_rejection = Some((relay.connection, now));
+        }
     }
 
     fn hold_down_stalled_relay(&mut self, now: MonotonicTime) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flooddrop_core::{ConnectionId, Endpoint, FeatureLevel, MonotonicTime, convert_to_millis};
 
+use super::monitor::MAX_SLOW_EXPONENT;
 use super::{StreamDemand, UpstreamSet};
 use crate::LogState;
 use crate::client::hubs::{HubRank, Tier};
@@ -25,6 +26,12 @@ const RESERVE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// The other sites give the reserve sites from two thirds of this to all of it on top of that, and
 /// then stream from a replica.
 const LEAF_EXTRA_TIMEOUT: Duration = Duration::from_millis(1500);
+/// If no hub or reserve site answers, they wait only this much longer, for slow handshakes.
+const UNANSWERED_EXTRA_TIMEOUT: Duration = STALL_TIMEOUT;
+/// A stream that drifts is left for a source that is this far ahead.
+const MIN_LEAD: Duration = Duration::from_secs(1);
+/// A standby acts on this much drift, so its relay has usually tried another source by then.
+const MAX_STANDBY_DRIFT: Duration = Duration::from_secs(1);
 /// How long a source that works is kept before a nearer hub replaces it.
 const MIN_SOURCE_TENURE: Duration = Duration::from_secs(2);
 
@@ -62,7 +69,12 @@ impl UpstreamSet {
         demand: StreamDemand,
     ) -> Preference {
         let is_leaf = self.hubs.own_tier == Tier::Leaf;
-        let extra_timeout = LEAF_EXTRA_TIMEOUT.mul_f64(self.monitor.jitter_factor);
+        let extra_timeout = if self.upstreams.iter().any(|it| it.is_hub() && it.is_live()) {
+            LEAF_EXTRA_TIMEOUT
+        } else {
+            UNANSWERED_EXTRA_TIMEOUT
+        };
+        let extra_timeout = extra_timeout.mul_f64(self.monitor.jitter_factor);
         let has_hub = self.uses_hubs(state)
             && self.hubs.has_available_hub(now)
             && self.topology.is_candidate()
@@ -95,6 +107,33 @@ impl UpstreamSet {
             })
     }
 
+    /// Returns a source that is [`MIN_LEAD`] ahead of a stream that drifts.
+    fn find_faster_source(
+        &self,
+        now: MonotonicTime,
+        state: &LogState,
+        preference: Preference,
+    ) -> Option<&Upstream> {
+        let min_time_ms = state.time_ms() + convert_to_millis(MIN_LEAD);
+        self.find_source(now, preference, |other| {
+            self.monitor.is_drifting(now)
+                && Some(other.connection) != self.selected
+                && self.is_ahead(other, state)
+                && other.position.is_some_and(|it| it.time_ms >= min_time_ms)
+        })
+    }
+
+    /// Returns whether this server could fetch the stream faster than its relay does.
+    pub(super) fn has_faster_source(
+        &self,
+        now: MonotonicTime,
+        state: &LogState,
+        demand: StreamDemand,
+    ) -> bool {
+        let preference = self.get_preference(now, state, demand);
+        self.find_faster_source(now, state, preference).is_some()
+    }
+
     fn offers_stream(upstream: &Upstream) -> bool {
         match upstream.kind {
             UpstreamKind::Peer => false,
@@ -108,7 +147,7 @@ impl UpstreamSet {
     }
 
     /// Returns since when there has been a reason to ask the sources for reports: the relay's source
-    /// is silent, ticks have stopped, or all data has.
+    /// is silent, the stream drifts, ticks have stopped, or all data has.
     fn find_suspicion_time(
         &mut self,
         now: MonotonicTime,
@@ -137,6 +176,7 @@ impl UpstreamSet {
         let times = stall_starts.into_iter().map(|time| time + timeout);
         times
             .chain(self.source_silent_since)
+            .chain(self.monitor.drifted_at)
             .filter(|time| *time <= now)
             .max()
     }
@@ -149,6 +189,12 @@ impl UpstreamSet {
         state: &LogState,
         tick_age: Duration,
     ) {
+        let max_drift = if self.is_relay() {
+            self.monitor.get_timeout(now, MAX_SLOW_EXPONENT)
+        } else {
+            MAX_STANDBY_DRIFT
+        };
+        self.monitor.update_drift(now, state.time_ms(), max_drift);
         if let Some(since) = self.find_suspicion_time(now, tick_age) {
             for source in &mut self.upstreams {
                 if !source.is_peer() && !source.is_subscribed() {
@@ -265,11 +311,17 @@ impl UpstreamSet {
                 && (is_slow || other.last_heard_at > source.last_progress_at)
         });
         let (connection, endpoint) = (source.connection, source.endpoint);
-        if let Some(replacement) = replacement.filter(|_| has_failed).map(|it| it.connection) {
+        let replacement = replacement
+            .filter(|_| has_failed)
+            // The leader slows its writes for its own link, but not for one hub's.
+            .or_else(|| {
+                (self.find_faster_source(now, state, preference)).filter(|_| source.is_hub())
+            });
+        if let Some(replacement) = replacement.map(|it| it.connection) {
             self.abandon_source(now, connection, endpoint);
             return Some(replacement);
         }
-        let better = self.find_better_source(now, source, preference, demand);
+        let better = self.find_better_source(now, state, source, preference, demand);
         Some(better.unwrap_or(connection))
     }
 
@@ -286,6 +338,7 @@ impl UpstreamSet {
     fn find_better_source(
         &self,
         now: MonotonicTime,
+        state: &LogState,
         source: &Upstream,
         preference: Preference,
         demand: StreamDemand,
@@ -302,6 +355,11 @@ impl UpstreamSet {
                     && other.advertisement.is_current
                     // It may have failed with the previous source.
                     && other.last_heard_at > self.selected_at
+                    // A hub on a slow link gets ticks too, and so claims to be current.
+                    && other.position.is_some_and(|position| {
+                        let tolerance = now - other.last_heard_at + STALL_TIMEOUT;
+                        position.time_ms + convert_to_millis(tolerance) >= state.time_ms()
+                    })
             }
             Preference::AnyReplica => false,
         })?;

@@ -143,6 +143,48 @@ fn a_hub_that_has_lost_only_the_replicas_is_left() {
 }
 
 #[test]
+fn an_election_does_not_restart_the_wait_for_a_hub() {
+    for fault in [Fault::Pause, Fault::LoseWan] {
+        for delay_ms in [1000, 1500, 2000, 2500] {
+            let mut fleet = start_fleet(Network::default());
+            fail_sites(&mut fleet, fault, 0..2 * HUB_COUNT);
+            fleet.submit_operation(LAST_AGENT, build_create(1));
+            fleet.run_for(Duration::from_millis(delay_ms));
+            let leader = build_replica_endpoint(0).identity.server;
+            inject_fault(&mut fleet, Fault::Kill, leader);
+            fleet.run_for(Duration::from_millis(1500));
+            fleet.elect_leader(1);
+            fleet.wait_until(Duration::from_millis(3000 - delay_ms), |fleet| {
+                list_agents(2 * HUB_COUNT..SITE_COUNT)
+                    .all(|index| fleet.agents[index].client.state().rules().len() == 1)
+            });
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the condition does not hold after 5s")]
+fn known_bug_an_old_snapshot_restarts_the_wait_for_a_hub() {
+    let mut fleet = start_fleet(Network::default());
+    for index in 0..REPLICA_COUNT {
+        let replica = build_replica_endpoint(index).identity.server;
+        let cuts = list_agents(0..2 * HUB_COUNT).map(|agent| (replica, get_agent_id(agent)));
+        fleet.network.one_way_cuts.extend(cuts);
+    }
+    fail_sites(&mut fleet, Fault::Pause, 0..HUB_COUNT);
+    fleet.run_for(Duration::from_secs(5));
+    _ = fleet.execute_operation(LAST_AGENT, build_create(1));
+    let leaves = list_agents(2 * HUB_COUNT..SITE_COUNT);
+    for index in leaves.clone() {
+        fleet.restart_agent(index, LogState::default());
+    }
+    fleet.wait_until(Duration::from_secs(5), |fleet| {
+        let mut agents = fleet.agents[leaves.clone()].iter();
+        agents.all(|agent| agent.client.state().rules().len() == 1)
+    });
+}
+
+#[test]
 fn an_election_moves_no_site_and_opens_no_connection() {
     for fault in [Fault::Kill, Fault::Pause] {
         let mut fleet = start_fleet(Network::default());
