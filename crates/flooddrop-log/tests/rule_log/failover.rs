@@ -254,7 +254,7 @@ fn run_random_step(fleet: &mut Fleet, random: &mut SmallRng) {
 #[test]
 fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
     let seed_count =
-        std::env::var("FLOODDROP_SEED_COUNT").map_or(20, |count| count.parse().unwrap());
+        std::env::var("FLOODDROP_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut random = SmallRng::seed_from_u64(seed);

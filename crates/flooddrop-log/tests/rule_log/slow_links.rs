@@ -108,7 +108,7 @@ fn a_hub_that_falls_behind_is_left() {
     fleet.network.slow_receivers = [hub].into();
     fleet.network.slow_bytes_per_ms = 220;
     let writer_index = usize::from(hub == get_agent_id(0));
-    let others = Vec::from_iter(3..10);
+    let others: Vec<_> = (3..10).collect();
     assert!(measure_max_lag(&mut fleet, writer_index, &others) < Duration::from_millis(2500));
 }
 
