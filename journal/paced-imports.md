@@ -36,7 +36,7 @@ Nothing limits the number of parts but 48 MiB for one token, so a longer feed ne
 | The same with 300 sites of 4, so 37 servers on each core | 6,313 ms | 11,271 ms with the first expansion. The run after that was spoiled by stolen CPU |
 
 An upload is slower than one batch on an idle, fast link, because the budget starts low. In virtual time at 1 Gbit/s, 3,000 random IPv6 addresses took 1.2 s, 100,000 took 3.0 s and 980,000 took 7.7 s,
-of the 9 s that a request has. At 20 Mbit/s, 141 of the 305 parts of 100,000 arrived in time, so it takes retries. The CLI does not yet retry by itself.
+of the 9 s that a request has. At 20 Mbit/s, 141 of the 305 parts of 100,000 arrived in time, so it takes retries.
 
 ## What failed
 

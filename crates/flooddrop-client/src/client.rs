@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use ureq::http::{Response, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+use ureq::typestate::WithBody;
 use ureq::{Agent, Body, RequestBuilder};
 
 use crate::agent_clock::record_date_header;
@@ -21,6 +22,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_BYTES: u64 = 1 << 30;
+/// The log uploads no shorter list in parts, since its JSON is longer than its encoding.
+const MIN_UPLOAD_BYTES: usize = 32 << 10;
+/// These take about the 2 minutes for which the log keeps a part.
+const MAX_UPLOAD_ATTEMPTS: usize = 12;
 
 /// A request that changes state, with its JSON body.
 #[derive(Clone, Copy)]
@@ -112,24 +117,64 @@ impl Client {
         parse_body(&self.read_response(request.send(body.to_string()), "")?)
     }
 
+    /// A long list can take the log more than one request's timeout. It is sent again with the same
+    /// idempotency key while each 503 differs from the last, since that names the saved parts.
     pub(crate) fn send_write(
         &self,
         path: &str,
         write: WriteMethod<'_>,
         options: &WriteOptions,
     ) -> Result<Value> {
+        let body = match write {
+            WriteMethod::Post(body) | WriteMethod::Put(body) | WriteMethod::PutIfMatch(body, _) => {
+                body.to_string()
+            }
+            WriteMethod::PostEmpty | WriteMethod::PutEmpty | WriteMethod::Delete => String::new(),
+        };
+        let retry_hint = match write {
+            // The body depends on the current state, so a retry with the same key would be refused.
+            WriteMethod::Put(_) | WriteMethod::PutIfMatch(..) => {
+                "\nIt is safe to repeat the command.".to_owned()
+            }
+            _ => format!(
+                "\nTo retry without applying it twice, add --idempotency-key {}",
+                options.get_idempotency_key()
+            ),
+        };
+        let mut errors = Vec::new();
+        loop {
+            let result = self.prepare_write(path, write, options).send(&body);
+            let is_resumable = body.len() >= MIN_UPLOAD_BYTES
+                && errors.len() + 1 < MAX_UPLOAD_ATTEMPTS
+                && (result.as_ref()).is_ok_and(|response| response.status() == 503);
+            match self.read_response(result, &retry_hint) {
+                Err(error) if is_resumable && errors.last() != Some(&error.to_string()) => {
+                    errors.push(error.to_string());
+                }
+                // A 429 or 401 says only that this attempt saved nothing.
+                Err(error) if !errors.is_empty() && !error.to_string().ends_with(&retry_hint) => {
+                    bail!(
+                        "{error}\nAn earlier attempt got 503, and may have been saved.{retry_hint}"
+                    )
+                }
+                response => return parse_body(&response?),
+            }
+        }
+    }
+
+    fn prepare_write(
+        &self,
+        path: &str,
+        write: WriteMethod<'_>,
+        options: &WriteOptions,
+    ) -> RequestBuilder<WithBody> {
         let key = options.get_idempotency_key();
         let url = self.build_url(path);
-        let (mut request, body) = match write {
-            WriteMethod::Post(body) => (self.agent.post(url), body.to_string()),
-            WriteMethod::PostEmpty => (self.agent.post(url), String::new()),
-            WriteMethod::Put(body) => (self.agent.put(url), body.to_string()),
-            WriteMethod::PutIfMatch(body, tag) => (
-                self.agent.put(url).header("If-Match", tag),
-                body.to_string(),
-            ),
-            WriteMethod::PutEmpty => (self.agent.put(url), String::new()),
-            WriteMethod::Delete => (self.agent.delete(url).force_send_body(), String::new()),
+        let mut request = match write {
+            WriteMethod::Post(_) | WriteMethod::PostEmpty => self.agent.post(url),
+            WriteMethod::Put(_) | WriteMethod::PutEmpty => self.agent.put(url),
+            WriteMethod::PutIfMatch(_, tag) => self.agent.put(url).header("If-Match", tag),
+            WriteMethod::Delete => self.agent.delete(url).force_send_body(),
         };
         if let Some(fingerprint) = &options.fingerprint {
             request = request.header("Idempotency-Fingerprint", fingerprint);
@@ -138,18 +183,8 @@ impl Client {
             .with_optional("user", options.get_user())
             .with_optional("reason", options.reason.as_ref())
             .with_optional("dry_run", options.is_dry_run.then_some(true));
-        let result = self
-            .prepare_request(request, &query)
+        self.prepare_request(request, &query)
             .header("Idempotency-Key", format!("{key}{}", options.part))
-            .send(&body);
-        let retry_hint = match write {
-            // The body depends on the current state, so a retry with the same key would be refused.
-            WriteMethod::Put(_) | WriteMethod::PutIfMatch(..) => {
-                "\nIt is safe to repeat the command.".to_owned()
-            }
-            _ => format!("\nTo retry without applying it twice, add --idempotency-key {key}"),
-        };
-        parse_body(&self.read_response(result, &retry_hint)?)
     }
 
     fn build_url(&self, path: &str) -> String {
@@ -239,4 +274,61 @@ fn build_tls_config(authority_pem: &str) -> Result<TlsConfig> {
         .root_certs(RootCerts::new_with_certs(&certificates))
         .unversioned_rustls_crypto_provider(provider)
         .build())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// Sends a body of `body_bytes` to a server that answers with the statuses and messages of
+    /// `replies`. Returns the result, after checking that each reply was used under one key.
+    fn send_to_mock(body_bytes: usize, replies: &[(u16, &str)]) -> Result<Value> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let replies: Vec<_> = (replies.iter())
+            .map(|(status, message)| (*status, serde_json::json!({"message": message}).to_string()))
+            .collect();
+        let (reply_count, (key_sender, keys)) = (replies.len(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            for (status, body) in replies {
+                let mut stream = BufReader::new(listener.accept().unwrap().0);
+                let lines = stream.by_ref().lines().map(Result::unwrap);
+                for line in lines.take_while(|line| !line.is_empty()) {
+                    if line.starts_with("idempotency-key") {
+                        key_sender.send(line).unwrap();
+                    }
+                }
+                stream.read_exact(&mut vec![0; body_bytes]).unwrap();
+                let head = format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length");
+                write!(stream.get_mut(), "{head}: {}\r\n\r\n{body}", body.len()).unwrap();
+            }
+        });
+        let client = Client::new(&url, "token", || unreachable!()).unwrap();
+        let body = " ".repeat(body_bytes);
+        let result = client.send_write("/", WriteMethod::Put(&body), &WriteOptions::default());
+        let keys: Vec<_> = keys.try_iter().collect();
+        assert_eq!(keys, vec![keys[0].clone(); reply_count]);
+        result
+    }
+
+    #[test]
+    fn a_long_list_is_sent_again_while_its_upload_advances() {
+        let advancing = [(503, "5 of 9"), (503, "8 of 9"), (200, "saved")];
+        send_to_mock(MIN_UPLOAD_BYTES, &advancing).unwrap();
+        for (body_bytes, replies, expected) in [
+            (MIN_UPLOAD_BYTES, &[(503, "0 of 9"); 2][..], "0 of 9"),
+            (
+                MIN_UPLOAD_BYTES,
+                &[(503, "late"), (429, "busy")],
+                "may have been saved",
+            ),
+            (10, &[(503, "no leader")], "no leader"),
+        ] {
+            let error = send_to_mock(body_bytes, replies).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
 }

@@ -56,12 +56,7 @@ impl StateMachine {
         };
         let fingerprints = self.compute_fingerprints(operation, preconditions, submission)?;
         let time_ms = self.state.time_ms();
-        for cache in [
-            &mut self.replies_by_idempotency_key,
-            &mut self.batch_replies,
-        ] {
-            cache.evict_entries(time_ms.saturating_sub(KEY_RETENTION_MS), MAX_KEYS);
-        }
+        self.evict_idempotency_keys();
         let batch_time_ms = preconditions
             .batch
             .map(|batch| self.claim_batch_key(batch))
@@ -92,6 +87,21 @@ impl StateMachine {
             cache.insert(key, fingerprints[0], time_ms, reply.clone());
         }
         reply
+    }
+
+    pub(super) fn evict_idempotency_keys(&mut self) {
+        let cutoff_ms = self.state.time_ms().saturating_sub(KEY_RETENTION_MS);
+        for cache in [
+            &mut self.replies_by_idempotency_key,
+            &mut self.batch_replies,
+        ] {
+            cache.evict_entries(cutoff_ms, MAX_KEYS);
+        }
+    }
+
+    /// Returns whether a request with `key` gets an earlier outcome or a conflict, and does not run.
+    pub(super) fn has_idempotency_key(&self, key: u64) -> bool {
+        self.replies_by_idempotency_key.get(key).is_some()
     }
 
     fn was_saved_below_level_3(&self, key: u64) -> bool {

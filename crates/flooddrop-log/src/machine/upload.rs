@@ -10,11 +10,13 @@ use bytes::Bytes;
 use flooddrop_core::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
-use super::StateMachine;
+use super::{MAX_SUBMISSION_AGE_MS, StateMachine};
 use crate::batch::bulk::{NumberSet, encode_entries};
 use crate::format::decode;
-use crate::request::upload::{PartId, RulePart, UploadKind, UploadedRules};
-use crate::{Change, Operation, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission};
+use crate::request::upload::{PartId, RulePart, UploadKind, UploadScope, UploadedRules};
+use crate::{
+    Change, Operation, Outcome, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
+};
 
 /// Long enough for several retries of an import that is too long for one request's timeout.
 const PART_RETENTION_MS: u64 = 120_000;
@@ -43,7 +45,29 @@ pub(super) type UploadedParts = BTreeMap<PartId, UploadedPart>;
 pub(super) type PartLocations = BTreeMap<Option<Arc<str>>, Vec<Option<(PartId, u64)>>>;
 
 impl StateMachine {
+    /// Returns the outcome of a part that needs no consensus: an earlier attempt has saved it, or
+    /// has finished. If that changes before the commit, the commit is refused as unavailable.
+    pub(crate) fn find_redundant_part_outcome(
+        &self,
+        part: &RulePart,
+        submission: &Submission,
+    ) -> Option<Outcome> {
+        let id = PartId::new(submission.split_operation().ok()?.1);
+        let is_saved = self.uploaded_parts.get(&id).is_some_and(|uploaded| {
+            uploaded.expires_at_ms > self.state.time_ms().saturating_add(MAX_SUBMISSION_AGE_MS)
+        });
+        (is_saved || self.has_finished_upload(part)).then(|| self.build_outcome(None))
+    }
+
+    fn has_finished_upload(&self, part: &RulePart) -> bool {
+        matches!(part.scope, UploadScope::Key(key, _) if self.has_idempotency_key(key))
+    }
+
     pub(super) fn upload_part(&mut self, part: &RulePart, submission: &Submission) -> Reply {
+        self.evict_idempotency_keys();
+        if self.has_finished_upload(part) {
+            return Ok(self.build_outcome(None));
+        }
         let (operation, token) = (submission.split_operation()?.1, &submission.author.token);
         let id = PartId::new(operation);
         let expires_at_ms = self.state.time_ms().saturating_add(PART_RETENTION_MS);
@@ -143,12 +167,19 @@ impl StateMachine {
     ) -> Reply {
         let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), PartLocations::new());
         let mut remaining = self.uploaded_parts.clone();
+        // A repetition gets the first outcome, whose request has used the parts.
+        self.evict_idempotency_keys();
+        let is_repetition =
+            (submission.idempotency_key).is_some_and(|key| self.has_idempotency_key(key));
         for id in ids {
             let uploaded =
                 (remaining.remove(id)).filter(|part| part.token == submission.author.token);
+            if is_repetition {
+                continue;
+            }
             let uploaded = uploaded.ok_or_else(|| {
                 RefusalKind::Unavailable.with_message(
-                    "a part of the import has expired, or a request with the same Idempotency-Key has used it; retry",
+                    "a part of the import has expired, so this request changed no rule; retry",
                 )
             })?;
             let Operation::UploadPart(part) = decode(&uploaded.operation)? else {

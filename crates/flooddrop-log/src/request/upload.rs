@@ -27,11 +27,20 @@ impl PartId {
 /// The rules of one feed, or of none.
 pub(crate) type RuleList = (Option<Arc<str>>, Vec<RuleSpec>);
 
+/// The attempts that share their parts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum UploadScope {
+    /// Only the request with this ID.
+    Request(u64),
+    /// Those with this hash of an idempotency key and this named token, if any.
+    Key(u64, Option<Arc<str>>),
+}
+
 /// Consecutive rules of an import or of a feed's replacement.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RulePart {
     /// With `index`, it gives equal rules of different requests or positions different IDs.
-    scope: u64,
+    pub(crate) scope: UploadScope,
     index: usize,
     pub(crate) lists: Vec<RuleList>,
 }
@@ -101,7 +110,7 @@ impl UploadKind {
 }
 
 /// Cuts `lists` into parts. Equal arguments give equal parts, so a retry finds those of its predecessor.
-pub(crate) fn build_parts(scope: u64, lists: Vec<RuleList>) -> Vec<RulePart> {
+pub(crate) fn build_parts(scope: &UploadScope, lists: Vec<RuleList>) -> Vec<RulePart> {
     let (mut parts, mut byte_count) = (Vec::<RulePart>::new(), PART_BYTES);
     for (name, specs) in lists {
         let mut specs = specs.into_iter().peekable();
@@ -109,7 +118,7 @@ pub(crate) fn build_parts(scope: u64, lists: Vec<RuleList>) -> Vec<RulePart> {
             if byte_count >= PART_BYTES {
                 let (index, lists) = (parts.len(), Vec::new());
                 parts.push(RulePart {
-                    scope,
+                    scope: scope.clone(),
                     index,
                     lists,
                 });

@@ -193,6 +193,19 @@ mod tests {
     }
 
     #[test]
+    fn the_start_of_a_burst_is_batched_by_the_commit_latency() {
+        let (mut pacer, now) = (Pacer::default(), MonotonicTime::ZERO);
+        pacer.record_command(now, 1);
+        pacer.record_arrival(now, WriteKind::SingleRule);
+        assert_eq!(pacer.get_next_command_time(Backlog::Arrivals(1)), now);
+        pacer.commit_latency = Duration::from_millis(90);
+        assert_eq!(
+            pacer.get_next_command_time(Backlog::Arrivals(1)) - now,
+            Duration::from_millis(45)
+        );
+    }
+
+    #[test]
     fn churn_is_batched_and_a_single_withdrawal_is_expedited() {
         assert_eq!(get_interval(&[], Backlog::Arrivals(1)), TICK_INTERVAL);
         assert_eq!(get_interval(&[], Backlog::Deferred), BACKLOG_INTERVAL);

@@ -34,6 +34,7 @@ impl LogServer {
         let is_operator = operation
             .as_ref()
             .is_ok_and(Operation::needs_operator_token);
+        let is_part = matches!(operation, Ok(Operation::UploadPart(_)));
         let result = operation
             .and_then(|operation| self.queue_submission(now, Some(address), operation, submission));
         let Some(mut reply) = result.transpose() else {
@@ -42,6 +43,10 @@ impl LogServer {
         let cached_reply = self.machine.get_cached_reply(request_id).cloned();
         if is_operator && let Some(reply) = &cached_reply {
             return self.send_reply(now, &[address], request_id, reply, Some(submission));
+        }
+        // The sender accepts a saved part only with its authentication code.
+        if is_part && reply.is_ok() {
+            return self.send_reply(now, &[address], request_id, &reply, Some(submission));
         }
         // A replica that is replaying its log may lack the token, the level or the request itself.
         let is_behind = !self.state().cursor().has_reached(&submission.seen_cursor);
@@ -158,6 +163,13 @@ impl LogServer {
                         }
                         pending_rule = rule;
                     }
+                }
+            }
+            // The follower that has forwarded a part, which has no address here, waits for its entry.
+            Operation::UploadPart(part) if address.is_some() && !is_pending => {
+                if let Some(outcome) = self.machine.find_redundant_part_outcome(&part, &submission)
+                {
+                    return Ok(Some(outcome));
                 }
             }
             Operation::RaiseFeatureLevel(level) if level > self.state().feature_level() => {

@@ -14,9 +14,9 @@ use flooddrop_log::{
 use crate::fixture::*;
 use crate::fleet::Fleet;
 
-const SECRET: &str = "secret-of-the-named-token";
+pub(crate) const SECRET: &str = "secret-of-the-named-token";
 
-fn build_spec() -> TokenSpec {
+pub(crate) fn build_spec() -> TokenSpec {
     TokenSpec {
         name: "on-call".into(),
         verifier: TokenVerifier::from_secret(SECRET),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flooddrop_core::{FeatureLevel, Mode, Policy, Rule, SiteId};
-use flooddrop_log::{Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RuleSpec};
+use flooddrop_log::{
+    Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RequestId, RuleSpec,
+};
 
 use crate::egress::{LoadedFleet, MAX_URGENT_LATENCY};
 use crate::fixture::*;
@@ -21,13 +23,22 @@ fn build_feed(indexes: impl Iterator<Item = u32>, ttl_s: u64) -> Operation {
     }
 }
 
-fn execute_with_key(fleet: &mut Fleet, agent_index: usize, operation: Operation) -> Reply {
+fn submit_with_key(
+    fleet: &mut Fleet,
+    agent_index: usize,
+    token: &str,
+    operation: Operation,
+) -> RequestId {
     let request = Request {
-        token: Some(OPERATOR_TOKEN.into()),
+        token: Some(token.into()),
         idempotency_key: Some("key".into()),
         ..operation.into()
     };
-    let id = fleet.agents[agent_index].client.submit(fleet.now, request);
+    fleet.agents[agent_index].client.submit(fleet.now, request)
+}
+
+fn execute_with_key(fleet: &mut Fleet, agent_index: usize, operation: Operation) -> Reply {
+    let id = submit_with_key(fleet, agent_index, OPERATOR_TOKEN, operation);
     fleet.wait_for_reply(agent_index, id)
 }
 
@@ -232,4 +243,60 @@ fn the_parts_of_an_abandoned_or_refused_import_are_released() {
     assert!(count_bytes(&fleet) > max_bytes);
     fleet.run_for(Duration::from_mins(2));
     assert!(count_bytes(&fleet) < max_bytes && fleet.leader_state().rules().is_empty());
+}
+
+#[test]
+fn an_unchanged_feed_that_outlasts_its_timeout_continues_under_the_same_key() {
+    let mut fleet = Fleet::start(2, 1);
+    let feed = build_feed(0..90_000, 1000);
+    fleet.execute_operation(0, feed.clone()).unwrap();
+    fleet.commit_latency = Duration::from_secs(2);
+    let refusal = execute_with_key(&mut fleet, 0, feed.clone()).unwrap_err();
+    assert!(refusal.message.contains("changed no rule"), "{refusal}");
+    let mut retries = (1..5).map(|index| execute_with_key(&mut fleet, index % 2, feed.clone()));
+    retries.find(Result::is_ok).unwrap().unwrap();
+}
+
+#[test]
+fn the_retry_of_a_saved_import_uploads_nothing() {
+    let mut fleet = Fleet::start(2, 1);
+    let outcome = execute_with_key(&mut fleet, 0, build_import(90_000)).unwrap();
+    let cursor = fleet.leader_state().cursor();
+    fleet.commit_latency = Duration::from_secs(2);
+    assert_eq!(
+        execute_with_key(&mut fleet, 1, build_import(90_000)),
+        Ok(outcome)
+    );
+    assert_eq!(fleet.leader_state().cursor(), cursor);
+}
+
+#[test]
+fn concurrent_imports_with_one_key_get_one_outcome() {
+    for delay_ms in (0..2000).step_by(400) {
+        let mut fleet = Fleet::start(2, 1);
+        let first_id = submit_with_key(&mut fleet, 0, OPERATOR_TOKEN, build_import(20_000));
+        fleet.run_for(Duration::from_millis(delay_ms));
+        let second = execute_with_key(&mut fleet, 1, build_import(20_000));
+        assert_eq!(second, Ok(fleet.wait_for_reply(0, first_id).unwrap()));
+        assert_eq!(fleet.leader_state().rules().len(), 20_000);
+        assert_agents_equal_leader(&mut fleet);
+    }
+}
+
+#[test]
+fn an_import_whose_token_is_revoked_saves_nothing_and_another_token_can_repeat_it() {
+    let mut fleet = Fleet::start(1, 1);
+    let spec = crate::tokens::build_spec();
+    let revocation = Operation::RevokeToken(spec.name.clone());
+    fleet
+        .execute_operation(0, Operation::CreateToken(spec))
+        .unwrap();
+    let id = submit_with_key(&mut fleet, 0, crate::tokens::SECRET, build_import(50_000));
+    fleet.run_for(Duration::from_millis(500));
+    fleet.execute_operation(0, revocation).unwrap();
+    let reply = fleet.wait_for_reply(0, id);
+    assert_eq!(get_refusal_kind(reply), RefusalKind::Unauthorized);
+    assert!(fleet.leader_state().rules().is_empty());
+    execute_with_key(&mut fleet, 0, build_import(50_000)).unwrap();
+    assert_eq!(fleet.leader_state().rules().len(), 50_000);
 }

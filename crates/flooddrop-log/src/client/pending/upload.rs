@@ -1,6 +1,7 @@
 //! Sends a long list of rules in parts, and commits them once all are saved.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use flooddrop_core::{FeatureLevel, MonotonicTime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,8 +10,8 @@ use super::{PendingRequests, REQUEST_TIMEOUT, Request, RequestId};
 use crate::format::encode;
 use crate::preconditions::hash_idempotency_key;
 use crate::request::Priority;
-use crate::request::upload::{PartId, UploadKind, build_parts};
-use crate::{LogState, Operation, Refusal, RefusalKind, Reply};
+use crate::request::upload::{PartId, UploadKind, UploadScope, build_parts};
+use crate::{LogState, Operation, Refusal, RefusalKind, Reply, find_token};
 
 /// About 2,000 addresses. A shorter list delays others less than its parts would delay the list.
 const MIN_UPLOAD_BYTES: usize = 32 << 10;
@@ -51,10 +52,16 @@ impl PendingRequests {
         if request.preconditions.refusal.is_some() {
             lists.clear();
         }
-        let key = request.idempotency_key.as_deref();
-        let scope = key.map_or(id.0.wrapping_add(self.wire_id_offset), hash_idempotency_key);
+        let token = (request.token.as_ref()).and_then(|secret| find_token(state.tokens(), secret));
+        let scope = match &request.idempotency_key {
+            Some(key) => UploadScope::Key(
+                hash_idempotency_key(key),
+                token.map(|token| Arc::clone(&token.spec.name)),
+            ),
+            None => UploadScope::Request(id.0.wrapping_add(self.wire_id_offset)),
+        };
         let (mut parts, mut unanswered_parts) = (Vec::new(), BTreeSet::new());
-        for operation in build_parts(scope, lists)
+        for operation in build_parts(&scope, lists)
             .into_iter()
             .map(Operation::UploadPart)
         {
