@@ -300,3 +300,12 @@ fn an_import_whose_token_is_revoked_saves_nothing_and_another_token_can_repeat_i
     execute_with_key(&mut fleet, 0, build_import(50_000)).unwrap();
     assert_eq!(fleet.leader_state().rules().len(), 50_000);
 }
+
+/// The windows double once in each commit, so the parts take six commits where a whole list takes one.
+#[test]
+#[should_panic(expected = "parts reached the rule log in time")]
+fn known_bug_an_import_needs_a_retry_when_commits_are_slow() {
+    let mut fleet = Fleet::start(1, 1);
+    fleet.commit_latency = Duration::from_millis(1500);
+    fleet.execute_operation(0, build_import(90_000)).unwrap();
+}
