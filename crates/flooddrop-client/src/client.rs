@@ -26,6 +26,9 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 30;
 const MIN_UPLOAD_BYTES: usize = 32 << 10;
 /// These take about the 2 minutes for which the log keeps a part.
 const MAX_UPLOAD_ATTEMPTS: usize = 12;
+/// An agent that is slow to check a body answers before the log, with a 503 that shows no progress.
+/// So a body gets at least one retry for each multiple of this size.
+const BYTES_PER_ATTEMPT: usize = 2 << 20;
 
 /// A request that changes state, with its JSON body.
 #[derive(Clone, Copy)]
@@ -148,7 +151,11 @@ impl Client {
                 && errors.len() + 1 < MAX_UPLOAD_ATTEMPTS
                 && (result.as_ref()).is_ok_and(|response| response.status() == 503);
             match self.read_response(result, &retry_hint) {
-                Err(error) if is_resumable && errors.last() != Some(&error.to_string()) => {
+                Err(error)
+                    if is_resumable
+                        && (errors.last() != Some(&error.to_string())
+                            || errors.len() < body.len() / BYTES_PER_ATTEMPT) =>
+                {
                     errors.push(error.to_string());
                 }
                 // A 429 or 401 says only that this attempt saved nothing.
@@ -318,6 +325,8 @@ mod tests {
     fn a_long_list_is_sent_again_while_its_upload_advances() {
         let advancing = [(503, "5 of 9"), (503, "8 of 9"), (200, "saved")];
         send_to_mock(MIN_UPLOAD_BYTES, &advancing).unwrap();
+        let without_progress = [(503, "timeout"), (503, "timeout"), (200, "saved")];
+        send_to_mock(2 * BYTES_PER_ATTEMPT, &without_progress).unwrap();
         for (body_bytes, replies, expected) in [
             (MIN_UPLOAD_BYTES, &[(503, "0 of 9"); 2][..], "0 of 9"),
             (

@@ -303,7 +303,7 @@ fn an_import_whose_token_is_revoked_saves_nothing_and_another_token_can_repeat_i
 
 /// The windows double once in each commit, so the parts take six commits where a whole list takes one.
 #[test]
-#[should_panic(expected = "parts reached the rule log in time")]
+#[should_panic(expected = "kind: Unavailable")]
 fn known_bug_an_import_needs_a_retry_when_commits_are_slow() {
     let mut fleet = Fleet::start(1, 1);
     fleet.commit_latency = Duration::from_millis(1500);
