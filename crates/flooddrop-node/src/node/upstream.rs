@@ -130,8 +130,7 @@ impl Node {
     /// Returns whether a router may still drop traffic that the write of `reply` lets pass.
     pub(super) fn is_awaiting_routers(&self, reply: &Reply) -> bool {
         let (exporter, outcome) = (self.exporter(), reply.as_ref().ok());
-        (exporter.zip(outcome)).is_some_and(|(exporter, outcome)| {
-            exporter.is_awaiting_routers(self.clock.now, outcome.revision)
-        })
+        (exporter.zip(outcome))
+            .is_some_and(|(exporter, outcome)| exporter.is_awaiting_routers(outcome.revision))
     }
 }

@@ -30,32 +30,24 @@ impl Exporter {
         (self.table.version, &self.table.routes)
     }
 
-    fn limit_revision(
-        &self,
-        revision: Revision,
-        reports: impl Iterator<Item = SpeakerReport>,
-    ) -> Revision {
+    /// Returns the last revision up to `revision` whose allowlist every route respects. Those of a
+    /// silent speaker count until its routers' hold time has ended.
+    pub fn get_confirmed_revision(&self, revision: Revision) -> Revision {
         // A speaker may have announced the latest routes since its report.
         let may_have_routes = |report: &SpeakerReport| {
             report.has_routes || report.peer_mask != 0 && !self.table.routes.is_empty()
         };
-        reports
+        self.speakers
+            .iter_all_reports()
             .filter(|report| !self.config.is_dry_run && may_have_routes(report))
             .map(|report| report.revision)
             .filter(|announced| *announced < self.exclusion_revision)
             .fold(revision, Revision::min)
     }
 
-    /// Returns whether `revision` may have changed the allowlist, and a running speaker's routes are older.
-    pub fn is_awaiting_routers(&self, now: MonotonicTime, revision: Revision) -> bool {
-        let reports = self.speakers.iter_reports(now).map(|(_, report)| report);
-        revision <= self.exclusion_revision && self.limit_revision(revision, reports) < revision
-    }
-
-    /// Returns the last revision up to `revision` whose allowlist every route respects. Those of a
-    /// silent speaker count until its routers' hold time has ended.
-    pub fn get_confirmed_revision(&self, revision: Revision) -> Revision {
-        self.limit_revision(revision, self.speakers.iter_all_reports())
+    /// Returns whether `revision` may have changed the allowlist, and a router may have older routes.
+    pub fn is_awaiting_routers(&self, revision: Revision) -> bool {
+        revision <= self.exclusion_revision && self.get_confirmed_revision(revision) < revision
     }
 
     /// Returns the state of the uplink, the routes and the speakers.

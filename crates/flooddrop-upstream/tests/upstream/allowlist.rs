@@ -232,12 +232,12 @@ fn entry_is_confirmed_only_after_every_speakers_routes_have_changed() {
             let exporter = &site.servers[other].exporter;
             (
                 exporter.get_confirmed_revision(Revision(2)),
-                exporter.is_awaiting_routers(site.now, Revision(2)),
+                exporter.is_awaiting_routers(Revision(2)),
             )
         };
         assert_eq!(get_state(&site), (Revision(1), true));
         site.run_for_ms(8000);
-        assert_eq!(get_state(&site), (Revision(1), !is_paused));
+        assert_eq!(get_state(&site), (Revision(1), true));
         site.servers[speaker].is_blocked = false;
         // The router's hold time ends a paused speaker's routes.
         site.run_for_ms(if is_paused { 1100 } else { 100 });
@@ -331,23 +331,4 @@ fn refusal_ends_the_pass_over_the_allowlist() {
     let mut site = start_exporting_site(1);
     site.change_log(|view| view.allowlist = vec![parse_match("dst_addr=198.18.0.1"); 1000]);
     assert_eq!(site.servers[0].view.read_count.get(), 1);
-}
-
-#[test]
-#[should_panic(expected = "the reply does not wait")]
-fn known_bug_reply_confirms_an_entry_that_a_paused_speakers_route_covers() {
-    let mut site = start_exporting_site(6);
-    site.run_round();
-    site.servers
-        .sort_by_key(|server| server.announced.is_some());
-    site.servers[5].is_paused = true;
-    site.change_log(|view| view.allowlist.push(parse_match("src_addr=192.0.2.0/24")));
-    site.run_for_ms(1600);
-    assert!(
-        site.measure_matched_share(&format!("{NTP_FLOOD} src_addr=192.0.2.0/24")) == 0.0
-            || site.servers[0]
-                .exporter
-                .is_awaiting_routers(site.now, Revision(2)),
-        "the reply does not wait"
-    );
 }
