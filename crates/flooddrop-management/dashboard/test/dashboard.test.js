@@ -369,7 +369,8 @@ test("a distant IPv6 attack has a visible link, its rules, and current details",
   await page.route(/v1\/attacks\/1-/, (route) =>
     sleep(1200).then(() => route.fulfill({ json: attack })),
   );
-  const link = page.locator("#attacks").getByRole("link");
+  // The page may have listed the fleet's own attacks before the routes were set.
+  const link = page.locator("#attacks").getByRole("link", { name: "0000000000000001" });
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: 800 });
     await link.waitFor();

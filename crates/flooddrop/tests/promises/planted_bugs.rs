@@ -20,6 +20,7 @@ fn build_rule(version: u64) -> Rule {
         scope: "global".into(),
         action: "drop".into(),
         addresses: Addresses {
+            protocol: None,
             src_addr: Some(SOURCE.to_string()),
             dst_addr: None,
         },

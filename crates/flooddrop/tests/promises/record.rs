@@ -17,6 +17,8 @@ pub(crate) fn read_clock_ms() -> u64 {
 pub(crate) struct Addresses {
     pub(crate) src_addr: Option<String>,
     pub(crate) dst_addr: Option<String>,
+    #[serde(default)]
+    pub(crate) protocol: Option<String>,
 }
 
 /// The part of the API's `RULE` that the checkers read.

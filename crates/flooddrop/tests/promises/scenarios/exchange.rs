@@ -91,7 +91,10 @@ fn withdraw_prefix_rule(fleet: &Fleet, _: &[usize], random: &mut SmallRng) {
     });
     sleep_past_drop_deadline();
     withdraw_selected_rule(fleet, &flood, random, |rule| {
-        rule.get_destination().is_none() && rule.covers_destination(flood.victim)
+        // This flood is NTP reflection. A wide rule for another victim's SYN flood may cover its address.
+        rule.addresses.protocol.as_deref() != Some("tcp")
+            && rule.get_destination().is_none()
+            && rule.covers_destination(flood.victim)
     });
     wait_for_suppression(fleet, flood.victim);
     // A write names one victim, so the checkers follow only that one.
