@@ -19,6 +19,8 @@ The count grows with the number of address runs per site, *r*: 3*r*² for the si
 Past 50,000 entries, the smallest gaps inside each site are bridged until the list fits, and `init` says so. The addresses of replicas and
 candidates stay exact.
 
+QUIC adds 10*r* for the replicas, and 2*r* for each run of hub addresses. Those entries are left out if they do not fit, as with three subnets per site.
+
 A reply's entry covers only destination ports from 1,024. Otherwise a packet that spoofs a replica's address and port would reach port 443.
 
 Exact sources exposed a second fault: a host with several addresses let the kernel choose the source of its connections. Nodes now bind their peer address.

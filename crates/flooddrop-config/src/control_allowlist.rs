@@ -31,7 +31,8 @@ pub fn build_link_local_allowlist() -> Vec<Match> {
 }
 
 /// Matches for link-local control traffic, for the traffic between the agents of each site, and for
-/// connections from any node to a replica, an aggregator candidate or, if those entries fit, a hub.
+/// connections from any node to a replica or an aggregator candidate. If their entries fit, it
+/// also covers connections to hubs, and QUIC from agents to replicas and hubs.
 pub struct ControlAllowlist {
     /// The matches. Each one for the fleet's traffic fixes both addresses, the protocol and a port.
     /// Between hosts of different address families, it fixes only the listener's address.
@@ -44,11 +45,12 @@ pub struct ControlAllowlist {
 impl ControlAllowlist {
     /// Builds the narrowest allowlist for `directory` that fits the limit on entries.
     pub fn new(directory: &FleetDirectory) -> Self {
-        let mut servers = directory.list_aggregator_candidates();
-        servers.extend(directory.iter_endpoints(Role::Replica));
+        let replicas: Vec<_> = directory.iter_endpoints(Role::Replica).collect();
+        let mut servers = [directory.list_aggregator_candidates(), replicas.clone()].concat();
         let fleet_listeners = group_listeners(&servers, 0);
         let hub_sites = directory.rank_hub_sites(FleetDirectory::HUB_COUNT);
-        servers.extend(hub_sites.iter().take(FleetDirectory::HUB_COUNT).flatten());
+        let hubs = hub_sites[..hub_sites.len().min(FleetDirectory::HUB_COUNT)].concat();
+        servers.extend(&hubs);
         let listeners_with_hubs = group_listeners(&servers, 0);
         let mut max_address_gap = 0;
         loop {
@@ -61,9 +63,17 @@ impl ControlAllowlist {
             };
             let entries = build(&fleet_listeners, entry_limit);
             if let Some(entries) = entries {
-                // A site that is cut off from its hubs streams from a replica, so they are not
-                // worth a wider gap.
-                let entries = build(&listeners_with_hubs, MAX_ENTRY_COUNT).unwrap_or(entries);
+                // A site that is cut off from its hubs streams from a replica, and one without
+                // QUIC uses TCP, so neither is worth a wider gap.
+                let build_quic = |servers: &[Endpoint], used_count: usize| {
+                    let entry_limit = MAX_ENTRY_COUNT.saturating_sub(used_count);
+                    build_quic_entries(directory, servers, max_address_gap, entry_limit)
+                };
+                let to_replicas = build_quic(&replicas, entries.len());
+                let entry_limit = MAX_ENTRY_COUNT - to_replicas.len();
+                let mut entries = build(&listeners_with_hubs, entry_limit).unwrap_or(entries);
+                entries.extend(to_replicas);
+                entries.extend(build_quic(&hubs, entries.len()));
                 return Self {
                     entries: entries.into_iter().collect(),
                     max_address_gap,
@@ -101,6 +111,40 @@ fn build_entries(
         }
     }
     Some(entries)
+}
+
+/// Returns matches for both directions of QUIC between the peer ports of every agent and of
+/// `servers`, or none if there would be more than `entry_limit`.
+fn build_quic_entries(
+    directory: &FleetDirectory,
+    servers: &[Endpoint],
+    max_gap: u128,
+    entry_limit: usize,
+) -> Vec<Match> {
+    let (servers, mut entries) = (group_listeners(servers, 0), Vec::new());
+    let get_family = |(range, _): &Listeners| range.to_covering_prefix().family();
+    let build_datagram = |(destination, dst_port): Listeners, (source, src_port): Listeners| {
+        let addresses = [Some(destination), Some(source)];
+        let mut entry = build_entry(addresses, protocol::UDP, Field::DstPort, dst_port);
+        entry.set_range(Field::SrcPort, Some(ValueRange::exact(src_port.into())));
+        entry
+    };
+    for site in &directory.sites {
+        let agents: Vec<_> = site.iter_endpoints(Role::Agent).collect();
+        for client in group_listeners(&agents, max_gap) {
+            // An agent's UDP socket reaches only its own family.
+            for &server in (servers.iter()).filter(|it| get_family(it) == get_family(&client)) {
+                entries.extend([
+                    build_datagram(server, client),
+                    build_datagram(client, server),
+                ]);
+            }
+        }
+        if entries.len() > entry_limit {
+            return Vec::new();
+        }
+    }
+    entries
 }
 
 /// Returns matches for both directions of TCP connections from `clients` to `listeners`, and for

@@ -83,12 +83,24 @@ fn exactly_the_control_connections_are_allowed() {
                 let is_control = are_site_peers
                     || server.identity.role == Role::Replica
                     || aggregators.contains(&server);
+                let is_quic =
+                    client.identity.role == Role::Agent && server.identity.role == Role::Replica;
                 let paths = check_paths(&allowlist, client.address.ip(), server);
                 assert_eq!(
                     paths,
-                    [is_control, is_control, are_site_peers],
+                    [is_control, is_control, are_site_peers || is_quic],
                     "{client:?} {server:?}"
                 );
+                for dst_port in [7400, 7401] {
+                    let reply = format!(
+                        "protocol=udp src_addr={} src_port={} dst_addr={} dst_port={dst_port}",
+                        server.address.ip(),
+                        server.address.port(),
+                        client.address.ip()
+                    );
+                    let expected = dst_port == 7400 && (are_site_peers || is_quic);
+                    assert_eq!(is_allowed(&allowlist, &reply), expected, "{reply}");
+                }
                 let to_service = format!(
                     "protocol=tcp src_addr={} src_port={} dst_addr={} dst_port=443",
                     server.address.ip(),
@@ -184,6 +196,22 @@ fn only_a_large_fleet_has_hubs_and_every_site_may_reach_them() {
             check_paths(&allowlist, build_ipv4(299, 59), *server)[..2],
             [true; 2]
         );
+    }
+}
+
+#[test]
+fn agents_reach_replicas_and_hubs_over_quic_if_those_entries_fit() {
+    for (site_count, includes_hubs) in [(40, true), (300, false)] {
+        let directory = build_directory(site_count, 60, build_ipv4);
+        let allowlist = ControlAllowlist::new(&directory);
+        let mut servers: Vec<_> = directory.iter_endpoints(Role::Replica).collect();
+        if includes_hubs {
+            servers.extend(&directory.rank_hub_sites(FleetDirectory::HUB_COUNT)[0]);
+        }
+        for server in servers {
+            let client = build_ipv4(site_count - 1, 59);
+            assert_eq!(check_paths(&allowlist, client, server), [true; 3]);
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Judges by their effect whether an operator's rules need `confirm_broad`. The log checks only
 //! the lengths of their prefixes, since its replicas know neither the hosts nor the traffic.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use flooddrop_config::FleetDirectory;
@@ -148,6 +149,7 @@ impl ControlEndpoints {
 
     /// Says so if one of `matches` can match a packet between two hosts, at a peer port or `api_port`.
     pub(super) fn check_matches(&self, matches: &[&Match], api_port: u16) -> Option<String> {
+        let listeners: BTreeSet<_> = self.0.iter().map(|(_, listener)| *listener).collect();
         matches.iter().find_map(|matcher| {
             let [receivers, senders] = matcher
                 .get_address_ranges()
@@ -170,8 +172,11 @@ impl ControlEndpoints {
                 [*port, api_port]
                     .iter()
                     .any(|&port| can_match(protocol::TCP, CLIENT_PORTS, to_range(port)))
-                    || (*role == Role::Agent
-                        && can_match(protocol::UDP, to_range(*port), to_range(*port)))
+                    // Site datagrams and QUIC go from one peer port to another.
+                    || listeners.iter().any(|(sender_role, sender_port)| {
+                        [role, sender_role].contains(&&Role::Agent)
+                            && can_match(protocol::UDP, to_range(*sender_port), to_range(*port))
+                    })
             });
             let find_sender = || {
                 senders
@@ -314,6 +319,21 @@ mod tests {
                 "dst_addr=10.0.0.2 dst_port=80; dst_addr=10.0.0.2 src_port=123; dst_addr=10.0.0.2 icmp_type=8",
                 false,
             ),
+        ];
+        assert_breadth(&cases, |matches| {
+            ControlEndpoints(hosts.into()).check_matches(matches, 7401)
+        });
+    }
+
+    #[test]
+    fn matching_quic_between_an_agent_and_a_replica_is_broad() {
+        let hosts = [(1, (Role::Agent, 7400)), (2, (Role::Replica, 7410))]
+            .map(|(host, listener)| (Family::split_address([10, 0, 0, host].into()), listener));
+        let cases = [
+            ("dst_addr=10.0.0.1 protocol=udp src_port=7410", true),
+            ("dst_addr=10.0.0.2 protocol=udp dst_port=7410", true),
+            ("dst_addr=10.0.0.2 protocol=udp src_port=123", false),
+            ("dst_addr=10.0.0.1 protocol=udp dst_port=7410", false),
         ];
         assert_breadth(&cases, |matches| {
             ControlEndpoints(hosts.into()).check_matches(matches, 7401)
