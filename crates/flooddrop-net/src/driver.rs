@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{ConnectionId, LinkCommand, LinkEvent, MAX_FRAME_BYTES};
+use flooddrop_core::{ConnectionId, Endpoint, LinkCommand, LinkEvent, MAX_FRAME_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::{Connection, FrameReceiver, FrameSender, Network, PathState, Service, Transport};
@@ -84,6 +84,7 @@ impl LinkDriver {
         self.inbound_count += 1;
         self.spawn_link(
             ConnectionId::Inbound(self.inbound_count),
+            None,
             std::future::ready(Ok(connection)),
         );
     }
@@ -93,7 +94,8 @@ impl LinkDriver {
         match command {
             LinkCommand::Connect(id, endpoint) => {
                 let (network, service) = (self.network.clone(), self.service);
-                self.spawn_link(id, async move { network.connect(endpoint, service).await });
+                let connecting = async move { network.connect(endpoint, service).await };
+                self.spawn_link(id, Some(endpoint), connecting);
             }
             LinkCommand::Send(id, frame) => self.enqueue_outgoing(id, Outgoing::Frame(frame)),
             LinkCommand::Flush(id) => self.enqueue_outgoing(id, Outgoing::Flush),
@@ -156,6 +158,7 @@ impl LinkDriver {
     fn spawn_link(
         &mut self,
         id: ConnectionId,
+        dialed: Option<Endpoint>,
         connecting: impl Future<Output = io::Result<Connection>> + Send + 'static,
     ) {
         let (sender, queue) = mpsc::unbounded_channel();
@@ -175,14 +178,18 @@ impl LinkDriver {
             unread_byte_budget: Arc::clone(&self.unread_byte_budget),
             queued_bytes,
         };
-        let path = (self.service == Service::Log).then(|| self.network.path_state.subscribe());
+        let path = (self.service == Service::Log).then(|| PathWatcher {
+            network: self.network.clone(),
+            states: self.network.path_state.subscribe(),
+            dialed,
+        });
         tokio::spawn(async move {
             let linger = async {
                 let _ = closed.await;
                 tokio::time::sleep(LINGER_TIMEOUT).await;
             };
             tokio::select! {
-                result = link.run_connection(connecting, queue, PathWatcher(path)) => tracing::debug!(?id, ?result, "connection ended"),
+                result = link.run_connection(connecting, queue, path) => tracing::debug!(?id, ?result, "connection ended"),
                 () = linger => {}
             }
             let _ = link.report_event(LinkEvent::Closed(id)).await;
@@ -190,23 +197,42 @@ impl LinkDriver {
     }
 }
 
-/// Follows the [`PathState`], if that concerns the link's service.
-struct PathWatcher(Option<watch::Receiver<PathState>>);
+/// Follows the [`PathState`] for one link of the Log service.
+struct PathWatcher {
+    network: Network,
+    states: watch::Receiver<PathState>,
+    /// `None` if the peer opened the link.
+    dialed: Option<Endpoint>,
+}
 
 impl PathWatcher {
-    /// Returns once the link `id` should be opened again over the other transport. Cancel-safe.
-    async fn wait_until_unsuitable(&mut self, id: ConnectionId, transport: Transport) -> io::Error {
-        while let Some(states) = &mut self.0
-            && states.changed().await.is_ok()
-        {
-            if let state @ ((Transport::Tcp, PathState::Saturated, _)
-            | (Transport::Quic, PathState::Clear, ConnectionId::Outbound(_))) =
-                (transport, *states.borrow(), id)
-            {
-                return io::Error::other(format!("the path's state has changed: {state:?}"));
+    /// Returns once a link over `transport` should be opened again over the other one.
+    async fn wait_until_unsuitable(&mut self, transport: Transport) {
+        loop {
+            let state = *self.states.borrow_and_update();
+            let replacement = async {
+                match (transport, self.dialed, self.network.get_quic_endpoint()) {
+                    (Transport::Quic, Some(_), _) if state == PathState::Clear => {}
+                    // Under loss, a new TCP connection opens far more slowly than an old one recovers.
+                    (Transport::Tcp, Some(peer), Some(quic)) if state.is_saturated() => {
+                        Box::pin(quic.prepare_connection(&self.network, peer)).await;
+                    }
+                    _ => std::future::pending().await,
+                }
+            };
+            // The change between the two saturated states must not restart a handshake.
+            let is_inbound = self.dialed.is_none();
+            let is_different = |next: &PathState| {
+                *next != state && (is_inbound || !(state.is_saturated() && next.is_saturated()))
+            };
+            let next = tokio::select! {
+                () = replacement => return,
+                Ok(next) = self.states.wait_for(is_different) => *next,
+            };
+            if is_inbound && (transport, next) == (Transport::Tcp, PathState::Announced) {
+                return;
             }
         }
-        std::future::pending().await
     }
 }
 
@@ -223,11 +249,14 @@ impl Link {
         &self,
         connecting: impl Future<Output = io::Result<Connection>>,
         queue: mpsc::UnboundedReceiver<Outgoing>,
-        mut path: PathWatcher,
+        path: Option<PathWatcher>,
     ) -> io::Result<()> {
-        let connection = tokio::select! {
-            connection = connecting => connection?,
-            error = path.wait_until_unsuitable(self.id, Transport::Tcp) => return Err(error),
+        let connection = connecting.await?;
+        let path_change = async {
+            match path {
+                Some(mut path) => path.wait_until_unsuitable(connection.transport).await,
+                None => std::future::pending().await,
+            }
         };
         self.report_event(LinkEvent::Connected(self.id, connection.peer))
             .await?;
@@ -235,7 +264,7 @@ impl Link {
             biased;
             result = self.write_frames(connection.sender, queue) => result,
             result = self.read_frames(connection.receiver) => result,
-            error = path.wait_until_unsuitable(self.id, connection.transport) => Err(error),
+            () = path_change => Err(io::Error::other("the path needs the other transport")),
         }
     }
 

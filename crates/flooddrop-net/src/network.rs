@@ -25,8 +25,8 @@ use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
 use crate::{Connection, Emulator, Listener};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// While QUIC is preferred, TCP starts this much later. It reaches a peer of an earlier release, or
-/// one behind a firewall that passes no UDP.
+/// While QUIC is preferred, TCP starts this much later, unless the peer left the last handshake
+/// unanswered. It reaches a peer of an earlier release, or one behind a firewall that passes no UDP.
 const TCP_FALLBACK_DELAY: Duration = Duration::from_millis(500);
 
 /// The protocol that a connection carries, negotiated by ALPN together with its version.
@@ -164,12 +164,12 @@ impl Network {
         let Some(quic) = self.get_quic_endpoint().filter(|_| prefers_quic) else {
             return self.connect_tls(endpoint, service, false).await;
         };
-        let over_quic = async {
-            self.emulator.wait_for_handshake(endpoint.identity).await;
-            Box::pin(quic.connect(self, endpoint)).await
-        };
+        let is_tcp_delayed = !quic.is_unanswered(endpoint);
+        let over_quic = Box::pin(quic.connect(self, endpoint));
         let over_tcp = async {
-            sleep(TCP_FALLBACK_DELAY).await;
+            if is_tcp_delayed {
+                sleep(TCP_FALLBACK_DELAY).await;
+            }
             Box::pin(self.connect_tls(endpoint, service, false)).await
         };
         tokio::select! {

@@ -6,6 +6,7 @@
 
 mod socket;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::UdpSocket;
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use std::time::Duration;
 
 use flooddrop_config::format_dns_name;
 use flooddrop_core::Endpoint;
+use parking_lot::Mutex;
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{ClientConfig, EndpointConfig, Incoming, ServerConfig, TokioRuntime, TransportConfig};
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub use self::socket::QuicInput;
 use self::socket::RepeatingSocket;
@@ -31,6 +33,8 @@ use crate::{Connection, Network, Service, Transport};
 const INITIAL_RTT: Duration = Duration::from_millis(50);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT_MS: u32 = 10_000;
+/// The log client dials a closed link again within 200 ms, if it still needs it.
+const PREPARED_LIFETIME: Duration = Duration::from_secs(1);
 /// With its copies, this much in flight is 4 MB per round trip.
 const WINDOW_BYTES: u32 = 128 << 10;
 /// Further handshakes are ignored. It is what a replica allows for TCP.
@@ -46,8 +50,26 @@ pub enum PathState {
     Clear,
     /// Another server of the site is saturated, so new connections try QUIC first.
     PeerSaturated,
-    /// The same for this server. Entering this state closes its connections over TCP.
+    /// The same for this server. Each connection that it opened over TCP is closed once that peer
+    /// has answered over QUIC.
     Saturated,
+    /// The same, and its site knows. Entering this state also closes the connections that peers
+    /// opened over TCP, since they now try QUIC first.
+    Announced,
+}
+
+impl PathState {
+    pub(crate) const fn is_saturated(self) -> bool {
+        matches!(self, Self::Saturated | Self::Announced)
+    }
+}
+
+/// What this node knows of a peer's QUIC. A peer without an entry has answered, or was never dialed.
+enum PeerState {
+    /// The last handshake has not completed, as behind a firewall or with an earlier release.
+    Unanswered,
+    /// This connection waits to replace one over TCP.
+    Prepared(Box<Connection>),
 }
 
 fn build_transport_config() -> Arc<TransportConfig> {
@@ -70,6 +92,7 @@ fn build_transport_config() -> Arc<TransportConfig> {
 pub(crate) struct QuicEndpoint {
     endpoint: quinn::Endpoint,
     socket: Arc<RepeatingSocket>,
+    peers: Arc<Mutex<BTreeMap<Endpoint, PeerState>>>,
 }
 
 impl QuicEndpoint {
@@ -97,7 +120,36 @@ impl QuicEndpoint {
             runtime,
         )?;
         endpoint.set_default_client_config(client);
-        Ok((Self { endpoint, socket }, input))
+        let quic = Self {
+            endpoint,
+            socket,
+            peers: Arc::default(),
+        };
+        Ok((quic, input))
+    }
+
+    /// Returns whether the last handshake with `peer` has not completed.
+    pub(crate) fn is_unanswered(&self, peer: Endpoint) -> bool {
+        matches!(self.peers.lock().get(&peer), Some(PeerState::Unanswered))
+    }
+
+    /// Returns once `peer` has answered. The next [`Self::connect`] takes that connection.
+    pub(crate) async fn prepare_connection(&self, network: &Network, peer: Endpoint) {
+        let connection = loop {
+            match self.connect(network, peer).await {
+                Ok(connection) => break connection.into(),
+                Err(_) => sleep(KEEP_ALIVE_INTERVAL).await,
+            }
+        };
+        (self.peers.lock()).insert(peer, PeerState::Prepared(connection));
+        let peers = Arc::clone(&self.peers);
+        tokio::spawn(async move {
+            sleep(PREPARED_LIFETIME).await;
+            let mut peers = peers.lock();
+            if let Some(PeerState::Prepared(_)) = peers.get(&peer) {
+                peers.remove(&peer);
+            }
+        });
     }
 
     pub(crate) async fn connect(
@@ -105,6 +157,17 @@ impl QuicEndpoint {
         network: &Network,
         peer: Endpoint,
     ) -> io::Result<Connection> {
+        let previous = self.peers.lock().insert(peer, PeerState::Unanswered);
+        let connection = match previous {
+            Some(PeerState::Prepared(connection)) => *connection,
+            _ => self.open_connection(network, peer).await?,
+        };
+        self.peers.lock().remove(&peer);
+        Ok(connection)
+    }
+
+    async fn open_connection(&self, network: &Network, peer: Endpoint) -> io::Result<Connection> {
+        network.emulator().wait_for_handshake(peer.identity).await;
         self.socket.add_peer(peer.address);
         let connecting = self
             .endpoint

@@ -82,6 +82,25 @@ async fn peer_without_quic_is_reached_over_tcp() {
 }
 
 #[tokio::test]
+async fn saturated_server_keeps_its_link_to_a_peer_without_quic() {
+    let (_directory, fleet) = create_fleet();
+    let _agent_listener = start_lossy_listener(&fleet.agent, 0.0);
+    let (mut listener, endpoint) = start_lossy_listener(&fleet.replica, 1.0);
+    let mut driver = LinkDriver::new(fleet.agent.clone(), Service::Log);
+    driver.execute_command(LinkCommand::Connect(ConnectionId::Outbound(1), endpoint));
+    assert!(matches!(
+        driver.next_event().await,
+        LinkEvent::Connected(..)
+    ));
+    let mut inbound = listener.accept().await;
+    fleet.agent.set_path_state(PathState::Saturated);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    inbound.sender.send(b"rule").await.unwrap();
+    let event = driver.next_event().await;
+    assert!(matches!(event, LinkEvent::Frame(..)), "{event:?}");
+}
+
+#[tokio::test]
 async fn node_of_another_fleet_is_refused() {
     let [(_directory, fleet), (_other_directory, other)] = [create_fleet(), create_fleet()];
     let _agent_listener = start_lossy_listener(&other.agent, 0.0);

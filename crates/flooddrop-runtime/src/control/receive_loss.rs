@@ -69,9 +69,10 @@ impl LossTracker {
             (self.own_loss).update_state(now, has_heavy_loss, LINK_CHANGE_DELAY),
             (self.site_loss).update_state(now, site_lost_pps > 0, PEER_DELAY),
         ) {
-            (true, _) => PathState::Saturated,
-            (_, true) => PathState::PeerSaturated,
-            _ => PathState::Clear,
+            (true, true) => PathState::Announced,
+            (true, false) => PathState::Saturated,
+            (false, true) => PathState::PeerSaturated,
+            (false, false) => PathState::Clear,
         }
     }
 
