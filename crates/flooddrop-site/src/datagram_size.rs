@@ -91,8 +91,9 @@ impl BlackHoleDetector {
             size == DatagramSize::Small && missing & SECOND_FRAGMENT != 0;
     }
 
-    pub(crate) fn close_round(&mut self, round: u64) {
-        let has_lost = std::mem::take(&mut self.has_lost_full_datagram);
+    /// If the site `has_full_queue`, that explains the round's loss, and small datagrams would add to it.
+    pub(crate) fn close_round(&mut self, round: u64, has_full_queue: bool) {
+        let has_lost = std::mem::take(&mut self.has_lost_full_datagram) && !has_full_queue;
         self.loss_round_count = if has_lost {
             self.loss_round_count.saturating_add(1)
         } else {

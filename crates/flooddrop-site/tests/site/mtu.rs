@@ -1,6 +1,6 @@
 //! Paths that silently drop packets above some size.
 
-use flooddrop_site::ExchangeKind;
+use flooddrop_site::{DatagramSize, ExchangeKind};
 
 use crate::assert_site_size;
 use crate::chatter::{ATTACK_LIMIT, IDLE_LIMIT};
@@ -87,6 +87,29 @@ fn mesh_has_a_complete_round_in_every_second_at_any_mtu() {
                     "MTU {mtu} at {affected_count} servers, second {second}"
                 );
             }
+        }
+    }
+}
+
+#[test]
+fn loss_at_full_receive_queues_is_not_taken_for_a_small_mtu() {
+    let mut simulation = Simulation::start(ExchangeKind::Combiner, 12, 1);
+    simulation.run_for(2000);
+    (simulation.sizes, simulation.loss_fraction) = (
+        SummarySizes {
+            contribution_bytes: 2000,
+            merged_bytes: 6000,
+        },
+        0.5,
+    );
+    for site in (simulation.servers.iter_mut()).filter_map(|server| server.site.as_mut()) {
+        site.set_receive_loss(simulation.now, 0.85);
+    }
+    for _ in 0..20 {
+        simulation.run_for(500);
+        for server in &simulation.servers {
+            let size = server.site.as_ref().unwrap().datagram_size();
+            assert_eq!(size, DatagramSize::Full);
         }
     }
 }
