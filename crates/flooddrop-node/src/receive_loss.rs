@@ -160,6 +160,16 @@ mod tests {
         assert_eq!(find_saturation_time_ms(&losses), None);
     }
 
+    /// The sampled traffic is steady, since all loss is at another interface or queue.
+    #[test]
+    #[should_panic(expected = "the loss of another queue scaled")]
+    fn known_bug_loss_of_another_queue_inflates_steady_traffic() {
+        let losses = measure_loss(0, |time_ms| 400 * time_ms.saturating_sub(1000));
+        let mut weight = 1000;
+        losses[250].scale_each_weight(std::iter::once(&mut weight));
+        assert_eq!(weight, 1000, "the loss of another queue scaled the weight");
+    }
+
     #[test]
     fn counter_that_is_updated_each_second_gives_a_steady_rate() {
         let losses = measure_loss(1000, |time_ms| 400 * time_ms);
