@@ -13,6 +13,10 @@ use crate::recent::SECOND_WINDOW;
 use crate::vectors::Baseline;
 use crate::verdict::CountedCandidate;
 
+const NTP_PORT: u16 = 123;
+/// The least distinct sources per 100 samples of a reflection. In 64 samples that takes about 300 reflectors.
+const MIN_REFLECTOR_PERCENT: usize = 90;
+
 /// Counts the samples since the onset of `counted` as collateral too, if they are a service's.
 fn include_recent_service<'a>(
     round: Round,
@@ -36,11 +40,15 @@ fn include_recent_service<'a>(
 /// Returns whether the baseline samples that `counted` matches are those of an earlier flood.
 fn is_earlier_reflection(counted: &CountedCandidate, tally: &Tally) -> bool {
     let headers = tally.counterexamples.iter().map(|example| &example.header);
-    let mut matched =
-        (headers.filter(|header| counted.candidate.selector.matches(header))).peekable();
+    let matched =
+        (headers.filter(|header| counted.candidate.selector.matches(header))).collect_vec();
+    // A few hosts may send a job's replies or a media stream from any such port but NTP's.
+    let source_count = matched.iter().unique_by(|header| header.src_addr).count();
+    let has_many_sources = 100 * source_count >= MIN_REFLECTOR_PERCENT * matched.len();
     counted.is_past_burst()
-        && matched.peek().is_some()
-        && matched.all(|header| {
+        && !matched.is_empty()
+        && (has_many_sources || matched.iter().all(|header| header.src_port == NTP_PORT))
+        && matched.into_iter().all(|header| {
             is_from_amplifier(header) && is_reflected(header) && !is_in_session(header)
         })
 }

@@ -150,3 +150,22 @@ fn earlier_reflection_in_the_baseline_holds_no_rule_but_steady_replies_do() {
         assert_eq!(site.detectors[0].list_attacks().len(), expected_count / 2);
     }
 }
+
+#[test]
+fn earlier_burst_from_an_amplifier_port_holds_a_rule_if_its_sources_repeat() {
+    for (sources, expected_count) in [("81.2.0.0/29", 2), ("81.0.0.0/8", 0)] {
+        let mut site = TestSite::new(2);
+        site.add_flow(2e5, WEB);
+        site.run_for(60_000);
+        let stream = format!(
+            "dst_addr = '198.19.0.9'\nsrc_addr = '{sources}'\nprotocol = 'udp'\nsrc_port = 10001\nlength = 200"
+        );
+        site.add_flow(3000.0, &stream);
+        site.run_for(20_000);
+        site.flows[1].pps = 0.0;
+        site.run_for(690_000);
+        install_foreign_rule(&mut site, "dst_addr=198.19.0.9 protocol=udp src_port=10001");
+        site.run_for(2000);
+        assert_eq!(count_holds(&mut site), expected_count, "sources: {sources}");
+    }
+}

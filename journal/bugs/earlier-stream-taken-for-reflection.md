@@ -1,0 +1,9 @@
+# The guard took an earlier stream for a reflection
+
+- **Found by** an independent tester, who compared the guard with that of 0.3.0.
+- **Symptom.** Two hosts sent 3,000 pps for 20 s from UDP port 10001 (RTP) or 389, and again 12 minutes later. Just before that, another site made a rule for a reflection from that port. 0.3.0 held and narrowed it. The new guard enforced it, and dropped all of the second burst.
+- **Cause.** [The exemption for earlier floods](earlier-flood-holds-rule.md) looked only at the source port.
+- **Fix.** It also needs 90 distinct sources per 100 examples. NTP is exempt from that, since no client requests its reflected replies in volume.
+- **Rejected.** A minimum rate: only a remainder of an earlier flood may be in the baseline.
+- **Limits.** A burst of about 6 samples from dozens of hosts still counts as a flood.
+- **Test.** `earlier_burst_from_an_amplifier_port_holds_a_rule_if_its_sources_repeat`.
