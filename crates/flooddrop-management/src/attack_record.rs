@@ -262,6 +262,8 @@ impl AttackRecord {
 
     fn describe_cause(&self) -> &'static str {
         let traffic = self.progress.outcome.traffic.unwrap_or_default();
+        let has_late_rules = !self.is_active()
+            && (self.progress.totals).is_some_and(|totals| totals.has_only_mitigated_time());
         match self.status {
             _ if self.progress.outcome.lacks_data_plane => {
                 "rules match it, but the site has no data plane to drop packets"
@@ -271,6 +273,7 @@ impl AttackRecord {
                 0 => "it has no rule, so it passes",
                 _ => "it has no automatic rule, and the victim's other rules do not drop all of it",
             },
+            AttackStatus::Unmitigated if has_late_rules => "it passed before its rules took effect",
             AttackStatus::Unmitigated => "its rules do not match all of it",
             AttackStatus::RateLimited => "a rate limit or a challenge drops a part of it",
             AttackStatus::RuleHeld => {

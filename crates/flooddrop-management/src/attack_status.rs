@@ -174,6 +174,11 @@ impl AttackTotals {
         self.status_durations_ms[status as usize]
     }
 
+    /// Returns whether no time was measured in a status other than mitigated.
+    pub(crate) fn has_only_mitigated_time(&self) -> bool {
+        self.sum_durations_ms() == self.get_duration_ms(Mitigated)
+    }
+
     /// Returns the status of an attack that has ended with `last_status`: mitigated, or else the other
     /// status that it had for longest.
     pub(crate) fn derive_final_status(
@@ -183,8 +188,18 @@ impl AttackTotals {
     ) -> AttackStatus {
         let (total_ms, mitigated_ms) = (self.sum_durations_ms(), self.get_duration_ms(Mitigated));
         // An operator's change has let the rest pass, and may have ended the measurement.
-        if total_ms == 0 || matches!(last_status, RuleHeld | Suppressed | Allowlisted) {
+        if total_ms == 0 && last_status != Mitigated
+            || matches!(last_status, RuleHeld | Suppressed | Allowlisted)
+        {
             return last_status;
+        }
+        if self.has_only_mitigated_time() {
+            // The durations start at the first rule, which may come after most of a short flood.
+            return if self.passed_packets > dropped_packets {
+                Unmitigated
+            } else {
+                Mitigated
+            };
         }
         let failed_packets = self.passed_packets.saturating_add(self.lost_packets);
         let is_leak_small = failed_packets
@@ -193,7 +208,7 @@ impl AttackTotals {
             && self.uplink_full_ms <= REACTION_TIME_MS;
         let is_reaction_time =
             total_ms - mitigated_ms <= REACTION_TIME_MS && failed_packets < dropped_packets;
-        if mitigated_ms == total_ms || mitigated_ms > 0 && (is_leak_small || is_reaction_time) {
+        if mitigated_ms > 0 && (is_leak_small || is_reaction_time) {
             return Mitigated;
         }
         let others = STATUSES.into_iter().filter(|status| *status != Mitigated);

@@ -82,6 +82,8 @@ pub(super) struct TrackedAttack {
     pub(super) record: AttackRecord,
     /// `None` once the attack has ended, and while only its stored record or the peers have it.
     pub(super) detection: Option<AttackDetection>,
+    /// When this process's detector ended the attack.
+    pub(super) detection_end_time: Option<Instant>,
     /// The latest report of `detection`.
     pub(super) measurement: Option<AttackRecord>,
     /// A late detector may see the attack as several. One of these replaces `detection` when that ends.
@@ -119,6 +121,7 @@ impl TrackedAttack {
             announced_victim: record.victim,
             record,
             detection: None,
+            detection_end_time: None,
             measurement: None,
             other_detections: Vec::new(),
             member_count: 0,
@@ -169,6 +172,12 @@ impl TrackedAttack {
         } else {
             self.delivery
         }
+    }
+
+    /// Returns whether the detector had both this attack and `ended`, which are therefore two attacks.
+    pub(super) fn was_detected_beside(&self, ended: &Self) -> bool {
+        (self.detection.zip(ended.detection_end_time))
+            .is_some_and(|(detection, end_time)| detection.start_time < end_time)
     }
 
     fn is_detected_late(&self) -> bool {
@@ -333,7 +342,10 @@ impl TrackedAttack {
             {
                 self.detection = None;
             }
-            None => self.end_attack(steps),
+            None => {
+                self.detection_end_time = Some(self.poll_time);
+                self.end_attack(steps);
+            }
         }
     }
 

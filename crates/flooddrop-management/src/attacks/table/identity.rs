@@ -392,8 +392,9 @@ impl AttackRecordTable {
         if let Some(ended) = entries.find(|other| other.record.id == peer.state.id) {
             // A paused server ends the attack and detects it again. Only a current report tells
             // that from the next pulse.
-            let has_overlapped =
-                now - entry.start_time > PEER_STATE_TIMEOUT && entry.is_outranked_by(now, peer);
+            let has_overlapped = now - entry.start_time > PEER_STATE_TIMEOUT
+                && entry.is_outranked_by(now, peer)
+                && !entry.was_detected_beside(ended);
             // This server gave up the ID while a peer was announcing it.
             let is_announced_late = ended.is_exempt_from_delivery()
                 && peer.is_announced()

@@ -91,3 +91,44 @@ fn totals_follow_the_fields_of_version_2_in_both_sync_messages() {
         );
     }
 }
+
+#[test]
+fn flood_that_passed_before_its_rule_is_not_recorded_as_mitigated() {
+    use AttackStatus::{Mitigated, Unmitigated};
+
+    for (duration_ms, [dropped, passed], expected, reason) in [
+        (
+            0,
+            [0, 200],
+            Unmitigated,
+            "it passed before its rules took effect",
+        ),
+        (
+            150,
+            [0, 200],
+            Unmitigated,
+            "it passed before its rules took effect",
+        ),
+        (
+            150,
+            [50, 150],
+            Unmitigated,
+            "rules dropped only a part of it; 75%",
+        ),
+        (150, [150, 50], Mitigated, "rules drop it"),
+        (0, [0, 0], Mitigated, "rules drop it"),
+    ] {
+        let mut site = Site::new(1);
+        let mut report = build_report(5, Mitigated, 0);
+        report.matches = vec![Match::from_destination(report.victim)];
+        site.tables[0].handle_report(site.now, Some(Started), report.clone());
+        site.sync_alone(0);
+        report.duration_ms = duration_ms;
+        report.add_packet_counts([dropped, passed, 0]);
+        site.tables[0].handle_report(site.now, Some(Ended), report);
+        let record = site.tables[0].take_steps().pop().unwrap().record;
+        let actual_reason = record.describe_status();
+        assert_eq!(record.status, expected, "{actual_reason}");
+        assert!(actual_reason.starts_with(reason), "{actual_reason}");
+    }
+}
