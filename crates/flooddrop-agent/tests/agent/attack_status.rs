@@ -149,3 +149,27 @@ fn dropped_flood_is_saturated_if_it_fills_the_uplink() {
     let reason = attack["status_reason"].as_str().unwrap();
     assert!(reason.contains("uplink was full"), "{reason}");
 }
+
+#[test]
+#[should_panic(expected = "the suppressed attack has ended")]
+fn known_bug_suppressed_attack_continues_after_a_restart_of_its_site() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let flood_guard = start_flood(&fleet);
+    let attack = wait_for_attack(&client, "it has been dropped for 2 s", |attack| {
+        attack["duration_ms"].as_u64() > Some(2000)
+    });
+    let rule = &client.get_json("/v1/rules?scope=local")["rules"][0];
+    let rule_path = format!("/v1/rules/{}", rule["id"].as_str().unwrap());
+    (client.send_request("DELETE", &rule_path, "")).expect_status(200);
+    wait_for_attack(&client, "it passes", |it| it["status"] == "suppressed");
+    drop(flood_guard);
+    fleet.stop_agent(0);
+    fleet.restart_agent(0);
+    let _flood_guard = start_flood(&fleet);
+    let later = wait_for_attack(&client, "it has ended or lasted 15 s", |attack| {
+        attack["active"] == false || attack["duration_ms"].as_u64() > Some(15_000)
+    });
+    assert_eq!(later["id"], attack["id"]);
+    assert_eq!(later["active"], true, "the suppressed attack has ended");
+}
