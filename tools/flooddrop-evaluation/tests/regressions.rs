@@ -81,3 +81,11 @@ fn known_bug_fragmented_ike_without_sessions_gets_no_rule() {
 fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
     assert_case_passes("files tests/known-bugs/ramped-syn-flood.toml --seed 2");
 }
+
+#[test]
+#[should_panic(expected = "Collateral")]
+fn known_bug_recurring_stream_from_an_amplifier_port_passes() {
+    assert_case_passes(
+        "files tests/known-bugs/recurring-stream-from-amplifier-port.toml --seed 5 --count 2",
+    );
+}
