@@ -13,11 +13,12 @@ use crate::candidate::Candidate;
 use crate::decision::Decision;
 use crate::parameters::PARAMETERS;
 use crate::query::{MAX_CANDIDATE_COUNT, Tally};
+use crate::recent::SECOND_WINDOW;
 use crate::renewal::{ActiveRule, PagedRates, list_active_rules, select_renewed_rules};
 use crate::saturation::{Saturation, SaturationCause};
 use crate::thresholds::Thresholds;
 use crate::verdict::{CountedCandidate, Verdict};
-use crate::volume::scale_count;
+use crate::volume::{Volume, scale_count};
 
 /// The threshold is at least this fraction of the saturated servers' capacity. A rule needs 68% of it, so a
 /// flood gets one if it saturates servers that were at most 83% busy.
@@ -183,7 +184,34 @@ impl Detector {
             let cause = isolation.unwrap_or(SaturationCause::BelowThreshold);
             return (counted.judge_vector(all, lowered), Some(cause));
         }
-        (verdict, isolation)
+        let rests_on_loss = matches!(verdict, Verdict::Mitigate(_)) && self.rests_on_loss(counted);
+        (
+            verdict,
+            isolation.or(rests_on_loss.then_some(SaturationCause::BelowThreshold)),
+        )
+    }
+
+    /// Returns whether only the estimate of loss gives `counted` the rate that a rule needs. That
+    /// estimate is too high for traffic that avoids the full queue.
+    fn rests_on_loss(&self, counted: &CountedCandidate) -> bool {
+        let Saturation {
+            received_pps,
+            lost_pps,
+            ..
+        } = self.saturation.site;
+        lost_pps > 0 && {
+            let excess = (0..=SECOND_WINDOW)
+                .map(|window| counted.get_excess(window))
+                .fold(Volume::default(), Volume::max_rate);
+            let load_percent = self
+                .thresholds
+                .get_load_percent(excess, &counted.candidate.get_victim());
+            scale_count(
+                load_percent,
+                received_pps,
+                received_pps.saturating_add(lost_pps),
+            ) < PARAMETERS.rule_load_percent
+        }
     }
 
     /// Returns whether `group`, the renewed rules of one victim, may be proposed to the log even if

@@ -60,7 +60,11 @@ fn flood_above_the_threshold_is_dropped_and_published_at_85_percent_loss() {
         let mut fleet = start_fleet(seed, server_count, 3);
         let flood = start_load(&mut fleet, Vector::Ntp, 7);
         fleet.wait_until_dropped(0..server_count, flood, SECOND / 4);
-        assert!(!list_causes(&fleet, 0).contains(&Some(SaturationCause::Unconfirmed)));
+        // The rule is published only once the flood has been counted without loss.
+        assert_eq!(
+            list_causes(&fleet, 0),
+            [Some(SaturationCause::BelowThreshold)]
+        );
         fleet.wait_until_dropped(0..2 * server_count, flood, 2 * SECOND);
         fleet.assert_promises();
     }
