@@ -44,6 +44,8 @@ const ASSIGNED_PROTOCOLS: [u8; 11] = [ICMP, 4, TCP, UDP, 41, GRE, ESP, 51, ICMPV
 pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
     8192, 14600, 28800, 29200, 42340, 62727, 64240, 64800, 65495, 65535,
 ];
+/// The lengths of their SYNs, without the IP header.
+pub(crate) const CLIENT_SYN_LENGTHS: RangeInclusive<u16> = 28..=44;
 /// The first TTL of each band. The odd bands are within 43 hops of an initial TTL.
 const TTL_BAND_STARTS: [u8; 5] = [21, 65, 85, 129, 212];
 /// The band of hosts whose initial TTL is 255: routers, a few devices, and packet generators.
@@ -476,7 +478,7 @@ pub(crate) fn is_long_syn(header: &PacketHeader) -> bool {
 
 /// Returns whether a common operating system could have sent the SYN `header`.
 pub(crate) fn is_client_syn(header: &PacketHeader) -> bool {
-    (28..=44).contains(&get_transport_length(header))
+    CLIENT_SYN_LENGTHS.contains(&get_transport_length(header))
         && CLIENT_SYN_WINDOWS.contains(&header.tcp_window)
         && matches!(get_ttl_band(header), 1 | 3)
 }

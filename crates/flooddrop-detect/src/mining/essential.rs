@@ -1,12 +1,18 @@
 //! Cuts out of a match the traffic that a victim needs, but that is too rare to be sampled there.
 
-use flooddrop_core::{Family, Field, Match, PacketHeader, ValueRange, protocol};
+use flooddrop_core::{
+    Connection, Family, Field, Match, PacketHeader, ValueRange, protocol, tcp_flags,
+};
 use itertools::Itertools;
 
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use super::fitting::Fitter;
+use crate::client_syns::is_syn;
 use crate::dimension::{Bounds, Dimension};
-use crate::protocols::{CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, is_client_syn};
+use crate::protocols::{
+    CLIENT_SYN_LENGTHS, CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, get_transport_length,
+    is_client_syn,
+};
 use crate::score::{has_random_payloads, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
 
@@ -90,6 +96,42 @@ pub(super) fn exclude_client_windows(shapes: Vec<Match>, flood: &Headers) -> Vec
     (CLIENT_SYN_WINDOWS.map(u128::from).into_iter()).fold(shapes, |shapes, window| {
         windows.subtract_bounds(&shapes, (window, window))
     })
+}
+
+/// Removes the lengths of the clients' SYNs from those `shapes` of a flood with mixed TCP flags that
+/// would match such SYNs, if the flood has other lengths. Most victims have no sample of a SYN.
+pub(super) fn exclude_client_syn_lengths(shapes: Vec<Match>, flood: &Headers) -> Vec<Match> {
+    let has_client_length =
+        |header: &PacketHeader| CLIENT_SYN_LENGTHS.contains(&get_transport_length(header));
+    if flood[0].protocol != protocol::TCP
+        || !flood[0].has_transport()
+        || flood.iter().map(|header| header.tcp_flags).all_equal()
+        || get_percent(flood, is_syn) >= 90
+        || flood.iter().any(|header| has_client_length(header))
+    {
+        return shapes;
+    }
+    let ip_header_length = flood[0].length - get_transport_length(flood[0]);
+    let (min_length, max_length) = CLIENT_SYN_LENGTHS.into_inner();
+    let [low, high] = [min_length, max_length].map(|length| u128::from(length + ip_header_length));
+    let matches_client_syn = |shape: &Match| {
+        let has_window = |range: ValueRange| {
+            (CLIENT_SYN_WINDOWS.into_iter())
+                .any(|window| (range.min..=range.max).contains(&window.into()))
+        };
+        (shape.tcp_flags).is_none_or(|flags| flags.matches(tcp_flags::SYN))
+            && shape.connection != Some(Connection::Closed.into())
+            && shape.get_range(Field::TcpWindow).is_none_or(has_window)
+    };
+    let lengths = FloodDistribution::from_field(Field::Length, flood);
+    let split_shape = |shape: Match| {
+        if matches_client_syn(&shape) {
+            lengths.subtract_bounds(&[shape], (low, high))
+        } else {
+            vec![shape]
+        }
+    };
+    shapes.into_iter().flat_map(split_shape).collect()
 }
 
 /// Removes the ports of common services from the `shapes` of a flood of the clients' own SYNs on random
@@ -255,6 +297,27 @@ pub(super) fn exclude_essential_traffic(mut shapes: Vec<Match>, flood: &Headers)
 mod tests {
     use super::*;
     use crate::fixtures::{borrow_headers, draw_headers};
+
+    #[test]
+    fn mixed_tcp_flags_spare_the_lengths_of_client_syns() {
+        for (lengths, shape, expected) in [
+            (
+                "[40, 333]",
+                "tcp_flags=/UEC",
+                "length=0-47 tcp_flags=/UEC, length=65-65535 tcp_flags=/UEC",
+            ),
+            ("[40, 333]", "tcp_flags=A/A", "tcp_flags=A/A"),
+            ("[40, 333]", "tcp_window=0-999", "tcp_window=0-999"),
+            ("[52, 333]", "tcp_flags=/UEC", "tcp_flags=/UEC"),
+        ] {
+            let fields =
+                format!("protocol = 'tcp'; tcp_flags = ['S', 'A', 'PA']; length = {lengths}");
+            let flood = draw_headers(100, &fields);
+            let parts =
+                exclude_client_syn_lengths(vec![shape.parse().unwrap()], &borrow_headers(&flood));
+            assert_eq!(parts.iter().join(", "), expected);
+        }
+    }
 
     #[test]
     fn path_mtu_messages_are_excluded_unless_they_are_the_flood() {

@@ -9,8 +9,8 @@ use flooddrop_core::{Field, Match, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use super::essential::{
-    add_large_icmp, exclude_client_windows, exclude_common_tcp_ports, exclude_essential_traffic,
-    exclude_padded_message, exclude_service_ports,
+    add_large_icmp, exclude_client_syn_lengths, exclude_client_windows, exclude_common_tcp_ports,
+    exclude_essential_traffic, exclude_padded_message, exclude_service_ports,
 };
 use super::exclusion::exclude_services;
 use super::shape::{
@@ -119,6 +119,9 @@ impl Fitter<'_> {
         }
         if selector.sources.is_empty() && self.lacks_client_syns {
             draft.shapes = exclude_client_windows(draft.shapes, self.flood);
+        }
+        if selector.sources.is_empty() {
+            draft.shapes = exclude_client_syn_lengths(draft.shapes, self.flood);
         }
         let shapes = exclude_essential_traffic(draft.shapes, self.flood);
         selector.set_shapes(add_large_icmp(shapes, self.flood, &self.at_victim));
