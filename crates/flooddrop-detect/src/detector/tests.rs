@@ -12,7 +12,7 @@ const QUIC: &str = "dst_addr = '198.18.8.53'; src_addr = { over = '0.0.0.0/0', c
 const FLOOD: &str =
     "dst_addr = '198.18.8.53'; protocol = 'udp'; dst_port = '0-65535'; ttl = '1-255'";
 
-fn create_detector() -> Detector {
+pub(super) fn create_detector() -> Detector {
     let mut detector = Detector::new(DetectorConfig {
         site: SiteId(0),
         server: ServerId(0),
