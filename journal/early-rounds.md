@@ -58,7 +58,7 @@ The parts were not measured one at a time. In a design study's prototypes at 60 
 | 4,000 | 37 / 34 | 53 / 7 | 84 / 59 | 35 / 8 |
 | 20,000 | 45 / 16 | 40 / 6 | **58 / 120** | 31 / 7 |
 
-The bold cell is open. Those bursts add up to 80% of the threshold, and some got rules from both versions.
+The bold cell is now 53 ms, against 87 in the same four seeds (see [Verdicts](#verdicts)). Those bursts add up to 80% of the threshold, and some got rules from both versions.
 
 ## Decisions
 
@@ -88,16 +88,32 @@ sources were known, and one of three is. The count found no collateral at the fl
 
 ## Verdicts
 
-The case sets, `floods` and `surges` ran against 0.3.0 with the same packets: 4,690 runs, which is under three seeds of each case. Runs with a miss, old / new:
+Every case set, `floods` and `surges` ran against 0.3.0 in virtual time, with the same packets, with and without connection state. That was one seed of each case,
+1,750 runs, without the cases of 300 sites. Runs with a miss, old / new:
 
 | | false rule | missed flood | collateral | slow |
 | --- | --- | --- | --- | --- |
-| With connection state | 9 / 8 | 17 / 16 | 22 / 23 | 8 / 6 |
-| Without | 22 / 22 | 103 / 102 | 19 / 16 | 14 / 7 |
+| With connection state | 3 / 2 | 5 / 6 | 8 / 6 | 3 / 1 |
+| Without | 9 / 9 | 39 / 38 | 6 / 6 | 5 / 0 |
 
-The median time fell from 45 to 19 ms. Six cases had one more failing seed, and 0.3.0 fails each of them with other seeds. Four ran again with new seeds:
-`dozens-of-victims-below-every-site` missed in 7 / 8 of 16, `flood-vector-rotation-during-crowd-3` in 3 / 3, and `legitimate-quic-reconnect-0` in 8 / 5.
-**`mixed-tcp-victims-lose-syns` had a false rule in 10 / 16 of 48.** That difference is not significant, but it may be real: its 78 victims are now mined from the first milliseconds.
+Eight cases were better and one was worse. The median time fell from 44 to 17 ms. A change of timing changes which seeds fail, so the cases that looked worse,
+here or in 5,210 runs of an earlier build, ran again with fresh seeds. Failing runs:
+
+| case | runs | 0.3.0 | before its fix | now |
+| --- | --- | --- | --- | --- |
+| `dozens-of-victims-below-every-site`, a flood over 3 s | 40 | 15 | | **37** |
+| `flood-vector-rotation-during-crowd-3`, missed, both modes | 80 | 15 | 31 | 8 |
+| `mixed-tcp-victims-lose-syns`, false rule | 100 | 35 | 17 of 60 | 0 |
+
+- **Dozens of victims is an open regression**, and its cause is unknown. The median site time rose from 0.4 to 1.5 s. It failed in 11 of 12 seeds before the three fixes below.
+- **A crowd diluted the pool.** A periodic round prefers new shapes, but a short one has room for all of a crowd's samples. Evidence that needs repeated sources then
+  stayed too weak. Beside a lasting anomaly, an onset round now shares only new shapes.
+- **Mixed TCP vectors were an old defect.** One match for SYNs and other flags had none of a SYN flood's protection. It now spares the lengths of the clients' SYNs, if the flood has none of them.
+- **A spent episode ignored alarms until the next round**, which its own rounds had moved up to 120 ms away. An alarm now starts one after 43 ms.
+  My first guess, the datagram reserve for queries, was wrong: a smaller reserve changed no time.
+
+Before the crowd's fix, in 40 seeds each: `legitimate-quic-reconnect-0` had collateral in 19 / 23 and `legitimate-evening-growth-0` in 12 / 16, neither of which is significant.
+`flood-coap-reflection-during-reports-0` missed in 0 / 0, and `small-beside-large` in 1 / 0.
 
 Nine kinds of legitimate bursts, of 1, 5 and 20 ms at 2 to 50 Mpps, got no rule in 162 runs. A quiet site runs 5 rounds a second instead of 20. The worst 10 s without a flood, which
 include start-up and surges, had 4% more datagrams over the sweep (56.9 / 59.2 per server and second), and no more at idle sites of 15 and 60 (64 / 61 and 94 / 94).
