@@ -25,7 +25,18 @@ A cell is the median of the three runs' medians, in ms, as old / new. A control 
 | Worst of 30 floods | 191 / 194 | 138 / 159 | none within 300 / 103 | |
 
 That is too few floods for a p99, and the tail has not improved at 5x and 50x. Real runs with crashes, of pulses at 60 agents and with the kernel filter
-have not been made. `benchmarks/run early-rounds` runs 300 floods of each case, without logs.
+have not been made.
+
+`benchmarks/run early-rounds --floods 100` then ran once per case, without logs, in a release build of ded2ec6 on an idle 32-core VM (AMD EPYC, Linux 6.18).
+Each run, with the other benchmarks before and after it, used 523 to 565 s of CPU, and the VM's cores waited 1.3 to 2.6 s for the host's. That may be part of the tail.
+
+| flood | median, ms | p99, the second worst | worst | leaked, of a 300 ms flood | victim collateral |
+| --- | --- | --- | --- | --- | --- |
+| 5x | 58 | 333 | 410 | 21.4% | 0.00% |
+| 50x | 39 | 141 | 181 | 14.1% | 0.00% |
+| 300x | 51 | 108 | 116 | 14.0% | 0.00% |
+
+Every median is above that of the shorter runs, and 300x is slower than 50x. Neither was traced, and 0.3.0 did not run beside these.
 
 **What stands in the way**, from a profile of the same scenario on a busy machine:
 

@@ -41,6 +41,22 @@ Floods have five times the capacity and last 5 s. Cells are the median and range
 - During copies of queries, which get no rule, an operator's rule reached the slowest server in 163 (123-191) ms of one, and 281 (250-325) ms of three. The replica had no WAN delay.
   **This trial does not show QUIC's gain:** cf64eae took 239 (142-302) ms here, and 1,136 ms in an earlier trial. Generators that are descheduled probably leave gaps for TCP. The table of TCP options below has steady loss.
 
+### On an idle machine
+
+A release build of ded2ec6 on a 32-core VM (AMD EPYC, Linux 6.18), one trial at a time. Cells list the three trials. The VM's cores waited 1.3 to 2.6 s in all for the host's,
+in each run of 135 to 216 s, which included other benchmarks. The other cases and cf64eae did not run.
+
+| servers | flood | rule, ms | on time, % | flood lost, % | alert, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Bare SYN | 42, 35, 26 | 99.0, 98.4, 98.6 | 1.06, 1.41, 1.01 | 45, 58, 57 |
+| 1 | UDP at an open port | 46, 52, 60 | 99.1, 98.7, 98.1 | 0.95, 1.25, 1.23 | 51, 27, 42 |
+| 3 | Bare SYN | 241, 196, 209 | 94.0, 94.1, 93.6 | 4.28, 3.41, 3.64 | 46, 7, 114 |
+| 3 | UDP at an open port | **256**, **258**, 239 | 94.1, 93.3, 93.7 | 4.12, 4.34, 3.99 | 57, 45, 39 |
+| 3 | SYN below `threshold_pps` | 135, **275**, 155 | 97.5, 93.1, 95.9 | 2.20, 5.28, 2.64 | 73, 49, 27 |
+
+Every trial got a drop rule, and only those below the threshold stayed at their site. Under bare SYNs, three servers took as long as on the busy VM, so its load did not explain their time.
+They also answered fewer requests on time here, 94.0% against 98.3%. That was not traced.
+
 ## Which counter means a full queue
 
 From the source of Linux 6.12.124.

@@ -36,6 +36,9 @@ The first three rows had a load average near 50. The last one misses the target 
 flapped, and the routes ended 10.4 to 10.9 s after the flood. Without a peer, goodput during a flood of 5 s was 33% to 37%.
 At the highest load it was 67% once, probably because the starved sender sent bursts. The sender has had the highest priority since, but not in the table's runs.
 
+On an idle 32-core VM, one run of 60 s at ded2ec6, in a development build, met every target: 156 ms to the rule, 63 ms more to the router's table,
+46.9 of 47.8 Mbit/s (98.0%), no flap, and a withdrawal 10.6 s after the flood.
+
 The limit after the rule is two rounds and one UPDATE, a few milliseconds. The measured 60 ms is, by the design, the wait for the next periodic
 round, which is the first with samples that name the rule. Using the detector's samples from before the rule would remove it; that is untried.
 
