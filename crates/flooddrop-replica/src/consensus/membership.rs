@@ -44,8 +44,12 @@ impl Member {
         let commit = async {
             if sender_epoch.is_some() && !is_same_epoch {
                 // The sender only needs proof that this epoch is live. It returns under a new ID.
-                return self.raft.write_blank().await;
+                return Ok(self.raft.write_blank().await?);
             }
+            // openraft refuses an earlier change, and logs that as an error.
+            (self.raft.wait(None))
+                .metrics(has_committed_in_term, "an entry of this term is committed")
+                .await?;
             let superseded_ids = membership
                 .non_write_voter_ids()
                 .filter(|id| id.server == node_id.server && *id != node_id);
@@ -53,9 +57,8 @@ impl Member {
                 ChangeMembers::RemoveNodes(superseded_ids.collect()),
                 ChangeMembers::AddNodes([(node_id, EmptyNode {})].into()),
             ];
-            self.raft
-                .change_membership(ChangeMembers::Batch(changes), false)
-                .await
+            let changes = ChangeMembers::Batch(changes);
+            anyhow::Ok(self.raft.change_membership(changes, false).await?)
         };
         tokio::time::timeout(ADMISSION_TIMEOUT, commit)
             .await
@@ -126,11 +129,16 @@ impl Member {
     }
 }
 
+/// Returns whether an entry of the current leader is committed, as a membership change requires.
+fn has_committed_in_term(metrics: &RaftMetrics) -> bool {
+    (metrics.cluster_committed).is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
+}
+
 /// Returns the voters to which this node, as the leader, should change now.
 fn choose_voters(metrics: &RaftMetrics, peers: &Peers) -> Option<BTreeSet<NodeId>> {
     let matched_log_ids = metrics.replication.as_ref()?;
     let stored = &metrics.membership_config;
-    if *stored != metrics.committed_membership_config {
+    if *stored != metrics.committed_membership_config || !has_committed_in_term(metrics) {
         return None;
     }
     let mut voters = match stored.membership().get_joint_config().as_slice() {
