@@ -112,11 +112,13 @@ here or in 5,210 runs of an earlier build, ran again with fresh seeds. Failing r
 
 | case | runs | 0.3.0 | before its fix | now |
 | --- | --- | --- | --- | --- |
-| `dozens-of-victims-below-every-site`, a flood over 3 s | 40 | 15 | | **37** |
+| `dozens-of-victims-below-every-site`, a flood over 3 s | 40 | 15 | 37 | 5 of 12 |
 | `flood-vector-rotation-during-crowd-3`, missed, both modes | 80 | 15 | 31 | 8 |
 | `mixed-tcp-victims-lose-syns`, false rule | 100 | 35 | 17 of 60 | 0 |
 
-- **Dozens of victims is an open regression**, and its cause is unknown. The median site time rose from 0.4 to 1.5 s. It failed in 11 of 12 seeds before the three fixes below.
+- **Dense samples delayed dozens of victims.** The median site time rose from 0.4 to 1.5 s. With six seeds for each variant, it fell to 424 ms without onset rounds and to 264 ms
+  without dense samples. The quiet rounds, the budget and the recount were wrong guesses. A server now shares no dense samples unless one destination has an eighth of them,
+  which gives 284 ms. Why they delay the rules was not traced further, and the eighth was not tuned.
 - **A crowd diluted the pool.** A periodic round prefers new shapes, but a short one has room for all of a crowd's samples. Evidence that needs repeated sources then
   stayed too weak. Beside a lasting anomaly, an onset round now shares only new shapes.
 - **Mixed TCP vectors were an old defect.** One match for SYNs and other flags had none of a SYN flood's protection. It now spares the lengths of the clients' SYNs, if the flood has none of them.
