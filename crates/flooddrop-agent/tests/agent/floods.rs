@@ -151,6 +151,9 @@ fn end_is_announced_after_a_downtime_that_exceeds_the_delivery_timeout() {
     wait_until("the table has the attack", || read_table().len() > 100);
     fleet.stop_agent(0);
     drop(flood_guard);
+    wait_until("the agent's last write has ended", || {
+        !path.with_extension("new").exists()
+    });
     // The table starts with its time as a varint of 6 bytes. This makes it 397 days older.
     let mut table = read_table();
     table[5] -= 1;
