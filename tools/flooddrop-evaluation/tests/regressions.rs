@@ -85,6 +85,11 @@ fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
 #[test]
 #[should_panic(expected = "Deadline")]
 fn known_bug_dozens_of_floods_below_every_site_are_dropped_within_3_s() {
+    assert_case_passes("files tests/known-bugs/dozens-of-victims.toml --seed 7");
+}
+
+#[test]
+fn dense_samples_do_not_delay_the_rules_of_dozens_of_victims() {
     assert_case_passes("files tests/known-bugs/dozens-of-victims.toml");
 }
 
