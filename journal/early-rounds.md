@@ -118,7 +118,7 @@ here or in 5,210 runs of an earlier build, ran again with fresh seeds. Failing r
 
 - **Dense samples delayed dozens of victims.** The median site time rose from 0.4 to 1.5 s. With six seeds for each variant, it fell to 424 ms without onset rounds and to 264 ms
   without dense samples. The quiet rounds, the budget and the recount were wrong guesses. A server now shares no dense samples unless one destination has an eighth of them,
-  which gives 284 ms. Why they delay the rules was not traced further, and the eighth was not tuned.
+  which gives 284 ms. Why they delay the rules was not traced further, and the eighth was not tuned. In this case one seed's worst time varies between runs, in 0.3.0 too.
 - **A crowd diluted the pool.** A periodic round prefers new shapes, but a short one has room for all of a crowd's samples. Evidence that needs repeated sources then
   stayed too weak. Beside a lasting anomaly, an onset round now shares only new shapes.
 - **Mixed TCP vectors were an old defect.** One match for SYNs and other flags had none of a SYN flood's protection. It now spares the lengths of the clients' SYNs, if the flood has none of them.

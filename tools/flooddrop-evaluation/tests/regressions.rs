@@ -1,12 +1,16 @@
 //! Cases that once got a wrong rule, or none.
 
-use std::process::Command;
+use std::process::{Command, Output};
 
-fn assert_case_passes(arguments: &str) {
-    let output = Command::new(env!("CARGO_BIN_EXE_flooddrop-evaluation"))
+fn run_evaluation(arguments: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_flooddrop-evaluation"))
         .args(arguments.split(' '))
         .output()
-        .unwrap();
+        .unwrap()
+}
+
+fn assert_case_passes(arguments: &str) {
+    let output = run_evaluation(arguments);
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{report}");
 }
@@ -85,12 +89,24 @@ fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
 #[test]
 #[should_panic(expected = "Deadline")]
 fn known_bug_dozens_of_floods_below_every_site_are_dropped_within_3_s() {
-    assert_case_passes("files tests/known-bugs/dozens-of-victims.toml --seed 7");
+    // About half of the runs fail, and the result of one seed varies between runs.
+    assert_case_passes(
+        "files tests/known-bugs/dozens-of-victims.toml --seed 1 --count 8 --threads 8",
+    );
 }
 
 #[test]
 fn dense_samples_do_not_delay_the_rules_of_dozens_of_victims() {
-    assert_case_passes("files tests/known-bugs/dozens-of-victims.toml");
+    let output = run_evaluation("files tests/known-bugs/dozens-of-victims.toml --json");
+    let run: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let floods = run["report"]["floods"].as_array().unwrap();
+    let mut times_ms: Vec<_> = (floods.iter())
+        .flat_map(|flood| flood["sites"].as_array().unwrap())
+        .map(|site| site["time_to_drop_ms"].as_u64().unwrap_or(u64::MAX))
+        .collect();
+    times_ms.sort_unstable();
+    let median_ms = times_ms[times_ms.len() / 2];
+    assert!(median_ms < 800, "the median is {median_ms} simulated ms");
 }
 
 #[test]
