@@ -11,8 +11,9 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
+use crate::detector::{Detector, DetectorConfig};
+use crate::rule_list::RuleList;
 use crate::volume::scale_count;
-use crate::{Detector, DetectorConfig, RuleList};
 
 const MAX_RETAINED_COUNT: usize = 65_536;
 const ROUND_MS: u64 = 25;

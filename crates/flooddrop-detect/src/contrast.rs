@@ -3,9 +3,9 @@
 //! A decision tree divides both samples at the range in which they differ most, for as long as the
 //! difference is significant. A leaf is new if the reference has almost nothing in it.
 
-use crate::dimension::{Bounds, Dimension};
+use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::statistics::{Headers, compute_surprise, find_heaviest_run, thin_evenly};
+use crate::statistics::{Bounds, Headers, compute_surprise, find_heaviest_run, thin_evenly};
 
 const MAX_SPLIT_COUNT: usize = 40;
 /// A split is chosen on this many headers of each sample.

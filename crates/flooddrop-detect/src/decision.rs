@@ -1,16 +1,11 @@
 //! What the detector asks of its server after a round.
 
-use flooddrop_core::{Action, AddressRange, Evidence, Match, Prefix, Rule, RuleId};
+use flooddrop_core::{AddressRange, Evidence, Match, Prefix, RuleId};
 use serde::{Deserialize, Serialize};
 
-/// The rules that the server currently holds, local and global.
-pub trait RuleView {
-    /// Returns the live rule with this ID.
-    fn get_rule(&self, id: RuleId) -> Option<Rule>;
-
-    /// Returns whether the log would refuse a new automatic rule for lack of room.
-    fn is_log_full(&self) -> bool;
-}
+use crate::fleet::FleetDecision;
+use crate::rules::NewRule;
+use crate::saturation::SaturationDecision;
 
 /// The outcome of one round. `new_rules`, `renewals` and `holds` are the same on every server that
 /// receives the round's merged summary.
@@ -32,20 +27,9 @@ pub struct Decision {
     /// Whether a peer is mining a new flood, and will start the next round when it has finished.
     pub awaits_miner: bool,
     /// What the site reports to other sites, and takes from them.
-    pub fleet: crate::FleetDecision,
+    pub fleet: FleetDecision,
     /// What the site decides because servers lose packets before their filters.
-    pub saturation: crate::SaturationDecision,
-}
-
-/// A rule that the detector derived.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct NewRule {
-    /// The packets that the rule applies to. Its destination lies in a protected prefix.
-    pub matcher: Match,
-    /// `Drop` or `Challenge`, which are proposed to the log, or `RateLimit`, which stays at this site.
-    pub action: Action,
-    /// What was measured.
-    pub evidence: Evidence,
+    pub saturation: SaturationDecision,
 }
 
 /// A change in whether a global automatic rule drops packets at this site.
@@ -160,25 +144,4 @@ pub struct AttackEvent {
     pub kind: AttackEventKind,
     /// The attack after the change.
     pub attack: Attack,
-}
-
-/// What a match would have applied to, estimated from one server's recent samples.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MatchEstimate {
-    /// The interval that the samples cover.
-    pub window_ms: u64,
-    /// The number of samples.
-    pub sample_count: u64,
-    /// How many of them match.
-    pub matched_sample_count: u64,
-    /// The packet rate of all samples.
-    pub total_pps: u64,
-    /// The packet rate of the matching samples.
-    pub matched_pps: u64,
-    /// Their bit rate.
-    pub matched_bps: u64,
-    /// The part of `matched_pps` that no drop rule matches yet.
-    pub newly_matched_pps: u64,
-    /// A few matching headers.
-    pub example_headers: Vec<flooddrop_core::PacketHeader>,
 }

@@ -12,10 +12,9 @@ use crate::candidate::CHALLENGED_FLAGS;
 use crate::decision::Attack;
 use crate::dimension::Dimension;
 use crate::prefix_set::cover_addresses;
-use crate::query::{Probe, ProbeTally};
+use crate::query::{MAX_HEAVY_CLASS_COUNT, Probe, ProbeTally};
 use crate::statistics::{Headers, get_percent};
 
-pub(crate) const MAX_HEAVY_CLASS_COUNT: usize = 64;
 /// The most destinations with limits for one victim, which may span many protected prefixes.
 const MAX_DESTINATION_COUNT: usize = 64;
 const MAX_CLASS_LIMIT_COUNT: usize = 256;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use flooddrop_core::{Match, MonotonicTime, PacketHeader, convert_to_millis};
 use serde::{Deserialize, Serialize};
 
-use crate::decision::MatchEstimate;
 use crate::volume::Volume;
 
 /// The intervals over which rates are measured. A large flood is significant in the shortest. The
@@ -25,6 +24,27 @@ const CAPACITY: usize = 16_384;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(1200);
 /// Enough for the evidence capture of an attack.
 const ESTIMATE_HEADER_COUNT: usize = 256;
+
+/// What a match would have applied to, estimated from one server's recent samples.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchEstimate {
+    /// The interval that the samples cover.
+    pub window_ms: u64,
+    /// The number of samples.
+    pub sample_count: u64,
+    /// How many of them match.
+    pub matched_sample_count: u64,
+    /// The packet rate of all samples.
+    pub total_pps: u64,
+    /// The packet rate of the matching samples.
+    pub matched_pps: u64,
+    /// Their bit rate.
+    pub matched_bps: u64,
+    /// The part of `matched_pps` that no drop rule matches yet.
+    pub newly_matched_pps: u64,
+    /// A few matching headers.
+    pub example_headers: Vec<PacketHeader>,
+}
 
 /// One volume for each of [`WINDOWS_MS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

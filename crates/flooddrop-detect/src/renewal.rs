@@ -7,10 +7,10 @@ use flooddrop_core::{
     AddressRange, Match, MonotonicTime, Origin, PacketHeader, Prefix, Rule, RuleId,
 };
 
-use crate::decision::RuleView;
 use crate::overload::is_overload_limit;
 use crate::parameters::PARAMETERS;
 use crate::query::MAX_REPORTED_RULE_COUNT;
+use crate::rules::RuleView;
 use crate::score::Score;
 use crate::thresholds::Thresholds;
 use crate::vectors::{Baseline, Vector, find_vectors};

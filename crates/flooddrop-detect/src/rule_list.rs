@@ -4,7 +4,7 @@ use flooddrop_core::{Action, Author, Origin, PacketHeader, Rule, RuleId, Sample,
 
 use itertools::Itertools;
 
-use crate::decision::{NewRule, RuleView};
+use crate::rules::{NewRule, RuleView};
 
 /// Automatic rules that never expire, and are searched linearly.
 #[derive(Clone, Debug, Default)]

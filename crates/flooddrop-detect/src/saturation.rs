@@ -3,6 +3,8 @@
 use flooddrop_core::Rule;
 use serde::{Deserialize, Serialize};
 
+use crate::rules::NewRule;
+
 /// One server's saturation, or the merge of several. All zeros if no server is saturated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::struct_field_names, reason = "the suffix is the unit")]
@@ -56,7 +58,7 @@ impl SaturationCause {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SaturationDecision {
     /// Rules to enforce now, at this site only.
-    pub new_rules: Vec<(crate::NewRule, SaturationCause)>,
+    pub new_rules: Vec<(NewRule, SaturationCause)>,
     /// Local rules whose flood continues, and that stay at this site.
     pub renewals: Vec<flooddrop_core::RuleId>,
     /// Unconfirmed rules that the site has counted, and whether it keeps each.

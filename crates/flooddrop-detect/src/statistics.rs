@@ -5,7 +5,8 @@ use std::ops::Range;
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
-use crate::dimension::Bounds;
+/// The lowest and the highest value of an inclusive range.
+pub(crate) type Bounds = (u128, u128);
 
 /// A sample of headers, oldest first where their order is known.
 pub(crate) type Headers<'a> = [&'a PacketHeader];

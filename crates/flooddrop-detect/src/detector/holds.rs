@@ -5,11 +5,12 @@ use itertools::Itertools;
 
 use super::{Detector, Round};
 use crate::candidate::EXAMPLE_HEADER_COUNT;
-use crate::decision::{Decision, NewRule};
+use crate::decision::Decision;
 use crate::guard::recent_services::RecentServices;
 use crate::protocols::{is_from_amplifier, is_in_session, is_reflected};
 use crate::query::{MAX_COUNTEREXAMPLE_COUNT, Tally};
 use crate::recent::SECOND_WINDOW;
+use crate::rules::NewRule;
 use crate::vectors::Baseline;
 use crate::verdict::CountedCandidate;
 

@@ -6,10 +6,9 @@ use std::time::Duration;
 use flooddrop_core::{Family, Match, MonotonicTime};
 use itertools::Itertools;
 
-use crate::anomaly::ANOMALY_TRAINING_AGE_MS;
 use crate::attacks::AttackTable;
 use crate::candidate::{Candidate, Mitigation};
-use crate::history::HistoryEntry;
+use crate::history::{ANOMALY_TRAINING_AGE_MS, HistoryEntry};
 use crate::mining::Miner;
 use crate::parameters::PARAMETERS;
 use crate::pool::{HeaderPool, PooledHeader, is_handshake_reset};

@@ -5,21 +5,17 @@ use std::time::Duration;
 
 use flooddrop_core::{PacketHeader, Prefix, convert_to_millis};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-use super::sketch::BUCKET_COUNT;
-use super::{KeyTable, Suspect};
+use super::KeyTable;
 use crate::counting::Counter;
 use crate::history::HistoryEntry;
 use crate::prefix_set::{PrefixSet, get_host_prefix};
-use crate::query::{Query, merge_items};
+use crate::query::Query;
+use crate::query::keys::{FleetTally, KeyHeader, KeyTally, MAX_HEADER_COUNT, MAX_KEY_COUNT};
 use crate::recent::{RETAINED_WINDOW, RecentSample, SampleOutcome, WINDOWS_MS};
+use crate::suspect::Suspect;
 use crate::volume::scale_count;
 
-pub(super) const MAX_KEY_COUNT: usize = 256;
-/// The most headers in a tally, and the most keys that they belong to.
-const MAX_HEADER_COUNT: usize = 160;
-const MAX_HEADER_KEY_COUNT: usize = 4;
 /// A rate is measured over the time in which the fleet's threshold amounts to this many samples.
 const THRESHOLD_SAMPLE_COUNT: u64 = 800;
 const MIN_RATE_WINDOW_MS: u64 = 400;
@@ -30,82 +26,6 @@ const MAX_BATCH_AGE: Duration = Duration::from_millis(1200);
 const MIN_ORDINARY_SAMPLE_COUNT: usize = 16;
 /// The most baseline samples that this test reads.
 const MAX_COMPARED_COUNT: usize = 4096;
-
-/// The counts for the union of one key's suspects.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeyTally {
-    /// The rates that a drop rule matches, and that none does.
-    pub(crate) dropped_pps: u64,
-    pub(crate) passed_pps: u64,
-    /// The matching part of `Tally::normal_total`.
-    pub(crate) normal_packets: u64,
-}
-
-/// A passing sample that a key's suspects match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct KeyHeader {
-    key_index: usize,
-    /// A challenged flood must not displace the headers of a smaller vector.
-    is_limited: bool,
-    age_ms: u64,
-    header: PacketHeader,
-}
-
-/// The part of a tally that serves the exchange between sites.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FleetTally {
-    /// In the order of the query's keys.
-    pub(crate) keys: Vec<KeyTally>,
-    headers: Vec<KeyHeader>,
-    /// In a status query: the counts of the [`RareSketch`](super::RareSketch).
-    pub(crate) rare_counts: Vec<u16>,
-}
-
-impl FleetTally {
-    pub(crate) fn merge(&mut self, other: &Self) {
-        merge_items(&mut self.keys, &other.keys, |own, other| {
-            own.dropped_pps = own.dropped_pps.saturating_add(other.dropped_pps);
-            own.passed_pps = own.passed_pps.saturating_add(other.passed_pps);
-            own.normal_packets = own.normal_packets.saturating_add(other.normal_packets);
-        });
-        merge_items(&mut self.rare_counts, &other.rare_counts, |own, other| {
-            *own = own.saturating_add(*other);
-        });
-        if !other.headers.is_empty() {
-            self.headers.extend(&other.headers);
-            self.limit_headers(MAX_HEADER_COUNT);
-        }
-    }
-
-    /// Keeps equally many of the newest headers of the first keys.
-    fn limit_headers(&mut self, max_count: usize) {
-        self.headers.sort_unstable();
-        let groups = self
-            .headers
-            .chunk_by(|left, right| left.key_index == right.key_index);
-        let groups = groups.take(MAX_HEADER_KEY_COUNT).collect_vec();
-        let kept = groups
-            .iter()
-            .flat_map(|group| group.iter().take(max_count / groups.len()));
-        self.headers = kept.copied().collect();
-    }
-
-    /// Returns the headers of the key at `key_index`, oldest first.
-    pub(crate) fn list_headers(&self, key_index: usize) -> Vec<&PacketHeader> {
-        let entries = self
-            .headers
-            .iter()
-            .rev()
-            .filter(|entry| entry.key_index == key_index);
-        entries.map(|entry| &entry.header).collect()
-    }
-
-    pub(crate) const fn is_valid(&self) -> bool {
-        self.keys.len() <= MAX_KEY_COUNT
-            && self.headers.len() <= MAX_HEADER_COUNT
-            && self.rare_counts.len() <= BUCKET_COUNT
-    }
-}
 
 impl Counter<'_> {
     /// Counts the suspects that `table` has for the keys of `query`.

@@ -11,9 +11,9 @@ use flooddrop_core::{Family, MonotonicTime, PacketHeader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::protocols::{PacketKind, has_flood_evidence};
+use crate::query::keys::BUCKET_COUNT;
 use crate::vectors::get_class;
 
-pub(super) const BUCKET_COUNT: usize = 64;
 /// A score rises by the samples above this multiple of the mean, less [`SLACK_COUNT`].
 const TOLERATED_RATIO: f64 = 1.4;
 const SLACK_COUNT: f64 = 3.0;

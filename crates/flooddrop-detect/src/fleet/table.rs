@@ -10,11 +10,12 @@ use std::time::Duration;
 use flooddrop_core::{MonotonicTime, PacketHeader, Prefix};
 use itertools::Itertools;
 
-use super::counting::{KeyTally, MAX_KEY_COUNT};
-use super::{Confirmation, ImportCause, KeyCount, KeyState, MIN_IMPORT_SAMPLE_COUNT, Suspect};
+use super::{ImportCause, KeyCount};
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::PrefixSet;
+use crate::query::keys::{Confirmation, KeyState, KeyTally, MAX_KEY_COUNT};
 use crate::statistics::count_headers;
+use crate::suspect::{MIN_IMPORT_SAMPLE_COUNT, Suspect};
 use crate::thresholds::Thresholds;
 use crate::volume::{PPM, scale_count};
 

@@ -8,13 +8,13 @@ use itertools::Itertools;
 use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
 use super::fitting::Fitter;
 use crate::client_syns::is_syn;
-use crate::dimension::{Bounds, Dimension};
+use crate::dimension::Dimension;
 use crate::protocols::{
     CLIENT_SYN_LENGTHS, CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, get_transport_length,
     is_client_syn,
 };
-use crate::score::{has_random_payloads, has_random_windows};
-use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
+use crate::randomness::{has_random_payloads, has_random_windows};
+use crate::statistics::{Bounds, Headers, count_headers, count_values, find_mode, get_percent};
 
 /// One of 256 equally likely values may pass, if that saves rules.
 const MAX_VALUE_SHARE: f64 = 0.005;

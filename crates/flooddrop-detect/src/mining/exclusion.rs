@@ -7,9 +7,11 @@ use flooddrop_core::{Family, Field, Match, PacketHeader};
 use itertools::Itertools;
 
 use super::shape::{ORDERED_FIELDS, estimate_hull};
-use crate::dimension::{Bounds, Dimension};
+use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::statistics::{Headers, add_margin, compute_surprise, count_values, find_heaviest_run};
+use crate::statistics::{
+    Bounds, Headers, add_margin, compute_surprise, count_values, find_heaviest_run,
+};
 use crate::volume::PPM;
 
 pub(super) const MAX_CUT_COUNT: usize = 24;

@@ -8,9 +8,9 @@ use itertools::Itertools;
 use super::exclusion::exclude_services;
 use super::{MAX_LENIENT_ATTEMPT_COUNT, Miner, remove_tolerated_overlap, select_counted_service};
 use crate::candidate::{Candidate, Mitigation};
-use crate::fleet::{MIN_IMPORT_SAMPLE_COUNT, Suspect, waive_sample_size};
 use crate::score::{Score, select_mix_class};
 use crate::statistics::count_headers;
+use crate::suspect::{MIN_IMPORT_SAMPLE_COUNT, Suspect};
 use crate::vectors::{Vector, get_class, split_services};
 
 const MAX_CANDIDATES_PER_KEY: usize = 4;
@@ -93,7 +93,7 @@ impl Miner<'_> {
             ..suspect.to_candidate()
         };
         if is_pooled {
-            waive_sample_size(&mut candidate.score, suspect.has_rule);
+            candidate.score.waive_sample_size(suspect.has_rule);
         }
         candidate
             .selector

@@ -10,9 +10,9 @@ use flooddrop_core::{
 use itertools::Itertools;
 
 use crate::candidate::Selector;
-use crate::dimension::{Bounds, Dimension};
+use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::statistics::{Headers, count_headers, find_mode, get_percent};
+use crate::statistics::{Bounds, Headers, count_headers, find_mode, get_percent};
 use crate::vectors::{Vector, is_discovery_reply};
 
 /// The fields whose values have an order, so that a range of them means something.

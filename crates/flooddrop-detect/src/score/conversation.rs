@@ -3,10 +3,10 @@
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
-use super::fields::has_random_lengths;
 use super::sample::{VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
+use crate::randomness::has_random_lengths;
 use crate::statistics::{count_headers, get_percent};
 
 /// The longest TCP header that common stacks send.

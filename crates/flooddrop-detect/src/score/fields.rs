@@ -3,13 +3,13 @@
 use flooddrop_core::{Field, Fragment, PacketHeader, protocol};
 use itertools::Itertools;
 
-use super::SHAPE_DIMENSIONS;
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use super::senders::FIRST_EPHEMERAL_PORT;
 use crate::contrast::label_new_headers;
-use crate::dimension::Dimension;
+use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
+use crate::randomness::{has_random_lengths, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 
 /// The points of one constant or random field, of evenly spread lengths from the least to the
@@ -49,20 +49,6 @@ pub(super) fn measure_constancy(
         .scale_share(counts.iter().sum::<usize>() as u64, headers.len() as u64)
 }
 
-/// Returns whether the lengths are evenly spread over a wide range. Real protocols have typical sizes.
-pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
-    let lengths = Dimension::Field(Field::Length).sort_values(headers);
-    let Some((low, high)) = lengths.first().zip(lengths.last()) else {
-        return false;
-    };
-    // The Kolmogorov-Smirnov distance that a uniform sample exceeds once in 300 times.
-    let (count, width) = (lengths.len() as f64, (high - low) as f64);
-    let is_near_uniform = |(index, length): (usize, &u128)| {
-        ((length - low) as f64 / width - index as f64 / count).abs() < 0.02 + 1.8 / count.sqrt()
-    };
-    width >= 600.0 && lengths.iter().enumerate().all(is_near_uniform)
-}
-
 /// Returns whether `headers` are GRE of nearly one medium length. A tunnel carries short and full packets.
 pub(super) fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
     headers.iter().all(|header| {
@@ -70,11 +56,6 @@ pub(super) fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
             && (MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&header.length)
             && header.length.abs_diff(headers[0].length) <= headers[0].length / 16
     })
-}
-
-/// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
-pub(crate) fn has_random_windows(syns: &Headers) -> bool {
-    3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
 }
 
 impl VectorSample<'_> {

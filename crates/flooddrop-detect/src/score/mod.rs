@@ -7,19 +7,18 @@ mod packets;
 mod sample;
 mod senders;
 
-pub(crate) use fields::{has_random_lengths, has_random_windows};
-pub(crate) use packets::has_random_payloads;
-
 use flooddrop_core::{EvidenceFactor, Field, PacketHeader, protocol};
 use serde::{Deserialize, Serialize};
 
 use self::fields::MAX_GENERATED_POINTS;
 use self::sample::{VectorSample, multiply_strengths};
-use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
 use crate::statistics::get_percent;
 use crate::vectors::{Baseline, Vector};
+
+/// The highest strength of [`Signal::SmallSample`] that the vote of several sites makes up for: 60 headers.
+const MAX_WAIVED_STRENGTH: u64 = 70;
 
 /// One kind of evidence for or against a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -348,10 +347,18 @@ impl Score {
         self.has_any(&[Signal::NoConnection, Signal::Malformed])
     }
 
+    /// Removes the penalty for a small sample if another site `has_rule`, or if the sample suffices for a
+    /// vote. Either way, a rule rests on the samples of other sites too.
+    pub(crate) fn waive_sample_size(&mut self, has_rule: bool) {
+        if has_rule || self.get_strength(Signal::SmallSample) <= MAX_WAIVED_STRENGTH {
+            self.set_strength(Signal::SmallSample, 0);
+        }
+    }
+
     /// Returns whether the site's counts could still make this a flood.
     pub(crate) fn may_become_flood(mut self) -> bool {
         self.set_strength(Signal::NoBaseline, 0);
-        crate::fleet::waive_sample_size(&mut self, false);
+        self.waive_sample_size(false);
         self.is_flood()
     }
 
@@ -389,17 +396,6 @@ impl Score {
             .collect()
     }
 }
-
-/// What makes a shape. Legitimate traffic changes its source networks and path lengths every day.
-pub(crate) const SHAPE_DIMENSIONS: [Dimension; 7] = [
-    Dimension::Kind,
-    Dimension::Field(Field::Length),
-    Dimension::TtlBand,
-    Dimension::Field(Field::PayloadPrefix),
-    Dimension::Field(Field::TcpWindow),
-    Dimension::Field(Field::SrcPort),
-    Dimension::Field(Field::IcmpCode),
-];
 
 /// How much else a conversation has besides a vector's packets. It indexes `Parameters::mix_change_shares`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,13 +6,12 @@ use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
 use itertools::Itertools;
 
-use super::fields::{
-    has_narrow_tunnel_lengths, has_random_lengths, has_random_windows, measure_constancy,
-};
+use super::fields::{has_narrow_tunnel_lengths, measure_constancy};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind, find_defect, is_in_session};
+use crate::randomness::{has_random_lengths, has_random_payloads, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, get_percent};
 
 /// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
@@ -29,11 +28,6 @@ const MIN_EPHEMERAL_PORT_SPAN: u128 = 19_000;
 
 /// A datagram of 9 kB has this many fragments after its first.
 const MAX_LATER_FRAGMENT_COUNT: usize = 6;
-
-/// Returns whether the first four bits of the payloads take more values than QUIC's 13.
-pub(crate) fn has_random_payloads(headers: &Headers) -> bool {
-    count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
-}
 
 impl VectorSample<'_> {
     /// UDP packets neither have nor open a session, at a service whose packets normally have one.

@@ -2,10 +2,11 @@
 
 use flooddrop_core::{Field, PacketHeader, protocol};
 
-use super::fields::{has_random_lengths, measure_constancy};
+use super::fields::measure_constancy;
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, HIGHEST_TTL_BAND, get_ttl_band};
+use crate::randomness::has_random_lengths;
 use crate::statistics::{Headers, count_headers, get_percent};
 
 pub(super) const FIRST_EPHEMERAL_PORT: u16 = 32_768;

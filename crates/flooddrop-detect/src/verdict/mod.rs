@@ -8,13 +8,13 @@ mod threshold;
 use flooddrop_core::{Action, Fragment};
 
 use crate::candidate::{CHALLENGED_FLAGS, Candidate, Mitigation, Selector};
-use crate::decision::NewRule;
 use crate::history::{SEGMENT_COUNT, SegmentCounts, list_segment_ages};
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::PrefixSet;
 use crate::protocols::is_from_amplifier;
 use crate::query::{CandidateTally, Query, Tally};
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
+use crate::rules::NewRule;
 use crate::score::Signal;
 use crate::summary::Summary;
 use crate::thresholds::Thresholds;

@@ -4,9 +4,9 @@ use flooddrop_core::Action;
 
 use super::CountedCandidate;
 use crate::candidate::Selector;
-use crate::decision::NewRule;
 use crate::parameters::PARAMETERS;
 use crate::recent::{SECOND_WINDOW, WINDOWS_MS, WindowRates};
+use crate::rules::NewRule;
 use crate::score::MixClass;
 use crate::thresholds::Thresholds;
 use crate::volume::{PPM, scale_count};

@@ -7,6 +7,7 @@ mod estimates;
 mod evidence;
 mod floods;
 mod guard;
+mod imports;
 mod lifecycle;
 mod new_services;
 mod recordings;

@@ -5,14 +5,15 @@ use itertools::Itertools;
 
 use super::has_grown_alone;
 use crate::candidate::Mitigation;
-use crate::decision::{Decision, NewRule};
+use crate::decision::Decision;
 use crate::detector::{Detector, Round};
-use crate::fleet::{
-    Confirmation, Finding, ImportCause, KeyState, MIN_IMPORT_SAMPLE_COUNT, Suspect,
-};
+use crate::fleet::{Finding, ImportCause};
 use crate::parameters::PARAMETERS;
+use crate::query::keys::{Confirmation, KeyState};
 use crate::query::{Query, QueryKind};
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
+use crate::rules::NewRule;
+use crate::suspect::{MIN_IMPORT_SAMPLE_COUNT, Suspect};
 use crate::verdict::{CountedCandidate, Verdict};
 use crate::volume::{Volume, scale_count};
 

@@ -3,12 +3,13 @@
 use flooddrop_core::Field;
 use itertools::Itertools;
 
-use crate::decision::{Decision, NewRule};
+use crate::decision::Decision;
 use crate::detector::{Detector, Round};
-use crate::fleet::{ImportCause, waive_sample_size};
+use crate::fleet::ImportCause;
 use crate::prefix_set::PrefixSet;
 use crate::query::Tally;
 use crate::renewal::{ActiveRule, PagedRates, list_active_rules, select_renewed_rules};
+use crate::rules::NewRule;
 use crate::verdict::{CountedCandidate, Verdict};
 
 impl Detector {
@@ -59,7 +60,7 @@ impl Detector {
         all: &[CountedCandidate],
     ) -> Option<Vec<NewRule>> {
         let (mut candidate, mut pooled) = (counted.candidate.clone(), *counted);
-        waive_sample_size(&mut candidate.score, false);
+        candidate.score.waive_sample_size(false);
         pooled.candidate = &candidate;
         let Verdict::Mitigate(rules) =
             pooled.judge_vector(all, self.fleet.suspect_thresholds.as_ref()?)

@@ -1,18 +1,20 @@
 //! Questions that one server puts to its site, and the summed answers.
 
+pub(crate) mod keys;
+
 use flooddrop_core::{Match, PacketHeader, Prefix, RuleId};
 use serde::{Deserialize, Serialize};
 
+use self::keys::{FleetTally, KeyState};
 use crate::candidate::{Candidate, is_valid_shape};
-use crate::fleet::{FleetTally, KeyState};
 use crate::history::SegmentCounts;
 use crate::history::vectors::VectorPast;
-use crate::overload::MAX_HEAVY_CLASS_COUNT;
 use crate::recent::WindowRates;
 use crate::volume::Volume;
 
 pub(crate) const MAX_CANDIDATE_COUNT: usize = 48;
 pub(crate) const MAX_PROBE_COUNT: usize = 48;
+pub(crate) const MAX_HEAVY_CLASS_COUNT: usize = 64;
 /// The most rules that one tally reports on.
 pub(crate) const MAX_REPORTED_RULE_COUNT: usize = 512;
 pub(crate) const LOWEST_RULE_ID: RuleId = RuleId::Global(0);

@@ -1,113 +1,28 @@
 //! Divides a sample of excess traffic into vectors: groups of packets that one cause explains.
 
-use flooddrop_core::{
-    Connection, Field, Fragment, Match, PacketHeader, Prefix, ValueRange, protocol,
-};
+mod baseline;
+mod destination_groups;
+mod port_ranges;
+
+use flooddrop_core::{Connection, Field, Fragment, Match, PacketHeader, ValueRange, protocol};
 use itertools::Itertools;
 
-use crate::client_syns::{is_syn, remove_flood_syns};
+pub use self::baseline::Baseline;
+use self::baseline::MAX_REFERENCE_COUNT;
+pub(crate) use self::baseline::Reference;
+use self::destination_groups::{group_destinations, is_unrelated_destination};
+use self::port_ranges::{add_port_range, extract_port_runs};
+use crate::client_syns::is_syn;
 use crate::contrast::label_new_headers;
-use crate::destination_groups::{group_destinations, is_unrelated_destination};
-use crate::dimension::Dimension;
+use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
-use crate::port_ranges::{add_port_range, extract_port_runs, has_other_ports};
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{
     HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_dns_query, is_reflected, is_reply,
     is_unrequested_reply,
 };
-use crate::score::{SHAPE_DIMENSIONS, has_random_lengths};
+use crate::randomness::has_random_lengths;
 use crate::statistics::{Headers, count_values, find_mode, get_percent, thin_evenly};
-
-/// The most baseline headers that a vector is compared with.
-const MAX_REFERENCE_COUNT: usize = 1536;
-const MAX_KNOWN_SOURCE_COUNT: usize = 8192;
-
-/// Samples of a site's legitimate traffic.
-#[derive(Debug, Default)]
-pub struct Baseline<'a> {
-    pub(crate) headers: Vec<&'a PacketHeader>,
-    /// Traffic that began recently and has no verdict against it, such as a flash crowd.
-    pub(crate) recent_headers: Vec<&'a PacketHeader>,
-    /// The destinations of vectors that have been steady without a rule. Their samples may have been removed.
-    pub(crate) steady_destinations: Vec<Prefix>,
-    /// Whether the samples may include the excess itself.
-    pub(crate) is_starting_up: bool,
-    /// Sorted.
-    sources: Vec<u128>,
-}
-
-/// The parts of a baseline that one vector is compared with. A part with too few samples is empty.
-pub(crate) struct Reference<'a> {
-    /// The vector's service at any destination.
-    pub(crate) service: Vec<&'a PacketHeader>,
-    /// Everything in the vector's address family.
-    pub(crate) site: Vec<&'a PacketHeader>,
-}
-
-impl<'a> Reference<'a> {
-    /// Returns the best sample of the senders that the vector should resemble.
-    pub(crate) fn get_clients(&self) -> &Vec<&'a PacketHeader> {
-        if self.service.len() >= 4 * PARAMETERS.min_reference_count {
-            &self.service
-        } else {
-            &self.site
-        }
-    }
-}
-
-impl<'a> Baseline<'a> {
-    /// Creates a baseline. If `is_starting_up`, a vector is compared only with other destinations.
-    pub fn new(headers: Vec<&'a PacketHeader>, is_starting_up: bool) -> Self {
-        Self {
-            headers,
-            is_starting_up,
-            ..Self::default()
-        }
-    }
-
-    /// Returns all samples, the recent ones included.
-    pub(crate) fn iter_headers(&self) -> impl Iterator<Item = &PacketHeader> + Clone {
-        self.headers.iter().chain(&self.recent_headers).copied()
-    }
-
-    /// Records the sources of `headers` as the site's known clients.
-    pub(crate) fn set_known_sources(&mut self, headers: &Headers) {
-        self.sources = thin_evenly(headers, MAX_KNOWN_SOURCE_COUNT)
-            .iter()
-            .map(|header| header.src_addr)
-            .sorted_unstable()
-            .collect();
-    }
-
-    pub(crate) fn has_source(&self, header: &PacketHeader) -> bool {
-        self.sources.binary_search(&header.src_addr).is_ok()
-    }
-
-    pub(crate) fn select_reference(&self, vector: &Vector) -> Reference<'a> {
-        let family = vector.headers[0].family();
-        let excluded = if self.is_starting_up {
-            vector.cover_destinations()
-        } else {
-            PrefixSet::default()
-        };
-        let mut site = self.headers.clone();
-        site.retain(|header| header.family() == family && !excluded.contains_destination(header));
-        if is_syn(vector.headers[0]) {
-            remove_flood_syns(&mut site);
-        }
-        let mut service = site.clone();
-        service.retain(|header| vector.shares_service(header));
-        if has_other_ports(vector, &service) {
-            service.clear();
-        }
-        let [service, site] = [service, site].map(|headers: Vec<_>| {
-            let is_enough = headers.len() >= PARAMETERS.min_reference_count;
-            thin_evenly(&headers, if is_enough { MAX_REFERENCE_COUNT } else { 0 })
-        });
-        Reference { service, site }
-    }
-}
 
 /// Packets of one service that are judged together.
 #[derive(Clone, Debug)]

@@ -5,10 +5,10 @@
 use flooddrop_core::{Field, PacketHeader, Prefix};
 use itertools::Itertools;
 
+use super::{Baseline, Vector};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::statistics::{Headers, compute_surprise, get_percent};
-use crate::vectors::{Baseline, Vector};
 
 /// Two ports at most this far apart may be one service's. Random ports are so close once in 1,000 pairs.
 const MAX_SERVICE_PORT_DISTANCE: u16 = 32;
@@ -24,7 +24,7 @@ const SERVICE_FIELDS: [Field; 4] = [
 
 /// Divides `headers` into the largest destination prefixes within which no field depends on the
 /// destination. Each group keeps the order of `headers`.
-pub(crate) fn group_destinations<'a>(headers: &Headers<'a>) -> Vec<Vec<&'a PacketHeader>> {
+pub(super) fn group_destinations<'a>(headers: &Headers<'a>) -> Vec<Vec<&'a PacketHeader>> {
     // Every field that a sweep changes over time depends on its destination.
     if Dimension::Destination.is_drifting(headers) {
         return vec![headers.to_vec()];
@@ -47,7 +47,7 @@ pub(crate) fn group_destinations<'a>(headers: &Headers<'a>) -> Vec<Vec<&'a Packe
 
 /// Returns whether the packets of `vector` to `prefix` are a flow of their own: they were there seconds
 /// ago, or have other lengths than those to its other destinations.
-pub(crate) fn is_unrelated_destination(
+pub(super) fn is_unrelated_destination(
     vector: &Vector,
     prefix: Prefix,
     baseline: &Baseline,

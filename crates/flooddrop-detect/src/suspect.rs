@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::candidate::{Candidate, Selector};
 use crate::prefix_set::PrefixSet;
 
+/// A site imports no match on fewer of its own samples.
+pub(crate) const MIN_IMPORT_SAMPLE_COUNT: usize = 10;
 /// Enough for 1,024 IPv4 destinations.
 const MAX_ENCODED_BYTES: usize = 6400;
 /// More matches are stored as destinations, sources and shapes, of which they are the combinations.

@@ -1,6 +1,7 @@
 //! One server's history of passed samples, indexed by destination.
 
 pub(crate) mod shared;
+pub(crate) mod site_rate;
 pub(crate) mod vectors;
 
 use std::cell::{Cell, OnceCell};
@@ -11,9 +12,8 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::anomaly::ANOMALY_TRAINING_AGE_MS;
+use self::site_rate::{SiteRate, StoredSiteRate};
 use crate::parameters::PARAMETERS;
-use crate::site_rate::{SiteRate, StoredSiteRate};
 use crate::volume::Volume;
 
 const CAPACITY: usize = 36_864;
@@ -29,6 +29,8 @@ const TEMPORARY_RETENTION_MS: u64 = 4000;
 const MIN_SAMPLE_COUNT: usize = 64;
 /// A shorter history is no baseline.
 pub(crate) const MIN_BASELINE_MS: u64 = 2000;
+/// A sample that raised an alarm is learned once it has passed unchallenged for this long.
+pub(crate) const ANOMALY_TRAINING_AGE_MS: u64 = 60_000;
 /// An exporter may send once a second. A longer gap between samples is a pause of the process or its source.
 const MAX_SAMPLE_GAP: std::time::Duration = std::time::Duration::from_millis(1200);
 const MAX_EXPORTED_SAMPLE_COUNT: usize = 4096;

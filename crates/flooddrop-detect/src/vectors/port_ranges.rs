@@ -5,11 +5,11 @@
 use flooddrop_core::{Field, PacketHeader, ValueRange};
 use itertools::Itertools;
 
+use super::{Baseline, Vector, build_class_match};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::is_reply;
 use crate::statistics::{Headers, add_margin, count_values};
-use crate::vectors::{Baseline, Vector, build_class_match};
 
 /// A run has this many sampled ports, each at most [`MAX_PORT_GAP`] from the next.
 const MIN_RUN_PORT_COUNT: usize = 6;
@@ -22,7 +22,7 @@ const PORT: Dimension = Dimension::Field(Field::DstPort);
 
 /// Moves each short run of ports that `baseline` knows from `headers`, which are of one class, into a
 /// vector. Each of those ports would otherwise be a vector, and the least popular ones too small.
-pub(crate) fn extract_port_runs<'a>(
+pub(super) fn extract_port_runs<'a>(
     headers: &mut Vec<&'a PacketHeader>,
     baseline: &Baseline,
 ) -> Vec<Vector<'a>> {
@@ -46,7 +46,7 @@ pub(crate) fn extract_port_runs<'a>(
 }
 
 /// Gives a `vector` without a popular port the range of its ports, if `baseline` has a service there.
-pub(crate) fn add_port_range<'a>(vector: Vector<'a>, baseline: &Baseline) -> Vector<'a> {
+pub(super) fn add_port_range<'a>(vector: Vector<'a>, baseline: &Baseline) -> Vector<'a> {
     let ports = PORT.sort_values(&vector.headers);
     let outlier_count = ports.len() / 50;
     match ports[outlier_count..ports.len() - outlier_count] {
@@ -64,7 +64,7 @@ pub(crate) fn add_port_range<'a>(vector: Vector<'a>, baseline: &Baseline) -> Vec
 
 /// Returns whether `vector` has a range of ports, most of which none of `usual` has. The range was then
 /// chosen while the vector also held the packets of a neighboring service.
-pub(crate) fn has_other_ports(vector: &Vector, usual: &Headers) -> bool {
+pub(super) fn has_other_ports(vector: &Vector, usual: &Headers) -> bool {
     let range = vector.service.get_range(Field::DstPort);
     if range.is_none_or(|range| u128::from(range.max - range.min) <= 2 * MAX_RUN_WIDTH) {
         return false;

@@ -1,0 +1,30 @@
+//! Tests of whether a field of a sample holds random values.
+
+use flooddrop_core::Field;
+
+use crate::dimension::Dimension;
+use crate::statistics::{Headers, count_values};
+
+/// Returns whether the lengths are evenly spread over a wide range. Real protocols have typical sizes.
+pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
+    let lengths = Dimension::Field(Field::Length).sort_values(headers);
+    let Some((low, high)) = lengths.first().zip(lengths.last()) else {
+        return false;
+    };
+    // The Kolmogorov-Smirnov distance that a uniform sample exceeds once in 300 times.
+    let (count, width) = (lengths.len() as f64, (high - low) as f64);
+    let is_near_uniform = |(index, length): (usize, &u128)| {
+        ((length - low) as f64 / width - index as f64 / count).abs() < 0.02 + 1.8 / count.sqrt()
+    };
+    width >= 600.0 && lengths.iter().enumerate().all(is_near_uniform)
+}
+
+/// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
+pub(crate) fn has_random_windows(syns: &Headers) -> bool {
+    3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
+}
+
+/// Returns whether the first four bits of the payloads take more values than QUIC's 13.
+pub(crate) fn has_random_payloads(headers: &Headers) -> bool {
+    count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
+}
