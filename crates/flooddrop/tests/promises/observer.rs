@@ -12,6 +12,8 @@ use crate::traffic::draw_header;
 
 /// Allowlisted before any drop rule exists, and then covered by one.
 pub(crate) const ALLOWLISTED_SOURCE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+/// Floods that have ended are probed while they are among this many latest ones.
+const RECENT_FLOOD_COUNT: usize = 4;
 
 fn select_probes(record: &Record, rules: &[Rule], random: &mut SmallRng) -> Vec<Probe> {
     let recent_writes = record.writes.iter().rev().take(12);
@@ -23,7 +25,10 @@ fn select_probes(record: &Record, rules: &[Rule], random: &mut SmallRng) -> Vec<
         .chain([ALLOWLISTED_SOURCE])
         .map(Probe::Source)
         .collect();
-    for flood in record.floods.iter().rev().take(4) {
+    // A carpet's floods must not displace an older one that still runs: its checkers need probes.
+    let floods = (record.floods.iter().rev().enumerate())
+        .filter(|(age, flood)| *age < RECENT_FLOOD_COUNT || flood.time.end == u64::MAX);
+    for (_, flood) in floods {
         let victim = flood.victim;
         probes.extend([Probe::Flood(victim), Probe::Legitimate(victim)]);
         let sources = [ALLOWLISTED_SOURCE, flood.allowlisted_source];
