@@ -106,6 +106,10 @@ pub trait DataPlane: Send + Sync {
         LossCounter::default()
     }
 
+    /// Makes the data plane's own samples, dense ones too, stand for `factor` times the received
+    /// packets in all. Only those of the queues that overflow get a higher weight.
+    fn set_loss_factor(&self, _factor: f64) {}
+
     /// Confirms that rules can still be withdrawn. Call it every second: a data plane that outlives
     /// the process passes every packet once its lease has ended.
     fn renew_lease(&self) {}

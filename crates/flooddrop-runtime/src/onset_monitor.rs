@@ -10,6 +10,7 @@ use flooddrop_core::onset::{
 };
 use flooddrop_core::{PacketHeader, Sample};
 use flooddrop_filter::DataPlane;
+use flooddrop_node::ReceiveLoss;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -19,6 +20,8 @@ pub(crate) struct AgentOnsetMonitor {
     scorer: Mutex<OnsetScorer>,
     /// The packet threads' dense samples, oldest first, each with its time and weight.
     dense_samples: Mutex<VecDeque<(PacketHeader, Instant, u32)>>,
+    /// What those samples also stand for.
+    receive_loss: Mutex<ReceiveLoss>,
     has_alarm: AtomicBool,
     alarm: Notify,
 }
@@ -29,6 +32,7 @@ impl AgentOnsetMonitor {
             data_plane,
             scorer: Mutex::default(),
             dense_samples: Mutex::default(),
+            receive_loss: Mutex::default(),
             has_alarm: AtomicBool::new(false),
             alarm: Notify::new(),
         }
@@ -62,6 +66,10 @@ impl AgentOnsetMonitor {
                 samples.push_back((header, now, weight));
             }
         }
+    }
+
+    pub(crate) fn set_receive_loss(&self, loss: ReceiveLoss) {
+        *self.receive_loss.lock() = loss;
     }
 
     pub(crate) async fn wait_for_alarm(&self) {
@@ -98,10 +106,11 @@ impl OnsetMonitor for AgentOnsetMonitor {
     fn read_dense_samples(&self) -> Vec<DenseSample> {
         let monitor = self.get_kernel_monitor();
         let mut samples = monitor.map_or_else(Vec::new, OnsetMonitor::read_dense_samples);
+        let loss = *self.receive_loss.lock();
         let (own, now) = (self.dense_samples.lock(), Instant::now());
         samples.extend(own.iter().map(|&(header, time, weight)| DenseSample {
             header,
-            weight,
+            weight: loss.scale_weight(weight),
             age: now - time,
         }));
         drop(own);

@@ -17,9 +17,10 @@ use crate::bound_sockets::BoundSockets;
 use crate::clock::KernelClock;
 use crate::closed_ports::{ClosedPortMonitor, is_closed_confirmed};
 use crate::layout::{
-    ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, OnsetMap, SampleRecord,
+    ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, OnsetMap, ReceiveQueue, SampleRecord,
 };
 use crate::loaded_filter::{LoadedFilter, check_table_count};
+use crate::loss_attribution::LossAttribution;
 use crate::program::XDP_PASS;
 use crate::receive_loss::LossMonitor;
 use crate::sample_ring::{RING_BYTES, SampleRing};
@@ -49,6 +50,7 @@ pub struct XdpDataPlane {
     sampling: Mutex<(SampleRing, ClosedPortMonitor)>,
     admissions: Mutex<AdmissionQueue>,
     loss_monitor: LossMonitor,
+    loss_attribution: Mutex<LossAttribution>,
 }
 
 fn refill_budget(balance: &AtomicU64, min_balance: u64) {
@@ -76,6 +78,7 @@ impl XdpDataPlane {
             sampling: Mutex::new((SampleRing::from_map(&objects.samples)?, monitor)),
             admissions: Mutex::default(),
             loss_monitor: LossMonitor::start(config.interfaces.clone())?,
+            loss_attribution: Mutex::default(),
             loaded: Mutex::default(),
             recent_matches: Mutex::default(),
             has_taken_over: AtomicBool::new(false),
@@ -142,7 +145,12 @@ impl OnsetMonitor for XdpDataPlane {
             self.clock.read_time_ns(),
         );
         let weight = self.config.get_dense_weight().unwrap_or_default();
+        let attribution = self.loss_attribution.lock();
         let samples = records.into_iter().map(|mut record| {
+            let queue = ReceiveQueue {
+                interface_index: record.interface_index,
+                queue_index: record.queue_index,
+            };
             if record.is_unserved != 0
                 && is_closed_confirmed(&self.objects.connections, record.header.protocol)
             {
@@ -150,7 +158,7 @@ impl OnsetMonitor for XdpDataPlane {
             }
             DenseSample {
                 header: record.header,
-                weight,
+                weight: attribution.scale_weight(queue, weight),
                 age: Duration::from_nanos(now_ns.saturating_sub(record.time_ns)),
             }
         });
@@ -203,11 +211,17 @@ impl DataPlane for XdpDataPlane {
             self.clock.read_time_ns(),
         );
         self.record_matches(&records);
+        let mut attribution = self.loss_attribution.lock();
+        attribution.add_samples(
+            self.clock.read_time_ns(),
+            records.iter().map(SampleRecord::get_queue),
+            &self.loss_monitor.list_device_losses(),
+        );
         let view = self.view.read();
         samples.extend(records.iter().map(|record| {
             Sample {
                 header: record.header,
-                weight: self.config.sample_rate,
+                weight: attribution.scale_weight(record.get_queue(), self.config.sample_rate),
                 rule: view
                     .get_row(record.slot)
                     .filter(|row| row.generation == record.generation)
@@ -266,6 +280,10 @@ impl DataPlane for XdpDataPlane {
         let mut counter = self.loss_monitor.get_counter();
         counter.packets *= u64::from(self.config.packet_weight);
         counter
+    }
+
+    fn set_loss_factor(&self, factor: f64) {
+        self.loss_attribution.lock().lost_per_received = factor - 1.0;
     }
 
     fn renew_lease(&self) {

@@ -38,6 +38,22 @@ pub(crate) enum MapIndex {
     Arena,
 }
 
+/// The low bits of the indexes of a packet's interface and receive queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReceiveQueue {
+    pub(crate) interface_index: u16,
+    pub(crate) queue_index: u8,
+}
+
+impl SampleRecord {
+    pub(crate) const fn get_queue(&self) -> ReceiveQueue {
+        ReceiveQueue {
+            interface_index: self.interface_index,
+            queue_index: self.queue_index,
+        }
+    }
+}
+
 pub(crate) const FILTER_PROGRAM: u32 = 0;
 /// The operator's program, which receives the packets that pass.
 pub(crate) const NEXT_PROGRAM: u32 = 1;
@@ -177,7 +193,9 @@ define_records! {
         /// The XDP action, or [`ADMISSION_ACTION`].
         action: u32,
         /// Whether the packet is `closed` provided that the kernel's counters agree.
-        is_unserved: u32,
+        is_unserved: u8,
+        queue_index: u8,
+        interface_index: u16,
     }
 
     struct OnsetHeader {
@@ -206,7 +224,10 @@ define_records! {
         /// The monotonic time of arrival. Zero while the record is being written.
         time_ns: u64,
         /// As in a [`SampleRecord`].
-        is_unserved: u64,
+        is_unserved: u8,
+        queue_index: u8,
+        interface_index: u16,
+        padding: u32,
     }
 
     struct ConnectionHeader {

@@ -27,6 +27,7 @@ mod index_copy;
 mod interface;
 mod layout;
 mod loaded_filter;
+mod loss_attribution;
 mod netlink;
 mod onset_map;
 mod pins;

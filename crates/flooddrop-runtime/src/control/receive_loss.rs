@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
+use flooddrop_core::MonotonicTime;
 use flooddrop_core::number::format_count;
-use flooddrop_core::{MonotonicTime, Sample};
 use flooddrop_net::PathState;
-use flooddrop_node::{LossMeter, LossReading, Node};
+use flooddrop_node::{LossMeter, LossReading, Node, ReceiveLoss};
 
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
@@ -47,20 +47,22 @@ pub(super) struct LossTracker {
 }
 
 impl LossTracker {
-    /// Reads the data plane's counters if that is due, and scales the weights of its `samples`.
-    pub(super) fn apply_loss(
+    /// Reads the data plane's counters if that is due, and returns the current loss.
+    pub(super) fn update_loss(
         &mut self,
         context: &AgentContext,
         node: &mut Node,
         now: MonotonicTime,
-        samples: &mut [Sample],
-    ) {
+    ) -> ReceiveLoss {
         if self.meter.is_reading_due(now) {
             self.read_counters(context, now);
-            node.set_receive_loss(now, self.meter.get_loss());
+            let loss = self.meter.get_loss();
+            node.set_receive_loss(now, loss);
+            context.data_plane.set_loss_factor(loss.get_factor());
+            context.onset_monitor.set_receive_loss(loss);
             (context.network).set_path_state(self.choose_path_state(now, node.get_site_lost_pps()));
         }
-        self.meter.get_loss().scale_weights(samples);
+        self.meter.get_loss()
     }
 
     fn choose_path_state(&mut self, now: MonotonicTime, site_lost_pps: u64) -> PathState {

@@ -17,6 +17,8 @@ const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
 /// one in [`RECORDING_INTERVAL`], which still finds the long-lived flows.
 const RECORDED_PACKETS_PER_TICK: u32 = 256;
 const RECORDING_INTERVAL: u32 = 16;
+/// The offsets of `ingress_ifindex` and `rx_queue_index` in `xdp_md`.
+const RECEIVE_QUEUE_OFFSETS: [usize; 2] = [12, 16];
 /// `BPF_RB_NO_WAKEUP`. The ring buffer is polled, and only an alarm wakes its reader.
 pub(super) const NO_WAKEUP: u32 = 1;
 
@@ -147,6 +149,9 @@ fn submit_sample(
         code.run_if(at!(packet.states).is_zero(), |code| {
             resolve_connection(code, context, packet, Purpose::Sample);
         });
+        let [interface_index, queue_index] = RECEIVE_QUEUE_OFFSETS.map(|at| context.get_field(at));
+        code.set(at!(packet.interface_index), interface_index);
+        code.set(at!(packet.queue_index), queue_index);
         code.set(RESULT, NO_WAKEUP);
         code.run_if(is_unmatched, |code| {
             if code.options.dense_threshold.is_some() {

@@ -122,7 +122,9 @@ define_records! {
         slot: Slot,
         generation: u32,
         action: u32,
-        is_unserved: u32,
+        is_unserved: u8,
+        queue_index: u8,
+        interface_index: u16,
         offsets: Offsets,
         search: Search,
         /// The keyed hash of the flow, once `hash_flow` has set it.

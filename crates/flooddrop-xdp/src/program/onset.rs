@@ -123,6 +123,8 @@ pub(super) fn store_dense_sample(code: &mut Code, packet: Memory<Packet>) -> Exp
     code.set(at!(record.time_ns), 0);
     code.copy_memory(at!(record.header), at!(packet.header));
     code.set(at!(record.is_unserved), at!(packet.is_unserved));
+    code.set(at!(record.queue_index), at!(packet.queue_index));
+    code.set(at!(record.interface_index), at!(packet.interface_index));
     let now_ns = code.call_helper(Helper::KtimeGetNs, &[]);
     code.set(at!(record.time_ns), now_ns);
     0.into()

@@ -3,7 +3,7 @@
 use flooddrop_core::{Action, FilterChange, Origin, PacketHeader, Rule, RuleId, protocol};
 use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
-use flooddrop_xdp::{AttachMode, XdpConfig};
+use flooddrop_xdp::{AttachMode, XdpConfig, XdpDataPlane};
 
 use crate::network::{Network, wait_until};
 use crate::{apply_changes, build_config, build_frame, create_data_plane};
@@ -29,12 +29,46 @@ fn bond_counts_the_loss_of_its_members() {
     check_counts(&network, "uplink");
 }
 
+#[test]
+#[ignore = "needs root"]
+fn only_the_samples_of_the_overflowing_interface_stand_for_its_loss() {
+    let network = Network::create();
+    (network.server.connect_to("eth1", &network.client, "eth1")).unwrap();
+    let pins = PinDirectory::create().unwrap();
+    let data_plane = attach_slow_filter(&network, &pins, &["eth0", "eth1"]);
+    overflow_queue(&network, &data_plane);
+    let socket = FrameSocket::open(&network.client, "eth1").unwrap();
+    data_plane.set_loss_factor(5.0);
+    // The filter drops these at once, whatever the other interface's queue holds.
+    let mut header = build_header(2);
+    header.length += 1;
+    socket.send_frames(&[build_frame(&header)]).unwrap();
+    let mut samples = Vec::new();
+    wait_until(|| {
+        data_plane.drain_samples(&mut samples);
+        (samples.iter()).any(|sample| sample.header.length == header.length)
+    });
+    let (other, overflowing): (Vec<_>, Vec<_>) =
+        (samples.into_iter()).partition(|sample| sample.header.length == header.length);
+    assert_eq!(other[0].weight, 1);
+    assert!(overflowing.iter().any(|sample| sample.weight >= 5));
+}
+
 /// Overflows the queue of the server's `eth0`, with the filter on `interface`.
 fn check_counts(network: &Network, interface: &str) {
     let pins = PinDirectory::create().unwrap();
+    let data_plane = attach_slow_filter(network, &pins, &[interface]);
+    let lost_count = overflow_queue(network, &data_plane);
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert!(data_plane.get_totals().dropped.packets > 0);
+    assert_eq!(data_plane.get_loss_counter().packets, lost_count);
+}
+
+/// Returns a data plane that drops UDP port 2, and delays every other frame.
+fn attach_slow_filter(network: &Network, pins: &PinDirectory, interfaces: &[&str]) -> XdpDataPlane {
     network.server.enable_threaded_napi("eth0").unwrap();
     let data_plane = create_data_plane(&XdpConfig {
-        interfaces: vec![interface.to_owned()],
+        interfaces: interfaces.iter().map(ToString::to_string).collect(),
         mode: AttachMode::Native,
         next_program: Some(pins.pin_delay_program(DELAY_NS).unwrap()),
         ..build_config()
@@ -48,12 +82,19 @@ fn check_counts(network: &Network, interface: &str) {
             observe: false,
         }],
     );
-    let frames = [1, 2].map(|dst_port| {
-        let mut header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
-        header.src_addr = PacketHeader::new([192, 0, 2, 2].into(), 0).dst_addr;
-        (header.dst_port, header.length) = (dst_port, 60);
-        build_frame(&header)
-    });
+    data_plane
+}
+
+fn build_header(dst_port: u16) -> PacketHeader {
+    let mut header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
+    header.src_addr = PacketHeader::new([192, 0, 2, 2].into(), 0).dst_addr;
+    (header.dst_port, header.length) = (dst_port, 60);
+    header
+}
+
+/// Sends frames to `eth0` until some are lost, and returns their number once all are counted.
+fn overflow_queue(network: &Network, data_plane: &XdpDataPlane) -> u64 {
+    let frames = [1, 2].map(|dst_port| build_frame(&build_header(dst_port)));
     let frames: Vec<_> = frames.iter().cycle().take(FRAME_COUNT).collect();
     let socket = FrameSocket::open(&network.client, "eth0").unwrap();
     // The first reading of the device is its zero.
@@ -74,7 +115,5 @@ fn check_counts(network: &Network, interface: &str) {
         totals.passed.packets + totals.dropped.packets + lost_count >= sent_count
             && data_plane.get_loss_counter().packets >= lost_count
     });
-    std::thread::sleep(std::time::Duration::from_millis(100));
-    assert!(data_plane.get_totals().dropped.packets > 0);
-    assert_eq!(data_plane.get_loss_counter().packets, lost_count);
+    lost_count
 }

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use flooddrop_core::onset::{DenseSample, OnsetModel, OnsetMonitor, OnsetScorer};
 use flooddrop_core::{MonotonicTime, Sample};
+use flooddrop_node::ReceiveLoss;
 
 use super::Simulation;
 use crate::HostIndex;
@@ -18,6 +19,7 @@ struct State {
     dense_source: Option<DenseSource>,
     batch_time: MonotonicTime,
     input_time: MonotonicTime,
+    receive_loss: ReceiveLoss,
 }
 
 #[derive(Default)]
@@ -33,6 +35,10 @@ impl SimulatedMonitor {
         let mut state = self.lock_state();
         state.batch_time = now;
         state.scorer.score_samples(samples)
+    }
+
+    pub(super) fn set_receive_loss(&self, loss: ReceiveLoss) {
+        self.lock_state().receive_loss = loss;
     }
 
     pub(super) fn set_input_time(&self, now: MonotonicTime) {
@@ -54,6 +60,7 @@ impl OnsetMonitor for SimulatedMonitor {
         let mut samples = (state.dense_source.as_mut()).map_or_else(Vec::new, |read| read());
         for sample in &mut samples {
             sample.age += state.input_time - state.batch_time;
+            sample.weight = state.receive_loss.scale_weight(sample.weight);
         }
         samples
     }

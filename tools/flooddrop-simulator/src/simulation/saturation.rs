@@ -61,6 +61,7 @@ impl Simulation {
             };
             queue.meter.add_reading(reading, Duration::ZERO);
             agent.node.set_receive_loss(time, queue.meter.get_loss());
+            agent.onset_monitor.set_receive_loss(queue.meter.get_loss());
         }
         received_ratio
     }
