@@ -7,6 +7,7 @@ use std::time::Duration;
 use flooddrop_core::onset::OnsetMonitor;
 use flooddrop_core::{Admission, FilterChange, RuleId, Sample};
 
+use crate::tap::{Tap, TapOptions};
 use crate::{Counter, Filter, Totals};
 
 /// A network interface on which a data plane samples and drops.
@@ -79,6 +80,12 @@ pub trait DataPlane: Send + Sync {
     /// Returns whether that test has raised an alarm since the previous call.
     fn take_onset_alarm(&self) -> bool {
         false
+    }
+
+    /// Starts to copy the packets of `options`, and may block for some milliseconds. Returns `None`
+    /// if all packets pass through workers, whose callers have them.
+    fn open_tap(&self, _options: &TapOptions) -> io::Result<Option<Box<dyn Tap>>> {
+        Ok(None)
     }
 
     /// Returns the answered challenges whose SYN was not repeated here: the router may have sent it to

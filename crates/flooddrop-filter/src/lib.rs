@@ -32,6 +32,7 @@ mod simd;
 mod slot_array;
 mod snapshot;
 mod store;
+pub mod tap;
 mod tunnel_fragments;
 mod verdict_writer;
 mod worker;

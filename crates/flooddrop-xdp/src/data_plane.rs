@@ -9,6 +9,7 @@ use std::time::Duration;
 use flooddrop_core::onset::{DenseSample, OnsetModel, OnsetMonitor};
 use flooddrop_core::{Admission, Connection, RuleId, Sample, Verdict};
 use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
+use flooddrop_filter::tap::{Tap, TapOptions};
 use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, LossCounter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
@@ -25,6 +26,7 @@ use crate::program::XDP_PASS;
 use crate::receive_loss::LossMonitor;
 use crate::sample_ring::{RING_BYTES, SampleRing};
 use crate::setup::KernelObjects;
+use crate::tap::KernelTap;
 use crate::{XdpConfig, sys};
 
 /// Each renewal of the lease lets at least this many retransmitted SYNs pass without an answered
@@ -241,6 +243,11 @@ impl DataPlane for XdpDataPlane {
 
     fn take_onset_alarm(&self) -> bool {
         self.objects.onset.take_alarm()
+    }
+
+    fn open_tap(&self, options: &TapOptions) -> io::Result<Option<Box<dyn Tap>>> {
+        let tap = KernelTap::open(&self.objects.taps, self.config.packet_weight, options)?;
+        Ok(Some(Box::new(tap)))
     }
 
     fn take_unused_admissions(&self) -> Vec<Admission> {

@@ -32,6 +32,10 @@ pub(crate) enum MapIndex {
     Samples,
     /// Has an [`OnsetMap`].
     Onset,
+    /// Has a `TapMap`.
+    Taps,
+    /// Has a ring buffer of `TappedRecord`s for each open tap.
+    TapRings,
     /// Has a [`RuleCounter`] for each slot and processor.
     Counters,
     /// Has an [`ArenaHeader`], and then the rules and their index.

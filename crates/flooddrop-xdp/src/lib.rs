@@ -39,6 +39,7 @@ mod sample_ring;
 mod setup;
 mod shared_memory;
 mod sys;
+mod tap;
 pub mod testing;
 
 pub use config::{AttachMode, XdpConfig};

@@ -33,7 +33,7 @@ impl LoadedFilter {
     /// Loads a program that enforces `view`. `fixed_maps` are the maps before `MapIndex::Counters`.
     pub(crate) fn load(
         view: &IndexView,
-        fixed_maps: [BorrowedFd<'_>; 5],
+        fixed_maps: [BorrowedFd<'_>; 7],
         config: &XdpConfig,
     ) -> io::Result<Self> {
         let slot_capacity = view

@@ -5,6 +5,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use flooddrop_filter::Attachment;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use crate::pins::Pins;
 use crate::sample_ring::RING_BYTES;
 use crate::shared_memory::{PerCpuArray, SharedMemory};
 use crate::sys::{self, MapType};
+use crate::tap::TapMaps;
 use crate::{AttachMode, XdpConfig, netlink, program};
 
 pub(crate) struct KernelObjects {
@@ -26,6 +28,7 @@ pub(crate) struct KernelObjects {
     pub(crate) statistics: PerCpuArray<Statistics>,
     pub(crate) samples: OwnedFd,
     pub(crate) onset: OnsetMemory,
+    pub(crate) taps: Arc<TapMaps>,
     pub(crate) entry: OwnedFd,
     interfaces: Mutex<Vec<AttachedInterface>>,
     pins: Mutex<Pins>,
@@ -63,6 +66,7 @@ impl KernelObjects {
             samples: sys::create_map("flooddrop_ring", MapType::RingBuffer(RING_BYTES))
                 .add_context("cannot create the ring buffer")?,
             onset: OnsetMemory::create()?,
+            taps: Arc::new(TapMaps::create()?),
             interfaces: Mutex::default(),
             namespace: identify_namespace(),
             programs,
@@ -146,13 +150,15 @@ impl KernelObjects {
     }
 
     /// Returns the maps in the order of `MapIndex`.
-    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 5] {
+    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 7] {
         [
             &self.programs,
             &self.connections.map,
             &self.statistics.memory.map,
             &self.samples,
             &self.onset.0.map,
+            &self.taps.memory.map,
+            &self.taps.rings,
         ]
         .map(AsFd::as_fd)
     }

@@ -97,7 +97,7 @@ impl Attributes {
 
 /// The type of a map, with its sizes.
 #[derive(Clone, Copy)]
-pub(crate) enum MapType {
+pub(crate) enum MapType<'a> {
     /// An array that can be mapped into memory.
     Array {
         value_bytes: usize,
@@ -105,6 +105,8 @@ pub(crate) enum MapType {
     },
     ProgramArray(u32),
     RingBuffer(u32),
+    /// The length, and a map of the elements' type.
+    ArrayOfMaps(u32, &'a OwnedFd),
 }
 
 pub(crate) fn create_map(name: &str, map_type: MapType) -> io::Result<OwnedFd> {
@@ -116,18 +118,24 @@ pub(crate) fn create_map(name: &str, map_type: MapType) -> io::Result<OwnedFd> {
         } => ([2, 4], value_bytes, [length, MMAPABLE]),
         MapType::ProgramArray(length) => ([3, 4], 4, [length, 0]),
         MapType::RingBuffer(byte_count) => ([27, 0], 0, [byte_count, 0]),
+        MapType::ArrayOfMaps(length, _) => ([12, 4], 4, [length, 0]),
+    };
+    let inner_map = match map_type {
+        MapType::ArrayOfMaps(_, template) => template.as_raw_fd().cast_unsigned(),
+        _ => 0,
     };
     let attributes = Attributes::default()
         .add_words(&type_and_key_bytes)
         .add_length(value_bytes)
         .add_words(&length_and_flags)
-        .add_words(&[0; 2]) // inner_map_fd, numa_node
+        .add_words(&[inner_map, 0]) // numa_node
         .add_name(name);
     // SAFETY: there are no pointers.
     unsafe { attributes.create_object(Command::MapCreate) }
 }
 
-/// Stores `program` at `index` of a program `array`, or clears that element.
+/// Stores `program` at `index` of a program `array`, or clears that element. It also stores a map
+/// in an array of maps.
 pub(crate) fn store_program(
     array: &OwnedFd,
     index: u32,

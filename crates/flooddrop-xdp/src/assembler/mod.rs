@@ -33,6 +33,7 @@ pub(crate) use arguments;
 pub(crate) enum Helper {
     MapLookupElem = 1,
     KtimeGetNs = 5,
+    GetPrandomU32 = 7,
     GetSmpProcessorId = 8,
     TailCall = 12,
     SkbLoadBytes = 26,
@@ -42,6 +43,8 @@ pub(crate) enum Helper {
     XdpAdjustTail = 65,
     Jiffies64 = 118,
     RingbufOutput = 130,
+    RingbufReserve = 131,
+    RingbufSubmit = 132,
     KtimeGetCoarseNs = 160,
     XdpGetBuffLen = 188,
     XdpLoadBytes = 189,

@@ -12,6 +12,7 @@ use super::flow_table::{FingerprintBucket, hash_endpoints, mix_words};
 use super::ingress::locate_header;
 use super::next_hop::select_next_hop;
 use super::parse::{TCP_HEADER_BYTES, fold_checksum};
+use super::tap::tap_challenged_syn;
 use super::vlan::restore_vlan_tag;
 use super::wire::{
     ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, EthernetHeader, Ipv4Header, Ipv6Header, TcpHeader,
@@ -239,6 +240,7 @@ pub(super) fn challenge_syn(
 /// Turns the frame into a SYN-ACK with `packet.acknowledgment`, and returns the action. The reply to
 /// a tunneled SYN goes directly to the client, as the host's own replies do.
 fn write_challenge(code: &mut Code, context: Context, packet: Memory<Packet>) -> Expression {
+    tap_challenged_syn(code, context, packet);
     let [value, scratch] = code.allocate_registers();
     code.run_block(|code, is_dropped| {
         code.jump_if(

@@ -12,6 +12,7 @@ use super::connection::{UdpFlowState, resolve_states};
 use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
 use super::probe::probe_closed_port;
 use super::search::{run_if_member, search_index};
+use super::tap::tap_packet;
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, read_time_ns};
 use crate::assembler::{
@@ -260,6 +261,7 @@ fn handle_packet(
         enforce_rule(code, context, packet, rank, action);
     });
     code.set(at!(packet.action), action);
+    tap_packet(code, context, packet, action);
     account_packet(code, context, packet, rank, action);
 }
 

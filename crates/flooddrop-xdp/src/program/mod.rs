@@ -15,6 +15,7 @@ mod onset;
 mod parse;
 mod probe;
 mod search;
+mod tap;
 mod tunnel_fragments;
 mod vlan;
 mod wire;

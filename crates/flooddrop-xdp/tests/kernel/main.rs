@@ -11,6 +11,7 @@ mod network;
 mod onset;
 mod receive_loss;
 mod reference;
+mod tap;
 
 use flooddrop_core::frame::build_ethernet;
 use flooddrop_core::{FilterChange, PacketHeader, Sample};

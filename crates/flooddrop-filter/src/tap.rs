@@ -1,0 +1,91 @@
+//! Taps, which copy the packets of a match out of a data plane for the time of an operator's request.
+
+use std::time::{Duration, SystemTime};
+
+use flooddrop_core::frame::{LinkType, parse_frame};
+use flooddrop_core::{Match, PacketHeader};
+
+/// The taps that can be open on one server.
+pub const MAX_TAP_COUNT: usize = 8;
+/// A jumbo frame fits.
+pub const MAX_TAPPED_BYTES: usize = 9216;
+/// A tap takes every matching packet up to this rate, and a random sample of any higher one.
+pub const TAP_RATE_PPS: u64 = 10_000;
+/// The packets that a tap takes beyond [`TAP_RATE_PPS`] before it starts to sample.
+pub const TAP_BURST_PACKETS: u64 = 2048;
+/// After the burst, the sampling probability halves each time that the debt grows by this.
+pub const PACKETS_PER_DOUBLING: u64 = 256;
+/// Enough for any link, and leaves room in a `u32` weight.
+pub const MAX_SAMPLING_EXPONENT: u64 = 24;
+
+/// Returns `n`, where a tap takes the next matching packet with probability 1 / 2^n. `debt` counts
+/// the taken packets, less [`compute_repayment`]. It depends only on earlier packets, so the weight
+/// 2^n makes every estimate unbiased.
+pub const fn compute_sampling_exponent(debt: u64) -> u64 {
+    let exponent = debt.saturating_sub(TAP_BURST_PACKETS) / PACKETS_PER_DOUBLING;
+    if exponent < MAX_SAMPLING_EXPONENT {
+        exponent
+    } else {
+        MAX_SAMPLING_EXPONENT
+    }
+}
+
+/// Returns by how much a tap's debt falls in `elapsed`.
+pub fn compute_repayment(elapsed: Duration) -> u64 {
+    u64::try_from(elapsed.as_micros() * u128::from(TAP_RATE_PPS) / 1_000_000).unwrap_or(u64::MAX)
+}
+
+/// What a tap takes.
+#[derive(Clone, Debug, Default)]
+pub struct TapOptions {
+    /// The packets, whether they pass, are allowlisted or are dropped.
+    pub matcher: Match,
+    /// The bytes of each frame, up to [`MAX_TAPPED_BYTES`]. With 0 it takes only headers.
+    pub max_frame_bytes: usize,
+}
+
+/// The start of a frame, as it was received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FrameSection {
+    /// The protocol of the first byte.
+    pub link_type: LinkType,
+    /// The captured bytes.
+    pub bytes: Vec<u8>,
+    /// The length of the whole frame.
+    pub frame_length: u32,
+}
+
+/// One packet that a tap has taken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TappedPacket {
+    /// The header that rules see: the inner one, for a packet from a tunnel source.
+    pub header: PacketHeader,
+    /// The number of packets that this one stands for.
+    pub weight: u32,
+    /// Whether the data plane dropped or challenged the packet.
+    pub is_dropped: bool,
+    /// When the packet, or the datagram that reported it, arrived.
+    pub time: SystemTime,
+    /// `None` if the source has only headers, or the tap takes no bytes.
+    pub section: Option<FrameSection>,
+}
+
+impl TappedPacket {
+    /// Returns the captured part of the transport payload that belongs to `header`.
+    pub fn get_payload(&self) -> Option<&[u8]> {
+        let section = self.section.as_ref()?;
+        let outer = parse_frame(section.link_type, &section.bytes)?;
+        let identify = |header: &PacketHeader| (header.src_addr, header.dst_addr, header.protocol);
+        if identify(&outer.header) == identify(&self.header) {
+            return Some(outer.payload);
+        }
+        Some(outer.parse_inner_packet()?.payload)
+    }
+}
+
+/// An open tap. Dropping it closes the tap, and may block for some milliseconds.
+pub trait Tap: Send {
+    /// Appends the packets that were taken since the previous call, and lowers the tap's debt.
+    /// Returns how many taken packets were lost to a full buffer since then.
+    fn drain_packets(&mut self, packets: &mut Vec<TappedPacket>) -> u64;
+}
