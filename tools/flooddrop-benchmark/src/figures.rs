@@ -17,7 +17,7 @@ const GROUPS: &[&[Benchmark]] = &[
     &[
         ["time-to-drop", "--jobs 2", "--floods 9 --jobs 3"],
         ["detection", "--floods 20", "--floods 10"],
-        ["agent-cost", "", "--jobs 3"],
+        ["agent-cost", "", "--servers 6 --jobs 3"],
     ],
     &[
         [

@@ -1,11 +1,14 @@
 //! Benchmarks that generate scenarios and pass them to `flooddrop run`.
 
+mod agent_cost;
 mod cases;
-mod cost;
+mod chatter;
 mod early_rounds;
 mod runner;
 mod time_to_drop;
+mod usage;
 
-pub(crate) use cost::{AgentCostArguments, ChatterArguments};
+pub(crate) use agent_cost::AgentCostArguments;
+pub(crate) use chatter::ChatterArguments;
 pub(crate) use early_rounds::EarlyRoundsArguments;
 pub(crate) use time_to_drop::TimeToDropArguments;

@@ -1,7 +1,7 @@
 //! Runs one scenario and reads its report.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
@@ -42,6 +42,14 @@ pub(super) struct BenchmarkScenario {
     pub(super) tables: String,
 }
 
+/// A `flooddrop run` that has been started.
+pub(super) struct ActiveRun<'a> {
+    pub(super) pid: u32,
+    /// Its `--directory`.
+    pub(super) directory: &'a Path,
+    pub(super) has_ended: &'a dyn Fn() -> bool,
+}
+
 /// Returns the number at `pointer` in a report of `flooddrop run`, where `null` means never.
 pub(super) fn get_number(run: &Value, pointer: &str) -> f64 {
     run.pointer(pointer)
@@ -57,6 +65,19 @@ impl Runner {
         scenarios: &[BenchmarkScenario],
         report: &mut Report,
     ) -> anyhow::Result<Vec<Value>> {
+        let runs = self.observe_scenarios(scenarios, &[], report, |_, _| ())?;
+        Ok(runs.into_iter().map(|(run, ())| run).collect())
+    }
+
+    /// Like [`Self::run_scenarios`], with further `options` for `flooddrop run`. While a scenario
+    /// runs, `observe` is called with it and its run.
+    pub(super) fn observe_scenarios<T: Send>(
+        &self,
+        scenarios: &[BenchmarkScenario],
+        options: &[&str],
+        report: &mut Report,
+        observe: impl Fn(&BenchmarkScenario, &ActiveRun) -> T + Sync,
+    ) -> anyhow::Result<Vec<(Value, T)>> {
         fs::create_dir_all(&self.output_directory)
             .with_context(|| format!("cannot create {}", self.output_directory.display()))?;
         let pool = rayon::ThreadPoolBuilder::new()
@@ -65,9 +86,9 @@ impl Runner {
         let runs = scenarios
             .par_iter()
             .with_max_len(1)
-            .map(|scenario| self.run_scenario(scenario));
+            .map(|scenario| self.run_scenario(scenario, options, &observe));
         let runs = pool.install(|| runs.collect::<anyhow::Result<Vec<_>>>())?;
-        for run in &runs {
+        for (run, _) in &runs {
             let findings =
                 ["/violations/0", "/exceeded_limits/0"].map(|pointer| run.pointer(pointer));
             report.failures.extend(
@@ -80,21 +101,43 @@ impl Runner {
         Ok(runs)
     }
 
-    fn run_scenario(&self, scenario: &BenchmarkScenario) -> anyhow::Result<Value> {
+    fn run_scenario<T>(
+        &self,
+        scenario: &BenchmarkScenario,
+        options: &[&str],
+        observe: impl Fn(&BenchmarkScenario, &ActiveRun) -> T,
+    ) -> anyhow::Result<(Value, T)> {
         eprintln!("running {} for {:.0} s", scenario.name, scenario.duration_s);
         let scenario_path = self
             .output_directory
             .join(format!("{}.toml", scenario.name));
         let report_path = scenario_path.with_extension("json");
         fs::write(&scenario_path, self.format_scenario(scenario))?;
-        let output = Command::new(&self.product.executable)
+        let directory = tempfile::tempdir()?;
+        let launcher = Command::new(&self.product.executable)
             .arg("run")
             .arg(&scenario_path)
             .arg("--report")
             .arg(&report_path)
+            .arg("--directory")
+            .arg(directory.path())
+            .args(options)
             .stdout(Stdio::null())
-            .output()
+            .stderr(Stdio::piped())
+            .spawn()
             .with_context(|| format!("cannot execute {}", self.product.executable.display()))?;
+        let pid = launcher.id();
+        let (output, observation) = std::thread::scope(|scope| {
+            let waiter = scope.spawn(|| launcher.wait_with_output());
+            let run = ActiveRun {
+                pid,
+                directory: directory.path(),
+                has_ended: &|| waiter.is_finished(),
+            };
+            let observation = observe(scenario, &run);
+            (waiter.join(), observation)
+        });
+        let output = output.expect("waiting for a child does not panic")?;
         // Exit code 1 means violations, which the report lists.
         ensure!(
             matches!(output.status.code(), Some(0 | 1)) && fs::metadata(&report_path)?.len() > 0,
@@ -103,7 +146,7 @@ impl Runner {
             output.status,
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(flooddrop_config::read_json_file(&report_path)?)
+        Ok((flooddrop_config::read_json_file(&report_path)?, observation))
     }
 
     fn format_scenario(&self, scenario: &BenchmarkScenario) -> String {

@@ -1,4 +1,4 @@
-//! Site chatter by site size, and an agent's cost by kind of churn. Both go from idle to an attack.
+//! Site chatter by site size, idle and under attack.
 
 use super::cases::BASELINE_S;
 use super::runner::{BenchmarkScenario, FLEET_THINNING, Runner, get_number};
@@ -12,7 +12,7 @@ const FLOOD_COUNT: usize = 5;
 const TARGET_DATAGRAMS_PER_SERVER: [f64; 2] = [60.0, 150.0];
 
 /// Returns one site with 1 Mpps per server, which is attacked from `attack_s` on.
-fn build_scenario(
+pub(super) fn build_scenario(
     name: String,
     server_count: usize,
     attack_s: f64,
@@ -35,7 +35,7 @@ fn build_scenario(
     }
 }
 
-fn format_figure(value: f64, target: f64) -> String {
+pub(super) fn format_figure(value: f64, target: f64) -> String {
     Series::from_iter([value]).format_against(target)
 }
 
@@ -89,94 +89,6 @@ impl ChatterArguments {
                     format_cell("site_bytes_per_s", 1000.0 * server_count),
                 ),
             ]);
-        }
-        Ok(())
-    }
-}
-
-/// The rules that the measured agents receive: none, or 100,000 with 3,000 changes a second.
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum RuleLoad {
-    Idle,
-    Operator,
-    Automatic,
-}
-
-impl RuleLoad {
-    /// Site 0 is measured. Sites 1 and 2 write the rules.
-    fn build_scenario(self) -> BenchmarkScenario {
-        // Before the attack, the agents' buffers fill, and the automatic rules reach their number.
-        let (name, attack_s, churn) = match self {
-            Self::Idle => ("idle", 50.0, ""),
-            Self::Operator => (
-                "operator",
-                50.0,
-                "operations_per_site_per_minute = 72_000\nttl_s = 10\npreloaded_rules = 88_000",
-            ),
-            Self::Automatic => (
-                "automatic",
-                112.0,
-                "automatic_rules_per_site_per_minute = 30_000",
-            ),
-        };
-        let scenario = build_scenario(name.to_owned(), 6, attack_s, 2.0);
-        BenchmarkScenario {
-            site_count: 3,
-            tables: format!(
-                "rule_limit = 200_000\n[churn]\nsites = [1, 2]\n{churn}\n{}",
-                scenario.tables
-            ),
-            ..scenario
-        }
-    }
-}
-
-#[derive(clap::Args)]
-pub(crate) struct AgentCostArguments {
-    #[command(flatten)]
-    runner: Runner,
-    /// The kinds of rules
-    #[arg(long, value_delimiter = ',', default_value = "idle,operator,automatic")]
-    cases: Vec<RuleLoad>,
-}
-
-impl AgentCostArguments {
-    pub(crate) fn run_benchmark(&self, report: &mut Report) -> anyhow::Result<()> {
-        let scenarios: Vec<_> = self
-            .cases
-            .iter()
-            .map(|load| load.build_scenario())
-            .collect();
-        let runs = self.runner.run_scenarios(&scenarios, report)?;
-        for ((&load, scenario), run) in self.cases.iter().zip(scenarios).zip(runs) {
-            let (cpu_percent, memory_mb) = if load == RuleLoad::Idle {
-                (0.5, 24.0)
-            } else {
-                (1.5, 48.0)
-            };
-            let mut figures = vec![
-                ("% of a core", "/agent_cpu_percent/normal", cpu_percent),
-                (
-                    "% under attack",
-                    "/agent_cpu_percent/attack",
-                    cpu_percent + 1.0,
-                ),
-                ("MB", "/agent_memory_mb/normal", memory_mb),
-                ("MB under attack", "/agent_memory_mb/attack", memory_mb),
-            ];
-            figures.extend((load != RuleLoad::Idle).then_some((
-                "bytes per change",
-                "/agent_bytes_written_per_change",
-                100.0,
-            )));
-            let mut row = vec![("rules", scenario.name.clone())];
-            for (unit, pointer, target) in figures {
-                let value = get_number(&run, pointer);
-                report.add_value(&format!("{}{pointer}", scenario.name), unit, value);
-                row.push((unit, format_figure(value, target)));
-            }
-            row.resize(6, ("bytes per change", String::new()));
-            report.add_row(row);
         }
         Ok(())
     }
