@@ -16,10 +16,12 @@
 
 mod build;
 mod parse;
+mod section;
 mod tunnel;
 
 pub use build::{build_ethernet, build_ip};
 pub use parse::{LinkType, ParsedPacket, parse_ethernet, parse_frame, parse_ip};
+pub use section::{FrameSection, find_packet_end};
 
 const ETHERNET_HEADER_BYTES: usize = 14;
 const IPV4_HEADER_BYTES: usize = 20;

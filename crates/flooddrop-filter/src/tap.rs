@@ -1,8 +1,10 @@
 //! Taps, which copy the packets of a match out of a data plane for the time of an operator's request.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use flooddrop_core::frame::{LinkType, parse_frame};
+use flooddrop_core::frame::{FrameSection, parse_frame};
+use flooddrop_core::number::round_to_u64;
 use flooddrop_core::{Match, PacketHeader};
 
 /// The taps that can be open on one server.
@@ -19,7 +21,7 @@ pub const PACKETS_PER_DOUBLING: u64 = 256;
 pub const MAX_SAMPLING_EXPONENT: u64 = 24;
 
 /// Returns `n`, where a tap takes the next matching packet with probability 1 / 2^n. `debt` counts
-/// the taken packets, less [`compute_repayment`]. It depends only on earlier packets, so the weight
+/// the taken packets, less [`repay_debt`]. It depends only on earlier packets, so the weight
 /// 2^n makes every estimate unbiased.
 pub const fn compute_sampling_exponent(debt: u64) -> u64 {
     let exponent = debt.saturating_sub(TAP_BURST_PACKETS) / PACKETS_PER_DOUBLING;
@@ -30,9 +32,10 @@ pub const fn compute_sampling_exponent(debt: u64) -> u64 {
     }
 }
 
-/// Returns by how much a tap's debt falls in `elapsed`.
-pub fn compute_repayment(elapsed: Duration) -> u64 {
-    u64::try_from(elapsed.as_micros() * u128::from(TAP_RATE_PPS) / 1_000_000).unwrap_or(u64::MAX)
+/// Lowers `debt` by the packets that a tap may take in `elapsed`. Other threads only raise it.
+pub fn repay_debt(debt: &AtomicU64, elapsed: Duration) {
+    let repayment = round_to_u64(elapsed.as_secs_f64() * TAP_RATE_PPS as f64);
+    debt.fetch_sub(repayment.min(debt.load(Relaxed)), Relaxed);
 }
 
 /// What a tap takes.
@@ -42,17 +45,6 @@ pub struct TapOptions {
     pub matcher: Match,
     /// The bytes of each frame, up to [`MAX_TAPPED_BYTES`]. With 0 it takes only headers.
     pub max_frame_bytes: usize,
-}
-
-/// The start of a frame, as it was received.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FrameSection {
-    /// The protocol of the first byte.
-    pub link_type: LinkType,
-    /// The captured bytes.
-    pub bytes: Vec<u8>,
-    /// The length of the whole frame.
-    pub frame_length: u32,
 }
 
 /// One packet that a tap has taken.

@@ -141,6 +141,17 @@ impl Worker {
         }
     }
 
+    /// Returns the header that [`Worker::classify_frames`] classifies `frame` by, unless it counts no packet.
+    pub fn parse_header(&self, link_type: LinkType, frame: &[u8]) -> Option<PacketHeader> {
+        let packet = parse_frame(link_type, frame)?;
+        let tunnel_sources = &self.filter.0.published.load().tunnel_sources;
+        if !tunnel_sources.contains(packet.header.family(), packet.header.src_addr) {
+            return Some(packet.header);
+        }
+        (!packet.header.is_later_tunnel_fragment())
+            .then(|| packet.parse_inner_packet().unwrap_or(packet).header)
+    }
+
     fn classify_frame_chunk(
         &mut self,
         link_type: LinkType,

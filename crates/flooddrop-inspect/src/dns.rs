@@ -158,7 +158,11 @@ pub(crate) mod tests {
         let header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
         for _ in 0..50_000 {
             let labels: Vec<Vec<u8>> = (0..random.random_range(0..4))
-                .map(|_| (0..random.random_range(1..=63)).map(|_| random.random()).collect())
+                .map(|_| {
+                    (0..random.random_range(1..=63))
+                        .map(|_| random.random())
+                        .collect()
+                })
                 .collect();
             let mut query = build_query(labels.iter().map(Vec::as_slice));
             let name = DnsQuestion::from_packet(&header, &query).unwrap().name;
@@ -169,7 +173,10 @@ pub(crate) mod tests {
                 query[index] = [0xc0, 0, 12, random.random()][random.random_range(0..4)];
             }
             let text = read_name(protocol::UDP, 53, &query).unwrap_or_default();
-            assert!(text.bytes().all(|byte| matches!(byte, b' '..=b'~')), "{text}");
+            assert!(
+                text.bytes().all(|byte| matches!(byte, b' '..=b'~')),
+                "{text}"
+            );
         }
     }
 }

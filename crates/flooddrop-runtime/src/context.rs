@@ -16,6 +16,7 @@ use crate::onset_monitor::AgentOnsetMonitor;
 use crate::sample_queue::SampleQueue;
 use crate::sources::SourceRegistry;
 use crate::storage::WriteQueue;
+use crate::tap::TapRegistry;
 use crate::traffic::TrafficSeries;
 
 /// The state that an agent's threads share.
@@ -43,6 +44,7 @@ pub struct AgentContext {
     /// The alerts that do not follow from the node's status.
     pub alerts: AlertSet,
     pub(crate) samples: SampleQueue,
+    pub(crate) taps: TapRegistry,
     pub(crate) onset_monitor: Arc<AgentOnsetMonitor>,
     /// Set once a thread has ended without a request to stop.
     pub(crate) has_failed: AtomicBool,

@@ -24,6 +24,7 @@ use crate::onset_monitor::AgentOnsetMonitor;
 use crate::sample_queue::SampleQueue;
 use crate::sources::SourceRegistry;
 use crate::storage::{WriteQueue, run_storage_writer};
+use crate::tap::TapRegistry;
 use crate::traffic::TrafficSeries;
 use crate::worker::AgentWorker;
 
@@ -92,6 +93,7 @@ impl AgentRuntime {
             counters: AtomicCounters::default(),
             alerts: AlertSet::default(),
             samples: SampleQueue::default(),
+            taps: TapRegistry::default(),
             has_failed: false.into(),
             site_flags: 0.into(),
             bgp_sessions: Vec::new().into(),

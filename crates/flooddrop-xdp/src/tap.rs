@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytemuck::{Pod, Zeroable};
-use flooddrop_core::frame::LinkType;
+use flooddrop_core::frame::{FrameSection, LinkType};
 use flooddrop_core::{Field, Match, PacketHeader};
 use flooddrop_filter::tap::{
-    FrameSection, MAX_TAP_COUNT, MAX_TAPPED_BYTES, Tap, TapOptions, TappedPacket, compute_repayment,
+    MAX_TAP_COUNT, MAX_TAPPED_BYTES, Tap, TapOptions, TappedPacket, repay_debt,
 };
 use parking_lot::Mutex;
 
@@ -233,10 +233,8 @@ impl Tap for KernelTap {
             });
         });
         let previous_time = std::mem::replace(&mut self.drained_at, Instant::now());
-        let repayment = compute_repayment(self.drained_at - previous_time);
         let debt = self.get_counter(offset_of!(TapRecord, debt));
-        // The programs only raise the debt, so it cannot wrap around.
-        debt.fetch_sub(repayment.min(debt.load(Relaxed)), Relaxed);
+        repay_debt(debt, self.drained_at - previous_time);
         (self.get_counter(offset_of!(TapRecord, lost_count))).swap(0, Relaxed)
     }
 }

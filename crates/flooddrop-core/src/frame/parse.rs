@@ -83,10 +83,11 @@ pub fn parse_ip(packet: &[u8]) -> Option<PacketHeader> {
     parse_frame(LinkType::RawIp, packet).map(|packet| packet.header)
 }
 
-/// Parses a frame of `link_type`. Returns `None` if it holds no IP packet.
-#[inline]
-pub fn parse_frame(link_type: LinkType, frame: &[u8]) -> Option<ParsedPacket<'_>> {
-    let packet = match link_type {
+/// Returns the rest of `frame` from its IP header on.
+#[expect(clippy::inline_always, reason = "it is part of the parser's hot path")]
+#[inline(always)]
+pub(super) fn skip_link_headers(link_type: LinkType, frame: &[u8]) -> Option<&[u8]> {
+    Some(match link_type {
         LinkType::Ethernet => {
             skip_encapsulation(read_u16(frame, 12)?, frame.get(ETHERNET_HEADER_BYTES..)?)?
         }
@@ -95,7 +96,13 @@ pub fn parse_frame(link_type: LinkType, frame: &[u8]) -> Option<ParsedPacket<'_>
         LinkType::Loopback => frame.get(4..)?,
         LinkType::LinuxCookedV1 => skip_encapsulation(read_u16(frame, 14)?, frame.get(16..)?)?,
         LinkType::LinuxCookedV2 => skip_encapsulation(read_u16(frame, 0)?, frame.get(20..)?)?,
-    };
+    })
+}
+
+/// Parses a frame of `link_type`. Returns `None` if it holds no IP packet.
+#[inline]
+pub fn parse_frame(link_type: LinkType, frame: &[u8]) -> Option<ParsedPacket<'_>> {
+    let packet = skip_link_headers(link_type, frame)?;
     match packet.first()? >> 4 {
         4 => parse_ipv4(packet),
         6 => parse_ipv6(packet),

@@ -112,6 +112,9 @@ pub struct DatagramReport {
     /// The samples that follow a pause of the exporter. They belong in totals, but show no rate, so
     /// they are never released.
     pub backlog: Vec<FlowSample>,
+    /// For a datagram with sections, each sample that counts, with the index of its section. One of
+    /// the backlog has the sampling rate 0.
+    pub indexed_samples: Vec<(usize, FlowSample)>,
 }
 
 /// The state of every exporter that sends to one socket.
@@ -152,7 +155,8 @@ impl Collector {
         let mut report = DatagramReport::default();
         let mut has_sample_gap = datagram.is_gap_a_loss;
         exporter.loss.add_datagram(datagram.sequence_number);
-        for (mut sample, details) in datagram.samples.iter().copied().zip(&datagram.details) {
+        let samples = datagram.samples.iter().copied().zip(&datagram.details);
+        for (index, (mut sample, details)) in samples.enumerate() {
             let source = exporter.data_sources.get(&details.source_id);
             has_sample_gap |= source.is_some_and(|drops| drops.has_gap_before(details.counters));
             report.drop_count += exporter.correct_for_drops(&mut sample, details) as usize;
@@ -174,7 +178,18 @@ impl Collector {
                 None => {}
             }
             let sample = sample.split_merged_packet();
-            if exporter.backlog.record_sample(self.poll_time, now) {
+            let is_backlog = exporter.backlog.record_sample(self.poll_time, now);
+            if !datagram.sections.is_empty() {
+                let sampling_rate = if is_backlog { 0 } else { sample.sampling_rate };
+                report.indexed_samples.push((
+                    index,
+                    FlowSample {
+                        sampling_rate,
+                        ..sample
+                    },
+                ));
+            }
+            if is_backlog {
                 report.backlog.push(sample);
             } else if is_tracked && self.queued_count < MAX_QUEUED_SAMPLES {
                 exporter.pacer.add_sample(self.poll_time, now, sample);

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use flooddrop_core::frame::FrameSection;
 use flooddrop_core::{Field, Fragment, PacketHeader};
 
 pub(crate) const INTERFACE_UNKNOWN: u32 = 0;
@@ -89,6 +90,9 @@ pub struct Datagram {
     pub samples: Vec<FlowSample>,
     /// One element for each of `samples`.
     pub(crate) details: Vec<SampleDetails>,
+    /// Empty unless the decoder copies them. Otherwise it has the bytes of each of `samples`, or `None`
+    /// if the exporter sent only decoded fields.
+    pub sections: Vec<Option<FrameSection>>,
     /// The other flow samples: not IP, malformed, or with a sampling rate of zero.
     pub skipped_sample_count: usize,
     /// Whether every gap in `sequence_number` shows lost samples.

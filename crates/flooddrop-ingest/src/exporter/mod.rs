@@ -21,6 +21,9 @@ pub trait DatagramDecoder {
     /// Why a datagram is refused.
     type Error: std::error::Error;
 
+    /// Sets whether later datagrams have [`Datagram::sections`]. At first they do not.
+    fn set_copies_sections(&mut self, copies_sections: bool);
+
     /// Decodes the untrusted UDP payload `bytes` from `sender`, in bounded time and memory.
     fn decode_datagram(
         &mut self,

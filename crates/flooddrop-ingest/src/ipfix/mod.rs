@@ -63,6 +63,7 @@ pub struct IpfixDecoder {
     streams: BTreeMap<StreamKey, Stream>,
     message_count: u64,
     has_new_templates: bool,
+    copies_sections: bool,
 }
 
 impl IpfixDecoder {
@@ -73,6 +74,7 @@ impl IpfixDecoder {
             streams: BTreeMap::new(),
             message_count: 0,
             has_new_templates: false,
+            copies_sections: false,
         }
     }
 
@@ -95,6 +97,10 @@ impl IpfixDecoder {
 impl DatagramDecoder for IpfixDecoder {
     type Error = IpfixError;
 
+    fn set_copies_sections(&mut self, copies_sections: bool) {
+        self.copies_sections = copies_sections;
+    }
+
     fn decode_datagram(
         &mut self,
         sender: SocketAddr,
@@ -116,11 +122,12 @@ impl DatagramDecoder for IpfixDecoder {
             _ => return Err(IpfixError::UnsupportedVersion(version)),
         }
         let domain_id = u32::from_be_bytes(header.as_chunks().0[3]);
-        let default_sampling_rate = self.default_sampling_rate;
+        let (default_sampling_rate, copies_sections) =
+            (self.default_sampling_rate, self.copies_sections);
         let stream = self.get_stream((sender, domain_id));
         let message = stream.parse_message(bytes)?;
         let has_new_templates = stream.record_templates(&message, bytes);
-        let datagram = stream.convert_message(&message, default_sampling_rate);
+        let datagram = stream.convert_message(&message, default_sampling_rate, copies_sections);
         self.has_new_templates |= has_new_templates;
         Ok(datagram)
     }
@@ -186,6 +193,7 @@ impl Stream {
         &mut self,
         message: &IPFix,
         default_sampling_rate: Option<NonZeroU32>,
+        copies_sections: bool,
     ) -> Datagram {
         let mut datagram = Datagram {
             sub_agent_id: message.header.observation_domain_id,
@@ -198,7 +206,12 @@ impl Stream {
                 FlowSetBody::Data(data) => {
                     record_count += data.fields.len();
                     for fields in &data.fields {
-                        self.add_record(Record(fields), default_sampling_rate, &mut datagram);
+                        self.add_record(
+                            Record(fields),
+                            default_sampling_rate,
+                            copies_sections,
+                            &mut datagram,
+                        );
                     }
                 }
                 FlowSetBody::OptionsData(data) => record_count += data.fields.len(),
@@ -217,6 +230,7 @@ impl Stream {
         &self,
         record: Record,
         default_sampling_rate: Option<NonZeroU32>,
+        copies_sections: bool,
         datagram: &mut Datagram,
     ) {
         if !record.is_packet_report() {
@@ -237,5 +251,8 @@ impl Stream {
             sampling_rate: sampling_rate.map_or(1, NonZeroU32::get),
         });
         datagram.details.push(record.build_details(&packet));
+        if copies_sections {
+            datagram.sections.push(record.copy_section());
+        }
     }
 }

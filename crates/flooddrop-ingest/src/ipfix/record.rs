@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
+use flooddrop_core::frame::{FrameSection, LinkType, ParsedPacket, find_packet_end, parse_frame};
 use flooddrop_core::number::round_to_u64;
 use netflow_parser::variable_versions::field_value::FieldValue;
 use netflow_parser::variable_versions::ipfix::IPFixFieldPair;
@@ -58,6 +58,21 @@ impl<'a> Record<'a> {
 
     /// Returns `None` unless the section is the start of an IP packet or of its Ethernet frame.
     pub(super) fn parse_packet(self) -> Option<ParsedPacket<'a>> {
+        let (link_type, bytes) = self.find_frame_start()?;
+        parse_frame(link_type, bytes)
+    }
+
+    /// Omits what follows the IP packet, which may be the padding of a section of fixed length.
+    pub(super) fn copy_section(self) -> Option<FrameSection> {
+        let (link_type, bytes) = self.find_frame_start()?;
+        let unpadded = find_packet_end(link_type, bytes).and_then(|end| bytes.get(..end));
+        Some(FrameSection::from_bytes(
+            link_type,
+            unpadded.unwrap_or(bytes),
+        ))
+    }
+
+    fn find_frame_start(self) -> Option<(LinkType, &'a [u8])> {
         let (link_type, section) = self.find_section()?;
         let offset =
             self.find_number(&[Element::SectionOffset, Element::Layer2packetSectionOffset]);
@@ -74,7 +89,7 @@ impl<'a> Record<'a> {
             Element::Layer2packetSectionSize,
         ]);
         let exported = length.and_then(|length| section.get(..usize::try_from(length).ok()?));
-        parse_frame(link_type, exported.unwrap_or(section))
+        Some((link_type, exported.unwrap_or(section)))
     }
 
     pub(super) fn build_details(self, packet: &ParsedPacket) -> SampleDetails {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
+use flooddrop_core::frame::{FrameSection, LinkType, ParsedPacket, parse_frame};
 use flooddrop_core::{Family, Field, PacketHeader};
 
 use super::format::{
@@ -36,19 +36,29 @@ pub enum SflowError {
 
 /// [`decode_datagram`] as a [`DatagramDecoder`]. An sFlow datagram describes itself.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct SflowDecoder;
+pub struct SflowDecoder {
+    copies_sections: bool,
+}
 
 impl DatagramDecoder for SflowDecoder {
     type Error = SflowError;
 
+    fn set_copies_sections(&mut self, copies_sections: bool) {
+        self.copies_sections = copies_sections;
+    }
+
     fn decode_datagram(&mut self, _: SocketAddr, bytes: &[u8]) -> Result<Datagram, SflowError> {
-        decode_datagram(bytes)
+        read_datagram(bytes, self.copies_sections)
     }
 }
 
 /// Decodes an untrusted UDP payload, in time and memory proportional to its length.
 /// A malformed sample whose length is intact is skipped, and the other samples are kept.
 pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
+    read_datagram(bytes, false)
+}
+
+fn read_datagram(bytes: &[u8], copies_sections: bool) -> Result<Datagram, SflowError> {
     let mut reader = XdrReader::new(bytes);
     let version = reader.read_word()?;
     if version != VERSION {
@@ -71,9 +81,14 @@ pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
         let (format, body) = (reader.read_word()?, reader.read_opaque()?);
         if matches!(format, FORMAT_FLOW_SAMPLE | FORMAT_FLOW_SAMPLE_EXPANDED) {
             match decode_flow_sample(format, body) {
-                Ok(Some((sample, details))) if sample.sampling_rate > 0 => {
+                Ok(Some((sample, details, raw))) if sample.sampling_rate > 0 => {
                     datagram.samples.push(sample);
                     datagram.details.push(details);
+                    if copies_sections {
+                        let section =
+                            raw.map(|raw| FrameSection::from_bytes(raw.link_type, raw.bytes));
+                        datagram.sections.push(section);
+                    }
                 }
                 _ => datagram.skipped_sample_count += 1,
             }
@@ -82,10 +97,18 @@ pub fn decode_datagram(bytes: &[u8]) -> Result<Datagram, SflowError> {
     Ok(datagram)
 }
 
+/// The bytes of a raw header record, which hold an IP packet.
+#[derive(Clone, Copy)]
+struct SampledHeader<'a> {
+    link_type: LinkType,
+    bytes: &'a [u8],
+    packet: ParsedPacket<'a>,
+}
+
 fn decode_flow_sample(
     format: u32,
     bytes: &[u8],
-) -> Result<Option<(FlowSample, SampleDetails)>, SflowError> {
+) -> Result<Option<(FlowSample, SampleDetails, Option<SampledHeader<'_>>)>, SflowError> {
     let mut reader = XdrReader::new(bytes);
     // A type and an index share one word, or take two in the expanded format.
     let read_typed_index = |reader: &mut XdrReader, index_bits: u32| {
@@ -103,18 +126,19 @@ fn decode_flow_sample(
         read_typed_index(&mut reader, 30)?,
         read_typed_index(&mut reader, 30)?,
     );
-    let (mut packet, mut decoded_header) = (None, None);
+    let (mut raw, mut decoded_header) = (None, None);
     for _ in 0..reader.read_word()? {
         let (Ok(format), Ok(body)) = (reader.read_word(), reader.read_opaque()) else {
             break;
         };
         match format {
-            FORMAT_SAMPLED_HEADER => packet = packet.or(decode_sampled_header(body).ok().flatten()),
+            FORMAT_SAMPLED_HEADER => raw = raw.or(decode_sampled_header(body).ok().flatten()),
             FORMAT_SAMPLED_IPV4 => decoded_header = decode_sampled_ip(Family::V4, body).ok(),
             FORMAT_SAMPLED_IPV6 => decoded_header = decode_sampled_ip(Family::V6, body).ok(),
             _ => {}
         }
     }
+    let packet = raw.map(|raw| raw.packet);
     let header = match packet.map(|packet| packet.to_sampled_header()) {
         Some(raw) if raw.is_unknown(Field::DstPort) || raw.has_unknown_tcp_flags() => {
             Some(decoded_header.map_or(raw, |decoded| PacketHeader {
@@ -143,6 +167,7 @@ fn decode_flow_sample(
                 sampling_rate,
             },
             details,
+            raw,
         )
     }))
 }
@@ -162,7 +187,7 @@ fn find_direction(source_id: [u32; 2], input: [u32; 2], output: [u32; 2]) -> Sam
     }
 }
 
-fn decode_sampled_header(bytes: &[u8]) -> Result<Option<ParsedPacket<'_>>, SflowError> {
+fn decode_sampled_header(bytes: &[u8]) -> Result<Option<SampledHeader<'_>>, SflowError> {
     let mut reader = XdrReader::new(bytes);
     let [header_protocol, _frame_length, _stripped] = reader.read_words()?;
     let link_type = match header_protocol {
@@ -171,7 +196,12 @@ fn decode_sampled_header(bytes: &[u8]) -> Result<Option<ParsedPacket<'_>>, Sflow
         HEADER_MPLS => LinkType::Mpls,
         _ => return Ok(None),
     };
-    Ok(parse_frame(link_type, reader.read_opaque()?))
+    let bytes = reader.read_opaque()?;
+    Ok(parse_frame(link_type, bytes).map(|packet| SampledHeader {
+        link_type,
+        bytes,
+        packet,
+    }))
 }
 
 fn decode_sampled_ip(family: Family, bytes: &[u8]) -> Result<PacketHeader, SflowError> {

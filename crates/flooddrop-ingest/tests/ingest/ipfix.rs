@@ -144,6 +144,25 @@ fn sections_give_the_headers_of_their_packets() {
 }
 
 #[test]
+fn sections_are_copied_only_on_request_and_without_padding() {
+    let mut header = PacketHeader::new("198.18.0.1".parse().unwrap(), 17);
+    let frames = [40, 1500].map(|length| {
+        header.length = length;
+        let mut frame = build_section(build_ethernet, &header);
+        frame.resize(128, 0xee);
+        frame
+    });
+    let sets = encode_records(&[], DATA_LINK_FRAME_SECTION, &frames);
+    let mut decoder = IpfixDecoder::new(None);
+    assert_eq!(decode_sets(&mut decoder, &sets).sections, []);
+    decoder.set_copies_sections(true);
+    let sections = decode_sets(&mut decoder, &sets).sections.into_iter();
+    let sections = sections.flatten().map(|it| (it.bytes, it.frame_length));
+    let expected = [(frames[0][..54].to_vec(), 54), (frames[1].clone(), 1514)];
+    assert_eq!(sections.collect::<Vec<_>>(), expected);
+}
+
+#[test]
 fn padding_offsets_and_flow_records_are_not_read_as_packets() {
     let decode_record =
         |numbers| decode_sets(&mut IpfixDecoder::new(None), &encode_samples(numbers, 1));

@@ -106,7 +106,9 @@ impl Dimension {
                 let text = field.format_range(ValueRange::exact(number));
                 text.parse::<u32>().map_or(text.into(), Value::from)
             }
-            (Self::TcpFlags, KeyValue::Number(flags)) => format_flags(flags.to_le_bytes()[0]).into(),
+            (Self::TcpFlags, KeyValue::Number(flags)) => {
+                format_flags(flags.to_le_bytes()[0]).into()
+            }
             (Self::Connection, &KeyValue::Number(index)) => {
                 let state = Connection::ALL.get(index as usize);
                 state.map(|state| state.name()).into()

@@ -159,10 +159,12 @@ impl TopTable {
         let mut rows: Vec<_> = self.rows.drain().collect();
         rows.retain(|(key, _)| matches!(key[name_index], KeyValue::Name(_)));
         rows.sort_unstable_by(|left, right| left.0[name_index].cmp(&right.0[name_index]));
-        let names = rows.iter().filter_map(|(key, rates)| match &key[name_index] {
-            KeyValue::Name(name) => Some((name, rates.pps)),
-            _ => None,
-        });
+        let names = rows
+            .iter()
+            .filter_map(|(key, rates)| match &key[name_index] {
+                KeyValue::Name(name) => Some((name, rates.pps)),
+                _ => None,
+            });
         let label_counts = compute_label_counts(&names.collect::<Vec<_>>(), fan_out);
         for ((mut key, rates), label_count) in rows.into_iter().zip(label_counts) {
             if let KeyValue::Name(name) = &mut key[name_index] {

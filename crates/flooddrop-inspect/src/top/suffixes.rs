@@ -21,7 +21,7 @@ pub(super) fn compute_label_counts(names: &[(&DnsName, f64)], fan_out: u32) -> V
         label_counts[range.clone()].fill(depth);
         let mut children: Vec<(Range<usize>, f64)> = Vec::new();
         let mut start = range.start;
-        
+
         for group in names[range].chunk_by(|left, right| {
             left.0.get_labels().get(depth) == right.0.get_labels().get(depth)
         }) {

@@ -14,7 +14,11 @@ fn create_table(names: &str) -> TopTable {
 fn add_query(table: &mut TopTable, name: &str, pps: u32) {
     let header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
     let query = build_query(name.split('.').map(str::as_bytes));
-    table.add_packet(&header, &query, Rates::from_packets(&header, pps.into(), false));
+    table.add_packet(
+        &header,
+        &query,
+        Rates::from_packets(&header, pps.into(), false),
+    );
 }
 
 /// Returns the values of each row's key, and then its packet rate.
@@ -37,16 +41,33 @@ fn parse_header(fields: &str) -> PacketHeader {
 fn keys_have_the_form_of_matches_and_absent_fields_are_null() {
     let mut table = create_table("dst_addr,src_prefix,protocol,dst_port,tcp_flags,connection");
     for (fields, pps) in [
-        ("dst_addr=192.0.2.1 src_addr=198.51.100.7 protocol=tcp dst_port=80 tcp_flags=S", 3.0),
-        ("dst_addr=192.0.2.1 src_addr=198.51.100.9 protocol=tcp dst_port=80 tcp_flags=S", 4.0),
-        ("dst_addr=2001:db8::1 src_addr=2001:db8:1:2::3 protocol=99 connection=new", 9.0),
+        (
+            "dst_addr=192.0.2.1 src_addr=198.51.100.7 protocol=tcp dst_port=80 tcp_flags=S",
+            3.0,
+        ),
+        (
+            "dst_addr=192.0.2.1 src_addr=198.51.100.9 protocol=tcp dst_port=80 tcp_flags=S",
+            4.0,
+        ),
+        (
+            "dst_addr=2001:db8::1 src_addr=2001:db8:1:2::3 protocol=99 connection=new",
+            9.0,
+        ),
     ] {
         let header = parse_header(fields);
         table.add_packet(&header, &[], Rates::from_packets(&header, pps, false));
     }
     let expected = json!([
         ["2001:db8::1", "2001:db8:1::/48", 99, null, null, "new", 9.0],
-        ["192.0.2.1", "198.51.100.0/24", "tcp", 80, "S", "unknown", 7.0],
+        [
+            "192.0.2.1",
+            "198.51.100.0/24",
+            "tcp",
+            80,
+            "S",
+            "unknown",
+            7.0
+        ],
     ]);
     assert_eq!(list_rows(table, 10), expected);
 }

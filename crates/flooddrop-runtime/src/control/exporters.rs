@@ -11,6 +11,7 @@ use super::tunnel_alert;
 use crate::context::AgentContext;
 use crate::sources::SourceKind;
 use crate::subsampler::Subsampler;
+use crate::tap::{OfferedPacket, PacketOrigin};
 
 /// An exporter may send a second's samples at once.
 const SUBSAMPLING_BURST: Duration = Duration::from_secs(2);
@@ -71,6 +72,9 @@ impl ExporterReceiver {
             self.deduct_duplicates(context, &mut report.backlog);
         }
         self.count_samples(context, &report.backlog);
+        if !report.indexed_samples.is_empty() {
+            offer_to_taps(context, is_local, datagram, &report.indexed_samples);
+        }
         let counters = &context.counters;
         counters
             .sflow_skipped_samples
@@ -160,4 +164,28 @@ impl ExporterReceiver {
             .add_exported_allowed_packets(total_weight - sampled_weight);
         samples
     }
+}
+
+/// A tap takes samples as they arrive, without the pacing of a batch.
+fn offer_to_taps(
+    context: &AgentContext,
+    is_local: bool,
+    datagram: &Datagram,
+    samples: &[(usize, FlowSample)],
+) {
+    let origin = if is_local {
+        PacketOrigin::LocalExporter
+    } else {
+        PacketOrigin::RemoteExporter
+    };
+    let get_packet = |index: usize| {
+        let (_, sample) = samples[index];
+        Some(OfferedPacket {
+            header: sample.header,
+            weight: sample.sampling_rate,
+            is_dropped: false,
+        })
+    };
+    let copy_section = |index: usize| datagram.sections[samples[index].0].clone();
+    (context.taps).offer_packets(origin, samples.len(), get_packet, copy_section);
 }

@@ -76,7 +76,7 @@ impl ExporterSockets {
             key_prefix: "sflow",
             socket: bind_socket("agent.sflow_address", settings.sflow_address)?,
             exporters: settings.sflow_exporters.clone(),
-            decoder: SflowDecoder,
+            decoder: SflowDecoder::default(),
         };
         let ipfix_socket = settings
             .ipfix_address
@@ -113,6 +113,8 @@ impl ExporterSockets {
         mut handle_datagram: impl FnMut(SourceKind, SocketAddr, &Datagram),
     ) {
         let counters = &context.counters;
+        let copies_sections = context.taps.has_open_tap();
+        self.sflow.decoder.set_copies_sections(copies_sections);
         self.sflow.read_datagrams(
             [
                 &counters.sflow_datagrams,
@@ -124,6 +126,7 @@ impl ExporterSockets {
         let Some((ipfix, template_file)) = &mut self.ipfix else {
             return;
         };
+        ipfix.decoder.set_copies_sections(copies_sections);
         ipfix.read_datagrams(
             [
                 &counters.ipfix_datagrams,

@@ -1,0 +1,255 @@
+//! The packets of one request for `top` or a capture, from every source of this server.
+//!
+//! The kernel filter has taps of its own. Packet threads and exporters offer their packets here.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Instant, SystemTime};
+
+use flooddrop_core::PacketHeader;
+use flooddrop_core::frame::FrameSection;
+use flooddrop_core::number::round_to_u64;
+use flooddrop_filter::tap::{Tap, TapOptions, TappedPacket, compute_sampling_exponent, repay_debt};
+use foldhash::HashSet;
+use parking_lot::{Mutex, RwLock};
+
+use crate::context::AgentContext;
+
+/// For each tap. It is the size of a tap's ring buffer in the kernel.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// Beyond this, a packet that both a data plane and a local exporter report may count twice.
+const MAX_DESTINATION_COUNT: usize = 16_384;
+
+/// Who offers packets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PacketOrigin {
+    Worker,
+    /// An exporter on this host, which may see the same packets as the data plane.
+    LocalExporter,
+    RemoteExporter,
+}
+
+/// What a source says about one packet.
+pub(crate) struct OfferedPacket {
+    pub(crate) header: PacketHeader,
+    pub(crate) weight: u32,
+    pub(crate) is_dropped: bool,
+}
+
+#[derive(Default)]
+struct QueuedPackets {
+    packets: Vec<(PacketOrigin, TappedPacket)>,
+    byte_count: usize,
+    lost_count: u64,
+}
+
+struct TapQueue {
+    options: TapOptions,
+    /// See [`compute_sampling_exponent`].
+    debt: AtomicU64,
+    queued: Mutex<QueuedPackets>,
+}
+
+impl TapQueue {
+    fn push_packet(&self, origin: PacketOrigin, mut packet: TappedPacket) {
+        let mut byte_count = size_of::<TappedPacket>();
+        if let Some(section) = &mut packet.section {
+            section.bytes.truncate(self.options.max_frame_bytes);
+            byte_count += section.bytes.capacity();
+        }
+        self.debt.fetch_add(1, Relaxed);
+        let mut queued = self.queued.lock();
+        if queued.byte_count + byte_count > MAX_QUEUED_BYTES {
+            queued.lost_count += 1;
+        } else {
+            queued.byte_count += byte_count;
+            queued.packets.push((origin, packet));
+        }
+    }
+}
+
+/// Returns how many packets to skip, if each is taken with probability 1 / 2^`exponent`.
+fn draw_gap(exponent: u64) -> usize {
+    if exponent == 0 {
+        return 0;
+    }
+    let probability = (-(exponent as f64)).exp2();
+    let gap = (1.0 - rand::random::<f64>()).ln() / (-probability).ln_1p();
+    usize::try_from(round_to_u64(gap.floor())).unwrap_or(usize::MAX)
+}
+
+/// The open taps.
+#[derive(Default)]
+pub(crate) struct TapRegistry {
+    has_open_tap: AtomicBool,
+    queues: RwLock<Vec<Arc<TapQueue>>>,
+}
+
+impl TapRegistry {
+    /// A source that has no open tap pays only for this call, once for each batch.
+    pub(crate) fn has_open_tap(&self) -> bool {
+        self.has_open_tap.load(Relaxed)
+    }
+
+    fn update_queues(&self, update: impl FnOnce(&mut Vec<Arc<TapQueue>>)) {
+        let mut queues = self.queues.write();
+        update(&mut queues);
+        self.has_open_tap.store(!queues.is_empty(), Relaxed);
+    }
+
+    /// Offers the packets at the indices below `packet_count`. It asks only for those that it draws.
+    pub(crate) fn offer_packets(
+        &self,
+        origin: PacketOrigin,
+        packet_count: usize,
+        get_packet: impl Fn(usize) -> Option<OfferedPacket>,
+        copy_section: impl Fn(usize) -> Option<FrameSection>,
+    ) {
+        for queue in self.queues.read().iter() {
+            let (options, mut index) = (&queue.options, 0_usize);
+            loop {
+                let exponent = compute_sampling_exponent(queue.debt.load(Relaxed));
+                index = index.saturating_add(draw_gap(exponent));
+                if index >= packet_count {
+                    break;
+                }
+                if let Some(offered) = get_packet(index)
+                    && options.matcher.matches(&offered.header)
+                {
+                    let packet = TappedPacket {
+                        header: offered.header,
+                        weight: offered.weight.saturating_mul(1 << exponent),
+                        is_dropped: offered.is_dropped,
+                        time: SystemTime::now(),
+                        section: (options.max_frame_bytes > 0)
+                            .then(|| copy_section(index))
+                            .flatten(),
+                    };
+                    queue.push_packet(origin, packet);
+                }
+                index += 1;
+            }
+        }
+    }
+}
+
+/// A tap on every source of this server. Opening and dropping it may block for some milliseconds.
+pub struct ServerTap {
+    context: Arc<AgentContext>,
+    kernel_tap: Option<Box<dyn Tap>>,
+    queue: Arc<TapQueue>,
+    drained_at: Instant,
+    /// Those of the data plane's packets. A local exporter's packets to them are duplicates.
+    destinations: HashSet<u128>,
+}
+
+impl ServerTap {
+    /// Starts to take the packets of `options`.
+    pub fn open(context: Arc<AgentContext>, options: TapOptions) -> io::Result<Self> {
+        let kernel_tap = context.data_plane.open_tap(&options)?;
+        let queue = Arc::new(TapQueue {
+            options,
+            debt: 0.into(),
+            queued: Mutex::default(),
+        });
+        (context.taps).update_queues(|queues| queues.push(Arc::clone(&queue)));
+        Ok(Self {
+            context,
+            kernel_tap,
+            queue,
+            drained_at: Instant::now(),
+            destinations: HashSet::default(),
+        })
+    }
+
+    fn record_destination(&mut self, packet: &TappedPacket) {
+        if self.destinations.len() < MAX_DESTINATION_COUNT {
+            self.destinations.insert(packet.header.dst_addr);
+        }
+    }
+}
+
+impl Tap for ServerTap {
+    fn drain_packets(&mut self, packets: &mut Vec<TappedPacket>) -> u64 {
+        // Taken first, so that the kernel's copy of each of these packets is read by now.
+        let queued = std::mem::take(&mut *self.queue.queued.lock());
+        let start = packets.len();
+        let lost_count = (self.kernel_tap.as_mut()).map_or(0, |tap| tap.drain_packets(packets));
+        for packet in &packets[start..] {
+            self.record_destination(packet);
+        }
+        for (origin, packet) in queued.packets {
+            match origin {
+                PacketOrigin::Worker => self.record_destination(&packet),
+                PacketOrigin::LocalExporter
+                    if self.destinations.contains(&packet.header.dst_addr) =>
+                {
+                    continue;
+                }
+                _ => {}
+            }
+            packets.push(packet);
+        }
+        let previous_time = std::mem::replace(&mut self.drained_at, Instant::now());
+        repay_debt(&self.queue.debt, self.drained_at - previous_time);
+        lost_count + queued.lost_count
+    }
+}
+
+impl Drop for ServerTap {
+    fn drop(&mut self) {
+        let is_other = |queue: &Arc<TapQueue>| !Arc::ptr_eq(queue, &self.queue);
+        (self.context.taps).update_queues(|queues| queues.retain(is_other));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_is_sampled_without_bias_and_hides_no_rare_packet() {
+        const BATCH_LENGTH: usize = 256;
+        const BATCH_COUNT: usize = 20_000;
+        let registry = TapRegistry::default();
+        let queues = ["ttl=1-64", "ttl=7"].map(|matcher| {
+            Arc::new(TapQueue {
+                options: TapOptions {
+                    matcher: matcher.parse().unwrap(),
+                    max_frame_bytes: 0,
+                },
+                debt: 0.into(),
+                queued: Mutex::default(),
+            })
+        });
+        assert!(!registry.has_open_tap());
+        registry.update_queues(|open| open.extend(queues.clone()));
+        assert!(registry.has_open_tap());
+        for batch_index in 0..BATCH_COUNT {
+            let get_packet = |index| {
+                let is_rare = batch_index % 2000 == 1999 && index == 9;
+                let header = PacketHeader {
+                    ttl: if is_rare { 7 } else { 64 },
+                    ..PacketHeader::default()
+                };
+                Some(OfferedPacket {
+                    header,
+                    weight: 3,
+                    is_dropped: false,
+                })
+            };
+            registry.offer_packets(PacketOrigin::Worker, BATCH_LENGTH, get_packet, |_| None);
+        }
+        let [all_weights, rare_weights] = queues.map(|queue| {
+            let packets = &queue.queued.lock().packets;
+            let weights = packets.iter().map(|(_, packet)| packet.weight as usize);
+            weights.collect::<Vec<_>>()
+        });
+        assert_eq!(rare_weights, [3; 10]);
+        assert!(all_weights.len() < 6000, "{}", all_weights.len());
+        // The standard deviation of the estimate is 4%.
+        let expected = 3 * BATCH_LENGTH * BATCH_COUNT;
+        assert!(all_weights.iter().sum::<usize>().abs_diff(expected) < expected / 4);
+    }
+}
