@@ -37,6 +37,6 @@ pub use server_alerts::list_alerts;
 pub use sources::{SourceKind, SourceRegistry, SourceStatus};
 pub use storage::{WriteQueue, read_valid_records, record_file};
 pub use subsampler::Subsampler;
-pub use tap::ServerTap;
+pub use tap::{ServerTap, TapPurpose};
 pub use traffic::{TRAFFIC_INTERVAL, TrafficPoint, TrafficSeries};
 pub use worker::AgentWorker;

@@ -10,7 +10,9 @@ use std::time::{Instant, SystemTime};
 use flooddrop_core::PacketHeader;
 use flooddrop_core::frame::FrameSection;
 use flooddrop_core::number::round_to_u64;
-use flooddrop_filter::tap::{Tap, TapOptions, TappedPacket, compute_sampling_exponent, repay_debt};
+use flooddrop_filter::tap::{
+    MAX_TAP_COUNT, Tap, TapOptions, TappedPacket, compute_sampling_exponent, repay_debt,
+};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 
@@ -20,6 +22,28 @@ use crate::context::AgentContext;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// Beyond this, a packet that both a data plane and a local exporter report may count twice.
 const MAX_DESTINATION_COUNT: usize = 16_384;
+
+/// The kind of request that a tap serves. No kind can take all of a server's taps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TapPurpose {
+    /// `top`, for a token without prefixes.
+    Top,
+    /// `top`, for a token with prefixes.
+    ConfinedTop,
+    /// A capture.
+    Capture,
+}
+
+impl TapPurpose {
+    /// Whatever else is open, a server has room for three `Top` taps and one `Capture`.
+    const fn get_max_count(self) -> usize {
+        match self {
+            Self::Top => 5,
+            Self::ConfinedTop => 2,
+            Self::Capture => 3,
+        }
+    }
+}
 
 /// Who offers packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +69,7 @@ struct QueuedPackets {
 }
 
 struct TapQueue {
+    purpose: TapPurpose,
     options: TapOptions,
     /// See [`compute_sampling_exponent`].
     debt: AtomicU64,
@@ -92,9 +117,27 @@ impl TapRegistry {
         self.has_open_tap.load(Relaxed)
     }
 
-    fn update_queues(&self, update: impl FnOnce(&mut Vec<Arc<TapQueue>>)) {
+    fn add_queue(&self, purpose: TapPurpose, options: TapOptions) -> io::Result<Arc<TapQueue>> {
         let mut queues = self.queues.write();
-        update(&mut queues);
+        let count = queues.iter().filter(|it| it.purpose == purpose).count();
+        if queues.len() >= MAX_TAP_COUNT || count >= purpose.get_max_count() {
+            let message = "too many requests for top or a capture are in progress";
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+        }
+        let queue = Arc::new(TapQueue {
+            purpose,
+            options,
+            debt: 0.into(),
+            queued: Mutex::default(),
+        });
+        queues.push(Arc::clone(&queue));
+        self.has_open_tap.store(true, Relaxed);
+        Ok(queue)
+    }
+
+    fn remove_queue(&self, queue: &Arc<TapQueue>) {
+        let mut queues = self.queues.write();
+        queues.retain(|other| !Arc::ptr_eq(other, queue));
         self.has_open_tap.store(!queues.is_empty(), Relaxed);
     }
 
@@ -145,22 +188,23 @@ pub struct ServerTap {
 }
 
 impl ServerTap {
-    /// Starts to take the packets of `options`.
-    pub fn open(context: Arc<AgentContext>, options: TapOptions) -> io::Result<Self> {
-        let kernel_tap = context.data_plane.open_tap(&options)?;
-        let queue = Arc::new(TapQueue {
-            options,
-            debt: 0.into(),
-            queued: Mutex::default(),
-        });
-        (context.taps).update_queues(|queues| queues.push(Arc::clone(&queue)));
-        Ok(Self {
+    /// Starts to take the packets of `options`. The error is `ResourceBusy` if too many taps are open.
+    pub fn open(
+        context: Arc<AgentContext>,
+        purpose: TapPurpose,
+        options: TapOptions,
+    ) -> io::Result<Self> {
+        let mut tap = Self {
+            queue: context.taps.add_queue(purpose, options)?,
             context,
-            kernel_tap,
-            queue,
+            kernel_tap: None,
             drained_at: Instant::now(),
             destinations: HashSet::default(),
-        })
+        };
+        tap.kernel_tap = tap.context.data_plane.open_tap(&tap.queue.options)?;
+        // Every source starts now, although the kernel's tap took some time to open.
+        *tap.queue.queued.lock() = QueuedPackets::default();
+        Ok(tap)
     }
 
     fn record_destination(&mut self, packet: &TappedPacket) {
@@ -199,8 +243,9 @@ impl Tap for ServerTap {
 
 impl Drop for ServerTap {
     fn drop(&mut self) {
-        let is_other = |queue: &Arc<TapQueue>| !Arc::ptr_eq(queue, &self.queue);
-        (self.context.taps).update_queues(|queues| queues.retain(is_other));
+        // The queue stands for the kernel's tap in the count of open taps.
+        self.kernel_tap = None;
+        self.context.taps.remove_queue(&self.queue);
     }
 }
 
@@ -209,22 +254,36 @@ mod tests {
     use super::*;
 
     #[test]
+    fn customers_and_viewers_leave_room_for_a_capture() {
+        let registry = TapRegistry::default();
+        let open_taps = |purpose| {
+            std::iter::from_fn(|| registry.add_queue(purpose, TapOptions::default()).ok())
+                .collect::<Vec<_>>()
+        };
+        let purposes = [
+            TapPurpose::ConfinedTop,
+            TapPurpose::Top,
+            TapPurpose::Capture,
+        ];
+        let queues = purposes.map(open_taps);
+        assert_eq!(queues.each_ref().map(Vec::len), [2, 5, 1]);
+        (queues.iter().flatten()).for_each(|queue| registry.remove_queue(queue));
+        assert!(!registry.has_open_tap());
+    }
+
+    #[test]
     fn flood_is_sampled_without_bias_and_hides_no_rare_packet() {
         const BATCH_LENGTH: usize = 256;
         const BATCH_COUNT: usize = 20_000;
         let registry = TapRegistry::default();
-        let queues = ["ttl=1-64", "ttl=7"].map(|matcher| {
-            Arc::new(TapQueue {
-                options: TapOptions {
-                    matcher: matcher.parse().unwrap(),
-                    max_frame_bytes: 0,
-                },
-                debt: 0.into(),
-                queued: Mutex::default(),
-            })
-        });
         assert!(!registry.has_open_tap());
-        registry.update_queues(|open| open.extend(queues.clone()));
+        let queues = ["ttl=1-64", "ttl=7"].map(|matcher| {
+            let options = TapOptions {
+                matcher: matcher.parse().unwrap(),
+                max_frame_bytes: 0,
+            };
+            registry.add_queue(TapPurpose::Top, options).unwrap()
+        });
         assert!(registry.has_open_tap());
         for batch_index in 0..BATCH_COUNT {
             let get_packet = |index| {
