@@ -256,11 +256,14 @@ impl SumTable {
         self.changed = self.keys.keys().copied().collect();
     }
 
+    /// Returns every key's state, sorted by victim. Sites count keys in the order of their arrival,
+    /// so the order of the randomly seeded map would make a simulation irreproducible.
     pub(crate) fn list_states(&self, now: MonotonicTime) -> Vec<KeyState> {
-        self.keys
-            .iter()
+        let mut states: Vec<_> = (self.keys.iter())
             .map(|(victim, key)| key.build_state(now, *victim))
-            .collect()
+            .collect();
+        states.sort_unstable_by_key(|state| state.victim);
+        states
     }
 
     pub(crate) fn take_changed_states(&mut self, now: MonotonicTime) -> Vec<KeyState> {

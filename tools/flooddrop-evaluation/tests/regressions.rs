@@ -16,6 +16,14 @@ fn assert_case_passes(arguments: &str) {
 }
 
 #[test]
+fn seed_determines_the_report_when_rules_overlap() {
+    let arguments = "files tests/scenarios/mixed-tcp-flags-at-many-victims.toml --json";
+    let reports = [(); 3].map(|()| String::from_utf8(run_evaluation(arguments).stdout).unwrap());
+    assert!(reports[0].contains("time_to_drop_ms"));
+    assert!(reports.iter().all(|report| *report == reports[0]));
+}
+
+#[test]
 fn surge_of_a_small_service_with_a_port_range_gets_no_rule() {
     assert_case_passes("surges flash-crowd --duration-s 120 --seed 24");
 }
@@ -89,7 +97,7 @@ fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
 #[test]
 #[should_panic(expected = "Deadline")]
 fn known_bug_dozens_of_floods_below_every_site_are_dropped_within_3_s() {
-    // About half of the runs fail, and the result of one seed varies between runs.
+    // Not every seed fails.
     assert_case_passes(
         "files tests/known-bugs/dozens-of-victims.toml --seed 1 --count 8 --threads 8",
     );
