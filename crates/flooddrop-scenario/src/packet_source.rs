@@ -63,6 +63,11 @@ impl<'a> PacketSource<'a> {
         }
     }
 
+    /// Makes `start_s` the time of the first packet, if the source was created for an earlier one.
+    pub fn delay_start(&mut self, start_s: f64) {
+        self.position_s = self.position_s.max(start_s);
+    }
+
     /// Generates and classifies at most [`MAX_STEP_S`] of the packets that are due at `time_s`.
     /// Returns whether more are due.
     pub fn generate_packets(

@@ -15,8 +15,8 @@ pub struct Topology {
 impl Topology {
     pub const MAX_SITES: usize = 1_000;
     pub const MAX_SERVERS_PER_SITE: usize = 1_000;
-    /// Each agent takes two loopback ports outside the ephemeral range.
-    pub const MAX_AGENTS: usize = 5_000;
+    /// A tenth more than the largest fleet that flooddrop is designed for.
+    pub const MAX_AGENTS: usize = 20_000;
     pub const MAX_REPLICAS: usize = 9;
 
     pub fn agents(self) -> Range<usize> {

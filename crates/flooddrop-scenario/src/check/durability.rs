@@ -133,6 +133,22 @@ pub(super) fn check_log_agreement(server: &ServerHistory) -> Option<Violation> {
     })
 }
 
+/// The same for the revisions that the server recorded only as digests.
+pub(super) fn check_digests(server: &ServerHistory) -> Option<Violation> {
+    server.iter_runs().find_map(|(time_s, run)| {
+        let expected = server.log.compute_digest(run)?;
+        (run.digest != expected).then(|| {
+            let finding = format!(
+                "revisions {} to {} have the digest {:08x}, but those of the log have {expected:08x}",
+                run.first,
+                run.get_last(),
+                run.digest
+            );
+            server.report_violation(Promise::Durability, time_s, &finding)
+        })
+    })
+}
+
 /// Compares without `is_enforced`, which each site decides for itself.
 fn is_same_change(left: &Change, right: &Change) -> bool {
     match (left, right) {

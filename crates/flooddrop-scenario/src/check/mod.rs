@@ -15,7 +15,9 @@ use flooddrop_core::Revision;
 pub(crate) use self::propagation::Propagation;
 pub(crate) use self::reference_log::{ReferenceLog, ReferenceLogBuilder};
 pub use crate::interval::IntervalSet;
-use crate::record::{AgentRecord, Change, CounterRecord, HostRecord, RecordedWrite, Timed};
+use crate::record::{
+    AgentRecord, Change, CounterRecord, HostRecord, RecordedWrite, RevisionRun, Timed,
+};
 use crate::report::{Promise, Violation};
 use crate::topology::Topology;
 
@@ -85,7 +87,12 @@ pub(crate) struct ServerHistory<'a> {
 
 impl ServerHistory<'_> {
     pub(crate) fn iter_events(&self) -> impl Iterator<Item = (f64, Option<Revision>, &Change)> {
-        iter_events(self.records)
+        self.records
+            .iter()
+            .filter_map(|(time_s, record)| match record {
+                AgentRecord::Event { revision, change } => Some((*time_s, *revision, change)),
+                _ => None,
+            })
     }
 
     pub(crate) fn iter_counters(&self) -> impl Iterator<Item = (f64, &CounterRecord)> {
@@ -93,6 +100,15 @@ impl ServerHistory<'_> {
             .iter()
             .filter_map(|(time_s, record)| match record {
                 AgentRecord::Counters(counters) => Some((*time_s, &**counters)),
+                _ => None,
+            })
+    }
+
+    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = (f64, RevisionRun)> {
+        self.records
+            .iter()
+            .filter_map(|(time_s, record)| match record {
+                AgentRecord::Revisions(run) => Some((*time_s, *run)),
                 _ => None,
             })
     }
@@ -117,20 +133,11 @@ impl ServerHistory<'_> {
     pub(crate) fn check_promises(&self) -> (Vec<Violation>, Propagation) {
         let mut lag = propagation::measure_propagation(self);
         let results = [
-            durability::check_log_agreement(self),
+            durability::check_log_agreement(self).or_else(|| durability::check_digests(self)),
             version_order::check_version_order(self),
             propagation::check_revision_gaps(self),
             lag.violation.take(),
         ];
         (results.into_iter().flatten().collect(), lag)
     }
-}
-
-fn iter_events(
-    records: &[Timed<AgentRecord>],
-) -> impl Iterator<Item = (f64, Option<Revision>, &Change)> {
-    records.iter().filter_map(|(time_s, record)| match record {
-        AgentRecord::Event { revision, change } => Some((*time_s, *revision, change)),
-        _ => None,
-    })
 }

@@ -3,16 +3,16 @@
 use flooddrop_core::Revision;
 
 use super::PROPAGATION_DEADLINE_S;
-use super::latency::LatencyHistogram;
-use super::{ServerHistory, iter_events};
-use crate::record::Change;
+use super::ServerHistory;
+use super::latency::LatencyTimeline;
+use crate::record::{AgentRecord, Change};
 use crate::report::{Promise, Violation};
 
 /// How far one server lagged behind the log.
 #[derive(Default)]
 pub(crate) struct Propagation {
     /// From commit to enforcement, for revisions during which the server had no fault.
-    pub(crate) latencies: LatencyHistogram,
+    pub(crate) latencies: LatencyTimeline,
     /// The longest connected time that the server took to apply any other revision.
     pub(crate) max_catch_up_s: f64,
     pub(crate) violation: Option<Violation>,
@@ -22,7 +22,10 @@ pub(crate) struct Propagation {
 pub(crate) fn measure_propagation(server: &ServerHistory) -> Propagation {
     let connected = &server.fleet.connected_times[server.node];
     let recovered = connected.delay_starts(PROPAGATION_DEADLINE_S);
-    let mut result = Propagation::default();
+    let mut result = Propagation {
+        latencies: LatencyTimeline::new(server.fleet.end_s),
+        ..Propagation::default()
+    };
     let mut processes = server.iter_processes().peekable();
     while let Some(records) = processes.next() {
         let process_start_s = records[0].0.max(0.0);
@@ -30,21 +33,27 @@ pub(crate) fn measure_propagation(server: &ServerHistory) -> Propagation {
             .peek()
             .map_or(f64::INFINITY, |next| next[0].0)
             .min(server.fleet.end_s);
-        let mut applied = iter_events(records)
-            .filter_map(|(time_s, revision, _)| Some((time_s, revision?)))
+        let mut applied = (records.iter())
+            .filter_map(|(time_s, record)| Some((*time_s, record.get_revision()?)))
             .peekable();
-        for entry in &server.log.entries {
+        let mut entries = &server.log.entries[..];
+        while let Some(entry) = entries.first() {
             while applied
                 .next_if(|&(_, revision)| revision < entry.revision)
                 .is_some()
             {}
-            let applied_s = applied.peek().map_or(f64::INFINITY, |&(time_s, _)| time_s);
+            let (applied_s, applied_revision) =
+                (applied.peek().copied()).unwrap_or((f64::INFINITY, Revision(u64::MAX)));
+            // Revisions that were committed together and applied together have the same lag.
+            let count = entries[..entry.batch_length]
+                .partition_point(|other| other.revision <= applied_revision);
+            entries = &entries[count..];
             let pending = entry.commit_s.max(process_start_s)..applied_s.min(process_end_s);
             let lag_s = connected.get_longest_duration(pending.clone());
             if entry.commit_s < process_start_s || !recovered.covers(pending.start, pending.end) {
                 result.max_catch_up_s = result.max_catch_up_s.max(lag_s);
             } else if applied_s.is_finite() {
-                result.latencies.add_latency(lag_s);
+                (result.latencies).add_latencies(entry.commit_s, lag_s, count as u64);
             }
             if lag_s > PROPAGATION_DEADLINE_S && result.violation.is_none() {
                 let finding = format!(
@@ -64,15 +73,20 @@ pub(crate) fn measure_propagation(server: &ServerHistory) -> Propagation {
 pub(super) fn check_revision_gaps(server: &ServerHistory) -> Option<Violation> {
     server.iter_processes().find_map(|records| {
         let mut current: Option<Revision> = None;
-        iter_events(records).find_map(|(time_s, revision, change)| {
+        records.iter().find_map(|(time_s, record)| {
+            let (change, revision) = match record {
+                AgentRecord::Event { revision, change } => (Some(change), *revision),
+                AgentRecord::Revisions(run) => (None, Some(run.first)),
+                _ => return None,
+            };
             let is_valid = match (change, revision) {
-                (Change::Snapshot { .. }, _) => revision > current || current.is_none(),
+                (Some(Change::Snapshot { .. }), _) => revision > current || current.is_none(),
                 (_, Some(_)) => revision == current.map(Revision::next),
-                (Change::End { id, .. }, None) => id.is_local(),
+                (Some(Change::End { id, .. }), None) => id.is_local(),
                 (_, None) => true,
             };
             let previous = current.unwrap_or_default();
-            current = revision.or(current);
+            current = record.get_revision().or(current);
             let finding = (!is_valid).then(|| match revision {
                 Some(revision) => {
                     format!("revision {revision} was applied directly after revision {previous}")
@@ -81,7 +95,7 @@ pub(super) fn check_revision_gaps(server: &ServerHistory) -> Option<Violation> {
                     format!("global rules were removed after revision {previous}, with no revision")
                 }
             })?;
-            Some(server.report_violation(Promise::Propagation, time_s, &finding))
+            Some(server.report_violation(Promise::Propagation, *time_s, &finding))
         })
     })
 }

@@ -4,8 +4,8 @@ use flooddrop_core::{Action, Revision, RuleId};
 use foldhash::{HashMap, HashSet};
 
 use crate::record::{
-    AgentRecord, Change, HostRecord, RecordedOutcome, RecordedWrite, RuleDefinition, RuleRecord,
-    RuleSetDigest, Timed,
+    AgentRecord, Change, HostRecord, RecordedOutcome, RecordedWrite, RevisionRun, RuleDefinition,
+    RuleRecord, RuleSetDigest, Timed, compute_revision_digest,
 };
 
 /// What is known about one revision.
@@ -18,6 +18,21 @@ pub(crate) struct LogEntry {
     pub(crate) change: Option<Change>,
     /// The rules after this revision. `None` if an earlier change is unknown.
     pub(crate) state: Option<RuleSetSummary>,
+    /// The number of entries from this one on that have the same `commit_s`.
+    pub(super) batch_length: usize,
+    /// The wrapping sum of the digests of the known changes before this one, and their number.
+    earlier_changes: (u32, u64),
+}
+
+impl LogEntry {
+    /// Returns `earlier_changes` with this entry's change, if it is known.
+    fn sum_known_changes(&self) -> (u32, u64) {
+        let (digest, count) = self.earlier_changes;
+        self.change.as_ref().map_or((digest, count), |change| {
+            let own_digest = compute_revision_digest(self.revision, change);
+            (digest.wrapping_add(own_digest), count + 1)
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,6 +69,8 @@ impl ReferenceLogBuilder {
             commit_s: time_s,
             change: None,
             state: None,
+            batch_length: 1,
+            earlier_changes: (0, 0),
         };
         let entry = self.entries.entry(revision).or_insert_with(new_entry);
         if let Some(change) = change.filter(|_| entry.change.is_none() || time_s < entry.commit_s) {
@@ -64,7 +81,9 @@ impl ReferenceLogBuilder {
 
     pub(crate) fn add_server(&mut self, records: &[Timed<AgentRecord>]) {
         for (time_s, record) in records {
-            if let AgentRecord::Event { change, .. } = record {
+            if let AgentRecord::Revisions(run) = record {
+                self.add_revision(run.get_last(), *time_s, None);
+            } else if let AgentRecord::Event { change, .. } = record {
                 let rules = change.list_rules().iter();
                 self.definitions
                     .extend(rules.filter_map(|rule| rule.definition.as_deref().cloned()));
@@ -121,10 +140,18 @@ impl ReferenceLogBuilder {
         }
         let mut entries: Vec<_> = self.entries.into_values().collect();
         entries.sort_unstable_by_key(|entry| entry.revision);
-        let mut earliest_s = f64::INFINITY;
+        let (mut earliest_s, mut batch_length) = (f64::INFINITY, 0);
         for entry in entries.iter_mut().rev() {
-            earliest_s = earliest_s.min(entry.commit_s);
-            entry.commit_s = earliest_s;
+            if entry.commit_s < earliest_s {
+                (earliest_s, batch_length) = (entry.commit_s, 0);
+            }
+            batch_length += 1;
+            (entry.commit_s, entry.batch_length) = (earliest_s, batch_length);
+        }
+        let mut known_changes = (0, 0);
+        for entry in &mut entries {
+            entry.earlier_changes = known_changes;
+            known_changes = entry.sum_known_changes();
         }
         let mut live_rules = Some(LiveRules::default());
         let mut previous_revision = Revision(0);
@@ -223,6 +250,14 @@ impl ReferenceLog {
                         .ok()?,
                 )
             })
+    }
+
+    /// Returns the digest that `run` must have, or `None` if no server recorded one of its changes.
+    pub(crate) fn compute_digest(&self, run: RevisionRun) -> Option<u32> {
+        let (start_digest, start_count) = self.get_entry(run.first)?.earlier_changes;
+        let (end_digest, end_count) = self.get_entry(run.get_last())?.sum_known_changes();
+        (end_count - start_count == u64::from(run.further_count) + 1)
+            .then(|| end_digest.wrapping_sub(start_digest))
     }
 
     pub(crate) fn iter_changes(&self) -> impl Iterator<Item = (&LogEntry, &Change)> {

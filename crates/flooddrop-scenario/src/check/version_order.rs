@@ -69,6 +69,8 @@ pub(super) fn check_version_order(server: &ServerHistory) -> Option<Violation> {
     let mut versions = RuleVersions::default();
     // The highest revision under the current high-water mark, and under any.
     let (mut marked, mut highest) = (Revision(0), Revision(0));
+    // Reduced records show neither the creation nor the end of a churn rule.
+    let is_reduced = server.iter_runs().next().is_some();
     server.records.iter().find_map(|(time_s, record)| {
         match record {
             AgentRecord::StateLoss(StateLoss::Mark) => marked = Revision(0),
@@ -84,27 +86,26 @@ pub(super) fn check_version_order(server: &ServerHistory) -> Option<Violation> {
             AgentRecord::PeerState(revision) => highest = highest.max(*revision),
             _ => {}
         }
-        let AgentRecord::Event { revision, change } = record else {
-            return None;
+        let (revision, change) = match record {
+            AgentRecord::Event { revision, change } => (*revision, change),
+            AgentRecord::Revisions(run) => (Some(run.first), &Change::Other),
+            _ => return None,
         };
-        marked = marked.max(revision.unwrap_or_default());
+        let previous = marked;
+        marked = marked.max(record.get_revision().unwrap_or_default());
         highest = highest.max(marked);
         // A snapshot ends rules without an event.
         let has_ended = |rule: &&RuleRecord| {
-            versions.last.contains_key(&rule.id)
+            (versions.last.contains_key(&rule.id) || is_reduced && rule.definition.is_none())
                 && server
                     .log
                     .end_revisions
                     .get(&rule.id)
                     .is_some_and(|end| *end <= highest)
         };
-        let finding = match (
-            *revision,
-            change,
-            change.list_rules().iter().find(has_ended),
-        ) {
-            (Some(revision), ..) if revision < marked => {
-                format!("revision {revision} was applied after revision {marked}")
+        let finding = match (revision, change, change.list_rules().iter().find(has_ended)) {
+            (Some(revision), ..) if revision < previous => {
+                format!("revision {revision} was applied after revision {previous}")
             }
             (.., Some(rule)) => format!(
                 "rule {} was reapplied after revision {highest}, by which it had ended",

@@ -1,5 +1,6 @@
 //! The `[[fault]]` tables of a scenario file.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
@@ -105,7 +106,9 @@ pub(super) struct FaultTable {
     action: Spanned<FaultAction>,
     region: Option<Spanned<String>>,
     site: Option<Number>,
+    sites: Option<Spanned<IndexList>>,
     servers: Option<Spanned<IndexList>>,
+    server_fraction: Option<Spanned<[f64; 2]>>,
     #[serde(alias = "duty_holders")]
     role_holders: Option<Number>,
     replicas: Option<Spanned<ReplicaSelection>>,
@@ -163,6 +166,8 @@ impl FaultTable {
     /// Returns the agents and replicas of every site in the region `name`.
     fn resolve_region(&self, name: &str, topology: Topology) -> Result<FaultTarget, String> {
         if self.site.is_some()
+            || self.sites.is_some()
+            || self.server_fraction.is_some()
             || self.servers.is_some()
             || self.role_holders.is_some()
             || self.replicas.is_some()
@@ -187,10 +192,53 @@ impl FaultTable {
         Ok(FaultTarget::Nodes(nodes))
     }
 
+    /// Returns the nodes of `sites`, or the agents there that `server_fraction` selects.
+    fn resolve_sites(
+        &self,
+        sites: &Spanned<IndexList>,
+        topology: Topology,
+    ) -> Result<FaultTarget, KeyError> {
+        let build_error = |cause: &str| KeyError::new("fault.sites", sites, cause);
+        if self.site.is_some()
+            || self.servers.is_some()
+            || self.role_holders.is_some()
+            || self.replicas.is_some()
+        {
+            return Err(build_error("can be combined only with `server_fraction`"));
+        }
+        let sites = sites.get_ref().resolve(topology.site_count);
+        let sites: BTreeSet<_> =
+            (sites.map_err(|cause| build_error(&cause))?.into_iter()).collect();
+        let nodes = (topology.nodes()).filter(|&node| sites.contains(&topology.get_site(node)));
+        let Some(fraction) = &self.server_fraction else {
+            return Ok(FaultTarget::Nodes(nodes.collect()));
+        };
+        let size = topology.servers_per_site;
+        let [start, end] = fraction
+            .get_ref()
+            .map(|bound| (bound * size as f64).round());
+        if !(0.0 <= start && start < end && end <= size as f64) {
+            let cause = format!(
+                "must be an ascending pair from 0 to 1 that includes one of the {size} servers"
+            );
+            return Err(KeyError::new("fault.server_fraction", fraction, cause));
+        }
+        let is_selected = |node: &usize| {
+            topology.agents().contains(node) && (start..end).contains(&((node % size) as f64))
+        };
+        Ok(FaultTarget::Nodes(nodes.filter(is_selected).collect()))
+    }
+
     fn resolve_target(&self, topology: Topology) -> Result<FaultTarget, KeyError> {
         if let Some(name) = &self.region {
             let target = self.resolve_region(name.get_ref(), topology);
             return target.map_err(|cause| KeyError::new("fault.region", name, cause));
+        }
+        if let Some(sites) = &self.sites {
+            return self.resolve_sites(sites, topology);
+        } else if let Some(fraction) = &self.server_fraction {
+            let key = "fault.server_fraction";
+            return Err(KeyError::new(key, fraction, "requires `sites`"));
         }
         let select_nodes = |list: &IndexList, nodes: Range<usize>| {
             let indexes = list.resolve(nodes.len())?;
@@ -246,7 +294,7 @@ impl FaultTable {
             (None, None, None) => Err(KeyError::new(
                 "fault.action",
                 &self.action,
-                "the fault has no target: set `site`, `region` or `replicas`",
+                "the fault has no target: set `site`, `sites`, `region` or `replicas`",
             )),
         }
     }

@@ -60,6 +60,10 @@ pub struct ScenarioOverrides {
     /// Replace the number of sites
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub sites: Option<u16>,
+    /// Replace the number of servers at each site
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    #[serde(default)]
+    pub servers_per_site: Option<u16>,
     /// Ignore the flows' `connection` fields, as if the samples came from sFlow
     #[arg(long)]
     #[serde(default)]

@@ -86,6 +86,9 @@ impl Scenario {
         if let Some(site_count) = overrides.sites {
             *file.fleet.sites.get_mut() = site_count.into();
         }
+        if let Some(server_count) = overrides.servers_per_site {
+            *file.fleet.servers_per_site.get_mut() = server_count.into();
+        }
         let mut scenario = file
             .resolve_settings(source)
             .map_err(|error| error.attach_source(source))?;

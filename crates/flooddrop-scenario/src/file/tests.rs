@@ -105,6 +105,33 @@ fn map_gives_each_pair_of_sites_a_round_trip_and_a_region_fails_with_its_replica
 }
 
 #[test]
+fn the_full_size_scenario_keeps_its_faults_with_smaller_sites() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/scale/full-size.toml");
+    for (servers_per_site, expected) in [
+        (
+            None,
+            ["20 servers of site 105", "6000 servers of 100 sites"],
+        ),
+        (
+            Some(6),
+            ["2 servers of site 105", "600 servers of 100 sites"],
+        ),
+    ] {
+        let overrides = ScenarioOverrides {
+            servers_per_site,
+            ..ScenarioOverrides::default()
+        };
+        let source = ScenarioSource::read_file(&path, overrides).unwrap();
+        let Scenario {
+            topology, faults, ..
+        } = Scenario::parse(&source).unwrap();
+        let outages = faults.iter().filter_map(Fault::get_scheduled_outage);
+        let descriptions = outages.map(|outage| topology.describe_nodes(&outage.nodes));
+        assert_eq!(descriptions.collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
 fn errors_name_the_file_the_line_and_the_key() {
     for (valid, invalid, line, key) in [
         ("duration_s = 45", "duration_s = nan", 1, "duration_s"),
@@ -123,6 +150,20 @@ fn errors_name_the_file_the_line_and_the_key() {
         ("wan_rtt_ms", "map = \"world\"\nwan_rtt_ms", 6, "fleet.map"),
         ("site = 1", "region = \"europe\"", 20, "another target"),
         ("site = 0", "region = \"atlantis\"", 26, "east_asia"),
+        ("site = 0", "sites = \"2-3\"", 26, "fault.sites"),
+        ("site = 1", "sites = [1]", 20, "only with `server_fraction`"),
+        (
+            "site = 0",
+            "server_fraction = [0, 1]",
+            26,
+            "requires `sites`",
+        ),
+        (
+            "site = 0",
+            "server_fraction = [0, 0.1]\nsites = [0]",
+            26,
+            "one of the 4 servers",
+        ),
         (
             "site = 0",
             "region = \"oceania\"",

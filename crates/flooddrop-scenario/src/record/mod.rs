@@ -2,6 +2,8 @@
 
 mod event;
 mod file;
+mod host;
+mod reducer;
 
 use std::hash::{BuildHasher, Hash};
 
@@ -14,6 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::event::{convert_event, convert_log_change};
 pub use self::file::{RecordWriter, read_records};
+pub use self::host::{CpuTime, HostCounters, HostDescription};
+pub(crate) use self::reducer::compute_revision_digest;
+pub use self::reducer::{RecordReducer, RevisionRun};
 
 /// The time between an agent's [`CounterRecord`] records.
 pub const COUNTER_INTERVAL_S: f64 = 0.5;
@@ -114,7 +119,7 @@ impl RuleSetDigest {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EndReason {
     Withdraw,
     Expire,
@@ -216,6 +221,26 @@ pub enum AgentRecord {
     StateLoss(StateLoss),
     /// The server enforces the allowlist and policy of this revision, but no global drop rule.
     PeerState(Revision),
+    /// Stands for the events of these revisions.
+    Revisions(RevisionRun),
+    /// Follows each [`CounterRecord`] of a process, and covers the same time.
+    Footprint {
+        /// The anonymous part of the resident set, less the generator's tables.
+        agent_private_bytes: u64,
+        /// The CPU time of the packet thread, which also records.
+        harness_cpu_s: f64,
+    },
+}
+
+impl AgentRecord {
+    /// Returns the last revision that the record applies.
+    pub(crate) fn get_revision(&self) -> Option<Revision> {
+        match self {
+            Self::Event { revision, .. } => *revision,
+            Self::Revisions(run) => Some(run.get_last()),
+            _ => None,
+        }
+    }
 }
 
 /// A write request of the churn client.
@@ -314,4 +339,15 @@ pub enum HostRecord {
     },
     /// The launcher is about to stop its nodes.
     End,
+    /// Precedes a launcher's other records.
+    Host(Box<HostDescription>),
+    HostCounters {
+        /// The first of the host's nodes.
+        first_node: usize,
+        counters: Box<HostCounters>,
+    },
+    /// A replica became the leader.
+    NewLeader {
+        node: usize,
+    },
 }

@@ -74,6 +74,7 @@ impl Report {
                     (render_table("Floods", flood_columns, floods))
                     @if !self.floods.is_empty() { p { (FLOOD_TABLE_NOTE) } }
                     (render_table("Figures", ["Figure", "Value"], figures))
+                    @for table in self.build_breakdown_tables() { (render_table(table.title, table.columns.iter().copied(), table.rows.into_iter())) }
                     h2 { "Plots" }
                     @for plot in self.build_plots() { (PreEscaped(plot.render_svg()?)) }
                     (render_table("Faults", ["Start", "End", "Fault"], faults))
@@ -109,6 +110,8 @@ mod tests {
             outcome: FloodOutcome::Missed,
             sites: vec![site],
             fleet_time_to_drop_ms: None,
+            breakdown: None,
+            lapse_count: 0,
             dropped_fraction: None,
             leaked_packets: 49,
             leaked_fraction: Some(0.98),

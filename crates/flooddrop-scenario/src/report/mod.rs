@@ -1,5 +1,6 @@
 //! The result of a run. `docs/scenarios.md` defines each figure.
 
+mod breakdown;
 mod html;
 mod plot;
 mod text;
@@ -8,6 +9,9 @@ use std::fmt;
 
 use serde::Serialize;
 
+pub use self::breakdown::{
+    FloodBreakdown, HostReport, IntervalReport, LapseReport, Phase, PhaseReport, SlowestServers,
+};
 pub use self::plot::Plot;
 use crate::record::Resources;
 
@@ -133,6 +137,9 @@ pub struct FloodReport {
     pub sites: Vec<SiteReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_to_drop_ms: Option<TimeToDrop>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<FloodBreakdown>,
+    pub lapse_count: usize,
     /// `None` if no attacked site has traffic in the scored period.
     pub dropped_fraction: Option<f64>,
     pub leaked_packets: u64,
@@ -173,6 +180,10 @@ pub struct CostReport {
     pub busiest_agent_cpu_percent: ByPeriod,
     /// The peak of the largest agent.
     pub agent_memory_mb: ByPeriod,
+    /// The same without the pages of files, such as the executable.
+    pub agent_private_memory_mb: ByPeriod,
+    /// Like `agent_cpu_percent`, for the thread that generates, classifies and records.
+    pub harness_cpu_percent: ByPeriod,
     /// Everything that the worst agent wrote to disk, over the revisions since time 0.
     pub agent_bytes_written_per_change: f64,
 }
@@ -250,6 +261,11 @@ pub struct Report {
     pub max_rule_propagation_ms: u64,
     pub rule_propagation_ms: Percentiles,
     pub max_catch_up_ms: u64,
+    /// Over the servers that had a fault.
+    pub catch_up_ms: Percentiles,
+    pub lapse_count: usize,
+    /// The longest first.
+    pub lapses: Vec<LapseReport>,
     pub max_live_rule_count: u64,
     pub churn: ChurnReport,
     /// The share of the scheduled packets that the packet threads had time to generate.
@@ -263,6 +279,8 @@ pub struct Report {
     pub automatic_rules: Vec<AutomaticRuleReport>,
     pub traffic: Vec<TrafficBin>,
     pub resources: Vec<ResourcePoint>,
+    pub intervals: Vec<IntervalReport>,
+    pub hosts: Vec<HostReport>,
 }
 
 impl Report {

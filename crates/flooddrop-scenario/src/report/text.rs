@@ -5,6 +5,7 @@ use std::fmt;
 use comfy_table::{Table, presets};
 use flooddrop_core::number::format_count;
 
+use super::breakdown::TextTable;
 use super::{ByPeriod, ChurnReport, FloodOutcome, FloodReport, Percentiles, Report, TimeToDrop};
 
 pub(super) const FLOOD_COLUMNS: [&str; 7] = [
@@ -103,10 +104,8 @@ impl Report {
                 ),
             ),
             ("Rule propagation", self.rule_propagation_ms.to_string()),
-            (
-                "Catch-up after a fault",
-                format!("max {} ms", self.max_catch_up_ms),
-            ),
+            ("Catch-up after a fault", self.catch_up_ms.to_string()),
+            ("Lapses in dropping", self.format_lapses()),
             (
                 "Datagrams per site",
                 self.cost.site_datagrams_per_s.format_values(0, "/s"),
@@ -118,6 +117,14 @@ impl Report {
             (
                 "Agent memory",
                 self.cost.agent_memory_mb.format_values(1, " MB"),
+            ),
+            (
+                "Agent private memory",
+                self.cost.agent_private_memory_mb.format_values(1, " MB"),
+            ),
+            (
+                "Harness CPU per agent",
+                self.cost.harness_cpu_percent.format_values(2, "%"),
             ),
         ];
         let ChurnReport {
@@ -137,6 +144,20 @@ impl Report {
             ]);
         }
         figures
+    }
+
+    fn format_lapses(&self) -> String {
+        self.lapses.first().map_or("0".to_owned(), |lapse| {
+            format!(
+                "{}; the longest, {} ms of {:?} on {} at {:.3} s: {}",
+                self.lapse_count,
+                lapse.duration_ms,
+                lapse.flood,
+                lapse.server,
+                lapse.start_s,
+                lapse.cause
+            )
+        })
     }
 
     /// Returns one line per violation, exceeded limit and warning.
@@ -173,6 +194,19 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for TextTable {
+            title,
+            columns,
+            rows,
+        } in self.build_breakdown_tables()
+        {
+            let mut table = Table::new();
+            table
+                .load_style(presets::UTF8_FULL_CONDENSED)
+                .set_header(columns)
+                .add_rows(rows);
+            writeln!(formatter, "{title}\n{table}\n")?;
+        }
         if !self.floods.is_empty() {
             let mut table = Table::new();
             table

@@ -15,7 +15,9 @@ pub(super) struct ResourceUsage {
     bytes: f64,
     cpu_s: f64,
     memory_bytes: f64,
+    private_bytes: f64,
     written_bytes: f64,
+    harness_cpu_s: f64,
 }
 
 /// Returns a server's usage in each second of the run.
@@ -25,15 +27,23 @@ pub(super) fn list_usage(
 ) -> Vec<ResourceUsage> {
     let mut seconds =
         vec![ResourceUsage::default(); count_bins(scenario.duration_s).div_ceil(BINS_PER_S)];
+    let mut middle_s = f64::NEG_INFINITY;
     for (end_s, record) in records {
-        let AgentRecord::Counters(counters) = record else {
+        if let AgentRecord::Counters(counters) = record {
+            middle_s = end_s - counters.duration_s / 2.0;
+        }
+        let usage = seconds.get_mut(get_bin_index(middle_s) / BINS_PER_S);
+        let Some(usage) = usage.filter(|_| middle_s >= 0.0) else {
             continue;
         };
-        let middle_s = end_s - counters.duration_s / 2.0;
-        if let Some(usage) = seconds
-            .get_mut(get_bin_index(middle_s) / BINS_PER_S)
-            .filter(|_| middle_s >= 0.0)
+        if let AgentRecord::Footprint {
+            agent_private_bytes,
+            harness_cpu_s,
+        } = *record
         {
+            usage.private_bytes = usage.private_bytes.max(agent_private_bytes as f64);
+            usage.harness_cpu_s += harness_cpu_s;
+        } else if let AgentRecord::Counters(counters) = record {
             usage.datagrams += counters.site_datagrams as f64;
             usage.bytes += counters.site_bytes as f64;
             usage.written_bytes += counters.agent_written_bytes as f64;
@@ -129,6 +139,12 @@ pub(super) fn compute_cost(
             WINDOW_S,
             mean_cpu_percent,
         );
+        raise_to_worst_mean(
+            &mut cost.harness_cpu_percent,
+            &periods,
+            WINDOW_S,
+            sum_site(|usage| usage.harness_cpu_s).map(|cpu_s| cpu_s * 100.0 / site.len() as f64),
+        );
     }
     for server in sites.flat_map(|(_, servers)| servers) {
         let written_bytes: f64 = server.iter().map(|usage| usage.written_bytes).sum();
@@ -152,6 +168,12 @@ pub(super) fn compute_cost(
             &periods,
             1,
             select(|usage| usage.memory_bytes / 1e6),
+        );
+        raise_to_worst_mean(
+            &mut cost.agent_private_memory_mb,
+            &periods,
+            1,
+            select(|usage| usage.private_bytes / 1e6),
         );
     }
     cost

@@ -4,10 +4,13 @@
 //! against that log, and evaluates its rule sets on fresh headers of every flow.
 
 mod automatic_rules;
+mod breakdown;
 mod collateral;
 mod cost;
 mod coverage;
 mod effect;
+mod host_load;
+mod lapse;
 mod population;
 mod promise;
 mod rule_set;

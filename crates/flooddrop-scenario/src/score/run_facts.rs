@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use flooddrop_core::number::round_to_u64;
 
+use super::host_load::HostLoads;
 use crate::availability::{Availability, Outage};
 use crate::check::FleetHistory;
 use crate::check::latency::LatencyHistogram;
@@ -17,6 +18,7 @@ pub(super) struct RunFacts<'a> {
     /// One element per fault of the scenario: `None` if no leader was found for it.
     pub(super) outages: Vec<Option<Outage>>,
     pub(super) availability: Availability,
+    pub(super) hosts: HostLoads<'a>,
 }
 
 impl<'a> RunFacts<'a> {
@@ -69,6 +71,7 @@ impl<'a> RunFacts<'a> {
             },
             outages,
             availability,
+            hosts: HostLoads::new(host_records),
         }
     }
 

@@ -10,14 +10,16 @@ use super::collateral::{CollateralPeak, list_collateral_peaks};
 use super::cost::{ResourceUsage, list_usage};
 use super::coverage::CoverageTimeline;
 use super::effect::get_fraction;
+use super::lapse::list_lapses;
 use super::population::{ReplayedHeaders, is_near_limit};
 use super::promise::{check_agent_progress, check_allowlist, check_filter_counters};
 use super::time_to_drop::{ByEffect, PulseTiming};
 use super::traffic::{PacketTotals, SiteTraffic, is_sending};
+use crate::check::latency::LatencyTimeline;
 use crate::check::{Propagation, ServerHistory};
 use crate::interval::IntervalSet;
 use crate::record::{Change, RuleDefinition};
-use crate::report::Violation;
+use crate::report::{LapseReport, Violation};
 
 /// What remains of one server's records after scoring.
 #[derive(Default)]
@@ -26,6 +28,10 @@ pub(super) struct ServerScore {
     pub(super) propagation: Propagation,
     /// Per attack, the times at which the filter drops the required fraction.
     pub(super) dropping_times: Vec<ByEffect<IntervalSet>>,
+    /// Per attack.
+    pub(super) lapses: Vec<Vec<LapseReport>>,
+    /// The revisions whose digests could not be compared with the log.
+    pub(super) unchecked_revision_count: u64,
     /// When a rule first dropped established packets of a legitimate flow, and the flow's index.
     pub(super) established_drop: Option<(f64, usize)>,
     /// When the last rule other than the allowlist ended, unless the server was down by then.
@@ -65,6 +71,11 @@ impl ServerScore {
                 }
             }
         }
+        for (_, run) in history.iter_runs() {
+            if history.log.compute_digest(run).is_none() {
+                self.unchecked_revision_count += u64::from(run.further_count) + 1;
+            }
+        }
         for (_, counters) in history.iter_counters() {
             self.classified_packets += counters
                 .flows
@@ -79,6 +90,8 @@ impl ServerScore {
 
 pub(super) struct SiteScore {
     pub(super) servers: Vec<ServerScore>,
+    /// Those of all servers, which no longer have their own.
+    pub(super) propagation_latencies: LatencyTimeline,
     /// Per attack, the pulses at this site.
     pub(super) timings: Vec<ByEffect<Vec<PulseTiming>>>,
     /// Per flow, the packets that `dropped_fraction` covers.
@@ -108,10 +121,14 @@ impl Scorer<'_> {
         let scenario = self.facts.scenario;
 
         let nodes = scenario.topology.get_site_agents(site).into_par_iter();
-        let (servers, timelines): (Vec<_>, Vec<_>) = nodes
+        let (mut servers, timelines): (Vec<ServerScore>, Vec<_>) = nodes
             .map(|node| self.score_server(sample, site, node))
             .collect::<anyhow::Result<_>>()?;
 
+        let mut propagation_latencies = LatencyTimeline::default();
+        for server in &mut servers {
+            propagation_latencies.add_timeline(&std::mem::take(&mut server.propagation.latencies));
+        }
         let mut scored_times = vec![IntervalSet::default(); scenario.flows.len()];
         let mut timings = Vec::new();
         for (index, attack) in self.attacks.iter().enumerate() {
@@ -135,6 +152,7 @@ impl Scorer<'_> {
         };
         Ok(SiteScore {
             servers,
+            propagation_latencies,
             timings,
             run_totals: flow_indexes.clone().map(sum_flow).collect(),
             bin_totals: bins.clone().map(sum_bin).collect(),
@@ -206,10 +224,12 @@ impl Scorer<'_> {
                 });
                 steps.map(|(start_s, end_s, _)| start_s..end_s).collect()
             };
-            score.dropping_times.push(ByEffect {
+            let times = ByEffect {
                 dropped: select_times(false),
                 mitigated: select_times(true),
-            });
+            };
+            (score.lapses).push(list_lapses(attack, &history, &times.dropped));
+            score.dropping_times.push(times);
         }
         Ok((score, timeline))
     }

@@ -2,6 +2,7 @@
 
 use flooddrop_core::number::round_to_u64;
 
+use super::Scorer;
 use super::automatic_rules::add_automatic_rules;
 use super::collateral::CollateralKind;
 use super::cost::compute_cost;
@@ -12,7 +13,6 @@ use super::promise::{
 use super::site::{ServerScore, SiteScore};
 use super::time_to_drop::ByEffect;
 use super::traffic::{BINS_PER_S, PacketTotals};
-use super::{Scorer, convert_to_ms};
 use crate::check::latency::LatencyHistogram;
 use crate::interval::IntervalSet;
 use crate::report::{
@@ -23,6 +23,7 @@ use crate::report::{
 const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
 const SATURATED_CPU_PERCENT: f64 = 95.0;
 const MAX_TRAFFIC_POINTS: usize = 1_000;
+const MAX_LISTED_LAPSES: usize = 100;
 
 fn iter_servers(sites: &[SiteScore]) -> impl Iterator<Item = &ServerScore> {
     sites.iter().flat_map(|site| &site.servers)
@@ -81,6 +82,10 @@ impl Scorer<'_> {
             faults: facts.summarize_faults(),
             traffic: summarize_traffic(sites),
             resources: facts.summarize_resources(),
+            intervals: self.summarize_intervals(sites),
+            hosts: (facts.hosts.iter())
+                .map(|host| host.build_report(scenario.topology, scenario.duration_s))
+                .collect(),
             ..Report::default()
         };
         report.violations.extend(facts.history.check_log(&self.log));
@@ -100,7 +105,8 @@ impl Scorer<'_> {
         report
             .exceeded_limits
             .extend(self.find_established_drop(sample, sites));
-        self.add_warnings(&mut report);
+        add_lapses(&mut report, sites);
+        self.add_warnings(&mut report, sites);
         report
     }
 
@@ -209,13 +215,28 @@ impl Scorer<'_> {
             outcome,
             sites: site_reports,
             fleet_time_to_drop_ms: fleet_timings.iter().map(|timing| timing.time_to_drop).max(),
+            breakdown: (fleet_timings
+                .iter()
+                .max_by_key(|timing| timing.time_to_drop))
+            .map(|timing| attack.build_breakdown(timing)),
+            lapse_count: iter_servers(sites)
+                .map(|server| server.lapses[attack_index].len())
+                .sum(),
             dropped_fraction: scored.get_dropped_fraction(),
             leaked_packets: round_to_u64(whole_run.offered - whole_run.dropped),
             leaked_fraction,
         });
     }
 
-    fn add_warnings(&self, report: &mut Report) {
+    fn add_warnings(&self, report: &mut Report, sites: &[SiteScore]) {
+        let unchecked_counts = iter_servers(sites).map(|server| server.unchecked_revision_count);
+        if let Some(count @ 1..) = unchecked_counts.max() {
+            report.warnings.push(format!("up to {count} revisions of a server were not compared with the log, because no witness recorded them in full"));
+        }
+        let tmpfs_count = report.hosts.iter().filter(|host| host.is_on_tmpfs).count();
+        if tmpfs_count > 0 {
+            report.warnings.push(format!("{tmpfs_count} of {} hosts kept their nodes' data on tmpfs, so the times include no wait for their disks", report.hosts.len()));
+        }
         if report.generated_fraction < 0.99 {
             report.warnings.push(format!(
                 "the packet threads were saturated and generated {:.1}% of the traffic; a larger thinning reduces their load",
@@ -268,14 +289,27 @@ fn add_collateral(report: &mut Report, sites: &[SiteScore]) {
     };
 }
 
+fn add_lapses(report: &mut Report, sites: &[SiteScore]) {
+    let mut lapses: Vec<_> = iter_servers(sites)
+        .flat_map(|server| server.lapses.iter().flatten())
+        .collect();
+    lapses.sort_by_key(|lapse| std::cmp::Reverse(lapse.duration_ms));
+    report.lapse_count = lapses.len();
+    report.lapses = (lapses.into_iter().take(MAX_LISTED_LAPSES).cloned()).collect();
+}
+
 fn add_propagation(report: &mut Report, sites: &[SiteScore]) {
-    let mut latencies = LatencyHistogram::default();
-    for server in iter_servers(sites) {
-        latencies.add_histogram(&server.propagation.latencies);
-        report.max_catch_up_ms = report
-            .max_catch_up_ms
-            .max(convert_to_ms(server.propagation.max_catch_up_s));
+    let [mut latencies, mut catch_up_times] = [(); 2].map(|()| LatencyHistogram::default());
+    for site in sites {
+        for histogram in site.propagation_latencies.iter_histograms() {
+            latencies.add_histogram(histogram);
+        }
     }
+    for server in iter_servers(sites).filter(|server| server.propagation.max_catch_up_s > 0.0) {
+        catch_up_times.add_latency(server.propagation.max_catch_up_s);
+    }
+    report.catch_up_ms = catch_up_times.compute_percentiles();
+    report.max_catch_up_ms = report.catch_up_ms.max;
     report.rule_propagation_ms = latencies.compute_percentiles();
     report.max_rule_propagation_ms = report.rule_propagation_ms.max;
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use flooddrop_traffic::Flow;
+use rayon::prelude::*;
 
 use super::run_facts::RunFacts;
 use super::threshold::find_attacked_times;
@@ -13,7 +14,7 @@ use crate::report::TimeToDrop;
 
 /// When and where a flood is at or above the threshold.
 pub(super) struct ScoredFlood<'a> {
-    facts: &'a RunFacts<'a>,
+    pub(super) facts: &'a RunFacts<'a>,
     pub(super) flow_index: usize,
     pub(super) flow: &'a Flow,
     /// Per site, the flow's rate over the threshold.
@@ -50,6 +51,8 @@ pub(super) struct PulseTiming {
     pub(super) time_to_drop: TimeToDrop,
     pub(super) slowest_node: usize,
     pub(super) unhealthy_count: usize,
+    /// Each healthy server's time, with its node index.
+    pub(super) server_times: Vec<(TimeToDrop, usize)>,
 }
 
 /// The times that decide one server's time-to-drop.
@@ -167,11 +170,13 @@ impl<'a> ScoredFlood<'a> {
                 .select_times(|phase| is_healthy(phase, node));
             ServerTimes::new(dropping, healthy, &self.select_obligated_times(node))
         };
-        nodes.zip(dropping).map(build_times).collect()
+        (nodes.into_par_iter().zip(dropping))
+            .map(build_times)
+            .collect()
     }
 
     /// Returns the times at which a site that `node` can reach is attacked.
-    fn select_obligated_times(&self, node: usize) -> IntervalSet {
+    pub(super) fn select_obligated_times(&self, node: usize) -> IntervalSet {
         let topology = self.facts.scenario.topology;
         let mut intervals = Vec::new();
         for (site, attacked) in self
@@ -231,6 +236,7 @@ impl<'a> ScoredFlood<'a> {
                     time_to_drop,
                     slowest_node,
                     unhealthy_count: servers.len() - healthy.len(),
+                    server_times: healthy,
                 });
             }
         }

@@ -58,9 +58,9 @@ pub enum FleetCommand {
         after_help = "Example:\n  flooddrop fleet prepare scenario.toml --directory /var/tmp/run --host 192.0.2.1 --host 192.0.2.2"
     )]
     Prepare(multi_host::PrepareArguments),
-    /// Run this host's share of a prepared scenario, and write its records
+    /// Run this host's share of a prepared scenario, and send its records to the first host
     #[command(
-        after_help = "Example:\n  flooddrop fleet join --directory /var/tmp/run --host 192.0.2.1 --start-at 2027-03-01T12:00:00Z"
+        after_help = "Example:\n  flooddrop fleet join --directory /var/tmp/run --host 192.0.2.1"
     )]
     Join(multi_host::JoinArguments),
     /// Score the records of a run, once those of all hosts are in DIR/records

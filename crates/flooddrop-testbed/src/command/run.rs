@@ -8,7 +8,9 @@ use super::output::{ReportOptions, create_directory};
 use super::run_validated_fleet;
 use crate::kernel::FrameClassifier;
 use crate::launcher::{PORTS_PER_NODE, PortReservation};
-use crate::run::{DataPlaneKind, HostRun, Placement, ProgressDisplay, RunDirectory};
+use crate::run::{
+    DataPlaneKind, HostRun, Placement, ProgressDisplay, RunDirectory, RunPlan, StartCondition,
+};
 use flooddrop_scenario::{Scenario, ScenarioOverrides, ScenarioSource};
 
 #[derive(Debug, clap::Args)]
@@ -76,14 +78,9 @@ impl RunOptions {
         )?;
         let reservation =
             PortReservation::reserve_ports(scenario.topology.nodes().len() * PORTS_PER_NODE)?;
-        directory.prepare_run(
-            source,
-            &scenario,
-            &Placement::default(),
-            &reservation.ports,
-            self.record.is_some(),
-            self.data_plane,
-        )?;
+        let mut plan = RunPlan::new(source);
+        (plan.exports_events, plan.data_plane) = (self.record.is_some(), self.data_plane);
+        directory.prepare_run(plan, &scenario, &Placement::default(), &reservation.ports)?;
         self.output.prepare_paths()?;
 
         run_validated_fleet(async move {
@@ -93,7 +90,7 @@ impl RunOptions {
                 &scenario,
                 &progress,
                 Ipv4Addr::LOCALHOST.into(),
-                None,
+                StartCondition::LocalNodes,
             )
             .await?;
             let monitor = create_monitor(&host);

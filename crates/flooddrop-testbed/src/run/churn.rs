@@ -63,10 +63,10 @@ pub(super) struct ChurnContext {
 }
 
 impl ChurnContext {
-    /// Sends the writes to `nodes`, which are this host's agents of one site.
-    pub(super) async fn send_writes(self: Arc<Self>, nodes: Vec<usize>) {
-        let max_pending = (MAX_PENDING_REQUESTS / self.scenario.topology.site_count)
-            .min(MAX_PENDING_REQUESTS_PER_AGENT * nodes.len());
+    /// Sends the writes to `nodes`, which are this host's agents of one of its `site_count` sites.
+    pub(super) async fn send_writes(self: Arc<Self>, nodes: Vec<usize>, site_count: usize) {
+        let max_pending =
+            (MAX_PENDING_REQUESTS / site_count).min(MAX_PENDING_REQUESTS_PER_AGENT * nodes.len());
         let mut source = ChurnSource::new(&self.scenario, nodes, self.clock.read_time_s().max(0.0));
         let mut requests = JoinSet::new();
         while source.next_write_s < self.scenario.duration_s {

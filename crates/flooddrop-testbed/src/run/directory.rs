@@ -1,7 +1,9 @@
 //! The files of a run: its plan, the fleet's configuration, the start time and the records.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -13,8 +15,10 @@ use rand::{RngExt, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::coordinator::CoordinatorPlan;
 use super::{Placement, RunClock};
 use crate::launcher::{FleetManifest, FleetSpec};
+use crate::testbed_agent::choose_packet_interval_ms;
 use flooddrop_scenario::record::{HostRecord, Timed, read_records};
 use flooddrop_scenario::report::Report;
 use flooddrop_scenario::score::score_run;
@@ -47,6 +51,22 @@ pub(crate) struct RunPlan {
     pub(crate) packet_interval_ms: u16,
     #[serde(default)]
     pub(crate) data_plane: DataPlaneKind,
+    /// `None` for a run on this machine alone.
+    #[serde(default)]
+    pub(crate) coordinator: Option<CoordinatorPlan>,
+}
+
+impl RunPlan {
+    pub(crate) fn new(source: ScenarioSource) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            source,
+            exports_events: false,
+            packet_interval_ms: 0,
+            data_plane: DataPlaneKind::Memory,
+            coordinator: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -64,12 +84,10 @@ impl RunDirectory {
     /// Writes the plan and every node's configuration. The directory must be empty or absent.
     pub(crate) fn prepare_run(
         &self,
-        source: ScenarioSource,
+        plan: RunPlan,
         scenario: &Scenario,
         placement: &Placement,
         ports: &[u16],
-        exports_events: bool,
-        data_plane: DataPlaneKind,
     ) -> anyhow::Result<()> {
         let is_used = fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some());
         ensure!(
@@ -77,16 +95,7 @@ impl RunDirectory {
             "{} is not empty; a run needs a new directory",
             self.path.display()
         );
-        self.write_json_file(
-            PLAN_FILE,
-            &RunPlan {
-                format_version: FORMAT_VERSION,
-                source,
-                exports_events,
-                data_plane,
-                packet_interval_ms: placement.choose_packet_interval_ms(scenario.topology),
-            },
-        )?;
+        self.save_plan(plan, placement.count_agents_per_host(scenario.topology))?;
         let mut random = SmallRng::seed_from_u64(scenario.seed);
         let skew_ms = i64::try_from(round_to_u64(scenario.clock_skew_ms))?;
         let spec = FleetSpec {
@@ -110,6 +119,12 @@ impl RunDirectory {
         spec.provision_fleet(&self.path, ports)?.save(&self.path)
     }
 
+    /// Writes `plan` with the packet interval that suits `agent_count` agents on this machine.
+    pub(crate) fn save_plan(&self, mut plan: RunPlan, agent_count: usize) -> anyhow::Result<()> {
+        plan.packet_interval_ms = choose_packet_interval_ms(agent_count);
+        self.write_json_file(PLAN_FILE, &plan)
+    }
+
     pub(crate) fn load_plan(&self) -> anyhow::Result<RunPlan> {
         let path = self.path.join(PLAN_FILE);
         let plan: RunPlan = read_json_file(&path)?;
@@ -130,8 +145,15 @@ impl RunDirectory {
         })
     }
 
-    pub(crate) fn save_clock(&self, clock: RunClock) -> anyhow::Result<()> {
+    /// Saves time 0 on the clock of `host`: for the scorer, and for the agents.
+    pub(crate) fn save_clock(&self, host: IpAddr, clock: RunClock) -> anyhow::Result<()> {
+        self.write_json_file(&get_host_start_file(host), &clock)?;
         self.write_json_file(START_FILE, &clock)
+    }
+
+    /// Returns `None` if `host` has not reached time 0.
+    pub(crate) fn load_host_clock(&self, host: IpAddr) -> Option<RunClock> {
+        read_json_file(&self.path.join(get_host_start_file(host))).ok()
     }
 
     /// Fails until a launcher has set the start time.
@@ -165,6 +187,34 @@ impl RunDirectory {
         Ok(self.get_record_file(writer_name, self.iter_record_files(writer_name).count()))
     }
 
+    /// Returns the files of `host` and of its `agents` that the scorer reads.
+    pub(crate) fn list_host_files(
+        &self,
+        scenario: &Scenario,
+        host: IpAddr,
+        agents: &[usize],
+    ) -> Vec<PathBuf> {
+        let names = (agents.iter())
+            .flat_map(|&node| [scenario.topology.get_name(node), get_proposer_name(node)])
+            .chain([host.to_string()]);
+        names
+            .flat_map(|name| self.iter_record_files(&name).collect::<Vec<_>>())
+            .chain([self.path.join(get_host_start_file(host))])
+            .collect()
+    }
+
+    /// Stores a file of [`Self::list_host_files`] that another host has sent.
+    pub(crate) fn save_collected_file(&self, name: &str, content: &[u8]) -> anyhow::Result<()> {
+        ensure!(
+            Path::new(name)
+                .file_name()
+                .is_some_and(|file_name| file_name == name),
+            "{name:?} is not the name of a file"
+        );
+        let path = self.path.join("records").join(name);
+        Ok(write_file_atomically(&path, content, 0o644)?)
+    }
+
     fn read_all_records<T: DeserializeOwned>(
         &self,
         writer_name: &str,
@@ -183,11 +233,15 @@ impl RunDirectory {
     pub(crate) fn score_records(&self, scenario: &Scenario) -> anyhow::Result<Report> {
         let clock = self.load_clock()?;
         let nodes = FleetManifest::load(&self.path)?.nodes;
-        let host_ips: std::collections::BTreeSet<_> =
-            nodes.iter().map(|node| node.peer_address.ip()).collect();
+        let mut host_clocks = BTreeMap::new();
+        for host_ip in nodes.iter().map(|node| node.peer_address.ip()) {
+            (host_clocks.entry(host_ip))
+                .or_insert_with(|| self.load_host_clock(host_ip).unwrap_or(clock));
+        }
+        let get_node_clock = |node: usize| host_clocks[&nodes[node].peer_address.ip()];
         let mut host_records = Vec::new();
-        for host_ip in host_ips {
-            let records = self.read_all_records(&host_ip.to_string(), clock)?;
+        for (host_ip, &host_clock) in &host_clocks {
+            let records = self.read_all_records(&host_ip.to_string(), host_clock)?;
             let is_complete = records.iter().any(|(_, record)| *record == HostRecord::End);
             ensure!(
                 is_complete,
@@ -196,13 +250,16 @@ impl RunDirectory {
             );
             host_records.extend(records);
         }
-        for name in scenario.topology.agents().map(get_proposer_name) {
-            for path in self.iter_record_files(&name) {
-                host_records.extend(read_records(&path, clock.get_start_unix_s())?);
+        for node in scenario.topology.agents() {
+            for path in self.iter_record_files(&get_proposer_name(node)) {
+                host_records.extend(read_records(
+                    &path,
+                    get_node_clock(node).get_start_unix_s(),
+                )?);
             }
         }
         let read_agent_records =
-            |node| self.read_all_records(&scenario.topology.get_name(node), clock);
+            |node| self.read_all_records(&scenario.topology.get_name(node), get_node_clock(node));
         Ok(Report {
             start_unix_ms: clock.start_unix_ms,
             packet_interval_ms: self.load_plan()?.packet_interval_ms,
@@ -240,6 +297,10 @@ impl RunDirectory {
     }
 }
 
+fn get_host_start_file(host: IpAddr) -> String {
+    format!("records/{host}.start.json")
+}
+
 /// Names the writer of the records of one agent's proposals.
 pub(crate) fn get_proposer_name(node: usize) -> String {
     format!("proposer{node}")
@@ -263,8 +324,10 @@ mod tests {
         for (kind, expected) in [(DataPlaneKind::Memory, false), (DataPlaneKind::Xdp, true)] {
             let path = tempfile::tempdir().unwrap();
             let directory = RunDirectory::new(path.path()).unwrap();
+            let mut plan = RunPlan::new(source.clone());
+            plan.data_plane = kind;
             directory
-                .prepare_run(source.clone(), &scenario, &placement, &ports, false, kind)
+                .prepare_run(plan, &scenario, &placement, &ports)
                 .unwrap();
             assert_eq!(
                 directory.load_scenario().unwrap().is_sent_as_frames,

@@ -1,5 +1,6 @@
 //! Applies a scenario's faults to the nodes of this host.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -11,6 +12,7 @@ use walkdir::WalkDir;
 use crate::launcher::ProcessFleet;
 use flooddrop_scenario::record::HostRecord;
 use flooddrop_scenario::select_role_holders;
+use flooddrop_scenario::topology::get_site_id;
 use flooddrop_scenario::{FaultAction, FaultSchedule, FaultStep, FaultTarget, Scenario};
 
 /// The delay before a fault on the leader is tried again during an election.
@@ -178,10 +180,23 @@ impl<'a> ProcessFaultInjector<'a> {
     fn save_conditions(&self, fleet: &ProcessFleet) -> anyhow::Result<()> {
         let mut conditions = self.scenario.build_conditions();
         for nodes in self.schedule.iter_partitions() {
-            let inside = nodes
-                .iter()
-                .map(|&node| Selector::Server(fleet.manifest.nodes[node].server_id))
+            // Nodes search the selectors for every message, so one stands for a whole site.
+            let topology = self.scenario.topology;
+            let nodes: HashSet<_> = nodes.iter().copied().collect();
+            let split_sites: HashSet<_> = (topology.nodes())
+                .filter(|node| !nodes.contains(node))
+                .map(|node| topology.get_site(node))
                 .collect();
+            let mut inside = Vec::new();
+            for node in topology.nodes().filter(|node| nodes.contains(node)) {
+                let site = topology.get_site(node);
+                inside.push(if split_sites.contains(&site) {
+                    Selector::Server(fleet.manifest.nodes[node].server_id)
+                } else {
+                    Selector::Site(get_site_id(site))
+                });
+            }
+            inside.dedup();
             conditions.cuts.push(Cut {
                 inside,
                 ..Cut::default()

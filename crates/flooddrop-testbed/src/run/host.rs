@@ -2,27 +2,31 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::ensure;
-use flooddrop_core::Revision;
-use flooddrop_core::number::round_to_u64;
 use tokio::task::JoinSet;
 
-use super::churn::{ChurnContext, preload_rules};
+use super::churn::ChurnContext;
 use super::fault_injector::ProcessFaultInjector;
 use super::record_sender::RecordSender;
-use super::resources::{CpuLoadMeter, read_resources};
+use super::resources::{is_on_tmpfs, read_host_counters, read_resources};
+use super::startup::{StartCondition, start_new_fleet};
 use super::{ProgressDisplay, RunClock, RunDirectory, read_unix_s};
-use crate::launcher::{FleetManifest, ProcessFleet};
+use crate::launcher::{ApiClient, FleetManifest, ProcessFleet};
 use flooddrop_scenario::Scenario;
 use flooddrop_scenario::churn::ChurnRuleGenerator;
-use flooddrop_scenario::record::{COUNTER_INTERVAL_S, HostRecord, RecordWriter, Timed};
+use flooddrop_scenario::record::{
+    COUNTER_INTERVAL_S, CpuTime, HostDescription, HostRecord, RecordWriter, Timed,
+};
 use flooddrop_scenario::score::PROPAGATION_DEADLINE_S;
 
-/// The time that agents get to notice the start time.
-const START_DELAY_S: f64 = 0.3;
 const SUPERVISION_INTERVAL_S: f64 = 0.1;
 const MAX_RESOURCE_SAMPLES: f64 = 360.0;
+/// In a run of up to six minutes, the host's counters are read at each supervision.
+const MAX_COUNTER_SAMPLES: f64 = 7_200.0;
+/// An election takes longer than this.
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct HostRun<'a> {
     pub(crate) scenario: &'a Scenario,
@@ -35,18 +39,19 @@ pub(crate) struct HostRun<'a> {
     sender: RecordSender,
     receiver: mpsc::Receiver<Timed<HostRecord>>,
     next_resource_sample_s: f64,
-    cpu_load_meter: CpuLoadMeter,
+    next_counter_sample_s: f64,
+    /// The host's CPU time at the latest sample of its counters, and at that of the resources.
+    cpu_ticks: [Option<CpuTime>; 2],
 }
 
 impl<'a> HostRun<'a> {
-    /// Starts the nodes whose address is `host_ip`. Without `common_clock`, time 0 is as soon as
-    /// they are ready. If its time 0 has passed, the host rejoins the run.
+    /// Starts the nodes whose address is `host_ip`. If time 0 has passed, the host rejoins the run.
     pub(crate) async fn start_nodes(
         directory: &RunDirectory,
         scenario: &'a Scenario,
         progress: &'a ProgressDisplay,
         host_ip: IpAddr,
-        common_clock: Option<RunClock>,
+        mut condition: StartCondition<'_>,
     ) -> anyhow::Result<Self> {
         let mut fleet = ProcessFleet::new(load_manifest(directory, scenario)?);
         let is_local = |node: &usize| fleet.manifest.nodes[*node].peer_address.ip() == host_ip;
@@ -56,29 +61,42 @@ impl<'a> HostRun<'a> {
             "no node in {} has the address {host_ip}",
             directory.path.display()
         );
-        let writer = RecordWriter::create(directory.allocate_record_file(&host_ip.to_string())?)?;
+        let mut writer =
+            RecordWriter::create(directory.allocate_record_file(&host_ip.to_string())?)?;
 
-        if common_clock.is_some_and(|clock| clock.read_time_s() > 0.0) {
-            ensure!(
-                directory.load_clock().ok() == common_clock,
-                "the start time has passed, and this host was not running at that time"
-            );
+        let saved_clock = directory.load_host_clock(host_ip);
+        let rejoined_clock = match condition {
+            StartCondition::Time(clock) if clock.read_time_s() > 0.0 => {
+                ensure!(
+                    saved_clock == Some(clock),
+                    "the start time has passed, and this host was not running at that time"
+                );
+                saved_clock
+            }
+            StartCondition::AllHosts(_) => saved_clock,
+            _ => None,
+        };
+        let clock = if let Some(clock) = rejoined_clock {
             local_nodes
                 .iter()
                 .try_for_each(|&node| fleet.start_node(node))?;
+            clock
         } else {
             progress.print_line(&format!("Starting {} nodes", local_nodes.len()));
-            start_new_fleet(&mut fleet, scenario, &local_nodes).await?;
-            let delay_s = common_clock.map_or(0.0, RunClock::read_time_s);
-            ensure!(
-                delay_s <= 0.0,
-                "the nodes were ready {delay_s:.1} s after the start time; choose a later one"
-            );
-        }
-        let clock = common_clock.unwrap_or(RunClock {
-            start_unix_ms: round_to_u64((read_unix_s() + START_DELAY_S) * 1e3),
-        });
-        directory.save_clock(clock)?;
+            start_new_fleet(&mut fleet, scenario, &local_nodes, &mut condition).await?
+        };
+        directory.save_clock(host_ip, clock)?;
+        let description = HostDescription {
+            address: host_ip,
+            nodes: local_nodes.clone(),
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            is_on_tmpfs: is_on_tmpfs(&fleet.manifest.nodes[local_nodes[0]].data_directory),
+            clock_error_s: match condition {
+                StartCondition::AllHosts(client) => client.get_clock_error_s(),
+                _ => None,
+            },
+        };
+        writer.append_record(read_unix_s(), &HostRecord::Host(description.into()))?;
 
         let injector =
             ProcessFaultInjector::new(scenario, local_nodes.clone(), clock.read_time_s());
@@ -94,13 +112,21 @@ impl<'a> HostRun<'a> {
             sender: RecordSender(sender),
             receiver,
             next_resource_sample_s: 0.0,
-            cpu_load_meter: CpuLoadMeter::default(),
+            next_counter_sample_s: f64::NEG_INFINITY,
+            cpu_ticks: [None; 2],
         })
     }
 
     /// Runs to the end of the scenario, lets the last revisions spread, and stops the nodes.
     pub(crate) async fn run_scenario(mut self) -> anyhow::Result<()> {
-        let _churn_tasks = self.spawn_churn();
+        let mut tasks = self.spawn_churn();
+        for &node in &self.local_nodes {
+            if self.scenario.topology.replicas().contains(&node) {
+                let api_url = self.fleet.manifest.nodes[node].api_url.clone();
+                let (client, sender) = (self.fleet.client.clone(), self.sender.clone());
+                tasks.spawn(record_elections(node, api_url, client, sender));
+            }
+        }
         self.supervise_until(self.scenario.duration_s).await?;
         self.wait_for_convergence().await?;
         self.sender.send_record(HostRecord::End);
@@ -122,11 +148,13 @@ impl<'a> HostRun<'a> {
                 api_urls: self.fleet.manifest.list_api_urls(),
             });
             let topology = self.scenario.topology;
-            for site in 0..topology.site_count {
-                let nodes = topology
-                    .get_site_agents(site)
-                    .filter(|node| self.local_nodes.contains(node));
-                tasks.spawn(Arc::clone(&context).send_writes(nodes.collect()));
+            let agent_count =
+                (self.local_nodes).partition_point(|node| topology.agents().contains(node));
+            let sites = self.local_nodes[..agent_count]
+                .chunk_by(|left, right| topology.get_site(*left) == topology.get_site(*right));
+            let site_count = sites.clone().count();
+            for nodes in sites {
+                tasks.spawn(Arc::clone(&context).send_writes(nodes.to_vec(), site_count));
             }
         }
         tasks
@@ -173,6 +201,7 @@ impl<'a> HostRun<'a> {
                 self.sender
                     .send_record(HostRecord::NodeExit { description });
             }
+            self.sample_host_counters(time_s);
             self.sample_resources(time_s);
             for (unix_s, record) in self.receiver.try_iter() {
                 self.writer.append_record(unix_s, &record)?;
@@ -215,6 +244,19 @@ impl<'a> HostRun<'a> {
         Ok(f64::INFINITY)
     }
 
+    fn sample_host_counters(&mut self, time_s: f64) {
+        if time_s >= self.next_counter_sample_s
+            && let Some(counters) = read_host_counters()
+        {
+            self.next_counter_sample_s = time_s + self.scenario.duration_s / MAX_COUNTER_SAMPLES;
+            self.cpu_ticks[0] = Some(counters.cpu_ticks);
+            self.sender.send_record(HostRecord::HostCounters {
+                first_node: self.local_nodes[0],
+                counters: counters.into(),
+            });
+        }
+    }
+
     /// Reads procfs on another thread, so that a large fleet's faults stay on time.
     fn sample_resources(&mut self, time_s: f64) {
         if time_s < self.next_resource_sample_s {
@@ -222,10 +264,16 @@ impl<'a> HostRun<'a> {
         }
         let interval_s = (self.scenario.duration_s / MAX_RESOURCE_SAMPLES).ceil();
         self.next_resource_sample_s = ((time_s / interval_s).floor() + 1.0) * interval_s;
-        if let Some(busy_percent) = self.cpu_load_meter.read_busy_percent() {
+        if let [Some(ticks), Some(previous_ticks)] = self.cpu_ticks
+            && let Some(percent) = ticks
+                .add_multiple(previous_ticks, -1.0)
+                .convert_to_percent()
+        {
+            let busy_percent = percent.sum_busy_time().round();
             self.sender
                 .send_record(HostRecord::CpuLoad { busy_percent });
         }
+        self.cpu_ticks[1] = self.cpu_ticks[0];
         let processes = self.fleet.list_processes().into_iter();
         let processes: Vec<_> = processes
             .map(|(node, pid)| {
@@ -247,6 +295,19 @@ impl<'a> HostRun<'a> {
     }
 }
 
+/// Records each time that the replica `node` becomes the leader.
+async fn record_elections(node: usize, api_url: String, client: ApiClient, sender: RecordSender) {
+    let mut was_leader = None;
+    loop {
+        let is_leader = client.fetch_status(&api_url).await.is_leader;
+        if (was_leader, is_leader) == (Some(false), Some(true)) {
+            sender.send_record(HostRecord::NewLeader { node });
+        }
+        was_leader = is_leader.or(was_leader);
+        tokio::time::sleep(LEADER_POLL_INTERVAL).await;
+    }
+}
+
 /// Loads the manifest, with commands that use this host's executable and give agents a generator.
 fn load_manifest(directory: &RunDirectory, scenario: &Scenario) -> anyhow::Result<FleetManifest> {
     let mut manifest = FleetManifest::load(&directory.path)?;
@@ -262,32 +323,4 @@ fn load_manifest(directory: &RunDirectory, scenario: &Scenario) -> anyhow::Resul
         }
     }
     Ok(manifest)
-}
-
-/// Rules are preloaded through the first agent before the others start, which then fetch one
-/// snapshot instead of recording every rule.
-async fn start_new_fleet(
-    fleet: &mut ProcessFleet,
-    scenario: &Scenario,
-    local_nodes: &[usize],
-) -> anyhow::Result<()> {
-    let is_early = |node: &&usize| **node == 0 || scenario.topology.replicas().contains(node);
-    let (early_nodes, late_nodes): (Vec<usize>, Vec<usize>) =
-        local_nodes.iter().partition(is_early);
-    early_nodes
-        .iter()
-        .rev()
-        .try_for_each(|&node| fleet.start_node(node))?;
-    let mut revision = Revision(scenario.count_preloaded_rules() as u64);
-    if scenario.count_preloaded_rules() > 0 && early_nodes.contains(&0) {
-        fleet.wait_until_ready(Revision(0)).await?;
-        revision = preload_rules(scenario, &fleet.client, &fleet.manifest.nodes[0].api_url).await?;
-    }
-    late_nodes
-        .iter()
-        .try_for_each(|&node| fleet.start_node(node))?;
-    fleet.wait_until_ready(revision).await?;
-    fleet
-        .wait_for_membership(scenario.topology.servers_per_site)
-        .await
 }

@@ -5,13 +5,27 @@ use std::path::Path;
 
 use walkdir::WalkDir;
 
-use flooddrop_scenario::record::Resources;
+use flooddrop_scenario::record::{CpuTime, HostCounters, Resources};
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MemoryUsage {
+    pub(crate) resident_bytes: u64,
+    /// Without the pages of files and of shared memory.
+    pub(crate) private_bytes: u64,
+}
 
 /// Returns `None` if the process is gone.
-pub(crate) fn read_resident_bytes(pid: u32) -> Option<u64> {
+pub(crate) fn read_memory_usage(pid: u32) -> Option<MemoryUsage> {
     let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    let page_count: u64 = statm.split(' ').nth(1)?.parse().ok()?;
-    Some(page_count * rustix::param::page_size() as u64)
+    let page_counts = statm.split(' ').map_while(|column| column.parse().ok());
+    let sizes: Vec<_> = page_counts
+        .map(|count: u64| count * rustix::param::page_size() as u64)
+        .collect();
+    let [_, resident_bytes, shared_bytes] = *sizes.first_chunk()?;
+    Some(MemoryUsage {
+        resident_bytes,
+        private_bytes: resident_bytes.saturating_sub(shared_bytes),
+    })
 }
 
 /// Returns `None` if the process is gone.
@@ -20,7 +34,7 @@ pub(super) fn read_resources(pid: u32, data_directory: &Path) -> Option<Resource
         .into_iter()
         .filter_map(|entry| entry.ok()?.metadata().ok());
     Some(Resources {
-        resident_bytes: read_resident_bytes(pid)?,
+        resident_bytes: read_memory_usage(pid)?.resident_bytes,
         disk_bytes: entries
             .filter(walkdir::Metadata::is_file)
             .map(|metadata| metadata.len())
@@ -29,25 +43,36 @@ pub(super) fn read_resources(pid: u32, data_directory: &Path) -> Option<Resource
     })
 }
 
-/// Measures how busy all cores of this host are, whichever processes use them.
-#[derive(Default)]
-pub(super) struct CpuLoadMeter {
-    /// The idle and the total clock ticks at the previous reading.
-    previous_ticks: Option<(f64, f64)>,
+pub(super) fn is_on_tmpfs(path: &Path) -> bool {
+    /// From `statfs(2)`.
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(path).is_ok_and(|status| status.f_type == TMPFS_MAGIC)
 }
 
-impl CpuLoadMeter {
-    /// Returns the busy percentage since the previous call, or `None` on the first.
-    pub(super) fn read_busy_percent(&mut self) -> Option<f64> {
-        let stat = fs::read_to_string("/proc/stat").ok()?;
-        // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-        let columns = stat.split_whitespace().skip(1).take(8);
-        let ticks: Vec<f64> = columns
-            .map(|column| column.parse().ok())
-            .collect::<Option<_>>()?;
-        let (idle, total) = (ticks.get(3..5)?.iter().sum(), ticks.iter().sum());
-        let (previous_idle, previous_total) = self.previous_ticks.replace((idle, total))?;
-        (total > previous_total)
-            .then(|| (100.0 * (1.0 - (idle - previous_idle) / (total - previous_total))).round())
-    }
+/// Reads what all cores and the network of this host have done, whichever processes used them.
+pub(super) fn read_host_counters() -> Option<HostCounters> {
+    /// In `/proc/net/dev`, eight columns of what an interface has received come first.
+    const SENT_BYTES_COLUMN: usize = 8;
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let columns = stat.split_whitespace().skip(1);
+    let ticks: Vec<f64> = columns.map_while(|column| column.parse().ok()).collect();
+    let [user, nice, system, idle, iowait, irq, softirq, steal] = *ticks.first_chunk()?;
+    let devices = fs::read_to_string("/proc/net/dev").ok()?;
+    let sent_bytes = devices.lines().filter_map(|line| {
+        let (_, columns) = line
+            .split_once(':')
+            .filter(|(name, _)| name.trim() != "lo")?;
+        let column = columns.split_whitespace().nth(SENT_BYTES_COLUMN)?;
+        column.parse().ok()
+    });
+    Some(HostCounters {
+        cpu_ticks: CpuTime {
+            computing: user + nice + system,
+            network: irq + softirq,
+            disk: iowait,
+            stolen: steal,
+            waiting: idle,
+        },
+        sent_bytes: sent_bytes.max().unwrap_or(0),
+    })
 }

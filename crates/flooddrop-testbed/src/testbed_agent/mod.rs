@@ -4,6 +4,7 @@
 //! generates packets, classifies them, and records events and counters. The agent gets only headers.
 
 mod event_recorder;
+mod pacing;
 mod proposer;
 
 use std::fs::File;
@@ -17,12 +18,18 @@ use flooddrop_config::AgentConfig;
 use flooddrop_core::{PacketHeader, Verdict};
 use rustix::time::{ClockId, clock_gettime};
 
-use self::event_recorder::EventRecorder;
+use self::event_recorder::{EventRecorder, is_witness};
+use self::pacing::WakeUpSchedule;
+pub(crate) use self::pacing::choose_packet_interval_ms;
 use self::proposer::Proposer;
 use crate::kernel::FrameClassifier;
-use crate::run::{DataPlaneKind, RunDirectory, RunPlan, read_resident_bytes, read_unix_s};
+use crate::run::{
+    DataPlaneKind, MemoryUsage, RunDirectory, RunPlan, read_memory_usage, read_unix_s,
+};
 use flooddrop_scenario::PacketSource;
-use flooddrop_scenario::record::{AgentRecord, COUNTER_INTERVAL_S, CounterRecord, RecordWriter};
+use flooddrop_scenario::record::{
+    AgentRecord, COUNTER_INTERVAL_S, CounterRecord, RecordReducer, RecordWriter,
+};
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,15 +62,20 @@ impl TestbedAgentArguments {
         writer.append_record(read_unix_s(), &AgentRecord::Start)?;
         writer.flush_records()?;
 
-        let initial_bytes = read_own_resident_bytes();
+        let initial_bytes = read_own_memory_usage().private_bytes;
         let scenario = directory.load_scenario()?;
-        let generator_bytes = read_own_resident_bytes().saturating_sub(initial_bytes);
+        let start_s = (directory.load_clock()).map_or(0.0, |clock| clock.read_time_s().max(0.0));
+        let mut source = PacketSource::new(&scenario, self.node, start_s, scenario.thinning);
+        let mut proposer = Proposer::new(&directory, &scenario, self.node, start_s)?;
+        let mut wake_ups = WakeUpSchedule::new(&scenario, self.node, packet_interval_ms);
+        let generator_bytes = (read_own_memory_usage().private_bytes).saturating_sub(initial_bytes);
 
         let (agent, mut classify) = start_agent(config, data_plane, scenario.thinning)?;
         let mut recorder = EventRecorder {
             clock_offset_ms: 0,
             subscription: agent.subscribe_events(),
             writer,
+            reducer: (!is_witness(scenario.topology, self.node)).then(RecordReducer::default),
             json_file,
         };
         let clock = loop {
@@ -74,9 +86,7 @@ impl TestbedAgentArguments {
             recorder.record_events(START_POLL_INTERVAL)?;
         };
 
-        let start_s = clock.read_time_s().max(0.0);
-        let mut source = PacketSource::new(&scenario, self.node, start_s, scenario.thinning);
-        let mut proposer = Proposer::new(&directory, &scenario, self.node, start_s)?;
+        source.delay_start(clock.read_time_s());
         let mut counters = CounterRecord::new(scenario.flows.len());
         let mut previous = Usage::read(&agent);
         let mut next_record_s = 0.0;
@@ -86,11 +96,15 @@ impl TestbedAgentArguments {
                 ensure!(agent.is_running(), AgentError::Stopped);
                 let current = Usage::read(&agent);
                 current.store_difference(&previous, &mut counters);
-                counters.agent_memory_bytes =
-                    read_own_resident_bytes().saturating_sub(generator_bytes);
-                recorder
-                    .writer
-                    .append_record(current.unix_s, &AgentRecord::Counters(counters.into()))?;
+                let memory = read_own_memory_usage();
+                counters.agent_memory_bytes = memory.resident_bytes.saturating_sub(generator_bytes);
+                let footprint = AgentRecord::Footprint {
+                    agent_private_bytes: memory.private_bytes.saturating_sub(generator_bytes),
+                    harness_cpu_s: current.harness_cpu_s - previous.harness_cpu_s,
+                };
+                for record in [AgentRecord::Counters(counters.into()), footprint] {
+                    recorder.writer.append_record(current.unix_s, &record)?;
+                }
                 (counters, previous) = (CounterRecord::new(scenario.flows.len()), current);
                 next_record_s = ((time_s / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
             }
@@ -100,7 +114,7 @@ impl TestbedAgentArguments {
                 proposer.send_due_proposals(&agent, clock)?;
             }
             if !is_behind {
-                let interval_s = f64::from(packet_interval_ms) / 1e3;
+                let interval_s = wake_ups.compute_interval_s(time_s);
                 let remaining_s =
                     (time_s + interval_s - clock.read_time_s()).clamp(0.0, interval_s);
                 std::thread::sleep(Duration::from_secs_f64(remaining_s));
@@ -138,8 +152,8 @@ fn start_agent(
     Ok((agent, classify))
 }
 
-fn read_own_resident_bytes() -> u64 {
-    read_resident_bytes(std::process::id()).unwrap_or(0)
+fn read_own_memory_usage() -> MemoryUsage {
+    read_memory_usage(std::process::id()).unwrap_or_default()
 }
 
 /// Returns the bytes that `/proc/{task}` has caused to be written to disk, or 0 if the kernel does not say.
@@ -154,6 +168,7 @@ fn read_written_bytes(task: &str) -> u64 {
 struct Usage {
     unix_s: f64,
     cpu_s: f64,
+    harness_cpu_s: f64,
     written_bytes: u64,
     counters: flooddrop_agent::Counters,
 }
@@ -169,6 +184,7 @@ impl Usage {
         Self {
             unix_s: read_unix_s(),
             cpu_s: process_s - thread_s,
+            harness_cpu_s: thread_s,
             written_bytes: read_written_bytes("self")
                 .saturating_sub(read_written_bytes("thread-self")),
             counters: agent.get_counters(),

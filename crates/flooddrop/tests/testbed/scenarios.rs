@@ -214,6 +214,26 @@ fn a_flood_that_is_never_dropped_gives_exit_code_1() {
     assert_eq!(report["violations"][0]["promise"], "P4");
 }
 
+fn spawn_command(directory: &Path, command_line: &str) -> Child {
+    create_command()
+        .current_dir(directory)
+        .args(command_line.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap()
+}
+
+/// Returns the first of `count` free ports. Neither launchers nor outgoing connections take ports
+/// below 10,240.
+fn find_free_ports(count: u16) -> u16 {
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..10_000));
+    candidates
+        .find(|&first| (first..first + count).all(is_free))
+        .unwrap()
+}
+
 #[test]
 fn two_launchers_run_one_scenario_from_a_common_start_time() {
     let directory = tempfile::tempdir().unwrap();
@@ -223,24 +243,9 @@ fn two_launchers_run_one_scenario_from_a_common_start_time() {
         BASE_SCENARIO.replace("duration_s = 18", "duration_s = 2") + churn,
     )
     .unwrap();
-    let spawn = |command_line: String| {
-        let mut command = create_command();
-        command
-            .current_dir(&directory)
-            .args(command_line.split(' '));
-        command
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap()
-    };
+    let spawn = |command_line: String| spawn_command(directory.path(), &command_line);
     let assert_success = |child: Child| assert_exit_code(&child.wait_with_output().unwrap(), 0);
-    // Neither launchers nor outgoing connections take ports below 10,240.
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..10_000));
-    let first_port = candidates
-        .find(|&first| (first..first + 24).all(is_free))
-        .unwrap();
+    let first_port = find_free_ports(24);
     assert_success(spawn(format!(
         "fleet prepare scenario.toml --directory run --host 127.0.0.2 --host 127.0.0.3 --first-port {first_port}"
     )));
@@ -266,6 +271,48 @@ fn two_launchers_run_one_scenario_from_a_common_start_time() {
             .unwrap()
             > 60
     );
+}
+
+#[test]
+fn hosts_start_once_all_are_ready_and_most_agents_record_digests() {
+    let directory = tempfile::tempdir().unwrap();
+    let tables = "[churn]\noperations_per_site_per_minute = 3000\npreloaded_rules = 2000\n\
+        [[fault]]\nat_s = 1\naction = \"partition\"\nsites = \"1-2\"\nduration_s = 0.5\n";
+    let scenario = BASE_SCENARIO.replace("duration_s = 18", "duration_s = 3") + tables;
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    let spawn = |command_line: &str| spawn_command(directory.path(), command_line);
+    let wait_for_success = |child: Child| assert_exit_code(&child.wait_with_output().unwrap(), 0);
+    wait_for_success(spawn(&format!(
+        "fleet prepare scenario.toml --directory run --servers-per-site 5 --whole-sites --first-port {} \
+         --host 127.0.0.2 --host 127.0.0.3 --replica-host 127.0.0.4",
+        find_free_ports(37)
+    )));
+    let join = |host| spawn(&format!("fleet join --directory run --host 127.0.0.{host}"));
+    let launchers = [4, 2].map(join);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let late_unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    for launcher in launchers.into_iter().chain([join(3)]) {
+        wait_for_success(launcher);
+    }
+    let text = wait_for_success(spawn("fleet score --directory run --report report.json"));
+    assert!(text.contains("Peak stolen"), "{text}");
+
+    let report = read_report(directory.path());
+    let get_number = |pointer: &str| report.pointer(pointer).unwrap().as_f64().unwrap();
+    assert!(get_number("/start_unix_ms") > late_unix_ms as f64);
+    let agent_counts = [0, 1, 2].map(|index| &report["hosts"][index]["agent_count"]);
+    assert_eq!(agent_counts, [10, 5, 0]);
+    assert!(get_number("/hosts/1/clock_error_ms") < 1000.0);
+    assert!(get_number("/churn/saved_count") > 100.0);
+    assert!(get_number("/max_live_rule_count") > 2000.0);
+    let private_mb = get_number("/agent_private_memory_mb/normal");
+    assert!(1.0 < private_mb && private_mb < get_number("/agent_memory_mb/normal"));
+    // Every second agent is a witness.
+    let [reduced_bytes, full_bytes] = [1, 2].map(|server| {
+        let name = format!("run/records/site0-server{server}.0.records");
+        fs::metadata(directory.path().join(name)).unwrap().len()
+    });
+    assert!(reduced_bytes < full_bytes / 2, "{reduced_bytes} B");
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn an_exact_rule_has_the_known_figures() {
             "slowest_server": "site0-server1", "pulse_time_to_drop_ms": [200]
         }],
         "fleet_time_to_drop_ms": 500, "dropped_fraction": 1.0, "leaked_packets": 1_500_000,
-        "leaked_fraction": 0.0075
+        "leaked_fraction": 0.0075, "lapse_count": 0, "breakdown": report.floods[0].breakdown
     }]);
     assert_eq!(json!(report.floods), expected);
     assert_eq!(report.leaked_fraction, Some(0.0075));

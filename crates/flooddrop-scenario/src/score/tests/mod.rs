@@ -1,6 +1,8 @@
 //! Scores synthetic records whose figures are known, and records with one planted violation.
 
+mod breakdown;
 mod figures;
+mod reduced;
 mod verdicts;
 mod violations;
 
