@@ -36,13 +36,13 @@ const MIN_SYN_BUDGET: u64 = 50;
 /// Enforces the rules of a [`Filter`] in the kernel.
 pub struct XdpDataPlane {
     filter: Filter,
-    config: XdpConfig,
+    pub(crate) config: XdpConfig,
     clock: KernelClock,
     /// Absent if the kernel has no `sock_diag`.
     bound_sockets: Option<Mutex<BoundSockets>>,
     pub(crate) objects: KernelObjects,
     /// Absent before the first synchronization, and after a failed one. It is locked before `view`.
-    loaded: Mutex<Option<LoadedFilter>>,
+    pub(crate) loaded: Mutex<Option<LoadedFilter>>,
     /// The rules that the kernel has, or is being given.
     view: RwLock<IndexView>,
     /// Whether the filter has rules that may replace those of a previous process.

@@ -9,6 +9,7 @@ use flooddrop_filter::Counter;
 use flooddrop_filter::export::{IndexView, Slot};
 
 use crate::arena::Arena;
+use crate::assembler::Program;
 use crate::index_copy::IndexCopy;
 use crate::layout::{ArenaHeader, MAX_TABLE_COUNT, RuleCounter};
 use crate::shared_memory::PerCpuArray;
@@ -42,11 +43,7 @@ impl LoadedFilter {
             .max(MIN_SLOT_CAPACITY);
         let index = copy_index(view, slot_capacity, config.max_rule_count)?;
         let counters = PerCpuArray::create("flooddrop_count", slot_capacity)?;
-        let maps = [
-            &fixed_maps[..],
-            &[counters.memory.map.as_fd(), index.arena.memory.map.as_fd()],
-        ]
-        .concat();
+        let maps = list_maps(&fixed_maps, &counters, &index);
         let program = sys::load_program(
             &program::build_filter_program(index.arena.byte_count, slot_capacity, config),
             config.get_hook(),
@@ -58,6 +55,16 @@ impl LoadedFilter {
             counters,
             inherited_counters: foldhash::HashMap::default(),
         })
+    }
+
+    /// Returns a program like the loaded one.
+    pub(crate) fn build_program(&self, config: &XdpConfig) -> Program {
+        let slot_capacity = self.counters.get_length();
+        program::build_filter_program(self.index.arena.byte_count, slot_capacity, config)
+    }
+
+    pub(crate) fn list_maps<'a>(&'a self, fixed_maps: &[BorrowedFd<'a>]) -> Vec<BorrowedFd<'a>> {
+        list_maps(fixed_maps, &self.counters, &self.index)
     }
 
     pub(crate) fn set_lease_end(&self, monotonic_ns: u64) {
@@ -100,6 +107,16 @@ impl LoadedFilter {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.index.arena.byte_count + self.counters.get_memory_bytes()
     }
+}
+
+/// Returns the maps in the order of `MapIndex`.
+fn list_maps<'a>(
+    fixed_maps: &[BorrowedFd<'a>],
+    counters: &'a PerCpuArray<RuleCounter>,
+    index: &'a IndexCopy,
+) -> Vec<BorrowedFd<'a>> {
+    let own_maps = [&counters.memory, &index.arena.memory];
+    [fixed_maps, &own_maps.map(|memory| memory.map.as_fd())].concat()
 }
 
 pub(crate) fn check_table_count(view: &IndexView) -> io::Result<()> {

@@ -9,6 +9,7 @@ use bytemuck::Pod;
 use rustix::mm::ProtFlags;
 
 use crate::error::Context;
+use crate::layout::convert_to_u32;
 use crate::sys::{self, MapType, Mapping};
 
 /// An array map, and this process's view of its values.
@@ -72,6 +73,10 @@ impl<T: Pod> PerCpuArray<T> {
             cpu_count: cpu_count as usize,
             value_type: PhantomData,
         })
+    }
+
+    pub(crate) fn get_length(&self) -> u32 {
+        convert_to_u32(self.length)
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {

@@ -27,6 +27,7 @@ enum Command {
     ObjPin = 6,
     ObjGet = 7,
     ProgTestRun = 10,
+    ProgGetFdById = 13,
     BtfLoad = 18,
     LinkCreate = 28,
     LinkUpdate = 29,
@@ -283,8 +284,19 @@ pub(crate) fn open_pinned_object(path: &Path) -> io::Result<OwnedFd> {
     }
 }
 
-/// Runs `program` on `frame`, without any interface. Returns its result, and the frame as it left it.
-pub(crate) fn run_program(program: &OwnedFd, frame: &[u8]) -> io::Result<(u32, Vec<u8>)> {
+pub(crate) fn open_program(id: u32) -> io::Result<OwnedFd> {
+    let attributes = Attributes::default().add_words(&[id]);
+    // SAFETY: there are no pointers.
+    unsafe { attributes.create_object(Command::ProgGetFdById) }
+}
+
+/// Runs `program` on `frame` `count` times, without any interface. Returns its last result, and the
+/// frame as it left it.
+pub(crate) fn run_program(
+    program: &OwnedFd,
+    frame: &[u8],
+    count: u32,
+) -> io::Result<(u32, Vec<u8>)> {
     let mut output = vec![0; frame.len() + 64];
     let mut attributes = Attributes::default()
         .add_descriptor(program)
@@ -293,7 +305,8 @@ pub(crate) fn run_program(program: &OwnedFd, frame: &[u8]) -> io::Result<(u32, V
         .add_length(output.len())
         .add_pointer(frame.as_ptr())
         .add_pointer(output.as_mut_ptr())
-        .add_words(&[0; 12]); // The kernel also writes the duration and the context's size.
+        .add_words(&[count])
+        .add_words(&[0; 11]); // The kernel also writes the duration and the context's size.
     // SAFETY: each buffer has the stated length.
     unsafe { attributes.run_command(Command::ProgTestRun) }?;
     output.truncate(attributes.0[3] as usize);

@@ -30,6 +30,8 @@ enum Command {
     Filter(filter::Options),
     /// The XDP filter, beside nftables; it needs root
     Kernel(kernel::Options),
+    /// The XDP programs' own time per packet, beside xdp-filter's; it needs root
+    KernelCost(kernel::program_cost::Arguments),
     /// Real agents and clients, with receive queues that overflow; it needs root
     Saturation(saturation::Arguments),
     /// One sFlow stream, sent to flooddrop and to the fastnetmon daemon
@@ -78,6 +80,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Filter(options) => options.run_benchmark(report),
         Command::Kernel(options) => options.run_benchmark(report),
+        Command::KernelCost(arguments) => arguments.run_benchmark(report),
         Command::Saturation(arguments) => arguments.run_benchmark(report),
         Command::Detection(arguments) => arguments.run_benchmark(report),
         Command::TimeToDrop(arguments) => arguments.run_benchmark(report),

@@ -138,6 +138,13 @@ impl Report {
         self.rows.push(row);
     }
 
+    /// Adds columns to the last row of the table.
+    pub(crate) fn extend_row(&mut self, cells: impl IntoIterator<Item = (&'static str, String)>) {
+        if let Some(row) = self.rows.last_mut() {
+            row.extend(cells);
+        }
+    }
+
     pub(crate) fn print_results(&self) -> anyhow::Result<()> {
         let format_titles = |row| format_cells(row, |cell| cell.0);
         for rows in self.rows.chunk_by(|left, right| {

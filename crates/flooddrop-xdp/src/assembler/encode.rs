@@ -28,10 +28,10 @@ const MAP_VALUE_BY_INDEX: Register = Register(6);
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Instruction {
-    opcode: u8,
-    registers: u8,
-    pub(super) offset: i16,
-    pub(super) immediate: i32,
+    pub(crate) opcode: u8,
+    pub(crate) registers: u8,
+    pub(crate) offset: i16,
+    pub(crate) immediate: i32,
 }
 
 pub(super) const fn encode_size(byte_count: usize) -> u8 {

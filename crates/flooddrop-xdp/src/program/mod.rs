@@ -34,6 +34,8 @@ use crate::layout::{ConnectionHeader, MapIndex, Span, TICK_SHIFT, define_records
 pub(crate) const XDP_DROP: u32 = 1;
 pub(crate) const XDP_PASS: u32 = 2;
 pub(crate) const XDP_TX: u32 = 3;
+/// The offset of `data` in the context of the egress program.
+pub(crate) const SK_BUFF_DATA_OFFSET: usize = 76;
 
 #[derive(Clone, Copy, Default)]
 struct Options {
@@ -85,7 +87,7 @@ pub(crate) fn build_egress_program(needs_vlan_tags: bool) -> Program {
         egress::flooddrop_flows,
         "__sk_buff",
         Options {
-            data_field_offset: 76,
+            data_field_offset: SK_BUFF_DATA_OFFSET,
             needs_vlan_tags,
             ..Options::default()
         },

@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use crate::filter::rules::RuleSet;
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 #[value(rename_all = "snake_case")]
 pub(crate) enum Trace {
     /// Web traffic from random sources, to the victims by their ranking.

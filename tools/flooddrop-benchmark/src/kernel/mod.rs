@@ -3,6 +3,7 @@
 mod goodput;
 mod link;
 mod nftables;
+pub(crate) mod program_cost;
 mod receive_cost;
 mod state_cost;
 

@@ -3,6 +3,9 @@
 //! A [`Namespace`] has no link to the host's network and no name. The kernel removes it, with its
 //! interfaces, once its handle and its last socket and process are gone.
 
+mod interpreter;
+mod trace;
+
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -15,6 +18,8 @@ use rustix::net::{
     AddressFamily, MMsgHdr, SendAncillaryBuffer, SendFlags, SocketFlags, SocketType,
 };
 
+pub use self::interpreter::{InstructionCount, count_instructions};
+pub use self::trace::{FrameTrace, TraceRunner};
 use crate::arena::Arena;
 use crate::assembler::Program;
 use crate::error::Context;
@@ -251,11 +256,13 @@ pub enum XdpAction {
 /// Runs the kernel's programs on `frame`, as if the loopback interface of the calling thread's
 /// namespace had received it. Nothing is delivered or sent.
 pub fn process_frame(data_plane: &XdpDataPlane, frame: &[u8]) -> io::Result<XdpAction> {
-    Ok(match sys::run_program(&data_plane.objects.entry, frame)? {
-        (XDP_PASS, _) => XdpAction::Pass,
-        (XDP_TX, reply) => XdpAction::Transmit(reply),
-        _ => XdpAction::Drop,
-    })
+    Ok(
+        match sys::run_program(&data_plane.objects.entry, frame, 1)? {
+            (XDP_PASS, _) => XdpAction::Pass,
+            (XDP_TX, reply) => XdpAction::Transmit(reply),
+            _ => XdpAction::Drop,
+        },
+    )
 }
 
 /// Passes the filter program for the largest arena to the verifier, without any rules.
