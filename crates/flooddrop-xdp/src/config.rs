@@ -55,7 +55,7 @@ impl Default for XdpConfig {
             pin_directory: None,
             next_program: None,
             is_multi_buffer: true,
-            max_rule_count: 1 << 20,
+            max_rule_count: 5 << 18,
         }
     }
 }

@@ -70,6 +70,7 @@ impl TableCopy {
         let [descriptors_offset, spans_offset] = self.locate_directory(table, side);
         for &index in changed_segments.iter().chain(&self.stale_segments) {
             let (descriptors, entries) = table.get_segment(index);
+            let descriptors: &[u32] = bytemuck::cast_slice(descriptors.iter().as_slice());
             let span = build_span(self.segments[index], entries.len());
             arena.memory.write_values(
                 descriptors_offset + index * size_of_val(descriptors),

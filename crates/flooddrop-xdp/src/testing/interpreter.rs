@@ -106,6 +106,7 @@ struct Machine {
 
 #[expect(
     clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
     reason = "instructions and addresses truncate by definition"
 )]
 impl Machine {
