@@ -19,6 +19,9 @@ const AGGREGATOR_CANDIDATE_COUNT: usize = 3;
 /// The servers of a hub that serve other sites. They are the first by address, so that the control
 /// allowlist usually covers them with one range.
 const SERVERS_PER_HUB: usize = 4;
+/// With a third of a site crashed, all of these are dead at 4% of the sites.
+const HINT_RECEIVER_COUNT: usize = 3;
+const HINT_RANKING_SEED: u64 = u64::from_be_bytes(*b"hintsink");
 const HUB_RANKING_SEED: u64 = u64::from_be_bytes(*b"loghubs.");
 
 /// The content of `directory.json`.
@@ -194,6 +197,18 @@ impl FleetDirectory {
                 agents
             });
         ranked.collect()
+    }
+
+    /// Returns the agents that take other sites' hints, site by site.
+    pub fn list_hint_receivers(&self) -> Vec<Endpoint> {
+        let rank_agents = |site: &DirectorySite| {
+            let mut agents: Vec<_> = site.iter_endpoints(Role::Agent).collect();
+            agents.sort_by_key(|agent| {
+                get_rendezvous_score(HINT_RANKING_SEED, agent.identity.server)
+            });
+            agents.into_iter().take(HINT_RECEIVER_COUNT)
+        };
+        self.sites.iter().flat_map(rank_agents).collect()
     }
 
     /// Returns [`Self::rank_aggregators`] of each group.

@@ -3,11 +3,13 @@
 //! The sites form groups, and each group's highest-ranked running agent is an aggregator for the
 //! whole fleet. At every site, one delegate per group sends the site's findings to that aggregator
 //! and receives the keys to count. Both sides repeat their state each second, so nothing is stored
-//! or acknowledged, and one working aggregator is enough.
+//! or acknowledged, and one working aggregator is enough. A site's new rule also goes straight to
+//! every other site, as a hint.
 
 mod aggregator;
 mod count_sum;
 mod delegate;
+mod hints;
 mod message;
 mod sums;
 
@@ -15,13 +17,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flooddrop_core::{
-    ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, Role, ServerId,
-    get_rendezvous_score,
+    ConnectionId, Endpoint, LinkCommand, LinkEvent, MonotonicTime, PeerIdentity, Role, ServerId,
+    SiteId, get_rendezvous_score,
 };
 use flooddrop_detect::{Finding, KeyState};
 
 use self::aggregator::Aggregator;
 use self::delegate::Delegate;
+use self::hints::Hints;
+pub use self::hints::OutgoingHint;
 
 /// A server that has just started does not know its peers, and would take every role.
 const JOIN_DELAY: Duration = Duration::from_millis(500);
@@ -34,6 +38,7 @@ const AGGREGATOR_COUNT: usize = 5;
 pub struct FleetLayout {
     /// The hubs and reserve sites of the rule log, which the exchange does not use.
     pub hub_sites: Vec<Vec<Endpoint>>,
+    hint_receivers: Vec<Endpoint>,
     site_count: usize,
     groups: Vec<Vec<Endpoint>>,
 }
@@ -55,9 +60,9 @@ impl FleetLayout {
             longer.map(move |group| [&group[offset..], &group[..offset]].concat())
         });
         Self {
-            hub_sites: Vec::new(),
             site_count: sites.len(),
             groups: rotations.take(AGGREGATOR_COUNT).collect(),
+            ..Self::default()
         }
     }
 
@@ -65,6 +70,16 @@ impl FleetLayout {
     #[must_use]
     pub fn with_hub_sites(self, hub_sites: Vec<Vec<Endpoint>>) -> Self {
         Self { hub_sites, ..self }
+    }
+
+    /// Sets the agents that take hints. Those of one site must be adjacent, so that each gets its
+    /// hint from another delegate.
+    #[must_use]
+    pub fn with_hint_receivers(self, hint_receivers: Vec<Endpoint>) -> Self {
+        Self {
+            hint_receivers,
+            ..self
+        }
     }
 
     /// Returns the number of sites that take part.
@@ -86,6 +101,12 @@ struct Links {
     revoked: BTreeSet<ServerId>,
 }
 
+impl Links {
+    fn accepts_peer(&self, peer: PeerIdentity) -> bool {
+        peer.role == Role::Agent && !self.revoked.contains(&peer.server)
+    }
+}
+
 /// One server's roles in the exchange.
 ///
 /// After each call that takes `&mut self`, drain [`poll_command`](Self::poll_command) and set a
@@ -94,6 +115,7 @@ struct Links {
 pub struct FleetExchange {
     links: Links,
     aggregator: Aggregator,
+    hints: Hints,
     /// One for each group. It is idle unless this server holds the role.
     delegates: Vec<Delegate>,
     /// The running servers of the site, and the one that is the delegate for each group.
@@ -123,6 +145,7 @@ impl FleetExchange {
             delegate.set_candidates(candidates, &mut self.links);
         }
         self.delegates.truncate(group_count);
+        self.hints.receivers.clone_from(&layout.hint_receivers);
         // The next round assigns the roles again.
         self.members.clear();
     }
@@ -147,6 +170,7 @@ impl FleetExchange {
     /// Assigns the delegates' roles among `members`, and replaces silent aggregators. Call it after
     /// each round of the site, so that a delegate needs no timer.
     pub fn handle_round(&mut self, now: MonotonicTime, local: ServerId, members: Vec<ServerId>) {
+        self.hints.forget_victims(now);
         if self.members != members {
             self.role_holders = assign_roles(self.delegates.len(), &members);
             self.members = members;
@@ -164,6 +188,33 @@ impl FleetExchange {
         for delegate in &mut self.delegates {
             delegate.send_findings(now, findings, &mut self.links);
         }
+    }
+
+    /// Returns this delegate's share of a hint, if `findings` have a rule for a new victim.
+    pub fn build_hint(
+        &mut self,
+        now: MonotonicTime,
+        log_time_ms: u64,
+        local_site: SiteId,
+        findings: &[Finding],
+    ) -> Option<OutgoingHint> {
+        let delegates = &self.delegates;
+        let is_assigned = |index: usize| {
+            (index.checked_rem(delegates.len())).is_some_and(|group| delegates[group].has_role(now))
+        };
+        (self.hints).build_hint(now, log_time_ms, findings, local_site, is_assigned)
+    }
+
+    /// Returns the new keys of the hint `body`. `verify_sender` returns who has signed it.
+    pub fn receive_hint(
+        &mut self,
+        now: MonotonicTime,
+        log_time_ms: u64,
+        body: &[u8],
+        verify_sender: impl FnOnce() -> Option<PeerIdentity>,
+    ) -> Vec<KeyState> {
+        let is_authentic = || verify_sender().is_some_and(|peer| self.links.accepts_peer(peer));
+        (self.hints).receive_hint(now, log_time_ms, body, is_authentic)
     }
 
     /// Closes the connections of the `revoked` servers, and refuses them from now on.
@@ -187,15 +238,17 @@ impl FleetExchange {
                 .delegates
                 .iter_mut()
                 .find(|delegate| delegate.has_connection(id));
-            return delegate.map_or_else(Vec::new, |delegate| {
+            let states = delegate.map_or_else(Vec::new, |delegate| {
                 delegate.handle_event(now, id, &event, &mut self.links)
             });
+            for state in states.iter().filter(|it| it.confirmation.has_site_rule) {
+                self.hints.record_victim(now, state.victim);
+            }
+            return states;
         }
         match event {
             LinkEvent::Connected(_, peer)
-                if !self.is_enabled()
-                    || peer.role != Role::Agent
-                    || self.links.revoked.contains(&peer.server) =>
+                if !self.is_enabled() || !self.links.accepts_peer(peer) =>
             {
                 self.links.commands.push_back(LinkCommand::Close(id));
             }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{MonotonicTime, Prefix};
+use flooddrop_core::{MonotonicTime, Prefix, TokenBucket};
 use flooddrop_detect::{Finding, KeyState, Suspect};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -62,8 +62,7 @@ pub(crate) fn hash_suspect(suspect: &Suspect) -> SuspectHash {
 /// Decodes the frames of one connection, and limits their rate.
 #[derive(Debug, Default)]
 pub(crate) struct FrameDecoder {
-    /// A token bucket, as the time at which it will be full again.
-    refill_time: MonotonicTime,
+    budget: TokenBucket,
 }
 
 impl FrameDecoder {
@@ -76,12 +75,11 @@ impl FrameDecoder {
         let body = frame
             .strip_prefix(&[FORMAT_VERSION])
             .filter(|_| frame.len() <= MAX_FRAME_BYTES)?;
-        if self.refill_time - now > BURST_DURATION {
+        let charged_bytes = frame.len().max(MIN_CHARGED_BYTES) as u64;
+        let cost = Duration::from_micros(charged_bytes * MICROSECONDS_PER_BYTE);
+        if !self.budget.take_tokens(now, cost, BURST_DURATION) {
             return Some(Vec::new());
         }
-        let charged_bytes = frame.len().max(MIN_CHARGED_BYTES) as u64;
-        self.refill_time = self.refill_time.max(now)
-            + Duration::from_micros(charged_bytes * MICROSECONDS_PER_BYTE);
         let items: Vec<T> = postcard::from_bytes_exact(body).ok()?;
         items.iter().all(T::is_valid).then_some(items)
     }

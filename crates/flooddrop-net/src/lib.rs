@@ -14,6 +14,7 @@ mod listener;
 mod network;
 mod quic;
 mod repeater;
+mod signed_datagram;
 mod socket;
 mod stalled_paths;
 #[cfg(test)]
@@ -30,5 +31,6 @@ pub use listener::Listener;
 pub use network::{Network, Service};
 pub use quic::{PathState, QuicInput};
 pub use repeater::Repeater;
+pub use signed_datagram::SignedDatagram;
 pub use socket::bind_tcp;
 pub use tls::KeyGenerations;

@@ -11,8 +11,10 @@ use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::Signer;
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use serde::Serialize;
 
 use crate::Service;
@@ -65,6 +67,9 @@ pub(crate) struct TlsConfigs {
     pub(crate) quic_client: Arc<ClientConfig>,
     pub(crate) peer_server: Arc<ServerConfig>,
     pub(crate) api_server: Arc<ServerConfig>,
+    pub(crate) certificate: CertificateDer<'static>,
+    pub(crate) signer: Box<dyn Signer>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl TlsConfigs {
@@ -107,15 +112,19 @@ impl TlsConfigs {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut peer_server = server_builder
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         peer_server.alpn_protocols = Service::ALL.map(list_alpn_names).concat();
         peer_server.send_tls13_tickets = 0;
 
+        let signing_key = provider.key_provider.load_private_key(key.clone_key())?;
+        let signer = (signing_key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]))
+            .ok_or("private_key_pem is no ECDSA P-256 key")?;
+
         let mut client = ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_protocol_versions(&versions)?
             .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
+            .with_client_auth_cert(vec![certificate.clone()], key)?;
         client.resumption = Resumption::disabled();
         client.alpn_protocols = list_alpn_names(Service::Log);
         let quic_client = Arc::new(client.clone());
@@ -132,7 +141,25 @@ impl TlsConfigs {
             quic_client,
             peer_server: Arc::new(peer_server),
             api_server: Arc::new(api_server),
+            certificate,
+            signer,
+            verifier,
         })
+    }
+
+    /// Returns `None` unless the fleet has issued `certificate`, and its key has signed `message`.
+    pub(crate) fn verify_signature(
+        &self,
+        certificate: &CertificateDer<'_>,
+        message: &[u8],
+        signature: &[u8],
+    ) -> Option<()> {
+        (self
+            .verifier
+            .verify_client_cert(certificate, &[], FixedTime.current_time()?))
+        .ok()?;
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        (certificate.verify_signature(webpki::ring::ECDSA_P256_SHA256, message, signature)).ok()
     }
 }
 

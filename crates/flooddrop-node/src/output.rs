@@ -1,6 +1,7 @@
 //! What a node asks of its I/O shell.
 
 use flooddrop_core::LinkCommand;
+use flooddrop_exchange::OutgoingHint;
 use flooddrop_log::{Reply, RequestId};
 use flooddrop_site::Transmit;
 
@@ -16,6 +17,8 @@ pub enum Output {
     Link(LinkCommand),
     /// Act on a connection of the exchange between sites. Its IDs are separate from the log's.
     ExchangeLink(LinkCommand),
+    /// Sign a hint, and send it from the site's UDP socket once the filter has its rule.
+    Hint(OutgoingHint),
     /// Write to storage.
     Storage(StorageCommand),
     /// Apply the [`Event::iter_filter_changes`] of all these events as one atomic batch, then

@@ -220,7 +220,7 @@ impl Replica {
             Input::Link(_, event) => self.server.handle_link_event(now, event),
             Input::Consensus(sender, message) => self.handle_message(now, disk, sender, message),
             Input::Synced => self.complete_sync(now, disk),
-            Input::Datagram(_) => {}
+            Input::Datagram(_) | Input::Hint(..) => {}
         }
         self.confirm_reads(now, disk, None);
         while let Some(requests) = self.server.poll_forwarded_requests() {

@@ -202,6 +202,7 @@ impl FleetConfig {
                 hosts: self.get_site_agents(site).map(build_host).collect(),
             }));
         FleetLayout::new(directory.iter_aggregator_rankings())
+            .with_hint_receivers(directory.list_hint_receivers())
             .with_hub_sites(directory.rank_hub_sites(self.hub_count))
     }
 

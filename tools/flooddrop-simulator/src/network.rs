@@ -274,6 +274,7 @@ impl Network {
         source: HostIndex,
         destination: HostIndex,
         transmit: &Transmit,
+        build_input: impl Fn(Vec<u8>) -> Input,
     ) {
         let (faults, payload) = (self.datagram_faults, &transmit.payload);
         let mut mtus = [source, destination]
@@ -307,7 +308,7 @@ impl Network {
                 200
             };
             let delay = latency + scheduler.draw_micros(0..max_jitter_us);
-            scheduler.schedule_task(delay, Task::Deliver(destination, Input::Datagram(payload)));
+            scheduler.schedule_task(delay, Task::Deliver(destination, build_input(payload)));
         }
     }
 

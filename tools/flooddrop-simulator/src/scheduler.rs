@@ -19,6 +19,8 @@ pub(crate) type Rng = Xoshiro256PlusPlus;
 pub(crate) enum Input {
     Timer,
     Datagram(Vec<u8>),
+    /// The body of a hint, and who has signed it.
+    Hint(HostIndex, Vec<u8>),
     Link(LinkService, LinkEvent),
     Consensus(HostIndex, ConsensusMessage),
     /// A replica's fsync completes.

@@ -138,6 +138,16 @@ impl Emulator {
         })
     }
 
+    /// Returns how long a datagram from `sender` at another site takes, unless it is lost.
+    pub fn get_datagram_delay(&self, sender: PeerIdentity) -> Option<Duration> {
+        let is_lost = self.query_conditions(|conditions| {
+            conditions.is_blocked(sender, self.local)
+                || conditions.is_port_blocked(sender, self.local)
+                || rand::random::<f64>() < conditions.datagram_loss
+        });
+        (!is_lost).then(|| self.get_one_way_delay(sender))
+    }
+
     fn get_one_way_delay(&self, peer: PeerIdentity) -> Duration {
         self.query_conditions(|conditions| {
             let rtt_ms = conditions.compute_rtt_ms(self.local.site, peer.site);

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod quic;
+mod signed_datagram;
 
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};

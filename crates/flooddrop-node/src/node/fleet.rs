@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{LinkEvent, MonotonicTime};
+use flooddrop_core::{FeatureLevel, LinkEvent, MonotonicTime, PeerIdentity};
+use flooddrop_detect::{Finding, KeyState};
 use flooddrop_site::RoundTrigger;
 
 use super::Node;
-use crate::FleetLayout;
+use crate::{FleetLayout, Output};
 
 /// A delegate that has been silent for this long at the end of a round is replaced.
 const DELEGATE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -26,15 +27,44 @@ impl Node {
     pub fn handle_exchange_event(&mut self, now: MonotonicTime, event: LinkEvent) {
         self.begin_input(now);
         let states = self.fleet.handle_link_event(now, event);
+        self.add_key_states(states);
+        self.finish_input();
+    }
+
+    /// Handles the `body` of another site's hint. `verify_sender` returns who has signed it.
+    pub fn handle_hint(
+        &mut self,
+        now: MonotonicTime,
+        body: &[u8],
+        verify_sender: impl FnOnce() -> Option<PeerIdentity>,
+    ) {
+        self.begin_input(now);
+        let log_time_ms = self.log.state().time_ms();
+        let states = (self.fleet).receive_hint(now, log_time_ms, body, verify_sender);
+        self.add_key_states(states);
+        self.finish_input();
+    }
+
+    fn add_key_states(&mut self, states: Vec<KeyState>) {
         if self.enforcement.is_active()
             && self
                 .detection
                 .detector
                 .add_key_states(self.clock.get_corrected_time(), states)
         {
-            self.site.request_round(now, RoundTrigger::Query);
+            self.site.request_round(self.clock.now, RoundTrigger::Query);
         }
-        self.finish_input();
+    }
+
+    /// Reports a round's `findings` to the aggregators, and its new rules to the other sites.
+    pub(super) fn send_findings(&mut self, findings: &[Finding]) {
+        let (now, state) = (self.clock.now, self.log.state());
+        self.fleet.send_findings(now, findings);
+        // An agent of 0.3.0 would count a hint as a forged datagram.
+        if state.feature_level() >= FeatureLevel::V4 {
+            let hint = (self.fleet).build_hint(now, state.time_ms(), self.identity.site, findings);
+            self.outputs.extend(hint.map(Output::Hint));
+        }
     }
 
     pub(super) fn update_delegates(&mut self) {

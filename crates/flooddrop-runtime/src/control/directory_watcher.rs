@@ -56,6 +56,7 @@ fn load_content(path: &Path) -> Option<DirectoryContent> {
         )
         .map(|directory| DirectoryContent {
             layout: FleetLayout::new(directory.iter_aggregator_rankings())
+                .with_hint_receivers(directory.list_hint_receivers())
                 .with_hub_sites(directory.rank_hub_sites(FleetDirectory::HUB_COUNT)),
             host_addresses: directory
                 .iter_hosts()

@@ -1,7 +1,7 @@
 //! Sends site datagrams, with one system call for all fragments to one recipient.
 
 use std::io::IoSlice;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -39,6 +39,13 @@ impl SiteSender {
             self.repeater.repeat_datagram(transmit, extra_count);
         }
         error_count
+    }
+
+    /// Sends one copy of `datagram` to each of `destinations`. One that fails counts as lost.
+    pub(super) fn send_to_all(&self, datagram: &[u8], destinations: &[SocketAddr]) {
+        for destination in destinations {
+            drop(self.socket.send_to(datagram, destination));
+        }
     }
 }
 

@@ -283,6 +283,10 @@ impl Simulation {
                 match input {
                     Input::Timer => agent.node.handle_timeout(now),
                     Input::Datagram(datagram) => agent.node.handle_datagram(now, &datagram),
+                    Input::Hint(sender, body) => {
+                        let identity = self.config.build_endpoint(sender).identity;
+                        agent.node.handle_hint(now, &body, || Some(identity));
+                    }
                     Input::Link(LinkService::Log, event) => {
                         agent.node.handle_link_event(now, event);
                     }
