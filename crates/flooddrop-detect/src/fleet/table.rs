@@ -26,7 +26,10 @@ const MIN_COUNT_INTERVAL: Duration = Duration::from_millis(700);
 /// For this long after a key has changed, a site that lacks samples counts again without waiting
 /// for an aggregator.
 const RECOUNT_DURATION: Duration = Duration::from_millis(2200);
-const MIN_RECOUNT_INTERVAL: Duration = Duration::from_millis(80);
+/// The interval is half of a confirmed key's age within these bounds, and later a fifth. A hint
+/// arrives when a site with a tenth of the threshold has about the samples that an import needs.
+const FIRST_RECOUNT_INTERVALS: [Duration; 2] =
+    [Duration::from_millis(25), Duration::from_millis(80)];
 const UNCONFIRMED_RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 /// A flood verdict stands for this long, and is repeated in the last third.
 const EVIDENCE_RETENTION: Duration = Duration::from_secs(6);
@@ -186,7 +189,8 @@ impl Key {
     fn request_recount(&mut self, now: MonotonicTime) {
         let age = now - self.changed_time;
         let interval = if self.is_confirmed(now) {
-            MIN_RECOUNT_INTERVAL.max(age / 5)
+            let [min_interval, max_interval] = FIRST_RECOUNT_INTERVALS;
+            (age / 2).clamp(min_interval, max_interval).max(age / 5)
         } else {
             UNCONFIRMED_RECOUNT_INTERVAL
         };

@@ -171,7 +171,7 @@ fn assert_deadlines(site_count: u16, servers_per_site: u16, seed_count: u64) {
     assert_eq!(misses, []);
 }
 
-/// An aggregator needs two WAN hops of 100 ms, so only a hint can be this fast.
+/// Between two sites without an aggregator, that needs two WAN hops of 100 ms, so only a hint can be this fast.
 #[test]
 fn hint_brings_a_rule_to_other_sites_in_one_hop_with_or_without_the_log() {
     for outage in [Outage::None, Outage::LogDown, Outage::AggregatorsPaused] {
@@ -179,18 +179,26 @@ fn hint_brings_a_rule_to_other_sites_in_one_hop_with_or_without_the_log() {
             let mut fleet = start_sites(7, 6, seed);
             disable_fleet_threshold(&mut fleet);
             start_outage(&mut fleet, outage);
-            start_origin_flood(&mut fleet);
+            let config = fleet.config().clone();
+            let mut sites: Vec<_> = (0..7).collect();
+            for aggregator in list_aggregators(&fleet) {
+                sites.retain(|site| *site != config.get_site(aggregator));
+            }
+            fleet.start_flood(Flood {
+                pps_per_site: 5 * THRESHOLD_PPS,
+                ..Flood::new(0, Vector::Ntp, [sites[0]])
+            });
             let flood = fleet.start_flood(Flood {
                 pps_per_site: THRESHOLD_PPS / 10,
                 ..Flood::new(0, Vector::Ntp, 0..7)
             });
-            fleet.wait_until_dropped(fleet.config().agents(), flood, 10 * SECOND)
+            fleet.wait_until_dropped(config.get_site_agents(sites[1]), flood, 10 * SECOND)
         };
-        let mut times: Vec<_> = (0..9).into_par_iter().map(measure_seed).collect();
+        let mut times: Vec<_> = (0..41).into_par_iter().map(measure_seed).collect();
         times.sort();
         println!("{outage:?}: {times:?}");
         assert!(
-            times[4] < Duration::from_millis(200),
+            times[20] < Duration::from_millis(200),
             "{outage:?}: {times:?}"
         );
     }
