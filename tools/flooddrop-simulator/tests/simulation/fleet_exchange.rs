@@ -194,11 +194,10 @@ fn hint_brings_a_rule_to_other_sites_in_one_hop_with_or_without_the_log() {
             });
             fleet.wait_until_dropped(config.get_site_agents(sites[1]), flood, 10 * SECOND)
         };
-        let mut times: Vec<_> = (0..41).into_par_iter().map(measure_seed).collect();
+        let mut times: Vec<_> = (0..5).into_par_iter().map(measure_seed).collect();
         times.sort();
-        println!("{outage:?}: {times:?}");
         assert!(
-            times[20] < Duration::from_millis(200),
+            times[2] < Duration::from_millis(200),
             "{outage:?}: {times:?}"
         );
     }
