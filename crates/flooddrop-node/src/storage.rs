@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flooddrop_core::{Action, MonotonicTime, Origin};
-use flooddrop_log::{AppliedChange, Change, LogState, SnapshotRecord};
+use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState, SnapshotRecord};
 
 /// Appended records may reach this many times the size of the last snapshot before a compaction.
 /// A higher factor writes less, but a start reads and replays the whole file.
@@ -57,11 +57,23 @@ pub enum StorageCommand {
 /// dropping. Losing a new drop rule only makes it drop less.
 pub(crate) fn needs_sync(applied: &AppliedChange) -> bool {
     match &applied.change {
-        Change::Create(rule) => {
-            rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
-        }
+        Change::Create(rule) => is_allowlist_entry(rule),
         _ => true,
     }
+}
+
+/// Returns whether nobody waits for `applied`: a renewal, or the expiry of a rule that drops.
+pub(crate) fn is_routine(applied: &AppliedChange) -> bool {
+    match (&applied.change, &applied.previous) {
+        (Change::Expire(_), Some(rule)) => !is_allowlist_entry(rule),
+        // An operator's edit makes the rule the operator's.
+        (Change::Update(rule), _) => rule.decode_origin() == Origin::Automatic,
+        _ => false,
+    }
+}
+
+fn is_allowlist_entry(rule: &EncodedRule) -> bool {
+    rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
 }
 
 /// Chooses between appending a batch and rewriting the record file.

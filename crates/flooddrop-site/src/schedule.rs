@@ -4,6 +4,7 @@
 //! state travels in the results. With a bucket per server, the server with the most tokens would
 //! set the pace and all others would have to be solicited.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,9 @@ use serde::{Deserialize, Serialize};
 const MIN_INTERVAL_MS: u16 = 50;
 pub(crate) const NOMINAL_INTERVAL_MS: u16 = 100;
 const MAX_INTERVAL_MS: u16 = 200;
-pub(crate) const QUIET_INTERVAL_MS: u16 = MAX_INTERVAL_MS;
+/// A quiet round starts with the first shared wake-up in this interval, or else at its end. The
+/// log's ticks are 100 ms apart, so within four rounds every second one starts a round.
+pub(crate) const QUIET_INTERVALS_MS: Range<u16> = MAX_INTERVAL_MS - 20..MAX_INTERVAL_MS + 20;
 
 /// While this bucket has tokens, periodic rounds run faster than nominal: 50 datagrams/s.
 const IDLE_BUCKET: TokenBucket = TokenBucket {

@@ -7,13 +7,24 @@ use flooddrop_log::{Change, ClientEvent, RefusalKind, Reply, RequestId};
 
 use super::Node;
 use crate::local_rules::EndCause;
-use crate::storage::needs_sync;
+use crate::storage::{is_routine, needs_sync};
 use crate::{EnforcementLevel, Output, StorageCommand};
 
 /// How long the reply to a saved write waits for this server and its site's routers.
 const ENFORCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
+    /// Returns whether the queued outputs only store and apply a batch of renewals and expiries. The
+    /// shell may then delay its storage commands and changes, until it has any others.
+    pub fn has_only_routine_outputs(&self) -> bool {
+        self.has_routine_batch
+            && self.outputs.iter().all(|output| match output {
+                Output::Apply(events) => events.iter().all(|event| event.revision.is_some()),
+                Output::Reply(..) | Output::Attack(_) => false,
+                _ => true,
+            })
+    }
+
     pub(super) fn handle_log_event(&mut self, event: ClientEvent) {
         // A relay forwards before it does its own work.
         self.queue_link_commands();
@@ -23,6 +34,7 @@ impl Node {
                 cursor,
                 changes,
             } => {
+                self.has_routine_batch = changes.iter().all(is_routine);
                 let command = self.record_file.store_batch(record, self.log.state());
                 self.queue_write(command);
                 self.queue_write(

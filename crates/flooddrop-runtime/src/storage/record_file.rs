@@ -125,6 +125,13 @@ impl<W: Write> RecordWriter<W> {
 /// A buffered record file, open for appending.
 pub type RecordFile = RecordWriter<io::BufWriter<File>>;
 
+impl RecordFile {
+    /// Flushes the written records, and the file's length, to the disk.
+    pub(super) fn sync_data(&self) -> io::Result<()> {
+        self.output.get_ref().sync_data()
+    }
+}
+
 pub(super) fn create_parent_directory(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)
 }

@@ -196,11 +196,12 @@ pub(crate) fn run_storage_writer(
     let mut sequence = WriteSequence::default();
     loop {
         let mut state = queue.state.lock();
-        queue.changed.wait_while_for(
-            &mut state,
-            |state| state.last_sequence == sequence && !state.is_closed,
-            RETRY_INTERVAL,
-        );
+        let is_idle = |state: &mut QueueState| state.last_sequence == sequence && !state.is_closed;
+        if writer.retries.is_empty() {
+            queue.changed.wait_while(&mut state, is_idle);
+        } else {
+            (queue.changed).wait_while_for(&mut state, is_idle, RETRY_INTERVAL);
+        }
         let (pending, is_closed) = (std::mem::take(&mut state.pending), state.is_closed);
         sequence = state.last_sequence;
         drop(state);
@@ -241,8 +242,7 @@ impl Writer<'_> {
         }
         // Without an open file, the node has written no record yet, or the failure is recorded.
         if pending.needs_rules_sync
-            && self.rules_file.is_some()
-            && let Err(error) = sync_path(&self.data_directory.join(RULES_FILE))
+            && let Some(Err(error)) = self.rules_file.as_ref().map(RecordFile::sync_data)
         {
             self.rules_file = None;
             self.record_failure(RULES_FILE, &error);

@@ -75,3 +75,29 @@ fn stall_of_the_whole_machine_does_not_cause_a_storm() {
         "{datagram_count} datagrams in 10 s"
     );
 }
+
+#[test]
+fn shared_wake_ups_start_the_rounds_of_a_quiet_site_without_solicitations() {
+    let mut simulation = Simulation::start(ExchangeKind::Combiner, 60, 1);
+    for server in &mut simulation.servers {
+        server.site.as_mut().unwrap().set_quiet(true);
+    }
+    let mut counts = Vec::new();
+    for _ in 0..30 {
+        // The relay reaches the last server 2 ms after the first.
+        let mut datagram_count = 0;
+        for (indexes, duration_ms) in [(0..20, 1), (20..40, 1), (40..60, 5), (0..0, 93)] {
+            indexes.for_each(|index| simulation.wake_server(index));
+            simulation.run_for(duration_ms);
+            let sent_counts = simulation.servers.iter().map(|it| it.datagrams_sent);
+            match duration_ms {
+                93 => counts.push((datagram_count, sent_counts.sum::<usize>())),
+                _ => datagram_count += sent_counts.sum::<usize>(),
+            }
+        }
+    }
+    for pair in counts[10..].chunks(2) {
+        let expected = [(0, 0), (2 * 59, 0)];
+        assert!(expected.iter().all(|it| pair.contains(it)), "{counts:?}");
+    }
+}

@@ -324,6 +324,14 @@ impl Simulation {
         }
     }
 
+    /// Gives a server an input that the whole site receives, such as the log's tick.
+    pub(crate) fn wake_server(&mut self, index: usize) {
+        if let Some(site) = &mut self.servers[index].site {
+            site.handle_shared_wake_up(self.now);
+            self.wakeups.push(Reverse((self.now, index)));
+        }
+    }
+
     /// Suspends a server, which keeps receiving datagrams into its socket.
     pub(crate) fn pause_server(&mut self, index: usize, until: MonotonicTime) {
         self.servers[index].paused_until = until;

@@ -3,7 +3,7 @@
 mod cleared_overrides;
 mod rule_parts;
 
-use flooddrop_log::ClientEvent;
+use flooddrop_log::{AppliedRecord, ClientEvent, RuleSpec};
 
 use super::*;
 use crate::Override;
@@ -370,6 +370,63 @@ fn time_of_a_new_log_is_not_taken_for_a_suspension() {
         assert_eq!(
             measure_lost_time(&mut node, 20_010).as_secs(),
             expected_lost_s
+        );
+    }
+}
+
+#[test]
+fn only_renewals_and_expiries_of_drop_rules_may_wait_for_a_group() {
+    let create_rule = |action, index, ttl_s| {
+        Some(Operation::Create(RuleSpec {
+            ttl: Some(Duration::from_secs(ttl_s)),
+            ..RuleSpec::new(action, build_match(index, 128))
+        }))
+    };
+    let propose_rule = |index| Some(Operation::Propose(Proposal::new(build_match(index, 128))));
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    let mut state = machine.state().clone();
+    for (time_s, operation, expected) in [
+        (0, create_rule(Action::Drop, 1, 10), false),
+        (0, create_rule(Action::Allow, 2, 20), false),
+        (10, None, true),
+        (20, None, false),
+        (40, propose_rule(9999), true),
+        (40, propose_rule(3), false),
+        (40, Some(Operation::Withdraw(RuleId::Global(1))), false),
+    ] {
+        let time_ms = time_s * 1000;
+        let mut record = (machine.apply(&Command {
+            time_ms,
+            ..Command::default()
+        }))
+        .record;
+        if let Some(operation) = &operation {
+            let id = state.revision().0 + 1;
+            let submission = Submission::new(id, Author::default(), machine.state(), operation);
+            let command = Command {
+                time_ms,
+                submissions: vec![submission],
+                ..Command::default()
+            };
+            record = machine.apply(&command).record;
+        }
+        let record = record.unwrap();
+        let AppliedRecord::Batch(changes) = state.apply_record(&record).unwrap() else {
+            panic!("the record is a snapshot");
+        };
+        node.outputs.clear();
+        node.begin_input(MonotonicTime::ZERO);
+        assert!(!node.has_only_routine_outputs());
+        node.handle_log_event(ClientEvent::Batch {
+            record,
+            cursor: state.cursor(),
+            changes,
+        });
+        node.finish_input();
+        assert_eq!(
+            node.has_only_routine_outputs(),
+            expected,
+            "{time_s} s: {operation:?}"
         );
     }
 }
