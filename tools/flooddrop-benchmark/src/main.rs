@@ -40,6 +40,8 @@ enum Command {
     TimeToDrop(scenarios::TimeToDropArguments),
     /// One site's time-to-drop over hundreds of floods and pulses
     EarlyRounds(scenarios::EarlyRoundsArguments),
+    /// The time-to-drop at sites that get a tenth of the threshold
+    Hints(scenarios::HintsArguments),
     /// A site's datagrams at several site sizes
     Chatter(scenarios::ChatterArguments),
     /// An agent's CPU, memory and disk writes, idle and under churn of each kind of rule
@@ -85,6 +87,7 @@ fn main() -> anyhow::Result<()> {
         Command::Detection(arguments) => arguments.run_benchmark(report),
         Command::TimeToDrop(arguments) => arguments.run_benchmark(report),
         Command::EarlyRounds(arguments) => arguments.run_benchmark(report),
+        Command::Hints(arguments) => arguments.run_benchmark(report),
         Command::Chatter(arguments) => arguments.run_benchmark(report),
         Command::AgentCost(arguments) => arguments.run_benchmark(report),
         Command::Endpoints(product) => interfaces::time_endpoints(&product.executable, report),

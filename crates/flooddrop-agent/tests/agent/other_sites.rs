@@ -1,6 +1,8 @@
-//! Attacks and local rules, as a server that has not seen them reports them.
+//! Attacks, local rules and hints, at a server that has not seen their flood.
 
 use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
 
 use flooddrop_net::{Conditions, Cut, Direction, Selector};
 use serde_json::json;
@@ -133,4 +135,38 @@ fn server_copies_the_attack_that_a_peer_recorded_during_a_split() {
     wait_for_history_entry(&attacked, "attack_ended");
     set_cuts(Vec::new());
     wait_for_history_entry(&peer, "attack_ended");
+}
+
+#[test]
+fn other_site_gets_a_signed_hint_and_refuses_a_changed_one() {
+    let mut fleet = TestFleet::start_sites(&[1, 1]);
+    let address = fleet.configs[1].node.peer_address;
+    // The stopped receiver hears of the flood in no other way, and its log time stays behind the hint's.
+    fleet.stop_agent(1);
+    let socket = UdpSocket::bind(address).unwrap();
+    (socket.set_read_timeout(Some(Duration::from_mins(1)))).unwrap();
+    let flood_guard = start_flood(&fleet);
+    let mut hint = vec![0; 2048];
+    let length = socket.recv(&mut hint).unwrap();
+    hint.truncate(length);
+    drop((flood_guard, socket));
+    fleet.stop_agent(0);
+    fleet.stop_replica();
+    fleet.restart_agent(1);
+
+    let (client, socket) = (
+        fleet.create_client(1),
+        UdpSocket::bind("127.0.0.1:0").unwrap(),
+    );
+    let mut changed = hint.clone();
+    // This byte is in the certificate.
+    changed[100] ^= 1;
+    for (datagram, metric) in [
+        (changed, "flooddrop_hints_refused_total"),
+        (hint, "flooddrop_hints_verified_total"),
+    ] {
+        assert_eq!(client.read_metric(metric), 0);
+        socket.send_to(&datagram, address).unwrap();
+        wait_until(metric, || client.read_metric(metric) == 1);
+    }
 }
