@@ -1,30 +1,27 @@
 //! This server's own requests, from their submission to their reply or timeout.
 
+mod replies;
+mod request;
 mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{
-    Author, FeatureLevel, MonotonicTime, PeerIdentity, RequestKey, Revision, RuleId, Signature,
-    StreamVerifier,
-};
+use flooddrop_core::{Author, FeatureLevel, MonotonicTime, PeerIdentity, Revision, StreamVerifier};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::request::PendingRequest;
+pub use self::request::{Request, RequestId};
 use self::upload::Upload;
 use super::send_window::SendWindow;
 use super::upstream_set::{Route, UpstreamSet};
-use crate::format::{decode, encode};
-use crate::message::{Authentication, ReplyMessage, RequestMessage, hash_reply_fields};
 use crate::preconditions::hash_idempotency_key;
 use crate::quota::Quota;
 use crate::request::Priority;
 use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL};
-use crate::token::sign_message;
 use crate::{
-    Cursor, Effect, LogState, Operation, Outcome, Preconditions, Refusal, RefusalKind, Reply,
-    Submission, find_token,
+    Cursor, LogState, Operation, Preconditions, Refusal, RefusalKind, Reply, Submission, find_token,
 };
 
 /// Every request is answered within this time.
@@ -34,163 +31,6 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
 const MAX_PROPOSAL_DELAY: Duration = Duration::from_millis(3500);
 /// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
 pub const MAX_OPERATION_BYTES: usize = 24 << 20;
-
-/// An operation, and what the API client sent with it.
-#[derive(Clone)]
-pub struct Request {
-    /// What to do.
-    pub operation: Operation,
-    /// What the operation assumes.
-    pub preconditions: Preconditions,
-    /// The bearer token. It stays on this server, and the leader checks a code derived from it.
-    pub token: Option<Arc<str>>,
-    /// Makes a repetition through any agent return the first outcome.
-    pub idempotency_key: Option<String>,
-    /// The user name to record.
-    pub user: Option<Arc<str>>,
-    /// The reason to record.
-    pub reason: Option<Arc<str>>,
-}
-
-impl From<Operation> for Request {
-    fn from(operation: Operation) -> Self {
-        Self {
-            operation,
-            preconditions: Preconditions::default(),
-            token: None,
-            idempotency_key: None,
-            user: None,
-            reason: None,
-        }
-    }
-}
-
-/// Omits the token.
-impl std::fmt::Debug for Request {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter
-            .debug_struct("Request")
-            .field("operation", &self.operation)
-            .finish_non_exhaustive()
-    }
-}
-
-/// Identifies a request among those of one [`crate::LogClient`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(pub u64);
-
-struct PendingRequest {
-    submission: Submission,
-    /// The bearer token of an operator's request.
-    token: Option<Arc<str>>,
-    priority: Priority,
-    /// What the request adds to its window's usage.
-    byte_count: usize,
-    deadline: MonotonicTime,
-    /// An operator's request takes the position seen at its first transmission, because the log
-    /// refuses an old one. A proposal keeps that of its decision.
-    needs_current_position: bool,
-    /// The route of the last transmission.
-    route: Option<Route>,
-    /// Whether an earlier route may have delivered the request too.
-    is_retransmitted: bool,
-    /// Taken at the first transmission, when the log's feature level is known.
-    preconditions: Option<Box<Preconditions>>,
-    /// Whether the log can take a repetition of the request for another one.
-    has_variable_encoding: bool,
-    /// The reply, unless the log knows the idempotency key.
-    own_refusal: Option<Box<Refusal>>,
-    /// A reply that is held until this server has applied the revision.
-    held_reply: Option<(Revision, Reply)>,
-}
-
-impl PendingRequest {
-    /// Attaches the preconditions, or checks them against `state` if the log cannot.
-    fn resolve_preconditions(&mut self, state: &LogState) -> Result<(), Refusal> {
-        self.has_variable_encoding &= state.feature_level() < FeatureLevel::V3;
-        let Some(preconditions) = self.preconditions.take() else {
-            return Ok(());
-        };
-        if self
-            .submission
-            .may_have_preconditions(state.feature_level())
-        {
-            self.submission.attach_preconditions(&preconditions);
-            return Ok(());
-        }
-        let mut operation = decode(&self.submission.operation)?;
-        preconditions.check_state(state, &operation)?;
-        if preconditions.keeps_expiry
-            && let Operation::Update(id, spec) = &mut operation
-        {
-            let rule = state.rules().get(*id).ok_or_else(|| {
-                RefusalKind::NotFound.with_message(format!("rule {id} is unknown or has ended"))
-            })?;
-            spec.ttl = rule.decode().expires_at_unix_ms.map(|expiry_ms| {
-                Duration::from_millis(expiry_ms.saturating_sub(state.time_ms()).max(1))
-            });
-            self.submission.operation = encode(&operation);
-        }
-        Ok(())
-    }
-
-    /// Replaces the operation with one that the log always refuses, since only replicas know whether
-    /// the idempotency key has saved a write. That also binds an unused key, so no delayed attempt can.
-    fn convert_to_key_probe(&mut self, refusal: Refusal) -> Result<(), Refusal> {
-        // After a stale request, the caller submits another with the same key.
-        if self.submission.idempotency_key.is_none() || refusal.kind == RefusalKind::Stale {
-            return Err(refusal);
-        }
-        self.submission.operation = encode(&Operation::Withdraw(RuleId::Global(0)));
-        self.own_refusal = Some(refusal.into());
-        Ok(())
-    }
-
-    /// Returns what the log's `refusal` means for the caller's request.
-    fn interpret_refusal(&mut self, refusal: Refusal) -> Refusal {
-        match (refusal.kind, self.own_refusal.take()) {
-            (RefusalKind::IdempotencyConflict, own)
-                if own.is_some() || self.has_variable_encoding =>
-            {
-                refusal.into_unknown_outcome()
-            }
-            (RefusalKind::Unavailable | RefusalKind::Overloaded, _) | (_, None) => refusal,
-            (_, Some(own)) => *own,
-        }
-    }
-
-    /// Returns the outcome of a proposal that a rule has come to cover while it was waiting.
-    fn find_covered_outcome(&self, now: MonotonicTime, state: &LogState) -> Option<Outcome> {
-        let is_waiting_proposal =
-            self.priority == Priority::Automatic && self.deadline < now + REQUEST_TIMEOUT;
-        let Ok(Operation::Propose(proposal)) =
-            is_waiting_proposal.then(|| decode(&self.submission.operation))?
-        else {
-            return None;
-        };
-        let rule = state.find_covering_rule(&proposal.matcher, proposal.action)?;
-        (!state.is_renewal_due(&rule, state.clamp_ttl(proposal.ttl)))
-            .then(|| state.build_covered_outcome(&rule))
-    }
-
-    fn build_message(&self) -> RequestMessage {
-        let submission = self.submission.clone();
-        let authentication = match (&self.token, &submission.author.token) {
-            (None, _) => Authentication::None,
-            (Some(token), None) => Authentication::Code(
-                RequestKey::from_token(token).compute_code(&encode(&submission)),
-            ),
-            (Some(token), Some(_)) => {
-                Authentication::Signature(sign_message(token, &encode(&submission)))
-            }
-        };
-        RequestMessage {
-            relay_connection: None,
-            authentication,
-            submission,
-        }
-    }
-}
 
 fn check_operation_bytes(byte_count: usize) -> Result<(), Refusal> {
     if byte_count > MAX_OPERATION_BYTES {
@@ -418,166 +258,6 @@ impl PendingRequests {
                 .map(|(id, request)| (request.needs_current_position, *id))
                 .collect();
         }
-    }
-
-    /// Returns whether `message` reports an operator's pending write as saved, without a valid code.
-    pub(super) fn is_reply_forged(&self, message: &ReplyMessage, server_key: &[u8; 32]) -> bool {
-        let id = RequestId(message.request_id.wrapping_sub(self.wire_id_offset));
-        let request = self.requests.get(&id).filter(|_| message.reply.is_ok());
-        let Some(PendingRequest {
-            token: Some(token),
-            submission,
-            ..
-        }) = request
-        else {
-            return false;
-        };
-        let key = match submission.author.token {
-            Some(_) => RequestKey(*server_key),
-            None => RequestKey::from_token(token),
-        };
-        let fields = message.encode_authenticated_fields(submission);
-        let codes = &message.authentication_codes[..];
-        let is_signed = || {
-            matches!(codes, [_, first, second]
-                if self.verifier.verify_signature(&hash_reply_fields(&fields), &Signature([*first, *second])))
-        };
-        !(codes.iter().any(|code| key.verify_code(&fields, code)) || is_signed())
-    }
-
-    /// Returns most refusals at once. Holds a saved outcome for [`Self::poll_applied`], and also a
-    /// conflict, so that the caller then reads what it conflicted with.
-    pub(super) fn handle_reply(&mut self, message: ReplyMessage) -> Option<(RequestId, Refusal)> {
-        let id = RequestId(message.request_id.wrapping_sub(self.wire_id_offset));
-        let request = self
-            .requests
-            .get_mut(&id)
-            .filter(|request| request.held_reply.is_none())?;
-        let window = self.windows.get_mut(&request.priority)?;
-        let is_redundant = matches!(
-            message.reply,
-            Ok(Outcome {
-                effect: Effect::Covered | Effect::Superseded,
-                ..
-            })
-        );
-        let is_overloaded =
-            matches!(&message.reply, Err(refusal) if refusal.kind == RefusalKind::Overloaded);
-        window.update_throttle(self.last_polled_at, is_overloaded);
-        // An earlier route may answer a request that waits for its retransmission.
-        if !window.unsent.remove(&(request.needs_current_position, id)) && !is_redundant {
-            window.add_reply_credit();
-        }
-        if is_overloaded && request.priority != Priority::Urgent {
-            let priority = request.priority;
-            self.refuse_unsent_requests(priority);
-        }
-        let request = self.requests.get_mut(&id)?;
-        let is_operator = request.priority != Priority::Automatic;
-        let is_committed = !message.authentication_codes.is_empty();
-        let is_conflict =
-            |kind| matches!(kind, RefusalKind::Stale | RefusalKind::PreconditionFailed);
-        let revision = match message.reply {
-            Ok(outcome) => outcome.revision,
-            Err(Refusal { kind, .. }) if is_operator && is_committed && is_conflict(kind) => {
-                message.cursor.revision
-            }
-            // `poll_applied` passes it on to the request that the part belongs to.
-            Err(_) if request.priority == Priority::Upload => {
-                request.held_reply = Some((Revision::default(), message.reply));
-                self.saved
-                    .insert((Revision::default(), id), Cursor::default());
-                return None;
-            }
-            Err(refusal) => {
-                let mut refusal = request.interpret_refusal(refusal);
-                if is_operator && request.is_retransmitted && !is_committed {
-                    refusal = refusal.into_unknown_outcome();
-                }
-                self.remove_request(id);
-                return Some((id, refusal));
-            }
-        };
-        request.held_reply = Some((revision, message.reply));
-        self.saved.insert((revision, id), message.cursor);
-        None
-    }
-
-    /// Refuses the requests of `priority` that wait for the send window, as the leader would.
-    fn refuse_unsent_requests(&mut self, priority: Priority) {
-        let Some(window) = self.windows.get_mut(&priority) else {
-            return;
-        };
-        let refusal = window.build_overload_refusal();
-        for (_, id) in window.take_backlog() {
-            if let Some(request) = self.requests.get_mut(&id) {
-                let refusal = match request.route {
-                    Some(_) => refusal.clone().into_unknown_outcome(),
-                    None => refusal.clone(),
-                };
-                request.held_reply = Some((Revision::default(), Err(refusal)));
-                self.saved
-                    .insert((Revision::default(), id), Cursor::default());
-            }
-        }
-    }
-
-    /// Returns a held reply that `state` includes, so that a caller reads its own write.
-    pub(super) fn poll_applied(&mut self, state: &LogState) -> Option<(RequestId, Reply)> {
-        loop {
-            let (&(_, id), _) = self
-                .saved
-                .first_key_value()
-                .filter(|(_, cursor)| state.cursor().has_reached(cursor))?;
-            let reply = self.remove_request(id)?;
-            if let resolved @ Some(_) = self.resolve_reply(state, id, reply) {
-                return resolved;
-            }
-            // The part's credit, or the commit, can be sent now.
-            self.needs_flush = true;
-        }
-    }
-
-    /// Returns the reply to a request whose deadline has passed.
-    pub(super) fn poll_expired(
-        &mut self,
-        now: MonotonicTime,
-        state: &LogState,
-    ) -> Option<(RequestId, Reply)> {
-        loop {
-            let (id, reply) = self.take_expired_request(now, state)?;
-            if let resolved @ Some(_) = self.resolve_reply(state, id, reply) {
-                return resolved;
-            }
-        }
-    }
-
-    fn take_expired_request(
-        &mut self,
-        now: MonotonicTime,
-        state: &LogState,
-    ) -> Option<(RequestId, Reply)> {
-        let (&id, request) = self
-            .requests
-            .first_key_value()
-            .filter(|(_, request)| now >= request.deadline)?;
-        if let Some((revision, Ok(_))) = request.held_reply
-            && request.priority != Priority::Automatic
-            && !state.cursor().has_reached(&self.saved[&(revision, id)])
-        {
-            self.remove_request(id);
-            return Some((id, Err(RefusalKind::Unavailable.with_message(format!(
-                "the write was saved at revision {revision}, but this server has not applied it within {} s",
-                REQUEST_TIMEOUT.as_secs()
-            )))));
-        }
-        let reply = self.remove_request(id).unwrap_or_else(|| {
-            Err(RefusalKind::Unavailable.with_message(format!(
-                "no leader of the rule log answered within {} s; the write may or may not have been saved",
-                REQUEST_TIMEOUT.as_secs()
-            )))
-        });
-        Some((id, reply))
     }
 
     pub(super) fn poll_timeout(&self) -> MonotonicTime {
