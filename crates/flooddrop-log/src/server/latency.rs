@@ -32,11 +32,12 @@ struct LatencyFilter {
 }
 
 impl LatencyFilter {
-    fn record_sample(&mut self, time_ms: u64, latency: Duration) {
-        let fall = self.last_samples[1]
-            .saturating_sub(latency)
-            .min(MAX_JITTER_SAMPLE);
-        self.jitter = (self.jitter * (JITTER_SAMPLE_COUNT - 1) + fall) / JITTER_SAMPLE_COUNT;
+    fn record_sample(&mut self, time_ms: u64, latency: Duration, burst: Burst) {
+        // Under overload the leader's own bursts scatter the latencies, and fewer writes do help.
+        if !burst.is_budget_used {
+            let fall = (self.last_samples[1].saturating_sub(latency)).min(MAX_JITTER_SAMPLE);
+            self.jitter = (self.jitter * (JITTER_SAMPLE_COUNT - 1) + fall) / JITTER_SAMPLE_COUNT;
+        }
         let probe = self.probe_time_ms.take_if(|probe_ms| time_ms >= *probe_ms);
         (self.minimum, self.last_samples) = match self.minimum {
             Some(minimum) if probe.is_none() => {
@@ -55,20 +56,55 @@ impl LatencyFilter {
     }
 }
 
+/// What one command made the leader send, and the window at that time.
+#[derive(Clone, Copy)]
+pub(super) struct Burst {
+    pub(super) egress_bytes: f64,
+    pub(super) window_bytes: f64,
+    pub(super) is_budget_used: bool,
+}
+
+/// A burst that the median subscriber has acknowledged.
+pub(super) struct Delivery {
+    pub(super) burst: Burst,
+    pub(super) delay: Duration,
+    /// A slower link would have delayed the burst more.
+    pub(super) min_bytes_per_s: f64,
+}
+
+struct RecentCommit {
+    time_ms: u64,
+    committed_at: MonotonicTime,
+    latency: Duration,
+    burst: Burst,
+}
+
 #[derive(Default)]
 pub(super) struct Latencies {
     commit: LatencyFilter,
     /// From the commit to the median subscriber's acknowledgement.
     delivery: LatencyFilter,
-    /// The log time and the local time of each recent commit.
-    recent_commits: VecDeque<(u64, MonotonicTime)>,
+    recent_commits: VecDeque<RecentCommit>,
+    /// The least burst among the samples of `delivery`. The minimum may include its time on the link.
+    min_burst_bytes: Option<f64>,
 }
 
 impl Latencies {
-    pub(super) fn record_commit(&mut self, now: MonotonicTime, time_ms: u64, latency: Duration) {
-        self.commit.record_sample(time_ms, latency);
-        self.recent_commits.push_back((time_ms, now));
-        let is_old = |(_, time): &mut (u64, MonotonicTime)| now - *time > MAX_DELIVERY_LATENCY;
+    pub(super) fn record_commit(
+        &mut self,
+        now: MonotonicTime,
+        time_ms: u64,
+        latency: Duration,
+        burst: Burst,
+    ) {
+        self.commit.record_sample(time_ms, latency, burst);
+        self.recent_commits.push_back(RecentCommit {
+            time_ms,
+            committed_at: now,
+            latency,
+            burst,
+        });
+        let is_old = |commit: &mut RecentCommit| now - commit.committed_at > MAX_DELIVERY_LATENCY;
         while self.recent_commits.pop_front_if(is_old).is_some() {}
     }
 
@@ -76,19 +112,33 @@ impl Latencies {
     pub(super) fn record_deliveries(
         &mut self,
         acknowledgements: impl Iterator<Item = (u64, MonotonicTime)>,
-    ) {
+    ) -> Option<Delivery> {
+        let commits = &self.recent_commits;
         let measure_latency = |(time_ms, arrived_at): (u64, MonotonicTime)| {
-            let commits = &self.recent_commits;
-            let index = commits.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms);
-            Some((arrived_at - commits[index.ok()?].1, time_ms))
+            let index = commits.binary_search_by_key(&time_ms, |commit| commit.time_ms);
+            Some((arrived_at - commits[index.ok()?].committed_at, index.ok()?))
         };
         let mut samples: Vec<_> = acknowledgements.filter_map(measure_latency).collect();
-        if let Some(last_index) = samples.len().checked_sub(1) {
-            let (_, &mut (latency, time_ms), _) = samples.select_nth_unstable(last_index / 2);
-            self.delivery.record_sample(time_ms, latency);
-        } else {
-            self.delivery = LatencyFilter::default();
-        }
+        let Some(last_index) = samples.len().checked_sub(1) else {
+            (self.delivery, self.min_burst_bytes) = Default::default();
+            return None;
+        };
+        let (_, &mut (latency, index), _) = samples.select_nth_unstable(last_index / 2);
+        let commit = &commits[index];
+        self.delivery
+            .record_sample(commit.time_ms, latency, commit.burst);
+        let egress_bytes = commit.burst.egress_bytes;
+        let min_bytes = egress_bytes.min(self.min_burst_bytes.unwrap_or(f64::MAX));
+        self.min_burst_bytes = Some(min_bytes);
+        let delay = (commit.latency + latency).saturating_sub(self.get_path_latency());
+        // The majority and the median subscriber wait for only half of the copies.
+        let min_bytes_per_s =
+            (egress_bytes - min_bytes) / 2.0 / delay.max(MIN_ROUND_TRIP).as_secs_f64();
+        Some(Delivery {
+            burst: commit.burst,
+            delay,
+            min_bytes_per_s,
+        })
     }
 
     /// Says that no write of the leader's own is queued ahead of the command with `time_ms`.

@@ -138,14 +138,13 @@ fn build_flood(index: u32) -> Operation {
 }
 
 /// Overloads a link of 20 Mbit/s, which carries about 4,000 writes a second.
-fn check_overload(
-    mut loaded: LoadedFleet,
-    build_write: fn(u32) -> Operation,
-    max_latency: Duration,
-) {
+fn check_overload(mut loaded: LoadedFleet, build_write: fn(u32) -> Operation) {
     assert_eq!(loaded.run_load(2, 1000, build_write).refused_count, 0);
     let overload = loaded.run_load(8, 25_000, build_write);
-    assert!(overload.max_urgent_latency <= max_latency, "{overload:?}");
+    assert!(
+        overload.max_urgent_latency <= MAX_URGENT_LATENCY,
+        "{overload:?}"
+    );
     assert!(overload.saved_count > 8 * 2000, "{overload:?}");
     loaded.run_load(4, 1000, build_write);
     let recovery = loaded.run_load(1, 1000, build_write);
@@ -157,20 +156,19 @@ fn check_overload(
 
 #[test]
 fn overload_of_creations_delays_no_urgent_write_and_ends_with_its_cause() {
-    check_overload(LoadedFleet::start(20.0), build_create, MAX_URGENT_LATENCY);
+    check_overload(LoadedFleet::start(20.0), build_create);
 }
 
 #[test]
 fn a_congested_stream_is_noticed_although_raft_has_priority() {
     let mut loaded = LoadedFleet::start(20.0);
     loaded.fleet.has_raft_priority = true;
-    // No delay precedes the limit here, so the leader finds it only by exceeding it once.
-    check_overload(loaded, build_create, Duration::from_secs(1));
+    check_overload(loaded, build_create);
 }
 
 #[test]
 fn overload_of_proposals_delays_no_other_sites_flood() {
-    check_overload(LoadedFleet::start(20.0), build_flood, MAX_URGENT_LATENCY);
+    check_overload(LoadedFleet::start(20.0), build_flood);
 }
 
 #[test]
