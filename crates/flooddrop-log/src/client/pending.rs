@@ -15,7 +15,7 @@ use self::request::PendingRequest;
 pub use self::request::{Request, RequestId};
 use self::upload::Upload;
 use super::send_window::SendWindow;
-use super::upstream_set::{Route, UpstreamSet};
+use super::upstream_set::UpstreamSet;
 use crate::preconditions::hash_idempotency_key;
 use crate::quota::Quota;
 use crate::request::Priority;
@@ -57,7 +57,6 @@ pub(super) struct PendingRequests {
     flood_quota: Quota<()>,
     /// The time of the last [`Self::send_requests`], which precedes each reply.
     last_polled_at: MonotonicTime,
-    route: Option<Route>,
     /// When coalesced requests were last sent, and whether more are waiting.
     last_flush_at: MonotonicTime,
     needs_flush: bool,
@@ -84,7 +83,6 @@ impl PendingRequests {
             last_polled_at: MonotonicTime::ZERO,
             last_flush_at: MonotonicTime::ZERO,
             needs_flush: false,
-            route: None,
         }
     }
 
@@ -138,7 +136,11 @@ impl PendingRequests {
         preconditions.secret_hash = named_token.map(|token| token.spec.verifier.secret_hash);
         let byte_count = submission.estimate_encoded_bytes();
         check_operation_bytes(byte_count)?;
-        let priority = operation.get_priority();
+        let priority = match operation {
+            // It must not overtake its parts.
+            Operation::CommitUpload { .. } => Priority::Upload,
+            _ => operation.get_priority(),
+        };
         let window = self
             .windows
             .entry(priority)
@@ -167,6 +169,7 @@ impl PendingRequests {
                 route: None,
                 byte_count,
                 is_retransmitted: false,
+                is_part: matches!(operation, Operation::UploadPart(_)),
                 has_variable_encoding: state.feature_level() < FeatureLevel::V3
                     && preconditions.has_variable_encoding(&operation),
                 preconditions: (preconditions != Preconditions::default())
@@ -193,15 +196,27 @@ impl PendingRequests {
         let Some(route) = upstreams.find_route(false) else {
             return;
         };
-        if !self.requests.is_empty()
-            && let Some(upstream) = upstreams.get_mut(route.0)
-        {
-            upstream.probe.request_probe(0);
-        }
-        if self.route.replace(route) != Some(route) {
-            self.restart_windows();
-        }
-        for window in self.windows.values_mut() {
+        self.defer_late_commits(now);
+        for (priority, window) in &mut self.windows {
+            let route = match priority {
+                Priority::Upload => upstreams.find_bulk_route(route),
+                _ => route,
+            };
+            if window.route.replace(route) != Some(route) {
+                let is_unsent = |request: &PendingRequest| {
+                    request.priority == *priority
+                        && request.held_reply.is_none()
+                        && request.route != Some(route)
+                };
+                let unsent = self.requests.iter().filter(|(_, it)| is_unsent(it));
+                window.restart(unsent.map(|(id, it)| (it.needs_current_position, *id)));
+            }
+            if window.usage.request_count() > 0
+                && let Some(upstream) = upstreams.get_mut(route.0)
+            {
+                upstream.probe.request_probe(0);
+            }
+            window.update_part_credit(now);
             if now > self.last_flush_at && window.usage.request_count() >= MIN_COALESCED_REQUESTS {
                 self.needs_flush |= !window.unsent.is_empty();
                 continue;
@@ -240,23 +255,6 @@ impl PendingRequests {
                 }
                 upstreams.send_request(route.0, request.build_message());
             }
-        }
-    }
-
-    /// Makes the unanswered requests of earlier routes unsent.
-    fn restart_windows(&mut self) {
-        for (priority, window) in &mut self.windows {
-            window.reset_credit();
-            window.unsent = self
-                .requests
-                .iter()
-                .filter(|(_, request)| {
-                    request.priority == *priority
-                        && request.held_reply.is_none()
-                        && request.route != self.route
-                })
-                .map(|(id, request)| (request.needs_current_position, *id))
-                .collect();
         }
     }
 

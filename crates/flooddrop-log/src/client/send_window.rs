@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 
+use super::upstream_set::Route;
 use super::{REQUEST_TIMEOUT, RequestId};
 use crate::request::Priority;
 use crate::usage::Usage;
@@ -16,9 +17,8 @@ const INITIAL_CREDIT: usize = 4096;
 /// The same for each burst of proposals. When all sites report the same victims, the rules of the
 /// first round trip make most of the remaining proposals unnecessary.
 const INITIAL_PROPOSAL_CREDIT: usize = 64;
-/// The same for the parts of a list, whose window only doubles. They share a connection with the
-/// site's urgent requests, and so must not outrun its congestion window.
-const INITIAL_PART_CREDIT: usize = 8;
+/// The same for the parts of a list: 256 KiB, or 100 ms on a 20 Mbit/s link.
+const INITIAL_PART_CREDIT: usize = 32;
 /// A proposal that has waited this long goes first, or a steady flow of new ones would starve it.
 const MAX_ROTATION_AGE: Duration = Duration::from_millis(700);
 /// The window grows by this factor in each round trip.
@@ -39,6 +39,7 @@ pub(super) type UnsentKey = (bool, RequestId);
 pub(super) struct SendWindow {
     priority: Priority,
     pub(super) usage: Usage,
+    pub(super) route: Option<Route>,
     /// The requests that have not been sent on the route.
     pub(super) unsent: BTreeSet<UnsentKey>,
     /// How many more may be sent.
@@ -54,6 +55,7 @@ impl SendWindow {
         let mut window = Self {
             priority,
             usage: Usage::default(),
+            route: None,
             unsent: BTreeSet::new(),
             credit: 0,
             throttle: None,
@@ -63,7 +65,13 @@ impl SendWindow {
         window
     }
 
-    pub(super) const fn reset_credit(&mut self) {
+    /// Starts on a new route, which has yet to be sent `unsent`.
+    pub(super) fn restart(&mut self, unsent: impl Iterator<Item = UnsentKey>) {
+        self.unsent = unsent.collect();
+        self.reset_credit();
+    }
+
+    const fn reset_credit(&mut self) {
         self.credit = match self.priority {
             Priority::Automatic => INITIAL_PROPOSAL_CREDIT,
             Priority::Upload => INITIAL_PART_CREDIT,
@@ -73,11 +81,27 @@ impl SendWindow {
 
     /// Grows the window after a reply. The request's own credit returns with [`Self::remove_request`].
     pub(super) const fn add_reply_credit(&mut self) {
-        let added_credit = match self.priority {
-            Priority::Upload => 1,
-            _ => CREDIT_PER_REPLY - 1,
-        };
-        self.credit = self.credit.saturating_add(added_credit);
+        self.credit = self.credit.saturating_add(CREDIT_PER_REPLY - 1);
+    }
+
+    /// Makes the window of parts follow the throughput. A reply takes two round trips, in which
+    /// TCP's slow start grows by the same factor. A slow link gets a queue of at most 3 s.
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "a count"
+    )]
+    pub(super) fn update_part_credit(&mut self, now: MonotonicTime) {
+        if self.priority == Priority::Upload && !self.unsent.is_empty() {
+            let growth = CREDIT_PER_REPLY * self.count_recent_replies(now) as usize;
+            let sent_count = self.usage.request_count() - self.unsent.len();
+            self.credit = (INITIAL_PART_CREDIT + growth).saturating_sub(sent_count);
+        }
+    }
+
+    fn count_recent_replies(&self, now: MonotonicTime) -> f64 {
+        let (count, counted_at) = self.recent_replies;
+        count * (-(now - counted_at).div_duration_f64(THROUGHPUT_PERIOD)).exp()
     }
 
     /// Returns whether the leader would probably refuse one more request.
@@ -102,8 +126,7 @@ impl SendWindow {
     /// Adapts the throttle to a reply. A refusal lowers it to what the leader has recently taken in
     /// [`THROUGHPUT_PERIOD`], and each other reply raises it by one.
     pub(super) fn update_throttle(&mut self, now: MonotonicTime, is_overloaded: bool) {
-        let (count, counted_at) = self.recent_replies;
-        let count = count * (-(now - counted_at).div_duration_f64(THROUGHPUT_PERIOD)).exp();
+        let count = self.count_recent_replies(now);
         self.recent_replies = (count + f64::from(!is_overloaded), now);
         if is_overloaded && self.priority != Priority::Urgent {
             self.throttle = Some((count.max(MIN_THROTTLED_REQUESTS), now + THROTTLE_DURATION));
@@ -118,9 +141,7 @@ impl SendWindow {
             .credit
             .saturating_add((!self.unsent.remove(&key)).into());
         self.usage.remove_request(byte_count);
-        if matches!(self.priority, Priority::Automatic | Priority::Upload)
-            && self.usage.request_count() == 0
-        {
+        if self.priority == Priority::Automatic && self.usage.request_count() == 0 {
             self.reset_credit();
         }
     }
@@ -139,7 +160,7 @@ impl SendWindow {
         let mut eligible = self.unsent.range(..=(is_current, RequestId(u64::MAX)));
         let oldest = *eligible.next()?;
         let newest = eligible.next_back().copied().unwrap_or(oldest);
-        let key = if self.unsent.len() <= self.credit {
+        let key = if self.unsent.len() <= self.credit || self.priority == Priority::Upload {
             oldest
         } else if get_age(oldest.1) > REQUEST_TIMEOUT / 2 {
             newest

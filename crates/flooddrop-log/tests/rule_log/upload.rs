@@ -1,8 +1,11 @@
 //! Long imports and feeds, which travel in parts and take effect in one batch.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flooddrop_core::{FeatureLevel, Mode, Policy, Rule, SiteId};
 use flooddrop_log::{
     Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RequestId, RuleSpec,
@@ -10,7 +13,11 @@ use flooddrop_log::{
 
 use crate::egress::{LoadedFleet, MAX_URGENT_LATENCY};
 use crate::fixture::*;
-use crate::fleet::{Fleet, OPERATOR_TOKEN, build_replica_endpoint};
+use crate::fleet::{Fleet, OPERATOR_TOKEN, build_replica_endpoint, get_agent_id};
+use crate::slow_links::build_random_import;
+
+/// The format's version, and the first variant of a subscriber's frame.
+const KEEPALIVE_FRAME: Bytes = Bytes::from_static(&[flooddrop_log::FORMAT_VERSION, 0]);
 
 fn build_feed(indexes: impl Iterator<Item = u32>, ttl_s: u64) -> Operation {
     let build_spec = |index| RuleSpec {
@@ -111,7 +118,7 @@ fn an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link() {
     let mut loaded = LoadedFleet::start(100.0);
     // The last two only move the expiry of all rules, which then end together.
     for operation in [
-        crate::slow_links::build_random_import(100_000),
+        build_random_import(100_000),
         build_feed(0..50_000, 100),
         build_feed(0..50_000, 2),
     ] {
@@ -177,6 +184,7 @@ fn an_import_is_atomic_whenever_the_leader_fails() {
 #[test]
 fn a_server_that_starts_during_an_import_gets_the_parts_in_its_snapshot() {
     let mut fleet = Fleet::start(2, 1);
+    fleet.commit_latency = Duration::from_millis(800);
     let (id, revision) = (
         fleet.submit_operation(0, build_import(90_000)),
         fleet.leader_state().revision(),
@@ -197,7 +205,7 @@ fn a_server_that_starts_during_an_import_gets_the_parts_in_its_snapshot() {
 #[test]
 fn an_import_that_outlasts_its_timeout_continues_under_the_same_key() {
     let mut fleet = LoadedFleet::start(20.0).fleet;
-    let import = crate::slow_links::build_random_import(70_000);
+    let import = build_random_import(70_000);
     let refusal = execute_with_key(&mut fleet, 0, import.clone()).unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::Unavailable);
     assert!(refusal.message.contains("changed no rule"), "{refusal}");
@@ -236,8 +244,8 @@ fn the_parts_of_an_abandoned_or_refused_import_are_released() {
     assert_eq!(get_refusal_kind(reply), RefusalKind::RuleLimit);
     assert_agents_equal_leader(&mut fleet);
     assert!(count_bytes(&fleet) < max_bytes);
-    fleet.submit_operation(0, build_import(20_000));
-    fleet.run_for(Duration::from_millis(600));
+    fleet.submit_operation(0, build_import(90_000));
+    fleet.run_for(Duration::from_millis(300));
     fleet.restart_agent(0, flooddrop_log::LogState::default());
     fleet.run_for(REQUEST_TIMEOUT);
     assert!(count_bytes(&fleet) > max_bytes);
@@ -250,7 +258,8 @@ fn an_unchanged_feed_that_outlasts_its_timeout_continues_under_the_same_key() {
     let mut fleet = Fleet::start(2, 1);
     let feed = build_feed(0..90_000, 1000);
     fleet.execute_operation(0, feed.clone()).unwrap();
-    fleet.commit_latency = Duration::from_secs(2);
+    fleet.run_for(Duration::from_secs(5));
+    fleet.commit_latency = Duration::from_secs(5);
     let refusal = execute_with_key(&mut fleet, 0, feed.clone()).unwrap_err();
     assert!(refusal.message.contains("changed no rule"), "{refusal}");
     let mut retries = (1..5).map(|index| execute_with_key(&mut fleet, index % 2, feed.clone()));
@@ -292,7 +301,7 @@ fn an_import_whose_token_is_revoked_saves_nothing_and_another_token_can_repeat_i
         .execute_operation(0, Operation::CreateToken(spec))
         .unwrap();
     let id = submit_with_key(&mut fleet, 0, crate::tokens::SECRET, build_import(50_000));
-    fleet.run_for(Duration::from_millis(500));
+    fleet.run_for(Duration::from_millis(200));
     fleet.execute_operation(0, revocation).unwrap();
     let reply = fleet.wait_for_reply(0, id);
     assert_eq!(get_refusal_kind(reply), RefusalKind::Unauthorized);
@@ -301,11 +310,92 @@ fn an_import_whose_token_is_revoked_saves_nothing_and_another_token_can_repeat_i
     assert_eq!(fleet.leader_state().rules().len(), 50_000);
 }
 
-/// The windows double once in each commit, so the parts take six commits where a whole list takes one.
 #[test]
-#[should_panic(expected = "kind: Unavailable")]
-fn known_bug_an_import_needs_a_retry_when_commits_are_slow() {
+fn an_import_needs_no_retry_when_commits_are_slow() {
     let mut fleet = Fleet::start(1, 1);
     fleet.commit_latency = Duration::from_millis(1500);
     fleet.execute_operation(0, build_import(90_000)).unwrap();
+}
+
+/// A list in one record takes 400 ms, and its time on the link: another 300 ms for 100,000 rules.
+#[test]
+fn an_import_takes_few_round_trips_on_a_fast_link() {
+    let mut fleet = LoadedFleet::start(1000.0).fleet;
+    // The last finds the budget that its predecessor has raised.
+    for (rule_count, max_ms) in [(3000, 650), (100_000, 1600), (100_001, 1400)] {
+        let start = fleet.now;
+        (fleet.execute_operation(0, build_random_import(rule_count))).unwrap();
+        let duration = fleet.now - start;
+        println!("{rule_count} rules: {duration:?}");
+        assert!(duration.as_millis() <= max_ms);
+        fleet.run_for(Duration::from_secs(5));
+    }
+}
+
+#[test]
+fn an_import_without_a_key_continues_through_the_same_agent() {
+    let mut fleet = LoadedFleet::start(20.0).fleet;
+    let import = build_random_import(90_000);
+    let refusal = fleet.execute_operation(0, import.clone()).unwrap_err();
+    assert!(refusal.message.contains("changed no rule"), "{refusal}");
+    fleet.execute_operation(0, import).unwrap();
+    assert_eq!(fleet.leader_state().rules().len(), 90_000);
+}
+
+#[test]
+fn concurrent_imports_of_one_list_without_a_key_are_both_saved() {
+    let mut fleet = Fleet::start(1, 1);
+    let ids = [0, 300].map(|delay_ms| {
+        fleet.run_for(Duration::from_millis(delay_ms));
+        fleet.submit_operation(0, build_import(5000))
+    });
+    for id in ids {
+        fleet.wait_for_reply(0, id).unwrap();
+    }
+    assert_eq!(fleet.leader_state().rules().len(), 10_000);
+}
+
+#[test]
+fn an_import_is_committed_again_if_its_commit_overtakes_a_part() {
+    let mut fleet = Fleet::start(1, 1);
+    let id = fleet.submit_operation(0, build_import(5000));
+    // The first part waits for the frames that follow its commit.
+    let (mut first_part, mut has_delayed) = (None, false);
+    let release = Rc::new(Cell::new(false));
+    let is_released = Rc::clone(&release);
+    fleet.network.corrupt_frame = Some(Box::new(move |frame| {
+        if frame.len() > 8000 && !std::mem::replace(&mut has_delayed, true) {
+            first_part = Some(frame);
+            return KEEPALIVE_FRAME;
+        }
+        let part = first_part.take_if(|_| is_released.get() && frame == KEEPALIVE_FRAME);
+        part.unwrap_or(frame)
+    }));
+    fleet.run_for(Duration::from_secs(1));
+    assert!(fleet.leader_state().rules().is_empty() && fleet.agents[0].replies.is_empty());
+    release.set(true);
+    fleet.wait_for_reply(0, id).unwrap();
+    assert_eq!(fleet.leader_state().rules().len(), 5000);
+}
+
+#[test]
+fn a_sites_urgent_writes_do_not_wait_behind_its_import() {
+    for rank in [0, 1, 5] {
+        let mut fleet = Fleet::start(1, 6);
+        let ranked = fleet.rank_agents(0);
+        // The connections share 8 Mbit/s from the site to the leader.
+        fleet.network.slow_senders = fleet.get_site_agents(0).map(get_agent_id).collect();
+        fleet.network.slow_receivers = [build_replica_endpoint(0).identity.server].into();
+        fleet.network.slow_bytes_per_ms = 1000;
+        let id = fleet.submit_operation(ranked[rank], build_random_import(90_000));
+        for number in 1..=6 {
+            let (start, matcher) = (fleet.now, format!("dst_addr=198.18.0.{number}"));
+            (fleet.execute_operation(ranked[4], build_proposal(&matcher))).unwrap();
+            assert!(
+                fleet.now - start < Duration::from_millis(450),
+                "rank {rank}"
+            );
+        }
+        fleet.wait_for_reply(ranked[rank], id).unwrap();
+    }
 }

@@ -5,7 +5,7 @@ use flooddrop_core::{MonotonicTime, RequestKey, Revision, Signature};
 use super::{PendingRequest, PendingRequests, REQUEST_TIMEOUT, RequestId};
 use crate::message::{ReplyMessage, hash_reply_fields};
 use crate::request::Priority;
-use crate::{Cursor, Effect, LogState, Outcome, Refusal, RefusalKind, Reply};
+use crate::{Cursor, Effect, LogState, Outcome, RefusalKind, Reply};
 
 impl PendingRequests {
     /// Returns whether `message` reports an operator's pending write as saved, without a valid code.
@@ -37,18 +37,18 @@ impl PendingRequests {
         !(codes.iter().any(|code| key.verify_code(&fields, code)) || is_signed())
     }
 
-    /// Returns most refusals at once. Holds a saved outcome for [`Self::poll_applied`], and also a
-    /// conflict, so that the caller then reads what it conflicted with.
-    pub(in crate::client) fn handle_reply(
-        &mut self,
-        message: ReplyMessage,
-    ) -> Option<(RequestId, Refusal)> {
+    /// Holds the reply for [`Self::poll_applied`], which returns most refusals at once. A conflict
+    /// waits like a saved outcome, so that the caller then reads what it conflicted with.
+    pub(in crate::client) fn handle_reply(&mut self, message: ReplyMessage) {
         let id = RequestId(message.request_id.wrapping_sub(self.wire_id_offset));
-        let request = self
-            .requests
-            .get_mut(&id)
-            .filter(|request| request.held_reply.is_none())?;
-        let window = self.windows.get_mut(&request.priority)?;
+        let request = self.requests.get_mut(&id);
+        let Some(request) = request.filter(|request| request.held_reply.is_none()) else {
+            return;
+        };
+        let priority = request.priority;
+        let Some(window) = self.windows.get_mut(&priority) else {
+            return;
+        };
         let is_redundant = matches!(
             message.reply,
             Ok(Outcome {
@@ -63,39 +63,32 @@ impl PendingRequests {
         if !window.unsent.remove(&(request.needs_current_position, id)) && !is_redundant {
             window.add_reply_credit();
         }
-        if is_overloaded && request.priority != Priority::Urgent {
-            let priority = request.priority;
-            self.refuse_unsent_requests(priority);
-        }
-        let request = self.requests.get_mut(&id)?;
-        let is_operator = request.priority != Priority::Automatic;
+        let is_operator = priority != Priority::Automatic;
         let is_committed = !message.authentication_codes.is_empty();
         let is_conflict =
             |kind| matches!(kind, RefusalKind::Stale | RefusalKind::PreconditionFailed);
-        let revision = match message.reply {
-            Ok(outcome) => outcome.revision,
-            Err(Refusal { kind, .. }) if is_operator && is_committed && is_conflict(kind) => {
-                message.cursor.revision
-            }
-            // `poll_applied` passes it on to the request that the part belongs to.
-            Err(_) if request.priority == Priority::Upload => {
-                request.held_reply = Some((Revision::default(), message.reply));
-                self.saved
-                    .insert((Revision::default(), id), Cursor::default());
-                return None;
+        let (revision, cursor, reply) = match message.reply {
+            Ok(outcome) => (outcome.revision, message.cursor, Ok(outcome)),
+            Err(refusal) if is_operator && is_committed && is_conflict(refusal.kind) => {
+                (message.cursor.revision, message.cursor, Err(refusal))
             }
             Err(refusal) => {
+                if is_committed && refusal.kind == RefusalKind::Unavailable {
+                    let uploads = self.uploads.values_mut();
+                    uploads.for_each(|upload| upload.record_premature_commit(id));
+                }
                 let mut refusal = request.interpret_refusal(refusal);
-                if is_operator && request.is_retransmitted && !is_committed {
+                if is_operator && request.is_retransmitted && !is_committed && !request.is_part {
                     refusal = refusal.into_unknown_outcome();
                 }
-                self.remove_request(id);
-                return Some((id, refusal));
+                (Revision::default(), Cursor::default(), Err(refusal))
             }
         };
-        request.held_reply = Some((revision, message.reply));
-        self.saved.insert((revision, id), message.cursor);
-        None
+        request.held_reply = Some((revision, reply));
+        self.saved.insert((revision, id), cursor);
+        if is_overloaded && priority != Priority::Urgent {
+            self.refuse_unsent_requests(priority);
+        }
     }
 
     /// Refuses the requests of `priority` that wait for the send window, as the leader would.

@@ -72,6 +72,8 @@ pub(super) struct PendingRequest {
     pub(super) route: Option<Route>,
     /// Whether an earlier route may have delivered the request too.
     pub(super) is_retransmitted: bool,
+    /// Whether it is a part of an upload, which changes no rule.
+    pub(super) is_part: bool,
     /// Taken at the first transmission, when the log's feature level is known.
     pub(super) preconditions: Option<Box<Preconditions>>,
     /// Whether the log can take a repetition of the request for another one.

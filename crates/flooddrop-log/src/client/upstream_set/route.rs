@@ -86,6 +86,23 @@ impl UpstreamSet {
             .map(|(_, upstream)| (upstream.connection, upstream.advertisement.route_generation))
     }
 
+    /// Returns the route for the parts of a list: through a standby's connection to the leader, if
+    /// there is one. The site's other requests take `route`, and would wait behind the parts.
+    pub(crate) fn find_bulk_route(&self, route: Route) -> Route {
+        let is_idle = |upstream: &&Upstream| {
+            upstream.connection != route.0
+                && upstream.get_access() == LogReachability::Leader
+                && !upstream.probe.has_failed()
+                && upstream.relay_status.is_some_and(|status| !status.is_relay)
+        };
+        let upstreams = self.upstreams.iter().filter(is_idle);
+        upstreams
+            .max_by_key(|upstream| (upstream.leader_since, Reverse(upstream.connection)))
+            .map_or(route, |it| {
+                (it.connection, it.advertisement.route_generation)
+            })
+    }
+
     pub(crate) fn send_request(&mut self, connection: ConnectionId, request: RequestMessage) {
         if let Some(upstream) = self.get_mut(connection) {
             upstream
