@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::thread::CpuSet;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -109,6 +110,18 @@ impl ChildProcess {
         let pid = Some(Pid::from_child(&self.child));
         let nice_value = rustix::process::getpriority_process(pid)? + 5;
         Ok(rustix::process::setpriority_process(pid, nice_value)?)
+    }
+
+    /// Restricts every running thread to `cores`.
+    pub(crate) fn set_affinity(&self, cores: &CpuSet) -> Result<()> {
+        for entry in std::fs::read_dir(format!("/proc/{}/task", self.child.id()))? {
+            let thread = Pid::from_raw(entry?.file_name().to_string_lossy().parse()?);
+            match rustix::thread::sched_setaffinity(thread, cores) {
+                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the user and system time of all threads, also after the process was killed.

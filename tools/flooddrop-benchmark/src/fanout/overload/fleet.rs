@@ -13,6 +13,7 @@ use flooddrop_core::{PeerIdentity, rank_servers};
 use flooddrop_log::RELAY_RANKING_SEED;
 use flooddrop_net::{Conditions, Cut, iter_site_placements};
 use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::Options;
@@ -206,6 +207,14 @@ impl Fleet {
         let leader = self.read_leaders()?.pop_last();
         let (_, index) = leader.context("no replica has logged that it leads")?;
         self.replicas[index].process.send_signal(Signal::KILL)
+    }
+
+    /// Leaves the sites one in `divisor` of this process's cores.
+    pub(super) fn limit_site_cores(&self, divisor: usize) -> Result<()> {
+        let (allowed, mut cores) = (sched_getaffinity(None)?, CpuSet::new());
+        let indexes = (0..CpuSet::MAX_CPU).filter(|index| allowed.is_set(*index));
+        indexes.step_by(divisor).for_each(|index| cores.set(index));
+        (self.sites.iter()).try_for_each(|site| site.set_affinity(&cores))
     }
 
     pub(super) fn take_sample(&self) -> Result<Sample> {

@@ -128,7 +128,10 @@ impl TrialResults<'_> {
 
     /// Formats the percentages of the urgent and of the routine writes that failed.
     fn add_failures(&mut self) -> String {
-        let is_overload = matches!(self.trial, Trial::Overload | Trial::OverloadSlowLink);
+        let is_overload = matches!(
+            self.trial,
+            Trial::Overload | Trial::OverloadSlowLink | Trial::CpuShortage
+        );
         let measurements = self.measurements;
         let compute_percent = |is_urgent, is_failure: &dyn Fn(RefusalKind) -> bool| {
             let writes = || {
@@ -172,7 +175,9 @@ pub(super) fn add_results(
     let fault_times = &measurements.fault_times;
     match trial {
         Trial::KillLeader => results.add_recovery(fault_times.start, NO_TARGET),
-        Trial::Overload | Trial::OverloadSlowLink => results.add_recovery(fault_times.end, 5000.0),
+        Trial::Overload | Trial::OverloadSlowLink | Trial::CpuShortage => {
+            results.add_recovery(fault_times.end, 5000.0)
+        }
         Trial::Steady => results.add_spread(),
         Trial::Import => results.add_import(),
         Trial::Reconnect => results.add_catch_up(fault_times.end, 3000.0),
@@ -185,6 +190,7 @@ pub(super) fn add_results(
         Trial::Hub => [NO_TARGET, 1700.0],
         Trial::AllHubs => [NO_TARGET, 5000.0],
         Trial::Region => [NO_TARGET, 2500.0],
+        Trial::CpuShortage => [NO_TARGET; 2],
         _ if options.map => [600.0, NO_TARGET],
         _ => [700.0, NO_TARGET],
     };

@@ -24,6 +24,8 @@ const SETTLING_DURATION: Duration = Duration::from_secs(3);
 /// The load runs this long before the fault.
 pub(super) const LEAD_DURATION: Duration = Duration::from_secs(4);
 const OVERLOAD_MULTIPLE: u32 = 10;
+/// On 32 cores, the sites then have a quarter of the CPU time that they need.
+const CPU_SHORTAGE_DIVISOR: usize = 16;
 /// Site 0 saves the preloaded rules and the import. It is the only writer while the others are away.
 const OPERATOR_SITE: Range<usize> = 0..1;
 /// The trial `third-of-site` hits one site in this many, as one site is under 1% of the servers.
@@ -39,6 +41,8 @@ pub(super) enum Trial {
     Overload,
     /// The same on links of 20 Mbit/s and 10,000 packets/s
     OverloadSlowLink,
+    /// The sites get a sixteenth of the cores
+    CpuShortage,
     /// One site imports `--imported-rules`
     Import,
     /// At every tenth site, the first third of the relays' ranking falls silent
@@ -143,7 +147,11 @@ impl Trial {
         // Nothing is left to observe in these once the fault's duration has passed.
         if !matches!(
             self,
-            Self::KillLeader | Self::Overload | Self::OverloadSlowLink | Self::Reconnect
+            Self::KillLeader
+                | Self::Overload
+                | Self::OverloadSlowLink
+                | Self::CpuShortage
+                | Self::Reconnect
         ) {
             options.recovery_s = 0;
         }
@@ -289,6 +297,10 @@ impl Trial {
                 Self::EmptyStart if time == fault_start => {
                     fleet.start_sites(other_sites.clone())?;
                 }
+                Self::CpuShortage if time == fault_start => {
+                    fleet.limit_site_cores(CPU_SHORTAGE_DIVISOR)?;
+                }
+                Self::CpuShortage if time == fault_times.end => fleet.limit_site_cores(1)?,
                 Self::Reconnect if time == fault_times.end => fleet.set_cuts(Vec::new())?,
                 _ if time == fault_start => fleet.set_cuts(cuts.clone())?,
                 _ => {}
