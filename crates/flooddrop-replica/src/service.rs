@@ -35,7 +35,7 @@ pub(crate) enum ConsensusInput {
 pub(crate) struct ServiceRole {
     /// Whether this replica has caught up since its start.
     pub(crate) is_serving: bool,
-    /// Set while Raft accepts commands.
+    /// Set while Raft accepts commands, or is about to after an election.
     pub(crate) leader_term: Option<u64>,
     /// On a leader, when it last received entries as a follower.
     pub(crate) last_append_time: Option<Instant>,

@@ -240,6 +240,7 @@ impl Member {
             result = self.send_heartbeats() => result,
             result = self.campaign_after_leases() => result,
             result = self.replace_failed_new_leaders(&context.peers) => result,
+            result = self.replace_disconnected_leaders(&context.peers) => result,
             result = self.confirm_reads(&context.peers) => result,
             result = self.compact_log(context.min_compaction_bytes) => result,
             result = self.report_outdated_replicas(&context.peers) => result,

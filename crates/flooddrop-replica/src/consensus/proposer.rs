@@ -3,7 +3,7 @@
 //! Raft's metrics change several times for each entry. Filtering them here, on Raft's thread, spares
 //! the service's thread as many wake-ups.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flooddrop_log::LogServer;
 use futures_util::StreamExt;
@@ -11,7 +11,7 @@ use futures_util::stream::{FuturesUnordered, SelectAll};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
 
-use super::{Member, has_caught_up, has_live_leader};
+use super::{HEARTBEAT_INTERVAL, LEADER_LEASE, Member, has_caught_up, has_live_leader};
 use crate::service::{ConsensusInput, ConsensusPort, ServiceRole};
 use crate::transport::{Peers, Request};
 use crate::types::Payload;
@@ -33,10 +33,11 @@ impl Member {
         // Awaiting a job here could deadlock with a service that waits to send its next input.
         let (mut jobs, mut leader) = (FuturesUnordered::new(), None);
         let mut applied_author = None;
+        let (mut election, mut awaits_lease) = (None, false);
         let notify_service = |job: fn(&mut LogServer, _)| self.service.run_job(job);
         loop {
             tokio::select! {
-                Some(input) = port.inputs.recv() => match input {
+                Some(input) = port.inputs.recv(), if !awaits_lease => match input {
                     ConsensusInput::Command(command) => {
                         let write = self.raft.client_write_many([Payload(command)], WriteOption::default());
                         write_results.push(write.await?);
@@ -66,6 +67,7 @@ impl Member {
                     role.refusal_count += 1;
                 },
                 result = metrics.changed() => result?,
+                () = tokio::time::sleep(HEARTBEAT_INTERVAL), if awaits_lease => {}
             }
             let metrics = metrics.borrow_watched();
             metrics.running_state.clone()?;
@@ -74,7 +76,7 @@ impl Member {
                 forwards.clear();
                 jobs.extend(leader.map(|_| notify_service(LogServer::record_leader_change)));
             }
-            // A new leader discards the requests that arrive before a majority has answered it.
+            // A new leader may have discarded the requests that arrived before a majority answered it.
             let last_author = metrics.last_applied.map(|log_id| log_id.leader_id);
             if std::mem::replace(&mut applied_author, last_author) != last_author {
                 jobs.push(notify_service(LogServer::record_leader_change));
@@ -86,6 +88,19 @@ impl Member {
                 .is_some_and(|time| Some(*time) <= last_refusal_time);
             let is_leader = metrics.state.is_leader() && has_live_leader(&metrics) && !is_refusing;
             role.is_serving |= is_leader || has_caught_up(&metrics);
+            // Raft takes no command until a majority has answered the winner of an election. Agents
+            // need that same round trip to repeat their requests, so they are told at once.
+            election.take_if(|(vote, _)| *vote != metrics.vote);
+            awaits_lease = role.is_serving
+                && metrics.state.is_leader()
+                && !has_live_leader(&metrics)
+                && metrics.last_quorum_acked.is_none()
+                && (election
+                    .get_or_insert_with(|| (metrics.vote, Instant::now()))
+                    .1)
+                    .elapsed()
+                    < LEADER_LEASE;
+            let is_leader = is_leader || awaits_lease;
             role.leader_term = is_leader.then_some(metrics.current_term);
             role.last_append_time = is_leader
                 .then(|| self.store.last_follower_append_time())

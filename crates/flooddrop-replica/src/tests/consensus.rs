@@ -306,44 +306,96 @@ async fn many_random_faults_on_starved_threads_lose_no_saved_rule() {
     }
 }
 
-/// Kills leaders in a row, each new one between its first append and that append's commit.
+/// The lease, the pre-vote and the vote would take at least 1.4 s.
+const MAX_FAST_ELECTION_DURATION: Duration = Duration::from_millis(1300);
+const WAN_RTT: Duration = Duration::from_millis(200);
+
+fn build_wan_conditions(cuts: Vec<Cut>) -> Conditions {
+    Conditions {
+        wan_rtt_ms: WAN_RTT.as_secs_f64() * 1e3,
+        cuts,
+        ..Conditions::default()
+    }
+}
+
+/// Returns the index of the replica that succeeds `leader`, as soon as it has won.
+async fn wait_for_successor(cluster: &Cluster, leader: usize) -> usize {
+    let has_won = |index: &usize| {
+        let state = cluster.get_lifecycle(*index).state();
+        state
+            .get_member()
+            .is_ok_and(|member| member.raft.is_leader())
+    };
+    let find_winner = async || (0..5).filter(|index| *index != leader).find(has_won);
+    wait_until("an election is won", find_winner).await
+}
+
+/// A busy machine can delay any one election, so the test repeats it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killed_leader_is_replaced_at_once_and_its_successor_takes_requests_before_its_lease() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.fleet.set_conditions(&build_wan_conditions(vec![]));
+    let mut attempts = Vec::new();
+    for _ in 0..5 {
+        cluster.save_rules(1).await;
+        let [leader] = cluster.list_from_leader().await;
+        let failure_time = std::time::Instant::now();
+        cluster.kill_replicas([leader]).await;
+        let successor = wait_for_successor(&cluster, leader).await;
+        let duration = failure_time.elapsed();
+        let state = cluster.get_lifecycle(successor).state();
+        let member = state.get_member().unwrap();
+        let takes_requests = async || {
+            let job = member.service().run_job(|it, _| it.get_statistics());
+            (job.await.unwrap().egress_budget_bytes_per_s > 0).then_some(())
+        };
+        wait_until("the successor takes requests", takes_requests).await;
+        let has_lease = member.metrics().last_quorum_acked.is_some();
+        if duration < MAX_FAST_ELECTION_DURATION && !has_lease {
+            return;
+        }
+        attempts.push((duration, has_lease));
+        cluster.start_replicas([leader]).await;
+        cluster.check_replicas().await;
+    }
+    panic!("{attempts:?}");
+}
+
+/// Cuts off and kills leaders in a row, each new one between its first append and that append's commit.
 ///
 /// A busy machine can let a leader commit before it is killed. That election is not measured.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_that_fails_before_its_first_commit_is_replaced_without_waiting_for_its_lease() {
     const MAX_FAILURE_COUNT: usize = 20;
-    // The lease, the pre-vote and the vote would take at least 1.4 s.
-    const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1300);
-    let (mut cluster, wan_rtt) = (Cluster::start(5).await, Duration::from_millis(200));
-    cluster.fleet.set_conditions(&Conditions {
-        wan_rtt_ms: wan_rtt.as_secs_f64() * 1e3,
-        ..Conditions::default()
-    });
+    let mut cluster = Cluster::start(5).await;
+    cluster.fleet.set_conditions(&build_wan_conditions(vec![]));
     cluster.save_rules(1).await;
     let ([mut leader], mut stopped) = (cluster.list_from_leader().await, None);
     let mut durations = Vec::new();
     for _ in 0..MAX_FAILURE_COUNT {
         let has_committed = cluster.get_status(leader).await.ready;
+        // The followers must not see its connections close.
+        let cut = Cut {
+            inside: vec![Selector::Server(
+                cluster.load_config(leader).node.identity.server,
+            )],
+            ..Cut::default()
+        };
+        (cluster.fleet).set_conditions(&build_wan_conditions(vec![cut]));
         let failure_time = std::time::Instant::now();
         cluster.kill_replicas([leader]).await;
         cluster.start_replicas(stopped.replace(leader)).await;
-        let has_won = |index: &usize| {
-            let state = cluster.get_lifecycle(*index).state();
-            state
-                .get_member()
-                .is_ok_and(|member| member.raft.is_leader())
-        };
-        let find_winner = async || (0..5).filter(|index| *index != leader).find(has_won);
-        leader = wait_until("an election is won", find_winner).await;
+        leader = wait_for_successor(&cluster, leader).await;
         durations.extend((!has_committed).then(|| failure_time.elapsed()));
         if durations.len() == 3 {
             break;
         }
-        tokio::time::sleep(wan_rtt * 3 / 4).await;
+        tokio::time::sleep(WAN_RTT * 3 / 4).await;
     }
     assert!(
-        durations.iter().any(|it| *it < MAX_ELECTION_DURATION),
+        durations.iter().any(|it| *it < MAX_FAST_ELECTION_DURATION),
         "{durations:?}"
     );
+    cluster.fleet.set_conditions(&build_wan_conditions(vec![]));
     cluster.check_replicas().await;
 }

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
@@ -13,7 +13,7 @@ use flooddrop_net::{Connection, Network, Service};
 use futures_util::future::join_all;
 use futures_util::stream;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 
 use super::framing::{PROGRESS_INTERVAL, receive_message, send_messages};
@@ -32,6 +32,8 @@ pub(crate) struct Peers {
     config: Arc<ReplicaConfig>,
     network: Network,
     replicas: Arc<[Peer]>,
+    /// Changes whenever an inbound connection has closed.
+    disconnections: watch::Sender<()>,
 }
 
 impl Peers {
@@ -42,13 +44,35 @@ impl Peers {
             sessions: Arc::default(),
             is_upgraded: Arc::default(),
             last_call_time: Mutex::default(),
+            inbound_count: AtomicUsize::new(0),
             observed_log: Mutex::default(),
         };
         Self {
             config: Arc::new(config.clone()),
             network: network.clone(),
             replicas: config.node.replicas.iter().map(create_peer).collect(),
+            disconnections: watch::Sender::new(()),
         }
+    }
+
+    /// Counts an inbound connection of `server` for as long as `serving` runs.
+    pub(super) async fn track_connection<T>(
+        &self,
+        server: ServerId,
+        serving: impl Future<Output = T>,
+    ) -> T {
+        let Ok(peer) = self.get_peer(server) else {
+            return serving.await;
+        };
+        peer.inbound_count.fetch_add(1, Ordering::Relaxed);
+        let result = serving.await;
+        peer.inbound_count.fetch_sub(1, Ordering::Relaxed);
+        self.disconnections.send_replace(());
+        result
+    }
+
+    pub(crate) fn watch_disconnections(&self) -> watch::Receiver<()> {
+        self.disconnections.subscribe()
     }
 
     pub(crate) fn fleet_id(&self) -> u64 {
@@ -105,6 +129,8 @@ pub(crate) struct Peer {
     is_upgraded: Arc<AtomicBool>,
     /// When this replica last received a request from the peer.
     last_call_time: Mutex<Option<Instant>>,
+    /// The open connections from the peer.
+    inbound_count: AtomicUsize,
     observed_log: Mutex<Option<ObservedLog>>,
 }
 
@@ -250,6 +276,10 @@ impl Peer {
         self.last_call_time
             .lock()
             .is_some_and(|time| time.elapsed() < duration)
+    }
+
+    pub(crate) fn is_disconnected(&self) -> bool {
+        self.inbound_count.load(Ordering::Relaxed) == 0
     }
 
     /// Opens any connection that is closed, so that the next election finds it ready.

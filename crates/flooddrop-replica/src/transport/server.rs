@@ -56,10 +56,17 @@ pub(crate) async fn serve_connection(
         .boxed()
         .try_buffer_unordered(MAX_CONCURRENT_REQUESTS)
         .try_for_each(|reply| queue.send(reply).err_into());
-    tokio::select! {
-        result = send_messages(sender, replies) => Ok(result?),
-        result = queue_replies => result,
-    }
+    let serving = async {
+        tokio::select! {
+            result = send_messages(sender, replies) => Ok(result?),
+            result = queue_replies => result,
+        }
+    };
+    (lifecycle
+        .context()
+        .peers
+        .track_connection(peer.server, serving))
+    .await
 }
 
 /// Checks what holds for every correct sender. A stale epoch or node ID is normal during a rejoin.
