@@ -57,6 +57,7 @@ impl std::fmt::Debug for Request {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+#[expect(clippy::struct_excessive_bools, reason = "the flags are independent")]
 pub(super) struct PendingRequest {
     pub(super) submission: Submission,
     /// The bearer token of an operator's request.
