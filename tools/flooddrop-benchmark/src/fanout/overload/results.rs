@@ -176,7 +176,7 @@ pub(super) fn add_results(
     match trial {
         Trial::KillLeader => results.add_recovery(fault_times.start, NO_TARGET),
         Trial::Overload | Trial::OverloadSlowLink | Trial::CpuShortage => {
-            results.add_recovery(fault_times.end, 5000.0)
+            results.add_recovery(fault_times.end, 5000.0);
         }
         Trial::Steady => results.add_spread(),
         Trial::Import => results.add_import(),
