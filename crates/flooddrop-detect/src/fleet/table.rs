@@ -39,6 +39,8 @@ const URGENT_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const URGENT_BURST_COUNT: u32 = 16;
 /// The encoded size of a query's keys. One key of any valid size is always accepted.
 const MAX_QUERY_BYTES: usize = 4096;
+/// An excess below this part of the fleet's threshold is sampling noise: by default, 10 samples a second.
+const MIN_EXCESS_DIVISOR: u64 = 1000;
 const MAX_PENDING_COUNT: usize = 4096;
 
 #[derive(Debug, Default)]
@@ -283,6 +285,16 @@ impl KeyTable {
             }
         };
         let keys = self.keys.values().filter(is_renewed);
+        keys.flat_map(Key::iter_destinations).collect_vec().into()
+    }
+
+    /// Returns the destinations whose suspects have a flood verdict at this site, or twice their usual rate.
+    pub(crate) fn collect_flooded_destinations(&self, now: MonotonicTime) -> PrefixSet {
+        let keys = self.keys.values().filter(|key| {
+            let min_pps = (key.matched_pps / 2).max(key.count.threshold_pps / MIN_EXCESS_DIVISOR);
+            key.has_evidence(now)
+                || u64::try_from(key.count.excess_pps).is_ok_and(|pps| pps > min_pps)
+        });
         keys.flat_map(Key::iter_destinations).collect_vec().into()
     }
 

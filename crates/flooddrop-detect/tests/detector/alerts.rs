@@ -1,7 +1,7 @@
 //! Attack records, alerts and overload limits.
 
-use flooddrop_core::{Action, Origin, Policy, Rule, RuleId};
-use flooddrop_detect::{AttackEventKind, AttackStatus};
+use flooddrop_core::{Action, Evidence, Origin, Policy, Rule, RuleId, SiteId};
+use flooddrop_detect::{AttackEventKind, AttackStatus, Confirmation, KeyState, NewRule, Suspect};
 
 use crate::site::{RANDOM_UDP, SYN_FLOOD, TestSite, WEB, override_fields};
 
@@ -270,4 +270,47 @@ fn excess_omits_the_normal_traffic_that_an_operator_rule_drops() {
     for pps in [attack.excess_pps, attack.peak_pps, attack.peak_bps / 800] {
         assert!((2_500_000..3_800_000).contains(&pps), "{attack:?}");
     }
+}
+
+/// Returns the attacks of a site that gets `flood_pps` of SYNs while another site challenges them.
+fn count_attacks_under_foreign_challenge(flood_pps: f64) -> usize {
+    let mut site = TestSite::new(4);
+    for detector in &mut site.detectors {
+        detector.set_site_count(2);
+        detector.set_policy(&Policy {
+            protected_prefixes: vec!["198.18.0.0/15".parse().unwrap()],
+            ..Policy::default()
+        });
+    }
+    site.add_flow(4e6, &override_fields(WEB, "dst_addr = '198.18.0.1'"));
+    site.run_for(8000);
+    let new_rule = NewRule {
+        matcher: "dst_addr=198.18.0.1 protocol=tcp tcp_flags=S/SA"
+            .parse()
+            .unwrap(),
+        action: Action::Challenge,
+        evidence: Evidence::default(),
+    };
+    let state = KeyState {
+        victim: "198.18.0.1".parse().unwrap(),
+        suspects: Suspect::from_matches(Action::Challenge, &[&new_rule.matcher], true),
+        confirmation: Confirmation {
+            has_site_rule: true,
+            total_pps: 0,
+        },
+    };
+    site.install_rule(RuleId::Global, SiteId(1), new_rule);
+    let syns = override_fields(WEB, "dst_addr = '198.18.0.1'; tcp_flags = 'S'");
+    site.add_flow(flood_pps, &syns);
+    for _ in 0..4 {
+        site.detectors[0].add_key_states(site.now, vec![state.clone()]);
+        site.run_for(1000);
+    }
+    site.detectors[0].list_attacks().len()
+}
+
+#[test]
+fn clients_that_another_sites_challenge_matches_are_no_attack() {
+    assert_eq!(count_attacks_under_foreign_challenge(0.0), 0);
+    assert_eq!(count_attacks_under_foreign_challenge(400e3), 1);
 }

@@ -1,6 +1,6 @@
 //! Reports a site's suspects and rules, and renews the rules of confirmed keys.
 
-use flooddrop_core::Field;
+use flooddrop_core::{Action, Field};
 use itertools::Itertools;
 
 use crate::decision::Decision;
@@ -99,6 +99,8 @@ impl Detector {
                     .keys
                     .collect_renewed_destinations(round.now, cause)
             });
+        let flooded = self.fleet.keys.collect_flooded_destinations(round.now);
+        let attacked = self.attacks.collect_victims(|_| true);
         for ActiveRule { rule, victim, .. } in &others {
             let destination = rule.matcher.dst_addr.unwrap_or(*victim);
             let is_in = |set: &PrefixSet| set.intersect_prefix(destination).next().is_some();
@@ -108,6 +110,10 @@ impl Detector {
                 continue;
             } else if rule.id.is_local() {
                 decision.fleet.local_renewals.push(rule.id);
+            }
+            // A challenge also matches the clients of a site that the flood does not reach.
+            if rule.action == Action::Challenge && !is_in(&flooded) && !is_in(&attacked) {
+                continue;
             }
             let (evidence, matches) = (rule.evidence.clone().unwrap_or_default(), [&rule.matcher]);
             self.attacks
