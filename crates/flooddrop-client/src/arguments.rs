@@ -43,7 +43,7 @@ pub(crate) struct WriteOptions {
     pub(crate) is_dry_run: bool,
 }
 
-fn parse_text<const MAX_BYTES: usize>(text: &str) -> Result<String> {
+pub(crate) fn parse_text<const MAX_BYTES: usize>(text: &str) -> Result<String> {
     ensure!(
         text.len() <= MAX_BYTES,
         "it has {} bytes, but the limit is {MAX_BYTES}",
@@ -87,12 +87,14 @@ impl WriteOptions {
     }
 
     pub(crate) fn get_user(&self) -> Option<String> {
-        self.user.clone().or_else(|| {
-            ["SUDO_USER", "USER", "LOGNAME"]
-                .into_iter()
-                .find_map(|name| env::var(name).ok())
-        })
+        self.user.clone().or_else(get_login_name)
     }
+}
+
+pub(crate) fn get_login_name() -> Option<String> {
+    ["SUDO_USER", "USER", "LOGNAME"]
+        .into_iter()
+        .find_map(|name| env::var(name).ok())
 }
 
 /// The time range of a search.

@@ -1,6 +1,7 @@
 //! Requests to one agent's HTTP API.
 
 use std::fmt::Display;
+use std::io::Read;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::query::QueryParameters;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Above the 10 s in which an agent answers a write, and the wait of `watch`.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the transfer of what a stream has buffered by its end.
+const STREAM_ALLOWANCE: Duration = Duration::from_mins(2);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_BYTES: u64 = 1 << 30;
 /// The log uploads no shorter list in parts, since its JSON is longer than its encoding.
@@ -118,6 +121,29 @@ impl Client {
     ) -> Result<Value> {
         let request = self.prepare_request(self.agent.post(self.build_url(path)), query);
         parse_body(&self.read_response(request.send(body.to_string()), "")?)
+    }
+
+    /// Sends a `POST` whose reply takes about `duration`, and returns the reader of its body.
+    pub(crate) fn open_stream(
+        &self,
+        path: &str,
+        query: &QueryParameters,
+        body: &Value,
+        duration: Duration,
+    ) -> Result<impl Read + use<>> {
+        let request = self.prepare_request(self.agent.post(self.build_url(path)), query);
+        let request = (request.config().timeout_global(None))
+            .timeout_recv_response(Some(duration.saturating_add(STREAM_ALLOWANCE)))
+            .timeout_recv_body(Some(duration.saturating_add(STREAM_ALLOWANCE)))
+            .build();
+        match request.send(body.to_string()) {
+            Ok(response) if response.status().is_success() => {
+                Ok(response.into_body().into_reader())
+            }
+            result => Err(self
+                .read_response(result, "")
+                .expect_err("the status is no success")),
+        }
     }
 
     /// A long list can take the log more than one request's timeout. It is sent again with the same
@@ -285,7 +311,7 @@ fn build_tls_config(authority_pem: &str) -> Result<TlsConfig> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Read, Write};
+    use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
     use super::*;

@@ -38,6 +38,13 @@ pub(crate) fn format_quantity(value: &Value) -> String {
     value.as_f64().map(format_count).unwrap_or_default()
 }
 
+pub(crate) fn format_field_value(name: &str, value: &Value) -> String {
+    match value.as_u64() {
+        Some(bytes) if name == "payload_prefix" => format!("{bytes:#010x}"),
+        _ => format_text(value),
+    }
+}
+
 /// Formats a match or a header as the `FIELD=VALUE` terms that the commands accept.
 pub(crate) fn format_fields(fields: &Value) -> String {
     let Some(fields) = fields.as_object() else {
@@ -45,11 +52,7 @@ pub(crate) fn format_fields(fields: &Value) -> String {
     };
     let mut terms = String::new();
     for (name, value) in fields {
-        let text = match value.as_u64() {
-            Some(bytes) if name == "payload_prefix" => format!("{bytes:#010x}"),
-            _ => format_text(value),
-        };
-        terms.extend([" ", name, "=", &text]);
+        terms.extend([" ", name, "=", &format_field_value(name, value)]);
     }
     terms.strip_prefix(' ').unwrap_or("any").to_owned()
 }

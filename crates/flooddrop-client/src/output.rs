@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use comfy_table::{ColumnConstraint, ContentArrangement, Table, presets};
+use comfy_table::{ColumnConstraint, ContentArrangement, Row, Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -96,14 +96,15 @@ pub(crate) fn format_properties<'a>(
     )
 }
 
-fn align_rows<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> String {
+pub(crate) fn align_rows(rows: impl Iterator<Item = impl Into<Row>>) -> String {
     const MIN_WRAPPED_WIDTH: usize = 30;
     let mut table = Table::new();
     table.load_style(presets::NOTHING).add_rows(rows);
+    let column_count = table.column_count();
     let fixed_width: usize = table
         .column_max_content_widths()
         .iter()
-        .take(N - 1)
+        .take(column_count.saturating_sub(1))
         .map(|width| usize::from(*width) + 2)
         .sum();
     if table
@@ -114,7 +115,7 @@ fn align_rows<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> String
     }
     for column in table.column_iter_mut() {
         column.set_padding((0, 2));
-        if column.index + 1 < N {
+        if column.index + 1 < column_count {
             column.set_constraint(ColumnConstraint::ContentWidth);
         }
     }

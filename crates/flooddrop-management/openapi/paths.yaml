@@ -193,6 +193,43 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/top:
+    post:
+      operationId: measureTop
+      summary: Measure the heaviest traffic of this server, a site or the fleet
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/TopRequest" } } }
+      responses:
+        "200":
+          description: At least one server has answered
+          content: { application/json: { schema: { $ref: "#/components/schemas/Top" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/captures:
+    post:
+      operationId: capturePackets
+      summary: Stream the bytes of matching packets. It needs an operator's token without prefixes
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CaptureRequest" } } }
+      responses:
+        "200":
+          description: The servers are capturing. The comments of the final statistics block say what the file lacks
+          content: { application/x-pcapng: {} }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/events:
     get:
       operationId: listEvents
@@ -267,7 +304,7 @@ paths:
   /v1/attacks/{id}/pcap:
     get:
       operationId: exportEvidence
-      summary: Export an attack's example headers
+      summary: Export an attack's example headers, as rebuilt packets in which only the match fields are real
       parameters:
         - $ref: "#/components/parameters/AttackId"
       responses:

@@ -677,3 +677,60 @@ RaiseRequest:
   additionalProperties: false
   properties:
     force: { type: boolean, description: Proceed even if servers do not confirm the level }
+TopRequest:
+  type: object
+  additionalProperties: false
+  properties:
+    match: { $ref: "#/components/schemas/Match" }
+    site: { type: [string, "null"], description: "A name or a number. Without it and all_sites, only this server answers" }
+    all_sites: { type: boolean }
+    by:
+      type: [array, "null"]
+      minItems: 1
+      maxItems: 6
+      uniqueItems: true
+      default: [dst_addr, protocol, dst_port]
+      description: dns_name needs an operator's token without prefixes
+      items: { enum: [dst_addr, src_addr, src_prefix, protocol, src_port, dst_port, length, ttl, tcp_window, icmp_type, icmp_code, fragment, payload_prefix, tcp_flags, connection, dns_name] }
+    limit: { type: [integer, "null"], minimum: 1, maximum: 200, default: 20 }
+    duration_ms: { type: [integer, "null"], minimum: 100, maximum: 10000, default: 1000 }
+CaptureRequest:
+  type: object
+  additionalProperties: false
+  properties:
+    match: { $ref: "#/components/schemas/Match" }
+    site: { type: [string, "null"], description: "A name or a number. Without it and all_sites, only this server answers" }
+    all_sites: { type: boolean }
+    count: { type: [integer, "null"], minimum: 1, maximum: 100000, default: 10000 }
+    duration_ms: { type: [integer, "null"], minimum: 100, maximum: 600000, default: 30000 }
+TopRates:
+  type: object
+  required: [pps, bps, dropped_pps]
+  properties:
+    pps: { type: number, description: Includes dropped packets }
+    bps: { $ref: "#/components/schemas/Count" }
+    dropped_pps: { type: number }
+Top:
+  type: object
+  required: [rows, total, server_count, unreachable_sites, incomplete_sites, missing_servers, warnings]
+  properties:
+    rows:
+      type: array
+      description: Heaviest first
+      items:
+        type: object
+        required: [key, pps, bps, dropped_pps]
+        properties:
+          key: { type: object, additionalProperties: { type: [string, integer, "null"] }, description: "A value for each of by; null if the packets lack the field" }
+          pps: { type: number }
+          bps: { $ref: "#/components/schemas/Count" }
+          dropped_pps: { type: number }
+    total: { $ref: "#/components/schemas/TopRates" }
+    server_count: { $ref: "#/components/schemas/OptionalCount", description: The servers that answered. Null for a token with prefixes }
+    unreachable_sites: { type: array, items: { type: string } }
+    incomplete_sites: { type: array, items: { type: string }, description: The sites at which some servers did not answer }
+    missing_servers:
+      type: [array, "null"]
+      description: Those servers. Null for a token with prefixes
+      items: { type: object, required: [name, error], properties: { name: { type: string }, error: { type: string } } }
+    warnings: { type: array, items: { type: string }, description: One sentence for each thing that the answer lacks }

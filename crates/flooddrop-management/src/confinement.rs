@@ -23,6 +23,10 @@ impl Confinement {
         !self.0.is_empty()
     }
 
+    pub(crate) fn iter_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.0.iter().copied()
+    }
+
     pub(crate) fn includes_match(&self, matcher: &Match) -> bool {
         !self.is_confined() || covers_destinations(self.0.iter(), matcher)
     }

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `api` | The HTTP handlers |
 //! | `fleet` | Asks other servers, and answers them |
+//! | `inspection` | Runs `top` and captures |
 //! | `attacks` | Agrees on attack IDs within the site, and sends webhooks |
 //! | `query` | The messages between servers |
 //! | `history` | The stored entries |
@@ -24,6 +25,7 @@ mod events;
 mod fixtures;
 mod fleet;
 mod history;
+mod inspection;
 mod management;
 mod query;
 mod rule_search;

@@ -9,6 +9,7 @@ mod data_planes;
 mod fleet;
 mod floods;
 mod history_faults;
+mod inspection;
 mod large_batches;
 mod other_sites;
 mod overload;

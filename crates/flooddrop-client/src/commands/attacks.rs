@@ -15,12 +15,14 @@ use crate::format::{
 use crate::output::{format_properties, format_table};
 use crate::query::QueryParameters;
 
+const PCAP_NOTE: &str = "note: the packets are rebuilt from samples. Only their addresses, protocol, ports or ICMP type, length, TTL, TCP flags and window, fragment state and first 4 payload bytes are real. `flooddrop capture` has real bytes.";
+
 #[derive(Debug, clap::Args)]
 pub(super) struct AttacksCommand {
     /// The attack to show
     #[arg(value_parser = parse_path_segment, conflicts_with_all = ["site", "active", "address", "since", "until", "limit"])]
     id: Option<String>,
-    /// Write the attack's example headers to a pcap file
+    /// Write a pcap file of packets rebuilt from the sampled header fields. `capture` has real bytes
     #[arg(long, value_name = "FILE", requires = "id")]
     pcap: Option<PathBuf>,
     /// Only this site, and all of its attacks
@@ -60,6 +62,7 @@ impl AttacksCommand {
                 &QueryParameters::default(),
             )?;
             std::fs::write(&path, response.body()).with_context(|| path.display().to_string())?;
+            eprintln!("{PCAP_NOTE}");
         }
         session.output.print_result(
             &session.client.get_json(&format!("/v1/attacks/{id}"))?,

@@ -4,11 +4,13 @@ mod adoption;
 mod allow;
 mod attacks;
 mod blackhole;
+mod capture;
 mod existing_rules;
 mod explain;
 mod feed;
 mod history;
 mod host;
+mod inspection_scope;
 mod overrides;
 mod policy;
 mod policy_changes;
@@ -22,6 +24,7 @@ mod site_names;
 mod status;
 mod suppression;
 mod token;
+mod top;
 mod upgrade;
 mod upstream;
 mod watch;
@@ -48,6 +51,16 @@ pub enum ClientCommand {
         after_help = "Examples:\n  flooddrop attacks --active\n  flooddrop attacks --address 198.18.0.1 --since 7d\n  flooddrop attacks 0-5f3a9c0d12e4b687 --pcap evidence.pcap"
     )]
     Attacks(attacks::AttacksCommand),
+    /// Show the heaviest traffic, live on a terminal
+    #[command(
+        after_help = "Examples:\n  flooddrop top --all-sites\n  flooddrop top dst_addr=198.18.0.1 --by src_prefix --site ams\n  flooddrop top dst_port=53 --by dns_name --json"
+    )]
+    Top(top::TopCommand),
+    /// Write the bytes of matching packets, dropped ones included, as pcapng
+    #[command(
+        after_help = "Examples:\n  flooddrop capture dst_addr=198.18.0.1 --site ams --output flood.pcapng\n  flooddrop capture dst_port=53 --count 20 --output - | tshark -r -"
+    )]
+    Capture(capture::CaptureCommand),
     /// Name the rule or allowlist entry that decides a packet
     #[command(
         after_help = "Example:\n  flooddrop explain src_addr=192.0.2.7 dst_addr=198.18.0.1 protocol=tcp dst_port=443 tcp_flags=S length=60"
@@ -136,6 +149,8 @@ impl ClientCommand {
         match self {
             Self::Status(command) => command.execute(session),
             Self::Attacks(command) => command.execute(session),
+            Self::Top(command) => command.execute(session),
+            Self::Capture(command) => command.execute(session),
             Self::Explain(command) => command.execute(session),
             Self::Rule(command) => command.execute(session),
             Self::Feed(command) => command.execute(session),

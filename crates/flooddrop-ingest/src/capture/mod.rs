@@ -2,6 +2,7 @@
 
 mod frames;
 mod pcapng;
+mod pcapng_writer;
 mod write;
 
 use std::fs::File;
@@ -14,6 +15,7 @@ use flooddrop_core::{PacketHeader, protocol};
 
 pub use self::frames::{CaptureError, Frame, visit_frames};
 pub use self::pcapng::MAX_RECORD_BYTES;
+pub use self::pcapng_writer::{PcapNgEncoder, PcapNgPacket, get_link_type_number};
 pub use self::write::write_pcap;
 use crate::sflow::{self, FlowSample};
 

@@ -52,13 +52,6 @@ impl Rates {
             dropped_pps: if is_dropped { pps } else { 0.0 },
         }
     }
-
-    /// Multiplies each rate by `factor`.
-    pub fn scale(&mut self, factor: f64) {
-        self.pps *= factor;
-        self.bps *= factor;
-        self.dropped_pps *= factor;
-    }
 }
 
 /// The content of a table.
@@ -68,6 +61,18 @@ pub struct TopRows {
     pub rows: Vec<(Key, Rates)>,
     /// All packets, also those of omitted rows and those without a DNS name.
     pub total: Rates,
+}
+
+impl TopRows {
+    /// Turns the sums over `seconds` into rates.
+    pub fn divide_rates(&mut self, seconds: f64) {
+        let rows = self.rows.iter_mut().map(|(_, rates)| rates);
+        for rates in rows.chain([&mut self.total]) {
+            rates.pps /= seconds;
+            rates.bps /= seconds;
+            rates.dropped_pps /= seconds;
+        }
+    }
 }
 
 /// Sums rates by key, in bounded memory.

@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "flooddrop-token";
 const REQUEST_TIMEOUT_MS = 12_000;
+const DOWNLOAD_TIMEOUT_MS = 120_000;
 
 let readController = new AbortController();
 
@@ -38,13 +39,42 @@ export function setToken(token) {
  * @param {Record<string, string>} headers
  */
 export async function sendRequest(path, parameters = {}, method = "GET", headers = {}) {
+  const signal = createSignal(method === "GET", REQUEST_TIMEOUT_MS);
+  return fetchResponse(path, parameters, { method, headers, signal });
+}
+
+/**
+ * Sends a `POST` that changes nothing. Without `durationMs` it is a read, which a change of the view aborts.
+ * @param {string} path
+ * @param {object} body
+ * @param {Record<string, string>} parameters
+ */
+export async function postJson(path, body, parameters = {}, durationMs = 0) {
+  const timeoutMs = durationMs > 0 ? durationMs + DOWNLOAD_TIMEOUT_MS : REQUEST_TIMEOUT_MS;
+  const signal = createSignal(durationMs === 0, timeoutMs);
+  return fetchResponse(path, parameters, { method: "POST", body: JSON.stringify(body), signal });
+}
+
+/**
+ * @param {boolean} isRead
+ * @param {number} timeoutMs
+ */
+function createSignal(isRead, timeoutMs) {
+  const timeout = AbortSignal.timeout(timeoutMs);
+  return isRead ? AbortSignal.any([timeout, readController.signal]) : timeout;
+}
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} parameters
+ * @param {RequestInit} options
+ */
+async function fetchResponse(path, parameters, options) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== ""));
-  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`${path}?${query}`, {
-    method,
-    headers: { ...headers, Authorization: `Bearer ${getToken()}` },
+    ...options,
+    headers: { ...options.headers, Authorization: `Bearer ${getToken()}` },
     cache: "no-store",
-    signal: method === "GET" ? AbortSignal.any([timeout, readController.signal]) : timeout,
   });
   if (!response.ok) {
     const body = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));

@@ -11,6 +11,7 @@ import {
   createMatch,
   createTable,
   createTile,
+  saveFile,
 } from "./dom.js";
 import {
   formatDateTime,
@@ -153,9 +154,7 @@ export function createVictimTable(victims, siteNames) {
 /** @param {string} id */
 async function downloadEvidence(id) {
   try {
-    const href = URL.createObjectURL(await (await sendRequest(`v1/attacks/${id}/pcap`)).blob());
-    Object.assign(createElement("a", ""), { href, download: `attack-${id}.pcap` }).click();
-    URL.revokeObjectURL(href);
+    saveFile(await (await sendRequest(`v1/attacks/${id}/pcap`)).blob(), `attack-${id}.pcap`);
   } catch (error) {
     alert(describeError(error));
   }
@@ -308,6 +307,15 @@ export async function loadAttack(id) {
     createSection("Sampled packets", [
       createHeaderTable(attack.evidence),
       createButton("", () => downloadEvidence(attack.id), "Download pcap"),
+      createElement(
+        "p",
+        "muted",
+        "The pcap is rebuilt from sampled header fields: only the fields that a rule can match are real. A capture has real bytes.",
+      ),
+      createLink(
+        `#top?${new URLSearchParams({ match: `dst_addr=${attack.victim}`, site_name: attack.site_name ?? "" })}`,
+        "Show or capture the victim's traffic now",
+      ),
     ]),
     createSection("Timeline", [createHistoryTable(timeline.entries)]),
   ];

@@ -55,6 +55,16 @@ export function createLink(href, ...children) {
 }
 
 /**
+ * @param {Blob} content
+ * @param {string} name
+ */
+export function saveFile(content, name) {
+  const href = URL.createObjectURL(content);
+  Object.assign(createElement("a", ""), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+/**
  * Makes the children of `parent` equal to `children`, keeping the existing elements where possible,
  * so that a refresh disturbs neither the focus, a text selection nor a scroll position.
  * @param {Element} parent

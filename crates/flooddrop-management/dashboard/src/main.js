@@ -14,6 +14,7 @@ import { bindForm, buildLink, fillForm, getRoute } from "./route.js";
 import { loadServers } from "./sites.js";
 import { loadSuppressions } from "./suppressions.js";
 import { refreshTokenOverview } from "./token-overview.js";
+import { downloadCapture, loadTop } from "./top.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 /** A site's details cost one connection to each of its servers. */
@@ -26,6 +27,9 @@ const AGE_CHECK_INTERVAL_MS = 250;
 /** @type {Record<string, Panel[]>} */
 const VIEWS = {
   overview: [],
+  top: [
+    { id: "top-list", loadContent: loadTop, intervalMs: REFRESH_INTERVAL_MS, hasFixedCost: true },
+  ],
   rules: [
     { id: "rule-list", loadContent: searchRules, intervalMs: REFRESH_INTERVAL_MS },
     {
@@ -44,7 +48,7 @@ const VIEWS = {
 };
 
 const dialog = getTypedElement("details", HTMLDialogElement);
-const searchForms = ["rule-search", "history-search"].map((id) =>
+const searchForms = ["top-search", "rule-search", "history-search"].map((id) =>
   getTypedElement(id, HTMLFormElement),
 );
 let routeController = new AbortController();
@@ -168,6 +172,7 @@ getElement("sign-in").onsubmit = (event) => {
   changeToken(input.value);
   input.value = "";
 };
+getElement("capture-form").onsubmit = downloadCapture;
 getElement("sign-out").onclick = () => changeToken("");
 dialog.onclose = () => {
   const { attack, site } = getRoute().parameters;

@@ -198,3 +198,19 @@ export interface Traffic {
   passed_pps: number[];
   dropped_pps: number[];
 }
+
+export interface TopRates {
+  pps: number;
+  bps: number;
+  dropped_pps: number;
+}
+
+export interface TopRow extends TopRates {
+  key: Record<string, string | number | null>;
+}
+
+export interface Top {
+  rows: TopRow[];
+  total: TopRates;
+  warnings: string[];
+}

@@ -77,12 +77,33 @@ export async function importRules(fleet, ruleCount) {
 }
 
 /**
- * Returns the XDR words of one flow sample: an NTP reply, sampled at 1 in 5,000.
+ * Returns the words of an NTP reply.
  * @param {number} victimIndex The offset of the destination from 198.18.0.1.
  */
-function buildFlowSample(victimIndex) {
+function buildNtpReply(victimIndex) {
   const ipHeader = [0x450001d4, 0, 0x32110000, randomInt(2 ** 32), 0xc6120001 + victimIndex];
-  const packet = [...ipHeader, (123 << 16) | randomInt(1024, 65_536), 448 << 16, 0x9700032a];
+  return [...ipHeader, (123 << 16) | randomInt(1024, 65_536), 448 << 16, 0x9700032a];
+}
+
+/**
+ * Returns the words of a padded DNS query to 198.18.0.1.
+ * @param {string[]} labels
+ */
+export function buildDnsQuery(labels) {
+  const name = Buffer.alloc(64);
+  name.write(
+    `${labels.map((label) => String.fromCharCode(label.length) + label).join("")}\0\0\x01\0\x01`,
+  );
+  const words = Array.from({ length: 16 }, (_, index) => name.readUInt32BE(4 * index));
+  const ipHeader = [0x45000068, 0, 0x32110000, 0xc0000207, 0xc6120001];
+  return [...ipHeader, (4000 << 16) | 53, 84 << 16, 0x100, 1 << 16, 0, ...words];
+}
+
+/**
+ * Returns the XDR words of one flow sample, at 1 in 5,000.
+ * @param {number[]} packet
+ */
+function buildFlowSample(packet) {
   const rawHeaderRecord = [11, 468, 0, 4 * packet.length, ...packet];
   const sample = [0, 0, 5000, 0, 0, 0, 0, 1, 1, 4 * rawHeaderRecord.length, ...rawHeaderRecord];
   return [1, 4 * sample.length, ...sample];
@@ -93,11 +114,23 @@ function buildFlowSample(victimIndex) {
  * @param {string} sflowAddress
  * @param {AbortSignal} signal
  */
-export async function reportFlood(sflowAddress, signal, victimIndex = 0) {
+export function reportFlood(sflowAddress, signal, victimIndex = 0) {
+  return reportPackets(sflowAddress, signal, () =>
+    Array.from({ length: 20 }, () => buildNtpReply(victimIndex)),
+  );
+}
+
+/**
+ * Reports the packets of `buildBatch` every 10 ms until `signal` aborts, for a minute at most.
+ * @param {string} sflowAddress
+ * @param {AbortSignal} signal
+ * @param {() => number[][]} buildBatch
+ */
+export async function reportPackets(sflowAddress, signal, buildBatch) {
   const { hostname, port } = new URL(`udp://${sflowAddress}`);
   const socket = createSocket("udp4");
   for (let sequence = 0; sequence < MAX_FLOOD_DATAGRAMS && !signal.aborted; sequence++) {
-    const samples = Array.from({ length: 20 }, () => buildFlowSample(victimIndex));
+    const samples = buildBatch().map(buildFlowSample);
     const words = [5, 1, 0x7f000001, 0, sequence, 0, samples.length, ...samples.flat()];
     const datagram = Buffer.alloc(4 * words.length);
     words.forEach((word, index) => datagram.writeUInt32BE(word, 4 * index));

@@ -9,7 +9,8 @@ use tokio::sync::Semaphore;
 use super::error::{ApiResult, ErrorCode};
 
 /// These requests may wait for another site, the disk or a large body.
-const SLOW_PATHS: [&str; 7] = [
+const SLOW_PATHS: [&str; 8] = [
+    "/v1/top",
     "/v1/fleet",
     "/v1/traffic",
     "/v1/attacks",
@@ -29,9 +30,9 @@ pub(super) async fn refuse_routine_request(request: Request, next: Next) -> ApiR
     let (path, query) = (request.uri().path(), request.uri().query());
     let is_routine = match *request.method() {
         Method::GET => query.is_some_and(|query| query.contains("wait_ms=")),
-        Method::POST | Method::PUT => {
-            path.starts_with("/v1/rules") || path.starts_with("/v1/feeds")
-        }
+        Method::POST | Method::PUT => ["/v1/rules", "/v1/feeds", "/v1/captures"]
+            .iter()
+            .any(|prefix| path.starts_with(prefix)),
         _ => false,
     };
     let is_slow = SLOW_PATHS.iter().any(|prefix| path.starts_with(prefix));

@@ -31,7 +31,7 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 const REPLY_MARGIN: Duration = Duration::from_millis(500);
 
 /// Returns the request's token if it grants `required_access`, with its entry if it is a named one.
-async fn check_token(
+pub(super) async fn check_token(
     api: &Api,
     headers: &HeaderMap,
     required_access: Access,

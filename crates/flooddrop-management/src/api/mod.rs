@@ -11,6 +11,7 @@ mod error;
 mod events;
 mod feature_level;
 mod imports;
+mod inspection;
 mod log_state;
 mod metrics;
 mod overrides;
@@ -59,6 +60,7 @@ pub(crate) async fn serve_api(
         token_hashes,
         listings: response::ListingStreamer::new(),
         snapshots: snapshot::SnapshotCache::default(),
+        inspection_permits: inspection::InspectionPermits::default(),
         large_body_permits: Arc::new(Semaphore::new(body::MAX_LARGE_BODIES)),
     };
     serve_http(listener, tls_config, build_router(Arc::new(api))).await;
@@ -95,6 +97,8 @@ fn build_router(api: Arc<Api>) -> Router {
         )
         .route("/v1/classify", post(packets::classify_packets))
         .route("/v1/explain", post(packets::explain_packet))
+        .route("/v1/top", post(inspection::measure_top))
+        .route("/v1/captures", post(inspection::capture_packets))
         .route("/v1/events", get(events::list_events))
         .route("/v1/history", get(events::search_history))
         .route("/v1/attacks", get(attacks::list_attacks))

@@ -166,7 +166,7 @@ fn record_change(
 }
 
 /// A search of a site's history asks any one of its servers, so each needs the entry.
-async fn send_to_members(api: Arc<Api>, query: PeerQuery) {
+pub(super) async fn send_to_members(api: Arc<Api>, query: PeerQuery) {
     let members = api
         .context
         .control
@@ -177,6 +177,8 @@ async fn send_to_members(api: Arc<Api>, query: PeerQuery) {
         .iter()
         .map(|member| api.fleet.query_server::<bool>(*member, &query));
     if join_all(queries).await.iter().any(Result::is_err) {
-        tracing::warn!("some servers of the site lack the override's history entry");
+        tracing::warn!(
+            "some servers of the site lack the history entry of an override or a capture"
+        );
     }
 }

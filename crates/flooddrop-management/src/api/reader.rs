@@ -20,7 +20,7 @@ use crate::blocking::run_blocking;
 use crate::confinement::Confinement;
 
 /// The log confines the writes among these.
-const CONFINED_ROUTES: [(&str, &[&str]); 21] = [
+const CONFINED_ROUTES: [(&str, &[&str]); 22] = [
     ("/v1/rules", &["GET", "POST"]),
     ("/v1/rules/{id}", &["GET", "PUT", "DELETE"]),
     ("/v1/rules/import", &["POST"]),
@@ -34,6 +34,7 @@ const CONFINED_ROUTES: [(&str, &[&str]); 21] = [
     ("/v1/blackholes", &["GET"]),
     ("/v1/classify", &["POST"]),
     ("/v1/explain", &["POST"]),
+    ("/v1/top", &["POST"]),
     ("/v1/events", &["GET"]),
     ("/v1/history", &["GET"]),
     ("/v1/attacks", &["GET"]),

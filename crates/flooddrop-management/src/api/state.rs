@@ -8,6 +8,7 @@ use flooddrop_runtime::AgentContext;
 use tokio::sync::Semaphore;
 
 use super::error::{ApiResult, ErrorCode};
+use super::inspection::InspectionPermits;
 use super::response::ListingStreamer;
 use super::snapshot::{NodeSnapshot, SnapshotCache};
 use crate::blocking::run_blocking;
@@ -20,6 +21,7 @@ pub(super) struct Api {
     pub(super) listings: ListingStreamer,
     pub(super) token_hashes: TokenHashes,
     pub(super) snapshots: SnapshotCache,
+    pub(super) inspection_permits: InspectionPermits,
     pub(super) large_body_permits: Arc<Semaphore>,
 }
 

@@ -26,8 +26,10 @@ pub(crate) use self::responder::Responder;
 use self::summary::FleetReports;
 pub(crate) use self::summary::FleetSummary;
 use crate::blocking::run_blocking;
+use crate::inspection::SiteServers;
 use crate::query::{
-    PeerQuery, QUERY_TIMEOUT, QueryClient, ReplicaReport, SiteStatusReport, decode_frame,
+    NamedServer, PeerQuery, QUERY_TIMEOUT, QueryClient, ReplicaReport, SiteStatusReport,
+    decode_frame,
 };
 
 /// The directory and the connections are released after this long without a request.
@@ -242,6 +244,38 @@ impl FleetClient {
             }
         }
         Ok(stream::iter(queries).buffer_unordered(MAX_CONCURRENT_SITE_QUERIES))
+    }
+
+    /// Returns the agents of `site`, or of every site that has any.
+    pub(crate) async fn list_site_servers(
+        &self,
+        site: Option<SiteId>,
+    ) -> Result<Vec<SiteServers>, FleetError> {
+        let cache = self.get_cache().await?;
+        let describe_site = |entry: &DirectorySite| {
+            let name_server = |endpoint: Endpoint| {
+                let mut hosts = entry.hosts.iter();
+                let name = hosts
+                    .find(|host| host.server == endpoint.identity.server)?
+                    .name
+                    .clone();
+                Some(NamedServer { endpoint, name })
+            };
+            SiteServers {
+                name: entry.name.clone(),
+                servers: cache
+                    .list_agents(entry)
+                    .into_iter()
+                    .filter_map(name_server)
+                    .collect(),
+            }
+        };
+        let entries = cache.directory.sites.iter();
+        let selected = entries.filter(|entry| site.is_none_or(|site| site == entry.id));
+        let sites = selected.map(describe_site);
+        Ok(sites
+            .filter(|it| site.is_some() || !it.servers.is_empty())
+            .collect())
     }
 
     async fn list_agents(&self, site: SiteId) -> Result<Vec<Endpoint>, FleetError> {

@@ -17,9 +17,10 @@ use crate::attacks::AttackTracker;
 use crate::confinement::Confinement;
 use crate::events::EventBuffer;
 use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
+use crate::inspection::Inspector;
 use crate::query::{
-    FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery, ServerReport,
-    SiteStatusReport, decode_query, encode_frame,
+    FORMAT_VERSION, HistoryAnswer, InspectionRequest, MAX_REPORTED_RULES, MIN_FORMAT_VERSION,
+    PeerQuery, ServerReport, SiteStatusReport, decode_query, encode_frame,
 };
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
 use crate::status::{Alert, Status};
@@ -105,7 +106,7 @@ impl Responder {
                 }
                 encode_frame(&is_accepted)
             }
-            PeerQuery::Retired => encode_frame(&None::<()>),
+            PeerQuery::Retired | PeerQuery::Inspect(_) => encode_frame(&None::<()>),
             PeerQuery::SyncAttacks(request) => encode_frame(
                 &(peer.site == identity.site)
                     .then(|| self.attacks.answer_sync(peer.server, &request)),
@@ -284,15 +285,30 @@ impl Responder {
             let responder = Arc::clone(self);
             tokio::spawn(async move {
                 let _permit = permit;
-                while let Ok(Ok(())) =
+                while let Ok(Ok(request)) =
                     timeout(IDLE_TIMEOUT, responder.answer_frame(&mut connection)).await
                 {
+                    if let Some(request) = request {
+                        let inspector = responder.create_inspector();
+                        return drop(inspector.serve_request(*request, connection).await);
+                    }
                 }
             });
         }
     }
 
-    async fn answer_frame(&self, connection: &mut Connection) -> io::Result<()> {
+    pub(crate) fn create_inspector(&self) -> Inspector {
+        Inspector {
+            context: Arc::clone(&self.context),
+            history: Arc::clone(&self.history),
+        }
+    }
+
+    /// Returns, unanswered, a request whose answer takes over the connection.
+    async fn answer_frame(
+        &self,
+        connection: &mut Connection,
+    ) -> io::Result<Option<Box<InspectionRequest>>> {
         let (query, version) = decode_query(&connection.receiver.receive().await?)?;
         let server = connection.peer.server;
         if version < MIN_FORMAT_VERSION {
@@ -306,10 +322,14 @@ impl Responder {
         if is_revoked.await.map_err(io::Error::other)? {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
+        if let PeerQuery::Inspect(request) = query {
+            return Ok(Some(request));
+        }
         let answer = self.answer_query(connection.peer, query, version).await;
         connection
             .sender
             .send(&answer.map_err(io::Error::other)?)
-            .await
+            .await?;
+        Ok(None)
     }
 }

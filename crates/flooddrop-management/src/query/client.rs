@@ -17,9 +17,9 @@ use super::protocol::{PeerQuery, decode_frame, encode_query};
 /// A new connection needs three round trips for its first answer, so this allows 800 ms each.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After this long without an answer, the next node is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(750);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// With a third of a site down, all are down with probability below 1 in 500,000.
-const MAX_ATTEMPTS: usize = 12;
+pub(crate) const MAX_ATTEMPTS: usize = 12;
 
 pub(crate) struct QueryClient {
     network: Network,

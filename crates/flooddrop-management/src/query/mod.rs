@@ -2,12 +2,17 @@
 
 mod attack_sync;
 mod client;
+mod inspection;
 mod protocol;
 
 pub(crate) use self::attack_sync::{
     Announcement, AttackKey, AttackState, Delivery, SyncReply, SyncRequest,
 };
-pub(crate) use self::client::{QUERY_TIMEOUT, QueryClient};
+pub(crate) use self::client::{HEDGE_DELAY, MAX_ATTEMPTS, QUERY_TIMEOUT, QueryClient};
+pub(crate) use self::inspection::{
+    CaptureTask, CapturedPacket, Coverage, Failure, Inspection, InspectionRequest,
+    MAX_CAPTURE_BYTES, MIN_DURATION, NamedServer, Task, TopTask, Update,
+};
 pub(crate) use self::protocol::{
     AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery,
     ReplicaReport, ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame,

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::attack_sync::{SyncRequest, list_totals, set_totals};
+use super::inspection::InspectionRequest;
 use crate::attack_record::{AttackRecord, AttackSearch};
 use crate::confinement::Confinement;
 use crate::history::{HistorySearch, Note, StoredEntry};
@@ -57,6 +58,8 @@ pub(crate) enum PeerQuery {
     ConfinedHistory(Box<HistorySearch>, Confinement),
     /// Answered with an `UpstreamAnswer`.
     Upstream,
+    /// Answered with a series of `Update`s, which ends the connection. A peer of release 0.3.0 refuses it.
+    Inspect(Box<InspectionRequest>),
 }
 
 impl PeerQuery {

@@ -4,6 +4,7 @@ mod blackholes;
 mod exporters;
 mod files;
 mod imports;
+mod inspection;
 mod mistakes;
 mod overload;
 mod reconfigured_agents;

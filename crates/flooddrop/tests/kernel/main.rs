@@ -2,6 +2,7 @@
 
 mod exporter;
 mod floods;
+mod inspection;
 mod install;
 mod legitimate;
 mod protect;

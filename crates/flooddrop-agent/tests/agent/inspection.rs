@@ -1,0 +1,309 @@
+//! `top` and captures, of frames and headers that workers classify in memory.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use flooddrop_core::frame::{LinkType, build_ethernet};
+use flooddrop_core::{Match, PacketHeader, Verdict};
+use flooddrop_ingest::capture::visit_frames;
+use serde_json::{Value, json};
+
+use crate::client::{Client, Reply, build_drop_rule, collect_values, wait_until};
+use crate::fleet::TestFleet;
+
+const UDP_PAYLOAD_OFFSET: usize = 42;
+
+fn parse_header(fields: &str) -> PacketHeader {
+    let matcher: Match = format!("protocol=udp length=100 {fields}").parse().unwrap();
+    PacketHeader::try_from(&matcher).unwrap()
+}
+
+/// Returns a frame whose payload is `byte`, repeated.
+fn build_frame(fields: &str, byte: u8) -> Vec<u8> {
+    let mut frame = Vec::new();
+    let length = build_ethernet(&parse_header(fields), &mut frame);
+    frame.truncate(UDP_PAYLOAD_OFFSET);
+    frame.resize(length, byte);
+    frame
+}
+
+/// Calls `send_batch` 100 times per second, and catches up after a delay, until the result is dropped.
+fn start_sender(mut send_batch: impl FnMut() + Send + 'static) -> mpsc::Sender<()> {
+    let (guard, stop_signal) = mpsc::channel();
+    std::thread::spawn(move || {
+        let start_time = Instant::now();
+        for index in 0..6000 {
+            let delay = (start_time + Duration::from_millis(10 * index)) - Instant::now();
+            if stop_signal.recv_timeout(delay) == Err(mpsc::RecvTimeoutError::Disconnected) {
+                return;
+            }
+            send_batch();
+        }
+    });
+    guard
+}
+
+/// The agent at `index` receives each of `frames` 100 times per second.
+fn send_frames(fleet: &TestFleet, index: usize, frames: Vec<Vec<u8>>) -> mpsc::Sender<()> {
+    let mut worker = fleet.agents[index].as_ref().unwrap().create_worker("queue");
+    let mut verdicts = vec![Verdict::Pass; frames.len()];
+    start_sender(move || worker.classify_frames(LinkType::Ethernet, &frames, &mut verdicts))
+}
+
+fn request_top(client: &Client, body: &Value) -> Reply {
+    client.send_request("POST", "/v1/top", body)
+}
+
+fn request_capture(client: &Client, body: &Value) -> Reply {
+    client.send_request("POST", "/v1/captures?user=alice&reason=ticket+42", body)
+}
+
+fn read_frames(reply: &Reply) -> Vec<Vec<u8>> {
+    assert_eq!(
+        reply.status,
+        200,
+        "{}",
+        String::from_utf8_lossy(&reply.body)
+    );
+    let mut frames = Vec::new();
+    let result = visit_frames(&reply.body[..], Path::new("reply"), |frame| {
+        frames.push(frame.bytes.to_vec());
+        Ok(())
+    });
+    result.unwrap();
+    frames
+}
+
+#[track_caller]
+fn assert_rate(actual: &Value, expected: f64) {
+    let error = (actual.as_f64().unwrap() - expected).abs();
+    assert!(error <= 0.2 * expected, "{actual}, expected {expected}");
+}
+
+fn create_token(operator: &Client, body: &Value) -> Client {
+    let reply = operator.send_request("POST", "/v1/tokens", body);
+    operator.with_token(reply.expect_status(201)["token"].as_str().unwrap())
+}
+
+#[test]
+fn top_has_the_rates_of_a_server_a_site_and_the_fleet() {
+    let fleet = TestFleet::start_sites(&[2, 1]);
+    let client = fleet.create_client(0);
+    client.create_rule(&build_drop_rule("198.18.0.1"));
+    client.create_rule(&json!({"action": "allow", "match": {"src_addr": "192.0.2.9"}}));
+    wait_until("every server has the rules", || {
+        (0..3).all(|index| fleet.create_client(index).get_json("/v1/status")["rule_count"] == 2)
+    });
+    // The flood is above a tap's rate, so it is sampled.
+    let mut frames = vec![build_frame("dst_addr=198.18.0.1 dst_port=7", 0); 400];
+    frames.extend(vec![
+        build_frame("dst_addr=198.18.0.2 src_addr=192.0.2.9", 0);
+        100
+    ]);
+    let _senders = [0, 1, 2].map(|index| send_frames(&fleet, index, frames.clone()));
+    std::thread::scope(|scope| {
+        for (mut body, server_count) in [
+            (json!({}), 1),
+            (json!({"site": "site0"}), 2),
+            (json!({"site": "1"}), 1),
+            (json!({"all_sites": true}), 3),
+        ] {
+            (body["by"], body["duration_ms"]) = (json!(["dst_addr"]), 5000.into());
+            let client = &client;
+            scope.spawn(move || {
+                let reply = request_top(client, &body).expect_status(200);
+                assert_eq!(reply["server_count"], server_count, "{reply}");
+                assert_eq!(reply["warnings"], json!([]));
+                let keys = [
+                    json!({"dst_addr": "198.18.0.1"}),
+                    json!({"dst_addr": "198.18.0.2"}),
+                ];
+                assert_eq!(collect_values(&reply["rows"], "key"), keys);
+                let (rows, factor) = (&reply["rows"], f64::from(server_count));
+                assert_rate(&rows[0]["pps"], 40_000.0 * factor);
+                assert_rate(&rows[0]["bps"], 32e6 * factor);
+                assert_eq!(rows[0]["dropped_pps"], rows[0]["pps"]);
+                assert_rate(&rows[1]["pps"], 10_000.0 * factor);
+                assert_eq!(rows[1]["dropped_pps"], 0);
+                assert_rate(&reply["total"]["pps"], 50_000.0 * factor);
+            });
+        }
+    });
+}
+
+#[test]
+fn sites_and_servers_that_do_not_answer_are_named() {
+    let mut fleet = TestFleet::start_sites(&[1, 2, 1, 1]);
+    (2..5).for_each(|index| fleet.stop_agent(index));
+    // Like a paused agent, it completes the TCP handshake and nothing more.
+    let address = fleet.configs[4].node.get_endpoint().address;
+    let _listener = std::net::TcpListener::bind(address).unwrap();
+    let client = fleet.create_client(0);
+    let reply = request_top(&client, &json!({"all_sites": true})).expect_status(200);
+    assert_eq!(reply["unreachable_sites"], json!(["site2", "site3"]));
+    assert_eq!(reply["incomplete_sites"], json!(["site1"]));
+    assert_eq!(
+        collect_values(&reply["missing_servers"], "name"),
+        ["site1-server1"]
+    );
+    assert_eq!(reply["server_count"], 2);
+    for send_request in [request_top, request_capture] {
+        send_request(&client, &json!({"site": "site2"})).expect_error(503, "unavailable", "site2");
+    }
+    let reply = request_capture(&client, &json!({"site": "site1", "duration_ms": 100}));
+    assert!(read_frames(&reply).is_empty());
+    let text = String::from_utf8_lossy(&reply.body);
+    assert!(
+        text.contains("No answer from server site1-server1"),
+        "{text}"
+    );
+}
+
+#[test]
+fn capture_has_the_bytes_of_each_server_and_is_in_each_history() {
+    let fleet = TestFleet::start_sites(&[2, 2]);
+    let client = fleet.create_client(0);
+    let build_frames = |byte| ["dst_port=7", "dst_port=8"].map(|port| build_frame(port, byte));
+    let _senders =
+        [0, 1, 2, 3].map(|index| send_frames(&fleet, index.into(), build_frames(index).into()));
+    for (mut body, server_indices) in [
+        (json!({}), 0..1),
+        (json!({"site": "site1"}), 2..4),
+        (json!({"all_sites": true}), 0..4),
+    ] {
+        (body["match"], body["count"]) = (json!({"dst_port": 8}), 200.into());
+        let mut frames = read_frames(&request_capture(&client, &body));
+        assert_eq!(frames.len(), 200);
+        frames.sort();
+        frames.dedup();
+        let expected: Vec<_> = server_indices
+            .map(|it| build_frame("dst_port=8", it))
+            .collect();
+        assert_eq!(frames, expected);
+    }
+    for (index, expected_count) in [3, 3, 2, 2].into_iter().enumerate() {
+        wait_until("the history has each capture once", || {
+            let page = fleet
+                .create_client(index)
+                .get_json("/v1/history?category=policy");
+            let entries = page["entries"].as_array().unwrap().iter();
+            let captures: Vec<_> = entries.filter(|it| it["type"] == "capture").collect();
+            assert!(captures.iter().all(|entry| {
+                let message = entry["message"].as_str().unwrap();
+                entry["author"]["reason"] == "ticket 42" && message.contains("dst_port=8")
+            }));
+            captures.len() == expected_count
+        });
+    }
+}
+
+#[test]
+fn source_with_only_headers_has_rates_but_no_bytes() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let (client, mut worker) = (fleet.create_client(0), fleet.create_worker());
+    let header = parse_header("dst_addr=198.18.0.1 dst_port=53");
+    let _sender = start_sender(move || worker.classify(&[header], &mut [Verdict::Pass]));
+    let reply = request_top(&client, &json!({"duration_ms": 3000})).expect_status(200);
+    let key = json!({"dst_addr": "198.18.0.1", "protocol": "udp", "dst_port": 53});
+    assert_eq!(collect_values(&reply["rows"], "key"), [key]);
+    assert_rate(&reply["rows"][0]["pps"], 100_000.0);
+    let top = request_top(&client, &json!({"by": ["dns_name"]}));
+    let capture = request_capture(&client, &json!({"duration_ms": 1000}));
+    assert!(top.expect_status(200)["rows"] == json!([]) && read_frames(&capture).is_empty());
+    for reply in [top, capture] {
+        assert!(String::from_utf8_lossy(&reply.body).contains("their source has only headers"));
+    }
+}
+
+#[test]
+fn payloads_and_names_need_an_operator_and_a_customer_sees_only_its_traffic() {
+    let mut fleet = TestFleet::start_sites(&[1, 2]);
+    let operator = fleet.create_client(0);
+    let prefixes = ["198.18.0.0/28", "198.18.0.128/28"];
+    let [viewer, customer] = [
+        json!({"name": "viewer", "access": "read_only"}),
+        json!({"name": "shop", "access": "operator", "prefixes": prefixes}),
+    ]
+    .map(|body| create_token(&operator, &body));
+    fleet.stop_agent(2);
+    let frames = ["198.18.0.1", "198.18.0.77", "198.19.0.1"]
+        .map(|address| build_frame(&format!("dst_addr={address}"), 0));
+    let _senders = [0, 1].map(|index| send_frames(&fleet, index, frames.to_vec()));
+    for client in [&viewer, &customer] {
+        let body = json!({"match": {"dst_addr": "198.18.0.1"}});
+        request_capture(client, &body).expect_status(401);
+        let reply = request_top(client, &json!({"by": ["ttl", "dns_name"]}));
+        reply.expect_error(401, "unauthorized", "dns_name");
+    }
+    let reply = request_top(&viewer, &json!({})).expect_status(200);
+    assert_eq!(reply["rows"].as_array().unwrap().len(), 3);
+    for matcher in [json!({}), json!({"dst_addr": "198.18.0.0/15"})] {
+        let body = json!({"match": matcher, "by": ["dst_addr"], "all_sites": true});
+        let reply = request_top(&customer, &body).expect_status(200);
+        assert_eq!(
+            collect_values(&reply["rows"], "key"),
+            [json!({"dst_addr": "198.18.0.1"})]
+        );
+        assert_eq!(reply["total"]["pps"], reply["rows"][0]["pps"]);
+        assert_eq!(reply["incomplete_sites"], json!(["site1"]));
+        assert!(reply["server_count"].is_null() && !reply.to_string().contains("-server"));
+    }
+    request_top(&customer, &json!({"match": {"dst_addr": "198.18.0.77"}})).expect_status(401);
+}
+
+#[test]
+fn bad_requests_are_refused_by_name() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    for (body, expected) in [
+        (json!({"by": ["dst_host"]}), "dst_host"),
+        (json!({"by": []}), "length of by"),
+        (json!({"by": ["ttl", "ttl"]}), "ttl twice"),
+        (json!({"limit": 201}), "limit is 201"),
+        (json!({"duration_ms": 10_001}), "duration"),
+        (
+            json!({"match": {"protocol": "icmp", "dst_port": 1}}),
+            "dst_port",
+        ),
+        (json!({"site": "site0", "all_sites": true}), "all_sites"),
+    ] {
+        request_top(&client, &body).expect_error(400, "invalid_request", expected);
+    }
+    for (body, expected) in [
+        (json!({"count": 0}), "count is 0"),
+        (json!({"count": u64::MAX}), "count is"),
+        (json!({"duration_ms": u64::MAX}), "duration"),
+        (json!({"by": ["ttl"]}), "by"),
+    ] {
+        request_capture(&client, &body).expect_error(400, "invalid_request", expected);
+    }
+    request_top(&client, &json!({"site": "mars"})).expect_error(404, "not_found", "mars");
+}
+
+#[test]
+fn captures_are_limited_and_end_when_their_clients_leave() {
+    let fleet = TestFleet::start_sites(&[1, 1]);
+    let body = json!({"site": "site1", "duration_ms": 600_000}).to_string();
+    let start_capture = || {
+        let url = fleet.configs[0].node.get_api_url();
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let (token, length) = (&fleet.provisioned.token, body.len());
+        let head =
+            format!("host: agent\r\nauthorization: Bearer {token}\r\ncontent-length: {length}");
+        write!(stream, "POST /v1/captures HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+        // The reply starts once the tap is open.
+        stream.peek(&mut [0]).unwrap();
+        stream
+    };
+    let streams = [(); 3].map(|()| start_capture());
+    let (client, short) = (fleet.create_client(1), json!({"duration_ms": 100}));
+    request_capture(&client, &short).expect_error(429, "overloaded", "too many");
+    request_top(&client, &short).expect_status(200);
+    drop(streams);
+    wait_until("a tap is free", || {
+        request_capture(&client, &short).status == 200
+    });
+}
