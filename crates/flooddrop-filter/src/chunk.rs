@@ -8,7 +8,7 @@ use flooddrop_core::PacketHeader;
 use crate::pattern::WORD_COUNT;
 use crate::rank::{Rank, VACANT_RANK};
 use crate::simd::{Kernel, prefetch_elements};
-use crate::store::{CompiledRule, Slot};
+use crate::store::{Row, Slot};
 
 /// The number of packets that an 8-bit index can address.
 pub(crate) const CHUNK_LENGTH: usize = 256;
@@ -181,7 +181,7 @@ impl Matches {
 
     /// Makes `rule`, which is in `slot`, the match in `lane` if it has a lower rank.
     #[inline(always)]
-    pub(crate) fn offer_rule(&mut self, lane: usize, slot: Slot, rule: &CompiledRule) {
+    pub(crate) fn offer_rule(&mut self, lane: usize, slot: Slot, rule: &Row) {
         if rule.rank < self.ranks[lane] {
             (self.ranks[lane], self.slots[lane], self.generations[lane]) =
                 (rule.rank, slot, rule.generation);

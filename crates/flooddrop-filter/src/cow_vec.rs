@@ -1,40 +1,51 @@
-//! A vector of reference-counted elements that several snapshots share.
+//! A vector of handles to memory that several snapshots share.
 
-use std::sync::Arc;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const GROUP_LENGTH: usize = 16;
 
 /// Returns a number that no other call in this process returns.
 pub(crate) fn generate_version() -> u64 {
-    static NEXT_VERSION: AtomicU64 = AtomicU64::new(1);
-    NEXT_VERSION.fetch_add(1, Relaxed)
+    /// A locked instruction waits for the cache misses of earlier stores, so threads take ranges.
+    const RANGE_LENGTH: u64 = 1 << 10;
+    static NEXT_RANGE_START: AtomicU64 = AtomicU64::new(RANGE_LENGTH);
+    thread_local! {
+        static NEXT_VERSION: Cell<u64> = const { Cell::new(0) };
+    }
+    let mut version = NEXT_VERSION.get();
+    if version.is_multiple_of(RANGE_LENGTH) {
+        version = NEXT_RANGE_START.fetch_add(RANGE_LENGTH, Relaxed);
+    }
+    NEXT_VERSION.set(version + 1);
+    version
+}
+
+/// A handle whose clones share their memory.
+pub(crate) trait SharedElement: Clone {
+    /// Returns whether the two show the same content, without reading it.
+    fn is_same(&self, other: &Self) -> bool;
+
+    /// Like `clone_from`, but accesses no reference count of memory that the two already share.
+    fn copy_from(&mut self, source: &Self);
 }
 
 /// A copy-on-write vector. An outdated clone catches up in time proportional to the difference.
-pub(crate) struct CowVec<T: ?Sized> {
-    elements: Vec<Arc<T>>,
+#[derive(Clone)]
+pub(crate) struct CowVec<T> {
+    elements: Vec<T>,
     /// One for each [`GROUP_LENGTH`] elements. Groups with equal versions have equal elements.
     group_versions: Vec<u64>,
 }
 
-impl<T: ?Sized> Default for CowVec<T> {
+impl<T> Default for CowVec<T> {
     fn default() -> Self {
         Self::from_iter([])
     }
 }
 
-impl<T: ?Sized> Clone for CowVec<T> {
-    fn clone(&self) -> Self {
-        Self {
-            elements: self.elements.clone(),
-            group_versions: self.group_versions.clone(),
-        }
-    }
-}
-
-impl<T: ?Sized> FromIterator<Arc<T>> for CowVec<T> {
-    fn from_iter<I: IntoIterator<Item = Arc<T>>>(elements: I) -> Self {
+impl<T> FromIterator<T> for CowVec<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Self {
         let elements = Vec::from_iter(elements);
         Self {
             group_versions: vec![generate_version(); elements.len().div_ceil(GROUP_LENGTH)],
@@ -43,18 +54,18 @@ impl<T: ?Sized> FromIterator<Arc<T>> for CowVec<T> {
     }
 }
 
-impl<T: ?Sized> CowVec<T> {
+impl<T: SharedElement> CowVec<T> {
     #[inline]
-    pub(crate) fn as_slice(&self) -> &[Arc<T>] {
+    pub(crate) fn as_slice(&self) -> &[T] {
         &self.elements
     }
 
-    pub(crate) fn get_mut(&mut self, index: usize) -> &mut Arc<T> {
+    pub(crate) fn get_mut(&mut self, index: usize) -> &mut T {
         self.group_versions[index / GROUP_LENGTH] = generate_version();
         &mut self.elements[index]
     }
 
-    pub(crate) fn push(&mut self, element: Arc<T>) {
+    pub(crate) fn push(&mut self, element: T) {
         self.group_versions
             .truncate(self.elements.len() / GROUP_LENGTH);
         self.group_versions.push(generate_version());
@@ -82,14 +93,14 @@ impl<T: ?Sized> CowVec<T> {
                 .skip(group_index * GROUP_LENGTH);
             for (index, source_element) in group.take(GROUP_LENGTH) {
                 match self.elements.get_mut(index) {
-                    Some(element) if Arc::ptr_eq(element, source_element) => {}
+                    Some(element) if element.is_same(source_element) => {}
                     Some(element) => {
                         on_change(index, Some(element));
-                        *element = Arc::clone(source_element);
+                        element.copy_from(source_element);
                     }
                     None => {
                         on_change(index, None);
-                        self.elements.push(Arc::clone(source_element));
+                        self.elements.push(source_element.clone());
                     }
                 }
             }

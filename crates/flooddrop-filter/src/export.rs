@@ -90,7 +90,7 @@ impl IndexView {
     /// Returns the row in `slot`, unless that is vacant.
     pub fn get_row(&self, slot: Slot) -> Option<Row> {
         let rule = self.snapshot.rules.get_rules().find_rule(slot)?;
-        rule.is_live().then(|| Row {
+        Some(Row {
             id: rule.id,
             slot,
             rank: rule.rank,

@@ -49,7 +49,7 @@ impl HotRules {
             self.packets_until_refresh = REFRESH_INTERVAL;
         }
         self.rules
-            .retain(|cached| rules.find_rule(cached.slot) == Some(&cached.rule));
+            .retain(|cached| rules.find_rule(cached.slot).as_ref() == Some(&cached.rule));
     }
 
     /// Gives each packet of `search` that has no match the first cached rule that matches it. Writes
@@ -133,7 +133,7 @@ pub(crate) fn select_hot_rules<T>(
         let rule = rules
             .find_rule(group[0])
             .filter(|rule| rule.rank == DROP_RANK)?;
-        convert(group[0], rule).inspect(|_| decided_count += group.len())
+        convert(group[0], &rule).inspect(|_| decided_count += group.len())
     });
     let selected = selected.take(CAPACITY).collect();
     if 2 * decided_count < sample.len() {

@@ -30,6 +30,7 @@ mod sampler;
 mod search;
 mod simd;
 mod slot_array;
+mod slot_map;
 mod snapshot;
 mod store;
 pub mod tap;
@@ -154,9 +155,9 @@ impl Filter {
     pub fn enforces_rule(&self, rule: &Rule) -> bool {
         let writer = self.0.writer.lock();
         let snapshot = self.0.published.load();
-        writer.find_slot(rule.id, &snapshot).is_some_and(|slot| {
+        writer.slots.find_slot(rule.id).is_some_and(|slot| {
             let compiled = snapshot.rules.get_rule(slot);
-            *compiled == CompiledRule::new(rule, false, compiled.generation)
+            compiled == CompiledRule::new(rule, false, compiled.generation)
         })
     }
 
@@ -164,8 +165,8 @@ impl Filter {
     pub fn has_allowlist_entry(&self, id: RuleId) -> bool {
         let writer = self.0.writer.lock();
         let snapshot = self.0.published.load();
-        let slot = writer.find_slot(id, &snapshot);
-        slot.is_some_and(|slot| snapshot.rules.get_rule(slot).rank == rank::ALLOW_RANK)
+        let slot = writer.slots.find_slot(id);
+        slot.is_some_and(|slot| snapshot.rules.get_row(slot).rank == rank::ALLOW_RANK)
     }
 
     /// Returns the rule that decides `header`, without sampling or counting.
@@ -226,7 +227,7 @@ impl Filter {
             let (header, weight) = (&headers[index], weights[index]);
             let increment = Counter::from_packets(weight, 1, header.length.into());
             let rule = slot.map(|slot| {
-                counters.add_to_rule(slot, snapshot.rules.get_rule(slot).generation, increment);
+                counters.add_to_rule(slot, snapshot.rules.get_row(slot).generation, increment);
                 let mut rule = snapshot.describe_match(slot, header);
                 rule.is_observed |= mode == Mode::Observe;
                 rule
@@ -257,10 +258,10 @@ impl Filter {
     ) -> Option<Counter> {
         let (slots, generation) = {
             let (writer, snapshot) = (self.0.writer.lock(), self.0.published.load());
-            let slot = writer.find_slot(id, &snapshot)?;
+            let slot = writer.slots.find_slot(id)?;
             (
-                writer.iter_rule_slots(slot),
-                snapshot.rules.get_rule(slot).generation,
+                writer.slots.iter_rule_slots(slot),
+                snapshot.rules.get_row(slot).generation,
             )
         };
         Some(slots.map(|slot| get_counter(slot, generation)).sum())

@@ -5,10 +5,8 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 use std::{io, mem};
 
-use rand::rngs::SmallRng;
-
 use crate::SharedState;
-use crate::index::Index;
+use crate::index::{Index, IndexEdit, Workspace};
 use crate::store::RuleStore;
 
 /// The thread takes the writer's lock after a pass that found at most this many changed rules.
@@ -38,7 +36,7 @@ struct RebuiltIndex {
     index: Index,
     /// A copy of `index` for the standby snapshot.
     standby_index: Index,
-    rng: SmallRng,
+    workspace: Workspace,
 }
 
 impl RebuiltIndex {
@@ -47,8 +45,12 @@ impl RebuiltIndex {
         let mut change_count = 0;
         self.rules
             .replay_changes(current_rules, |slot, old_rule, new_rule| {
-                self.index
-                    .replace_rule(slot, old_rule, new_rule, &mut self.rng);
+                let edit = IndexEdit {
+                    slot,
+                    old_rule: old_rule.map(Into::into),
+                    new_rule: new_rule.map(Into::into),
+                };
+                self.index.apply_edit(&edit, &mut self.workspace);
                 change_count += 1;
             });
         self.standby_index.replay_changes(&self.index, |_, _| {});
@@ -70,13 +72,13 @@ fn fetch_rules(shared: &Weak<SharedState>, rules: &mut RuleStore) -> Option<()> 
 }
 
 fn rebuild_index(shared: &Weak<SharedState>) -> Option<()> {
-    let (mut current_rules, mut rng) = (RuleStore::default(), rand::make_rng());
+    let (mut current_rules, mut workspace) = (RuleStore::default(), Workspace::default());
     fetch_rules(shared, &mut current_rules)?;
     let mut rebuilt = RebuiltIndex {
-        index: Index::build(&current_rules, &mut rng),
+        index: Index::build(&current_rules, &mut workspace.rng),
         rules: current_rules.clone(),
         standby_index: Index::default(),
-        rng,
+        workspace,
     };
     // The first pass also clones the index, which takes time even if no rule has changed.
     for pass_index in 0..MAX_PASS_COUNT {

@@ -13,11 +13,13 @@ use crate::chunk::{
     CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PREFETCH_DISTANCE, PacketList,
     convert_to_mask, count_lanes,
 };
-use crate::index::{Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, Table};
+use crate::index::{
+    Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, SCAN_WORDS, Segment, Table,
+    get_scanned_entries,
+};
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
 
-const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
 /// The processor's own prefetcher covers the rest of a longer bucket.
 const MAX_PREFETCHED_SCANS: usize = 5;
 
@@ -222,26 +224,26 @@ impl<'a, K: Kernel> Search<'a, K> {
             );
             prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
             let digest = kernel.compute_digest(&layout, &headers[lane]);
-            let segment = &*segments[buffers.segment_indices[lane] as usize];
+            let segment = &segments[buffers.segment_indices[lane] as usize];
             let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
+            let mut words = segment.get_words_from(start);
             while start + SCAN_WORDS < end
-                && kernel.match_entries(digest, get_entries(segment, start)) == 0
+                && kernel.match_entries(digest, get_scanned_entries(words)) == 0
             {
-                start += SCAN_WORDS;
+                (start, words) = (start + SCAN_WORDS, &words[SCAN_WORDS..]);
             }
-            let entries = get_entries(segment, start);
+            let entries = get_scanned_entries(words);
             let index = u32::from(kernel.match_entries(digest, entries)).trailing_zeros();
             let slot = entries[index as usize % SCAN_WIDTH].slot;
             (buffers.starts[lane], buffers.entry_indices[lane]) = (start as u32, index);
             buffers.candidates.slots[lane] = slot;
             if SHOULD_PREFETCH {
                 let is_candidate = start + index as usize * ENTRY_WORDS < end;
-                let rule =
-                    rules.get_rule(select_unpredictable(is_candidate, slot, Matches::NO_SLOT));
-                prefetch_line(rule);
-                // Most IPv6 rules need the extension, which is on the second line.
-                let offset = LINE_BYTES * usize::from(headers[lane].family() == Family::V6);
-                prefetch_line(std::ptr::from_ref(rule).wrapping_byte_add(offset));
+                // Most IPv6 rules need the extension.
+                rules.prefetch_row(
+                    select_unpredictable(is_candidate, slot, Matches::NO_SLOT),
+                    headers[lane].family() == Family::V6,
+                );
             }
         }
         for lane in 0..count_lanes(headers.len()) {
@@ -260,16 +262,17 @@ impl<'a, K: Kernel> Search<'a, K> {
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
         let mut remaining_tests = 0;
         for lane in buffers.selection.iter_indices() {
-            let rule = rules.get_rule(buffers.candidates.slots[lane]);
+            let rule = rules.get_row(buffers.candidates.slots[lane]);
             buffers.candidates.ranks[lane] = rule.rank;
             buffers.candidates.generations[lane] = rule.generation;
-            remaining_tests |= rule.pattern.get_remaining_tests();
-            buffers.mismatches[lane] = kernel.compare_key(&rule.pattern, &headers[lane]);
+            remaining_tests |= rule.head.get_remaining_tests();
+            buffers.mismatches[lane] = kernel.compare_key(&rule.head, &headers[lane]);
         }
         if remaining_tests != 0 {
             for lane in buffers.selection.iter_indices() {
-                let pattern = &rules.get_rule(buffers.candidates.slots[lane]).pattern;
-                buffers.mismatches[lane] |= u32::from(!pattern.matches_remainder(&headers[lane]));
+                let slot = buffers.candidates.slots[lane];
+                let is_match = rules.matches_remainder(slot, rules.get_row(slot), &headers[lane]);
+                buffers.mismatches[lane] |= u32::from(!is_match);
             }
         }
         let (candidates, lane_count) = (&buffers.candidates, count_lanes(headers.len()));
@@ -308,15 +311,16 @@ impl<'a, K: Kernel> Search<'a, K> {
             let Range { start, end } = table.buckets.locate_bucket(hash);
             let mut first = start.max(get_start(buffers, lane));
             while first < end {
-                let entries = get_entries(segment, first * ENTRY_WORDS);
+                let entries = get_scanned_entries(segment.get_words_from(first * ENTRY_WORDS));
                 let mut entry_set = u32::from(kernel.match_entries(digest, entries));
                 entry_set &= !(u32::MAX << SCAN_WIDTH.min(end - first));
                 while let Some(&Entry { slot, .. }) =
                     entries.get(entry_set.trailing_zeros() as usize)
                 {
-                    let (rule, pattern) = (rules.get_rule(slot), &rules.get_rule(slot).pattern);
-                    if kernel.compare_key(pattern, header) == 0
-                        && (pattern.get_remaining_tests() == 0 || pattern.matches_remainder(header))
+                    let rule = rules.get_row(slot);
+                    if kernel.compare_key(&rule.head, header) == 0
+                        && (rule.head.get_remaining_tests() == 0
+                            || rules.matches_remainder(slot, rule, header))
                     {
                         matches.offer_rule(lane, slot, rule);
                         continue 'packets;
@@ -329,17 +333,11 @@ impl<'a, K: Kernel> Search<'a, K> {
     }
 }
 
-#[inline(always)]
-fn get_entries(segment: &[u32], word_offset: usize) -> &[Entry; SCAN_WIDTH] {
-    let words = segment[word_offset..word_offset + SCAN_WORDS].as_array::<SCAN_WORDS>();
-    bytemuck::cast_ref(words.expect("the range has SCAN_WORDS words"))
-}
-
 /// Prefetches the lines that a scan of `range` reads.
 #[inline(always)]
-fn prefetch_words(segment: &[u32], range: Range<usize>) {
-    let mut address = segment.as_ptr().wrapping_add(range.start);
-    let end = segment.as_ptr().wrapping_add(range.end);
+fn prefetch_words(segment: &Segment, range: Range<usize>) {
+    let mut address = segment.get_address(range.start);
+    let end = segment.get_address(range.end);
     prefetch_line(address);
     for _ in 0..MAX_PREFETCHED_SCANS {
         prefetch_line(address.wrapping_byte_add(LINE_BYTES));

@@ -1,24 +1,22 @@
 //! Applies batches of changes, and decides when the index is rebuilt.
 
 use std::borrow::Borrow;
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::Thread;
 use std::time::Duration;
 
 use flooddrop_core::{Action, FilterChange, Mode, Rule, RuleId};
-use hashbrown::HashTable;
 use rand::RngExt;
-use rand::rngs::SmallRng;
 
 use crate::SharedState;
 use crate::address_set::AddressSet;
-use crate::index::{Condition, Index};
+use crate::index::{Condition, Index, IndexEdit, Workspace};
 use crate::pattern::Pattern;
 use crate::publisher::Publisher;
-use crate::rank::decode_action;
+use crate::rank::{ALLOW_RANK, decode_action};
 use crate::rebuild::spawn_rebuild;
+use crate::slot_map::SlotMap;
 use crate::snapshot::Snapshot;
 use crate::store::{CompiledRule, RuleStore, Slot};
 
@@ -37,81 +35,14 @@ const COPIED_ENTRIES_PER_EDIT: usize = 128;
 
 const PREFETCHED_CHANGE_COUNT: usize = 16;
 
-/// The slot of each live rule. IDs are stored only in the [`RuleStore`].
-#[derive(Clone, Default)]
-struct SlotMap {
-    /// The hash of the ID, so that growing reads no rule, and the slot.
-    entries: HashTable<(u32, Slot)>,
-    hasher: foldhash::quality::RandomState,
-    /// For the slot of an allowlist entry, the slots of its rows for later fragments.
-    fragment_slots: foldhash::HashMap<Slot, [Option<Slot>; 2]>,
-    free_slots: Vec<Slot>,
-    /// Slot 0 is never used: it stands for no match.
-    highest_slot: Slot,
-}
-
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-impl SlotMap {
-    fn hash_id(&self, id: RuleId) -> u32 {
-        (self.hasher.hash_one(id) >> 32) as u32
-    }
-
-    /// `holds_id` tells the slot of `id` from those of other IDs with the same hash.
-    fn find_slot(&self, id: RuleId, holds_id: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let hash = self.hash_id(id);
-        self.entries
-            .find(widen_hash(hash), |entry| {
-                entry.0 == hash && holds_id(entry.1)
-            })
-            .map(|entry| entry.1)
-    }
-
-    fn take_free_slot(&mut self) -> Slot {
-        let slot = self.free_slots.pop().unwrap_or(self.highest_slot + 1);
-        self.highest_slot = self.highest_slot.max(slot);
-        slot
-    }
-
-    fn allocate_slot(&mut self, id: RuleId) -> Slot {
-        let (slot, hash) = (self.take_free_slot(), self.hash_id(id));
-        self.entries
-            .insert_unique(widen_hash(hash), (hash, slot), |entry| widen_hash(entry.0));
-        slot
-    }
-
-    fn free_slot(&mut self, id: RuleId, slot: Slot) {
-        let hash = widen_hash(self.hash_id(id));
-        if let Ok(entry) = self.entries.find_entry(hash, |entry| entry.1 == slot) {
-            entry.remove();
-            self.free_slots.push(slot);
-            let fragment_slots = self.fragment_slots.remove(&slot).unwrap_or_default();
-            self.free_slots.extend(fragment_slots.into_iter().flatten());
-        }
-    }
-}
-
+#[derive(Default)]
 pub(crate) struct Writer {
     pub(crate) publisher: Publisher,
     /// The thread whose index is to replace the published one.
     pub(crate) rebuild_thread: Option<Thread>,
-    slots: SlotMap,
+    pub(crate) slots: SlotMap,
     last_generation: u32,
-    rng: SmallRng,
-}
-
-impl Default for Writer {
-    fn default() -> Self {
-        Self {
-            publisher: Publisher::default(),
-            rebuild_thread: None,
-            slots: SlotMap::default(),
-            last_generation: 0,
-            rng: rand::make_rng(),
-        }
-    }
+    workspace: Workspace,
 }
 
 impl Drop for Writer {
@@ -125,17 +56,6 @@ impl Writer {
         if let Some(thread) = self.rebuild_thread.take() {
             thread.unpark();
         }
-    }
-
-    pub(crate) fn find_slot(&self, id: RuleId, published: &Snapshot) -> Option<Slot> {
-        self.slots
-            .find_slot(id, |slot| published.rules.get_rule(slot).id == id)
-    }
-
-    /// Returns the slots of all rows of the rule in `slot`.
-    pub(crate) fn iter_rule_slots(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<> {
-        let fragment_slots = self.slots.fragment_slots.get(&slot).copied();
-        std::iter::once(slot).chain(fragment_slots.unwrap_or_default().into_iter().flatten())
     }
 
     pub(crate) fn apply_changes(
@@ -187,17 +107,16 @@ pub struct Replacement {
 impl Replacement {
     /// Returns the IDs of the rules that are not in `retained_ids`.
     pub(crate) fn list_other_ids(&self, retained_ids: impl Iterator<Item = RuleId>) -> Vec<RuleId> {
-        let mut is_retained = vec![false; self.writer.slots.highest_slot as usize + 1];
-        let retained_slots =
-            retained_ids.filter_map(|id| self.writer.find_slot(id, &self.snapshot));
-        for slot in retained_slots.flat_map(|slot| self.writer.iter_rule_slots(slot)) {
+        let mut is_retained = vec![false; self.writer.slots.get_slot_count()];
+        let retained_slots = retained_ids.filter_map(|id| self.writer.slots.find_slot(id));
+        for slot in retained_slots.flat_map(|slot| self.writer.slots.iter_rule_slots(slot)) {
             is_retained[slot as usize] = true;
         }
         let rules = &self.snapshot.rules;
         rules
             .iter_live_slots()
             .filter(|slot| !is_retained[*slot as usize])
-            .map(|slot| rules.get_rule(slot).id)
+            .filter_map(|slot| rules.get_rules().find_id(slot))
             .collect()
     }
 
@@ -213,7 +132,8 @@ impl Replacement {
         if transaction.edit_budget == 0
             || self.snapshot.index.assess_condition() == Condition::Degraded
         {
-            self.snapshot.index = Index::build(&self.snapshot.rules, &mut self.writer.rng);
+            self.snapshot.index =
+                Index::build(&self.snapshot.rules, &mut self.writer.workspace.rng);
         }
     }
 }
@@ -225,6 +145,8 @@ struct Transaction<'a> {
     shared: &'a Arc<SharedState>,
     /// At zero the index is no longer edited: building it once, at the end, is faster.
     edit_budget: usize,
+    /// The changes of the rules that the index has yet to follow.
+    edits: Vec<IndexEdit>,
 }
 
 impl<'a> Transaction<'a> {
@@ -234,7 +156,8 @@ impl<'a> Transaction<'a> {
         shared: &'a Arc<SharedState>,
     ) -> Self {
         Self {
-            edit_budget: writer.slots.entries.len() + 16,
+            edit_budget: writer.slots.len() + 16,
+            edits: Vec::new(),
             writer,
             snapshot,
             shared,
@@ -252,21 +175,22 @@ impl<'a> Transaction<'a> {
             group
                 .drain(..)
                 .for_each(|change| self.apply_change(change.borrow()));
+            self.edit_index();
         }
     }
 
-    /// Overlaps the cache misses of finding and copying the rules that `changes` replace.
+    /// Overlaps the cache misses of finding the rules that `changes` replace.
     fn prefetch_rules<'c>(&self, changes: impl Iterator<Item = &'c FilterChange>) {
         let mut slots = [None; PREFETCHED_CHANGE_COUNT];
         for (slot, change) in slots.iter_mut().zip(changes) {
             *slot = match change {
-                FilterChange::Upsert { rule, .. } => self.writer.slots.find_slot(rule.id, |_| true),
-                FilterChange::Remove(id) => self.writer.slots.find_slot(*id, |_| true),
+                FilterChange::Upsert { rule, .. } => self.writer.slots.find_slot(rule.id),
+                FilterChange::Remove(id) => self.writer.slots.find_slot(*id),
                 _ => None,
             };
         }
         for slot in slots.into_iter().flatten() {
-            self.snapshot.rules.prefetch_page(slot);
+            self.snapshot.rules.get_rules().prefetch_rule(slot);
         }
     }
 
@@ -274,11 +198,8 @@ impl<'a> Transaction<'a> {
         match change {
             FilterChange::Upsert { rule, observe } => self.upsert_rule(rule, *observe),
             FilterChange::Remove(id) => {
-                if let Some(slot) = self.writer.find_slot(*id, self.snapshot) {
-                    for row_slot in self.writer.iter_rule_slots(slot) {
-                        self.replace_rule(row_slot, &CompiledRule::vacant());
-                    }
-                    self.writer.slots.free_slot(*id, slot);
+                for slot in self.writer.slots.free_slots(*id).into_iter().flatten() {
+                    self.replace_rule(slot, None);
                 }
             }
             FilterChange::Clear => {
@@ -301,57 +222,66 @@ impl<'a> Transaction<'a> {
     }
 
     fn upsert_rule(&mut self, rule: &Rule, observe: bool) {
-        let existing_slot = self.writer.find_slot(rule.id, self.snapshot);
+        let existing_slot = self.writer.slots.find_slot(rule.id);
         let previous = existing_slot.map(|slot| self.snapshot.rules.get_rule(slot));
         if previous.is_none() {
             self.writer.last_generation = self.writer.last_generation.wrapping_add(1).max(1);
         }
-        let generation = previous.map_or(self.writer.last_generation, |rule| rule.generation);
+        let generation =
+            (previous.as_ref()).map_or(self.writer.last_generation, |rule| rule.generation);
         let compiled = CompiledRule::new(rule, observe, generation);
-        if previous == Some(&compiled) && rule.action != Action::Allow {
+        if previous.as_ref() == Some(&compiled) && rule.action != Action::Allow {
             return;
         }
-        let slot = existing_slot.unwrap_or_else(|| self.writer.slots.allocate_slot(rule.id));
+        let slot = existing_slot.unwrap_or_else(|| self.writer.slots.allocate_slot(&compiled));
         if matches!(rule.action, Action::RateLimit { .. })
-            && previous
+            && (previous.as_ref())
                 .is_none_or(|previous| decode_action(previous.rank) != decode_action(compiled.rank))
         {
             self.shared.rate_limiters.reset_limiter(slot);
         }
-        self.replace_rule(slot, &compiled);
+        // Only an allowlist entry has further rows.
+        if compiled.rank != ALLOW_RANK && previous.is_none_or(|rule| rule.rank != ALLOW_RANK) {
+            return self.replace_rule(slot, Some(compiled));
+        }
         let patterns = match rule.action {
             Action::Allow => Pattern::compile_later_fragments(&rule.matcher),
             _ => [None; 2],
         };
         for (index, pattern) in patterns.iter().enumerate() {
-            let row = pattern
-                .as_ref()
-                .map(|pattern| compiled.with_pattern(pattern));
-            self.replace_fragment_row(slot, index, row);
+            let row = (pattern.as_ref()).map(|pattern| compiled.with_pattern(pattern));
+            let slots = &mut self.writer.slots;
+            if let Some(fragment_slot) = slots.assign_fragment_slot(slot, index, row.as_ref()) {
+                self.replace_rule(fragment_slot, row);
+            }
         }
+        self.replace_rule(slot, Some(compiled));
     }
 
-    /// Sets the further row `index` of the rule in `slot`. Its slot, and so its counter, lasts as long as the rule.
-    fn replace_fragment_row(&mut self, slot: Slot, index: usize, row: Option<CompiledRule>) {
-        let slots = &mut self.writer.slots;
-        let existing_slot = slots
-            .fragment_slots
-            .get(&slot)
-            .and_then(|slots| slots[index]);
-        if let Some(fragment_slot) =
-            existing_slot.or_else(|| row.is_some().then(|| slots.take_free_slot()))
-        {
-            slots.fragment_slots.entry(slot).or_default()[index] = Some(fragment_slot);
-            self.replace_rule(fragment_slot, &row.unwrap_or_else(CompiledRule::vacant));
+    fn replace_rule(&mut self, slot: Slot, rule: Option<CompiledRule>) {
+        let old_rule = self.snapshot.rules.get_rules().find_rule(slot);
+        if old_rule == rule {
+            return;
         }
-    }
-
-    fn replace_rule(&mut self, slot: Slot, rule: &CompiledRule) {
-        let old_rule = self.snapshot.rules.replace_rule(slot, rule);
-        self.edit_budget = self.edit_budget.saturating_sub(1);
         if self.edit_budget > 0 {
-            let index = &mut self.snapshot.index;
-            let copied_count = index.replace_rule(slot, &old_rule, rule, &mut self.writer.rng);
+            self.edits.push(IndexEdit {
+                slot,
+                old_rule: old_rule.as_ref().map(Into::into),
+                new_rule: rule.as_ref().map(Into::into),
+            });
+        }
+        self.snapshot.rules.replace_rule(slot, rule);
+    }
+
+    fn edit_index(&mut self) {
+        let (index, workspace) = (&mut self.snapshot.index, &mut self.writer.workspace);
+        index.prefetch_edits(&self.edits, workspace);
+        for edit in &self.edits {
+            self.edit_budget = self.edit_budget.saturating_sub(1);
+            if self.edit_budget == 0 {
+                break;
+            }
+            let copied_count = index.apply_edit(edit, workspace);
             // Edits of a degraded index can take time in proportion to its size.
             if self.edit_budget.is_multiple_of(64)
                 && index.assess_condition() == Condition::Degraded
@@ -363,6 +293,7 @@ impl<'a> Transaction<'a> {
                 .edit_budget
                 .saturating_sub(copied_count / COPIED_ENTRIES_PER_EDIT);
         }
+        self.edits.clear();
     }
 
     fn finish(mut self) {
@@ -370,7 +301,7 @@ impl<'a> Transaction<'a> {
             && match self.snapshot.index.assess_condition() {
                 Condition::Current => true,
                 Condition::Outdated => {
-                    let delay = self.writer.rng.random_range(REBUILD_DELAYS);
+                    let delay = self.writer.workspace.rng.random_range(REBUILD_DELAYS);
                     self.try_start_rebuild(delay)
                 }
                 Condition::Slow => self.try_start_rebuild(Duration::ZERO),
@@ -378,7 +309,8 @@ impl<'a> Transaction<'a> {
             };
         if !is_usable {
             self.writer.cancel_rebuild();
-            self.snapshot.index = Index::build(&self.snapshot.rules, &mut self.writer.rng);
+            self.snapshot.index =
+                Index::build(&self.snapshot.rules, &mut self.writer.workspace.rng);
         }
     }
 

@@ -1,63 +1,34 @@
-//! The storage of one hash table: a flat directory, and entries in small immutable segments.
+//! The storage of one hash table: a flat directory in each snapshot, and entries in shared segments.
 //!
-//! A change replaces one segment. Snapshots share all the others, so they stay in the workers'
-//! caches.
+//! A change writes the new version of one bucket to its segment's free space, or only shortens a
+//! descriptor. A segment without free space is replaced by a compacted copy.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable};
 
 use super::digest::Entry;
+use super::segment::{Record, Segment, SortKey};
 use crate::cow_vec::{CowVec, generate_version};
-use crate::rank::Rank;
-use crate::simd::prefetch_elements;
+use crate::simd::prefetch_line;
 use crate::store::Slot;
 
-/// The number of entries that a scan tests at once.
-pub(crate) const SCAN_WIDTH: usize = 8;
-pub(crate) const ENTRY_WORDS: usize = size_of::<Entry>() / 4;
-const RECORD_WORDS: usize = size_of::<(Entry, SortKey)>() / 4;
-/// Keeps a scan of the last entries within a short segment. Elsewhere the sort keys do that.
-const PADDING: [u32; SCAN_WIDTH * ENTRY_WORDS] = [0; _];
-const _: () = assert!(!PADDING.len().is_multiple_of(RECORD_WORDS));
 /// A new table's mean number of entries per segment is between this and twice this.
 const MIN_SEGMENT_LENGTH: usize = 24;
+/// A longer segment is replaced by each change. It therefore stays sorted, which a bucket whose
+/// descriptor overflows relies on.
+const MAX_EDITED_SEGMENT_LENGTH: usize = 16 * MIN_SEGMENT_LENGTH;
+const _: () = assert!(2 * MAX_EDITED_SEGMENT_LENGTH < Descriptor::MAX_START as usize);
+const _: () = assert!(MAX_EDITED_SEGMENT_LENGTH + 1 < Descriptor::OVERFLOW_LENGTH as usize);
 
-/// What a scan does not read of an entry.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub(super) struct SortKey {
-    pub(super) hash: u32,
-    pub(super) rank: Rank,
-}
-
-/// The entries of some consecutive buckets, sorted by bucket and rank; their [`SortKey`]s; and
-/// possibly [`PADDING`].
-pub(crate) type Segment = [u32];
-
-#[inline]
-fn split_segment(segment: &Segment) -> (&[Entry], &[SortKey]) {
-    let is_padded = !segment.len().is_multiple_of(RECORD_WORDS);
-    let words = &segment[..segment.len() - usize::from(is_padded) * PADDING.len()];
-    let entry_count = words.len() / RECORD_WORDS;
-    let (entries, sort_keys) = words.split_at(entry_count * ENTRY_WORDS);
-    (cast_slice(entries), cast_slice(sort_keys))
-}
-
-/// Concatenates the parts of a segment's entries, and those of its sort keys.
-fn build_segment(entries: &[&[Entry]], sort_keys: &[&[SortKey]]) -> Arc<Segment> {
-    let entry_count: usize = entries.iter().map(|part| part.len()).sum();
-    // A constant capacity lets the allocator return the same cached memory each time.
-    let mut words = Vec::with_capacity(256.max(entry_count * RECORD_WORDS));
-    let entry_words = entries.iter().map(|part| cast_slice(part));
-    for part in entry_words.chain(sort_keys.iter().map(|part| cast_slice(part))) {
-        words.extend_from_slice(part);
+/// Returns the free space of a compacted segment. More of it makes copies rarer, but old versions
+/// of buckets then take more of the workers' caches.
+const fn count_spare_entries(entry_count: usize) -> usize {
+    if entry_count > MAX_EDITED_SEGMENT_LENGTH {
+        0
+    } else {
+        entry_count / 3 + 4
     }
-    if entry_count * size_of::<SortKey>() < size_of_val(&PADDING) {
-        words.extend(PADDING);
-    }
-    words.into()
 }
 
 /// A bucket in the directory. From the high bits: the union of the 12-bit tags of its hashes, its
@@ -76,11 +47,10 @@ impl Descriptor {
     /// The length that stands for a start or a length that does not fit its bits.
     pub const OVERFLOW_LENGTH: u32 = (1 << 9) - 1;
 
-    fn new(start: usize, sort_keys: &[SortKey]) -> Self {
-        let tags = sort_keys
-            .iter()
-            .fold(0, |tags, key| tags | key.hash >> Self::TAG_SHIFT);
-        let (start, length) = match (u32::try_from(start), u32::try_from(sort_keys.len())) {
+    fn new(start: usize, records: &[Record]) -> Self {
+        let tags = (records.iter()).fold(0, |tags, (_, key)| tags | key.hash >> Self::TAG_SHIFT);
+        let start = start * usize::from(!records.is_empty());
+        let (start, length) = match (u32::try_from(start), u32::try_from(records.len())) {
             (Ok(start @ ..=Self::MAX_START), Ok(length @ ..Self::OVERFLOW_LENGTH)) => {
                 (start, length)
             }
@@ -144,7 +114,7 @@ pub(crate) struct Buckets {
 }
 
 impl Buckets {
-    pub(super) fn new(mut records: Vec<(Entry, SortKey)>) -> Self {
+    pub(super) fn new(mut records: Vec<Record>) -> Self {
         let mut hashes: Vec<_> = records.iter().map(|(_, key)| key.hash).collect();
         hashes.sort_unstable();
         let mut statistics = Statistics {
@@ -152,8 +122,9 @@ impl Buckets {
             hash_count: hashes.chunk_by(u32::eq).count(),
             cube_sum: 0,
         };
+        drop(hashes);
         let bucket_count = statistics.select_bucket_count();
-        let get_bucket = |(_, key): &(Entry, SortKey)| key.hash as usize & (bucket_count - 1);
+        let get_bucket = |(_, key): &Record| key.hash as usize & (bucket_count - 1);
         records.sort_unstable_by_key(|record| {
             (get_bucket(record) as u64) << 32 | u64::from(record.1.rank)
         });
@@ -165,23 +136,22 @@ impl Buckets {
             .clamp(1, bucket_count)
             .ilog2();
         let segment_shift = bucket_count.ilog2() - segment_bits;
-        let mut records = records.into_iter().peekable();
-        let segments = (0..1 << segment_bits).map(|index| {
-            let (entries, sort_keys): (Vec<_>, Vec<_>) = std::iter::from_fn(|| {
-                records.next_if(|record| get_bucket(record) >> segment_shift == index)
-            })
-            .unzip();
-            build_segment(&[&entries], &[&sort_keys])
+        let (mut directory, mut remaining) = (vec![Descriptor::default(); bucket_count], &*records);
+        let runs = directory.chunks_mut(1 << segment_shift).enumerate();
+        let segments = runs.map(|(index, descriptors)| {
+            let is_included = |record: &&Record| get_bucket(record) >> segment_shift == index;
+            let own_records;
+            (own_records, remaining) =
+                remaining.split_at(remaining.iter().take_while(is_included).count());
+            build_segment(own_records, 0, descriptors)
         });
-        let mut buckets = Self {
-            directory: vec![Descriptor::default(); bucket_count],
+        Self {
             segments: segments.collect(),
+            directory,
             segment_shift,
             statistics,
             layout_version: generate_version(),
-        };
-        (0..1 << segment_bits).for_each(|index| buckets.write_descriptors(index));
-        buckets
+        }
     }
 
     #[inline]
@@ -190,7 +160,7 @@ impl Buckets {
     }
 
     #[inline]
-    pub(crate) fn get_segments(&self) -> &[Arc<Segment>] {
+    pub(crate) fn get_segments(&self) -> &[Segment] {
         self.segments.as_slice()
     }
 
@@ -209,30 +179,62 @@ impl Buckets {
         &self.get_segments()[self.get_bucket_index(hash) >> self.segment_shift]
     }
 
-    pub(super) fn describe_segment(&self, index: usize) -> (&[Descriptor], &[Entry]) {
-        let descriptors = &self.directory[locate_descriptors(index, self.segment_shift)];
-        (descriptors, split_segment(&self.get_segments()[index]).0)
+    /// Appends the live records of the segment at `index`, sorted by bucket and rank. Those of the
+    /// bucket `replaced.0` are replaced by `replaced.1`.
+    fn collect_records(
+        &self,
+        index: usize,
+        replaced: Option<(usize, &[Record])>,
+        records: &mut Vec<Record>,
+    ) {
+        let segment = &self.get_segments()[index];
+        segment.prefetch_all();
+        records.reserve(segment.get_indices().len() + 1);
+        for bucket_index in locate_descriptors(index, self.segment_shift) {
+            match replaced {
+                Some((index, bucket)) if index == bucket_index => records.extend_from_slice(bucket),
+                _ if self.directory[bucket_index].0 == 0 => {}
+                _ => records.extend(segment.iter_records(self.locate_entries(bucket_index))),
+            }
+        }
+    }
+
+    /// Returns the segment at `index` without its free space and old buckets.
+    pub(super) fn describe_segment(&self, index: usize) -> (Vec<Descriptor>, Vec<Entry>) {
+        let mut descriptors = vec![Descriptor::default(); 1 << self.segment_shift];
+        let mut records = Vec::new();
+        self.collect_records(index, None, &mut records);
+        write_descriptors(&records, 0, &mut descriptors);
+        (descriptors, records.iter().map(|record| record.0).collect())
     }
 
     /// Returns the indices, in its segment, of the entries in the bucket of `hash`.
     #[inline(always)]
     pub(crate) fn locate_bucket(&self, hash: u32) -> Range<usize> {
-        let descriptor = self.directory[self.get_bucket_index(hash)];
+        self.locate_entries(self.get_bucket_index(hash))
+    }
+
+    #[inline(always)]
+    fn locate_entries(&self, bucket_index: usize) -> Range<usize> {
+        let descriptor = self.directory[bucket_index];
         if let length @ 1..Descriptor::OVERFLOW_LENGTH = descriptor.get_length() {
             return descriptor.get_start() as usize..(descriptor.get_start() + length) as usize;
         }
-        self.search_segment(hash)
+        self.search_segment(bucket_index)
     }
 
-    /// The form of [`Self::locate_bucket`] for a bucket whose descriptor has no start.
+    /// The form of [`Self::locate_entries`] for a bucket whose descriptor has no start.
     #[inline(never)]
-    fn search_segment(&self, hash: u32) -> Range<usize> {
-        let (bucket_index, (_, sort_keys)) = (
-            self.get_bucket_index(hash),
-            split_segment(self.get_segment(hash)),
-        );
-        let find_start =
-            |index| sort_keys.partition_point(|key| self.get_bucket_index(key.hash) < index);
+    fn search_segment(&self, bucket_index: usize) -> Range<usize> {
+        let segment = &self.get_segments()[bucket_index >> self.segment_shift];
+        let indices = segment.get_indices();
+        if self.directory[bucket_index].0 == 0 {
+            return indices.start..indices.start;
+        }
+        let keys = segment.get_reversed_keys(indices.clone());
+        let find_start = |index| {
+            indices.end - keys.partition_point(|key| self.get_bucket_index(key.hash) >= index)
+        };
         find_start(bucket_index)..find_start(bucket_index + 1)
     }
 
@@ -248,7 +250,7 @@ impl Buckets {
     /// Returns the number of entries that an edit of `hash` copies, if its segment is far longer
     /// than distinct keys make it, and otherwise zero.
     pub(super) fn count_excess_entries(&self, hash: u32) -> usize {
-        (self.get_segment(hash).len() / RECORD_WORDS).saturating_sub(16 * MIN_SEGMENT_LENGTH)
+        (self.get_segment(hash).get_indices().len()).saturating_sub(MAX_EDITED_SEGMENT_LENGTH)
     }
 
     /// Returns whether the directory has a quarter or less of the length that a new one would have.
@@ -259,107 +261,89 @@ impl Buckets {
     }
 
     pub(super) fn resize_directory(&mut self) {
-        let records = self.get_segments().iter().flat_map(|segment| {
-            let (entries, sort_keys) = split_segment(segment);
-            entries.iter().copied().zip(sort_keys.iter().copied())
-        });
-        *self = Self::new(records.collect());
+        let mut records = Vec::new();
+        for index in 0..self.get_segments().len() {
+            self.collect_records(index, None, &mut records);
+        }
+        *self = Self::new(records);
     }
 
-    /// Overlaps the cache misses of searching and copying the segment of `hash`.
-    fn prefetch_segment(&self, hash: u32) {
-        let segment = self.get_segment(hash);
-        prefetch_elements(segment.as_ptr(), segment.len().min(512));
+    /// Prefetches what [`Self::prefetch_bucket`] reads.
+    pub(super) fn prefetch_descriptor(&self, hash: u32) {
+        prefetch_line(&raw const self.directory[self.get_bucket_index(hash)]);
+        prefetch_line(self.get_segment(hash));
     }
 
-    pub(super) fn insert_entry(&mut self, entry: Entry, sort_key: SortKey) {
-        self.prefetch_segment(sort_key.hash);
-        let bucket = self.locate_bucket(sort_key.hash);
-        let sort_keys = &split_segment(self.get_segment(sort_key.hash)).1[bucket.clone()];
-        let index = bucket.start + sort_keys.partition_point(|key| key.rank <= sort_key.rank);
-        self.statistics.hash_count +=
-            usize::from(sort_keys.iter().all(|key| key.hash != sort_key.hash));
+    /// Prefetches what an edit of the bucket of `hash` accesses.
+    pub(super) fn prefetch_bucket(&self, hash: u32) {
+        (self.get_segment(hash)).prefetch_edit(self.locate_bucket(hash));
+    }
+
+    /// Replaces `records` with those in the bucket of `hash`, and returns the index of the first.
+    fn read_bucket(&self, hash: u32, records: &mut Vec<Record>) -> usize {
+        let indices = self.locate_bucket(hash);
+        records.clear();
+        records.extend(self.get_segment(hash).iter_records(indices.clone()));
+        indices.start
+    }
+
+    /// `bucket` is working memory.
+    pub(super) fn insert_entry(&mut self, record: Record, bucket: &mut Vec<Record>) {
+        let SortKey { hash, rank } = record.1;
+        self.read_bucket(hash, bucket);
+        self.statistics.hash_count += usize::from(bucket.iter().all(|(_, key)| key.hash != hash));
         self.statistics.entry_count += 1;
         self.statistics.cube_sum += compute_cube_increment(bucket.len());
-        self.splice_segment(sort_key.hash, bucket, index..index, &[entry], &[sort_key]);
+        bucket.insert(bucket.partition_point(|(_, key)| key.rank <= rank), record);
+        self.write_bucket(hash, bucket, None);
     }
 
-    /// Removes one entry of `slot` with `hash`. Returns false if there is none.
-    pub(super) fn remove_entry(&mut self, hash: u32, slot: Slot) -> bool {
+    /// Removes one entry of `slot` with `hash`. Returns false if there is none. `bucket` is working memory.
+    pub(super) fn remove_entry(&mut self, hash: u32, slot: Slot, bucket: &mut Vec<Record>) -> bool {
         if self.count_entries(hash) == 0 {
             return false;
         }
-        self.prefetch_segment(hash);
-        let (bucket, (entries, sort_keys)) = (
-            self.locate_bucket(hash),
-            split_segment(self.get_segment(hash)),
-        );
-        let mut indices = bucket
-            .clone()
-            .filter(|&index| sort_keys[index].hash == hash);
-        let Some(index) = indices.clone().find(|&index| entries[index].slot == slot) else {
+        let start = self.read_bucket(hash, bucket);
+        let is_removed = |(entry, key): &Record| key.hash == hash && entry.slot == slot;
+        let Some(index) = bucket.iter().position(is_removed) else {
             return false;
         };
-        self.statistics.hash_count -= usize::from(indices.nth(1).is_none());
+        bucket.remove(index);
+        self.statistics.hash_count -= usize::from(bucket.iter().all(|(_, key)| key.hash != hash));
         self.statistics.entry_count -= 1;
-        self.statistics.cube_sum -= compute_cube_increment(bucket.len() - 1);
-        self.splice_segment(hash, bucket, index..index + 1, &[], &[]);
+        self.statistics.cube_sum -= compute_cube_increment(bucket.len());
+        let stored_start = match index {
+            0 => Some(start + 1),
+            _ => (index == bucket.len()).then_some(start),
+        };
+        self.write_bucket(hash, bucket, stored_start);
         true
     }
 
-    /// Inserts or removes one entry at `range`, within the `bucket` of `hash`.
-    fn splice_segment(
-        &mut self,
-        hash: u32,
-        bucket: Range<usize>,
-        range: Range<usize>,
-        new_entries: &[Entry],
-        new_sort_keys: &[SortKey],
-    ) {
-        let (entries, sort_keys) = split_segment(self.get_segment(hash));
-        let entry_count = entries.len();
-        let segment = build_segment(
-            &[&entries[..range.start], new_entries, &entries[range.end..]],
-            &[
-                &sort_keys[..range.start],
-                new_sort_keys,
-                &sort_keys[range.end..],
-            ],
-        );
-        let segment_index = self.get_bucket_index(hash) >> self.segment_shift;
-        *self.segments.get_mut(segment_index) = segment;
-        if entry_count + 1 >= Descriptor::OVERFLOW_LENGTH as usize {
-            return self.write_descriptors(segment_index);
-        }
-        // No descriptor of this segment overflows, so the later ones only move.
-        let (bucket, bucket_index) = (
-            bucket.start..bucket.end + new_entries.len() - range.len(),
-            self.get_bucket_index(hash),
-        );
-        let sort_keys = &split_segment(self.get_segment(hash)).1[bucket.clone()];
-        self.directory[bucket_index] =
-            Descriptor::new(bucket.start * usize::from(!bucket.is_empty()), sort_keys);
-        let (end, offset) = (
-            locate_descriptors(segment_index, self.segment_shift).end,
-            if range.is_empty() { 1 } else { -1 },
-        );
-        for Descriptor(bits) in &mut self.directory[bucket_index + 1..end] {
-            *bits = bits.wrapping_add_signed(offset * i32::from(*bits != 0));
-        }
-    }
-
-    fn write_descriptors(&mut self, segment_index: usize) {
-        let descriptors =
-            &mut self.directory[locate_descriptors(segment_index, self.segment_shift)];
-        descriptors.fill(Descriptor::default());
-        let (mask, mut start) = (descriptors.len() - 1, 0);
-        let (_, sort_keys) = split_segment(&self.segments.as_slice()[segment_index]);
-        for bucket in
-            sort_keys.chunk_by(|left, right| (left.hash ^ right.hash) as usize & mask == 0)
+    /// Replaces the bucket of `hash` with `records`. The segment may already have them at `stored_start`.
+    fn write_bucket(&mut self, hash: u32, records: &[Record], stored_start: Option<usize>) {
+        let bucket_index = self.get_bucket_index(hash);
+        let segment_index = bucket_index >> self.segment_shift;
+        let segment = self.segments.get_mut(segment_index);
+        if segment.get_indices().len() <= MAX_EDITED_SEGMENT_LENGTH
+            && let Some(start) = stored_start
+                .inspect(|_| segment.mark_changed())
+                .or_else(|| (segment.try_prepend(records)).then(|| segment.get_indices().start))
         {
-            descriptors[bucket[0].hash as usize & mask] = Descriptor::new(start, bucket);
-            start += bucket.len();
+            self.directory[bucket_index] = Descriptor::new(start, records);
+            return;
         }
+        let mut all_records = Vec::new();
+        self.collect_records(
+            segment_index,
+            Some((bucket_index, records)),
+            &mut all_records,
+        );
+        *self.segments.get_mut(segment_index) = build_segment(
+            &all_records,
+            count_spare_entries(all_records.len()),
+            &mut self.directory[locate_descriptors(segment_index, self.segment_shift)],
+        );
     }
 
     /// Makes `self` equal to `source`, which has the same layout version. Calls `on_change` with the
@@ -375,6 +359,27 @@ impl Buckets {
     }
 }
 
+/// Stores `records`, which are sorted by bucket, and writes the `descriptors` of their segment.
+fn build_segment(
+    records: &[Record],
+    spare_count: usize,
+    descriptors: &mut [Descriptor],
+) -> Segment {
+    let segment = Segment::new(records, spare_count);
+    write_descriptors(records, segment.get_indices().start, descriptors);
+    segment
+}
+
+fn write_descriptors(records: &[Record], mut start: usize, descriptors: &mut [Descriptor]) {
+    descriptors.fill(Descriptor::default());
+    let mask = descriptors.len() - 1;
+    for bucket in records.chunk_by(|left, right| (left.1.hash ^ right.1.hash) as usize & mask == 0)
+    {
+        descriptors[bucket[0].1.hash as usize & mask] = Descriptor::new(start, bucket);
+        start += bucket.len();
+    }
+}
+
 fn locate_descriptors(segment_index: usize, segment_shift: u32) -> Range<usize> {
     segment_index << segment_shift..(segment_index + 1) << segment_shift
 }
@@ -386,6 +391,7 @@ fn compute_cube_increment(length: usize) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rank::Rank;
 
     /// Two cells of one rule can share a bucket, so a packet can match an entry of another hash.
     #[test]
@@ -400,10 +406,11 @@ mod tests {
             )
         };
         let mut buckets = Buckets::new([5, 1, 3].map(build_record).to_vec());
-        for (entry, sort_key) in [4, 2, 6].map(build_record) {
-            buckets.insert_entry(entry, sort_key);
+        let mut records = Vec::new();
+        for record in [4, 2, 6].map(build_record) {
+            buckets.insert_entry(record, &mut records);
         }
-        let sort_keys = &split_segment(buckets.get_segment(0)).1[buckets.locate_bucket(0)];
-        assert!(sort_keys.iter().map(|key| key.rank).eq(1..=6));
+        buckets.read_bucket(0, &mut records);
+        assert!(records.iter().map(|(_, key)| key.rank).eq(1..=6));
     }
 }

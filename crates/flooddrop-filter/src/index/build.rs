@@ -4,14 +4,15 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::buckets::{Buckets, SortKey};
+use super::buckets::Buckets;
 use super::cost::{TableFit, iter_finer_keys, select_table};
 use super::key::{Key, KeyHasher};
 use super::plan::{Histogram, select_keys, select_sample_size};
-use super::{DigestLayout, Table};
+use super::segment::SortKey;
+use super::{DigestLayout, IndexedRule, Table};
 use crate::pattern::{DIMENSIONS, Region};
 use crate::rank::Rank;
-use crate::store::{CompiledRule, RuleStore, Slot};
+use crate::store::{RuleStore, Slot};
 
 /// The number of near misses from which the windows of a large table are selected.
 const MAX_NEAR_MISS_COUNT: usize = 1024;
@@ -35,7 +36,12 @@ pub(super) fn build_tables(
             .zip(groups)
             .filter(|(_, group)| !group.is_empty())
         {
-            tables.push(build_table(key, &group, |slot| rules.get_rule(slot), rng));
+            tables.push(build_table(
+                key,
+                &group,
+                |slot| (&rules.get_rule(slot)).into(),
+                rng,
+            ));
         }
     }
     tables
@@ -85,20 +91,20 @@ fn assign_rules(
 }
 
 /// Builds the table of the rules in `slots`, which is not empty. All of them fit `key`.
-pub(super) fn build_table<'a>(
+pub(super) fn build_table(
     key: Key,
     slots: &[Slot],
-    get_rule: impl Fn(Slot) -> &'a CompiledRule,
+    get_rule: impl Fn(Slot) -> IndexedRule,
     rng: &mut SmallRng,
 ) -> Table {
     let hasher = KeyHasher::new(&key, rng);
-    let get_region = |slot| get_rule(slot).pattern.compute_region();
+    let get_region = |slot| get_rule(slot).region;
     let digest_layout = select_digest_layout(&key, slots, get_region, rng);
     let (mut records, mut min_rank) = (Vec::with_capacity(slots.len()), Rank::MAX);
     for &slot in slots {
-        let rank = get_rule(slot).rank;
+        let IndexedRule { region, rank } = get_rule(slot);
         min_rank = min_rank.min(rank);
-        records.extend(key.iter_cells(&get_region(slot)).map(|cell| {
+        records.extend(key.iter_cells(&region).map(|cell| {
             let hash = hasher.hash_point(&key, &cell.min);
             (
                 digest_layout.build_entry(&cell, slot),

@@ -10,23 +10,66 @@ mod cost;
 mod digest;
 mod key;
 mod plan;
+mod segment;
 
 use rand::rngs::SmallRng;
 
 use crate::pattern::Region;
 use crate::rank::{ALLOW_RANK, Rank};
 use crate::store::{CompiledRule, RuleStore, Slot};
+pub(crate) use buckets::Buckets;
 pub use buckets::Descriptor;
-use buckets::SortKey;
-pub(crate) use buckets::{Buckets, ENTRY_WORDS, SCAN_WIDTH};
 use cost::TableFit;
 pub(crate) use digest::{Digest, DigestLayout};
 pub use digest::{Entry, WINDOW_COUNT, Window};
 use key::Key;
 pub use key::{KeyHasher, Mixer};
+pub(crate) use segment::{ENTRY_WORDS, SCAN_WIDTH, SCAN_WORDS, Segment, get_scanned_entries};
+use segment::{Record, SortKey};
 
 /// An insertion resizes a table of up to this many entries. A larger one waits for a rebuild.
 const MAX_RESIZED_ENTRY_COUNT: usize = 2048;
+
+/// What an index needs of a rule.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexedRule {
+    region: Region,
+    rank: Rank,
+}
+
+impl From<&CompiledRule> for IndexedRule {
+    fn from(rule: &CompiledRule) -> Self {
+        Self {
+            region: rule.pattern.compute_region(),
+            rank: rule.rank,
+        }
+    }
+}
+
+/// The replacement of the rule in one slot. `None` stands for a vacant slot.
+pub(crate) struct IndexEdit {
+    pub(crate) slot: Slot,
+    pub(crate) old_rule: Option<IndexedRule>,
+    pub(crate) new_rule: Option<IndexedRule>,
+}
+
+/// The random numbers and the working memory of edits.
+pub(crate) struct Workspace {
+    pub(crate) rng: SmallRng,
+    bucket: Vec<Record>,
+    /// The rank of a rule, the index of a table, and a hash in it.
+    hashes: Vec<(Rank, usize, u32)>,
+}
+
+impl Default for Workspace {
+    fn default() -> Self {
+        Self {
+            rng: rand::make_rng(),
+            bucket: Vec::new(),
+            hashes: Vec::new(),
+        }
+    }
+}
 
 /// A hash table from some bits of a header to the rules that can match them.
 #[derive(Clone)]
@@ -46,7 +89,7 @@ impl Table {
         build::build_table(
             Key::default(),
             slots,
-            |slot| rules.get_rule(slot),
+            |slot| (&rules.get_rule(slot)).into(),
             &mut rand::make_rng(),
         )
     }
@@ -72,7 +115,7 @@ impl Table {
     }
 
     /// Returns the buckets of the segment at `index`, and their entries, sorted by bucket and rank.
-    pub fn get_segment(&self, index: usize) -> (&[Descriptor], &[Entry]) {
+    pub fn get_segment(&self, index: usize) -> (Vec<Descriptor>, Vec<Entry>) {
         self.buckets.describe_segment(index)
     }
 
@@ -95,14 +138,13 @@ impl Table {
             .sum()
     }
 
-    fn insert_rule(&mut self, region: &Region, slot: Slot, rank: Rank) {
+    fn insert_rule(&mut self, region: &Region, slot: Slot, rank: Rank, bucket: &mut Vec<Record>) {
         self.min_rank = self.min_rank.min(rank);
         for cell in self.key.iter_cells(region) {
             let hash = self.hasher.hash_point(&self.key, &cell.min);
-            self.buckets.insert_entry(
-                self.digest_layout.build_entry(&cell, slot),
-                SortKey { hash, rank },
-            );
+            let entry = self.digest_layout.build_entry(&cell, slot);
+            self.buckets
+                .insert_entry((entry, SortKey { hash, rank }), bucket);
         }
         if self.buckets.statistics.entry_count <= MAX_RESIZED_ENTRY_COUNT
             && self.buckets.is_overloaded()
@@ -112,11 +154,14 @@ impl Table {
     }
 
     /// Returns false if the rule is not in this table.
-    fn remove_rule(&mut self, region: &Region, slot: Slot) -> bool {
+    fn remove_rule(&mut self, region: &Region, slot: Slot, bucket: &mut Vec<Record>) -> bool {
         self.key.count_cells(region).is_some()
             && self.key.iter_cells(region).all(|cell| {
-                self.buckets
-                    .remove_entry(self.hasher.hash_point(&self.key, &cell.min), slot)
+                self.buckets.remove_entry(
+                    self.hasher.hash_point(&self.key, &cell.min),
+                    slot,
+                    bucket,
+                )
             })
     }
 }
@@ -153,7 +198,7 @@ impl Index {
     pub(crate) fn build(rules: &RuleStore, rng: &mut SmallRng) -> Self {
         let (allow_slots, other_slots): (Vec<_>, Vec<_>) = rules
             .iter_live_slots()
-            .partition(|&slot| rules.get_rule(slot).rank == ALLOW_RANK);
+            .partition(|&slot| rules.get_row(slot).rank == ALLOW_RANK);
         let rule_count = allow_slots.len() + other_slots.len();
         let mut index = Self {
             allowlist: build::build_tables(rules, allow_slots, rng),
@@ -185,46 +230,60 @@ impl Index {
         }
     }
 
-    /// Replaces `old_rule`, which was inserted with `slot`, by `new_rule`. Either may be vacant.
-    /// Returns the number of entries that it copied in oversized segments.
-    pub(crate) fn replace_rule(
-        &mut self,
-        slot: Slot,
-        old_rule: &CompiledRule,
-        new_rule: &CompiledRule,
-        rng: &mut SmallRng,
-    ) -> usize {
-        let mut copied_count = 0;
+    fn get_tables(&self, rank: Rank) -> &[Table] {
+        if rank == ALLOW_RANK {
+            &self.allowlist
+        } else {
+            &self.blocklist
+        }
+    }
+
+    /// Overlaps the cache misses of `edits`, which each would take one after another.
+    pub(crate) fn prefetch_edits(&self, edits: &[IndexEdit], workspace: &mut Workspace) {
+        let rules = (edits.iter()).flat_map(|edit| edit.old_rule.iter().chain(&edit.new_rule));
+        for IndexedRule { region, rank } in rules {
+            for (index, table) in self.get_tables(*rank).iter().enumerate() {
+                if table.key.count_cells(region).is_some() {
+                    let hash = table.hasher.hash_point(&table.key, &region.min);
+                    table.buckets.prefetch_descriptor(hash);
+                    workspace.hashes.push((*rank, index, hash));
+                }
+            }
+        }
+        for (rank, index, hash) in workspace.hashes.drain(..) {
+            self.get_tables(rank)[index].buckets.prefetch_bucket(hash);
+        }
+    }
+
+    /// Applies `edit`, and returns the number of entries that it copied in oversized segments.
+    pub(crate) fn apply_edit(&mut self, edit: &IndexEdit, workspace: &mut Workspace) -> usize {
+        let (slot, bucket, mut copied_count) = (edit.slot, &mut workspace.bucket, 0);
         self.history.edit_count += 1;
-        if old_rule.is_live() {
-            let region = old_rule.pattern.compute_region();
-            let mut tables = self.get_tables_mut(old_rule.rank).iter_mut();
+        if let Some(IndexedRule { region, rank }) = &edit.old_rule {
+            let mut tables = self.get_tables_mut(*rank).iter_mut();
             let table = tables
-                .find_map(|table| table.remove_rule(&region, slot).then_some(table))
+                .find_map(|table| table.remove_rule(region, slot, bucket).then_some(table))
                 .unwrap_or_else(|| panic!("the rule in slot {slot} is in no table"));
-            copied_count += table.count_excess_entries(&region);
+            copied_count += table.count_excess_entries(region);
             self.history.rule_count -= 1;
         }
-        if new_rule.is_live() {
-            let (region, tables) = (
-                new_rule.pattern.compute_region(),
-                self.get_tables_mut(new_rule.rank),
-            );
+        if let Some(new_rule) = &edit.new_rule {
+            let (region, tables) = (&new_rule.region, self.get_tables_mut(new_rule.rank));
             let iter_finer = |index: usize| {
                 cost::iter_finer_keys(&tables[index].key, tables.iter().map(|table| &table.key))
             };
             match cost::select_table(tables.len(), iter_finer, |index| {
-                tables[index].measure_fit(&region)
+                tables[index].measure_fit(region)
             }) {
                 Some(index) => {
-                    tables[index].insert_rule(&region, slot, new_rule.rank);
-                    copied_count += tables[index].count_excess_entries(&region);
+                    tables[index].insert_rule(region, slot, new_rule.rank, bucket);
+                    copied_count += tables[index].count_excess_entries(region);
                 }
                 None => tables.push(build::build_table(
-                    Key::from_region(&region),
+                    Key::from_region(region),
                     &[slot],
-                    |_| new_rule,
-                    rng,
+                    |_| *new_rule,
+                    &mut workspace.rng,
                 )),
             }
             self.history.rule_count += 1;

@@ -44,7 +44,7 @@ pub(crate) fn compute_conditions(pattern: &PackedPattern) -> Option<Vec<WordCond
     if bounds.spares_opening || region.get_address_bounds() != pattern.get_address_bounds() {
         return None;
     }
-    let [flags, flag_mask] = pattern.get_flag_condition().map(u32::from);
+    let [flags, flag_mask] = pattern.head.get_flag_condition().map(u32::from);
     let mut conditions = vec![WordCondition::new(FLAGS_DIMENSION, flag_mask, flags, flags)];
     for (index, dimension) in DIMENSIONS[..FLAGS_DIMENSION].iter().enumerate() {
         let new = WordCondition::new(
@@ -62,11 +62,16 @@ pub(crate) fn compute_conditions(pattern: &PackedPattern) -> Option<Vec<WordCond
             None => {}
         }
     }
-    let protocols = (region.min[PROTOCOL_DIMENSION]..=region.max[PROTOCOL_DIMENSION])
-        .map(|number| (number, pattern.admits_protocol(number.to_le_bytes()[0])));
+    let protocols =
+        (region.min[PROTOCOL_DIMENSION]..=region.max[PROTOCOL_DIMENSION]).map(|number| {
+            (
+                number,
+                pattern.head.admits_protocol(number.to_le_bytes()[0]),
+            )
+        });
     exclude_values(PROTOCOL_DIMENSION, u8::MAX, protocols, &mut conditions);
     let attributes =
-        (0..=ATTRIBUTE_MASK).map(|bits| (u32::from(bits), pattern.admits_attributes(bits)));
+        (0..=ATTRIBUTE_MASK).map(|bits| (u32::from(bits), pattern.head.admits_attributes(bits)));
     let attributes = attributes.filter(|(bits, _)| bits & flag_mask >> 8 == flags >> 8);
     exclude_values(
         ATTRIBUTES_DIMENSION,

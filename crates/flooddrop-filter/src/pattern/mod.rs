@@ -12,7 +12,7 @@ use flooddrop_core::{ConnectionSet, Field, Match, PacketHeader, protocol};
 
 pub(crate) use conditions::{WordCondition, compute_conditions};
 pub use packed::Bounds;
-pub(crate) use packed::{KEY_LENGTH, PackedPattern, extract_key};
+pub(crate) use packed::{Extension, Head, KEY_LENGTH, PackedPattern, extract_key};
 pub use region::WORD_COUNT;
 pub(crate) use region::{
     DIMENSION_COUNT, DIMENSIONS, Dimension, FLAGS_DIMENSION, LENGTH_DIMENSION, PORT_DIMENSION,
@@ -37,6 +37,9 @@ static PREFIX_MASKS: [u128; 256] = {
 /// One protocol of each class. The protocols of a class have the same transport fields.
 /// The third class also has `ICMPv6`, and the last has all remaining protocols.
 pub const CLASS_PROTOCOLS: [u8; 4] = [protocol::TCP, protocol::UDP, protocol::ICMP, protocol::GRE];
+
+/// The bits of all [`CLASS_PROTOCOLS`].
+const ALL_CLASSES: u8 = 0b1111;
 
 /// The bit of a further class, for the [`EXTENSION_HEADERS`]. They are in the last class too.
 pub const EXTENSION_CLASS: u8 = 0b1_0000;

@@ -6,9 +6,15 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{Origin, PacketHeader};
 
-use super::{ATTRIBUTE_MASK, AddressBounds, PREFIX_MASKS, PROTOCOL_CLASSES, Pattern, Region};
+use super::{
+    ALL_CLASSES, ATTRIBUTE_MASK, AddressBounds, DIMENSIONS, FLAGS_DIMENSION, PREFIX_MASKS,
+    PROTOCOL_CLASSES, Pattern, Region,
+};
 
 pub(crate) const KEY_LENGTH: usize = 12;
+/// The positions, in the result of [`extract_key`], of the fields that take two words.
+const PAYLOAD_INDEX: usize = 4;
+const ADDRESS_INDICES: [usize; 2] = [8, 10];
 
 #[inline]
 fn split_halves(value: u32) -> [u16; 2] {
@@ -65,7 +71,7 @@ pub struct Bounds {
 /// The conditions that decide most IPv4 rules.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-struct Head {
+pub(crate) struct Head {
     /// The minimum of each word of [`extract_key`].
     minima: [u16; KEY_LENGTH],
     /// The maximum of each word less its minimum.
@@ -79,17 +85,21 @@ struct Head {
     attribute_set: u16,
 }
 
-/// A [`Pattern`] as a [`Head`] of 56 bytes, and an extension.
-#[derive(Clone, Default, PartialEq, Eq)]
-#[repr(C)]
-pub(crate) struct PackedPattern {
-    head: Head,
+/// The conditions that a [`Head`] cannot express, such as those of most IPv6 rules.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Extension {
     first_addresses: [u64; 4],
     /// Absent if both address ranges are prefixes.
     last_addresses: Option<Arc<[u128; 2]>>,
-    /// The low halves of the bounds of the payload prefix.
-    payload_bounds: [u16; 2],
+    payload_bounds: [u32; 2],
     prefix_lengths: [u8; 2],
+}
+
+/// A [`Pattern`] as a [`Head`] of 56 bytes, and an extension if the head does not imply it.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct PackedPattern {
+    pub(crate) head: Head,
+    pub(crate) extension: Option<Extension>,
 }
 
 #[inline(always)]
@@ -113,9 +123,10 @@ impl PackedPattern {
         let payload_bounds = [pattern.min.payload_prefix, pattern.max.payload_prefix];
         let are_sets_implied = pattern.attribute_set.count_ones()
             == u16::BITS >> attribute_mask.count_ones()
-            && (min.protocol..=max.protocol).all(|number| {
-                PROTOCOL_CLASSES[usize::from(number)] & pattern.protocol_classes != 0
-            });
+            && (pattern.protocol_classes == ALL_CLASSES
+                || (min.protocol..=max.protocol).all(|number| {
+                    PROTOCOL_CLASSES[usize::from(number)] & pattern.protocol_classes != 0
+                }));
         let [first, last] = pattern.address_bounds;
         let are_prefixes = (0..2).all(|index| {
             last[index] - first[index] == !PREFIX_MASKS[usize::from(pattern.prefix_lengths[index])]
@@ -142,17 +153,23 @@ impl PackedPattern {
                 protocol_classes: pattern.protocol_classes,
                 attribute_set: pattern.attribute_set,
             },
-            first_addresses: bytemuck::cast(first),
-            last_addresses: (!are_prefixes).then(|| Arc::new(last)),
-            payload_bounds: payload_bounds.map(|bound| split_halves(bound)[0]),
-            prefix_lengths: pattern.prefix_lengths,
+            extension: (!is_extension_implied).then(|| Extension {
+                first_addresses: bytemuck::cast(first),
+                last_addresses: (!are_prefixes).then(|| Arc::new(last)),
+                payload_bounds,
+                prefix_lengths: pattern.prefix_lengths,
+            }),
         }
     }
 
     #[inline]
     pub(crate) fn compute_region(&self) -> Region {
-        let bounds = self.compute_bounds();
-        Region::from_bounds(bounds.min, bounds.max)
+        if self.extension.is_none() {
+            let region = self.head.compute_region();
+            debug_assert_eq!(region, Region::from_bounds(&self.compute_bounds()));
+            return region;
+        }
+        Region::from_bounds(&self.compute_bounds())
     }
 
     #[inline]
@@ -185,7 +202,10 @@ impl PackedPattern {
                 }
             };
         let [first, last] = self.get_address_bounds();
-        let (min_payload, max_payload) = self.get_payload_bounds();
+        let [min_payload, max_payload] = (self.extension.as_ref()).map_or_else(
+            || self.head.get_word_bounds(PAYLOAD_INDEX),
+            |extension| extension.payload_bounds,
+        );
         Bounds {
             min: build_bound(self.head.minima, first, min_payload, self.head.flags),
             max: build_bound(
@@ -204,31 +224,67 @@ impl PackedPattern {
 
     #[inline(always)]
     pub(super) fn get_address_bounds(&self) -> AddressBounds {
-        let first = bytemuck::cast(self.first_addresses);
-        match &self.last_addresses {
+        let Some(extension) = &self.extension else {
+            let bounds = ADDRESS_INDICES.map(|index| self.head.get_word_bounds(index));
+            let [first, last] =
+                [0, 1].map(|side| bounds.map(|words| u128::from(words[side]) << 96));
+            return [first, fill_host_bits(last, [32; 2])];
+        };
+        let first = bytemuck::cast(extension.first_addresses);
+        match &extension.last_addresses {
             Some(last) => [first, **last],
-            None => [first, fill_host_bits(first, self.prefix_lengths)],
+            None => [first, fill_host_bits(first, extension.prefix_lengths)],
         }
     }
+}
 
+impl Head {
+    #[inline(always)]
+    pub(crate) fn has_extension(&self) -> bool {
+        self.remaining_tests & TEST_EXTENSION != 0
+    }
+
+    /// Returns the region of a pattern without an extension. Going through [`Bounds`] is slower,
+    /// and building an index does this three times for each rule.
     #[inline]
-    fn get_payload_bounds(&self) -> (u32, u32) {
-        const HIGH_HALF_INDEX: usize = 5;
-        let (min, span) = (
-            self.head.minima[HIGH_HALF_INDEX],
-            self.head.spans[HIGH_HALF_INDEX],
-        );
-        (
-            join_halves(self.payload_bounds[0], min),
-            join_halves(self.payload_bounds[1], min + span),
-        )
+    fn compute_region(&self) -> Region {
+        let [destination, source] = ADDRESS_INDICES.map(|index| self.get_word_bounds(index));
+        let payload = self.get_word_bounds(PAYLOAD_INDEX);
+        let [min, max] = [0, u16::MAX].map(|mask| {
+            let side = usize::from(mask != 0);
+            let get_word =
+                |index: usize| u32::from(self.minima[index] + (self.spans[index] & mask));
+            let get_flags = |index: usize, dimension: usize| {
+                let bits = u16::from(self.flags[index]) | u16::from(!self.flag_masks[index]) & mask;
+                u32::from(bits) & DIMENSIONS[dimension].get_max_value()
+            };
+            let host = join_halves(mask, mask);
+            #[rustfmt::skip]
+            let point = [
+                destination[side], host, host, host, source[side], host, host, host,
+                get_word(0), get_word(1), get_word(2), get_word(3), payload[side], get_word(6),
+                get_word(7), get_flags(0, FLAGS_DIMENSION), get_flags(1, FLAGS_DIMENSION + 1),
+            ];
+            point
+        });
+        Region { min, max }
+    }
+
+    /// Returns the bounds of the 32-bit field whose low half is at `index` of the key.
+    #[inline]
+    fn get_word_bounds(&self, index: usize) -> [u32; 2] {
+        let min = join_halves(self.minima[index], self.minima[index + 1]);
+        [
+            min,
+            min + join_halves(self.spans[index], self.spans[index + 1]),
+        ]
     }
 
     /// Returns the minima and the spans as whole vectors. The lanes from [`KEY_LENGTH`] on are to
     /// be ignored.
     #[inline]
     pub(crate) fn get_range_vectors(&self) -> [[u16; 16]; 2] {
-        let bytes = bytemuck::bytes_of(&self.head);
+        let bytes = bytemuck::bytes_of(self);
         [
             bytemuck::pod_read_unaligned(&bytes[..32]),
             bytemuck::pod_read_unaligned(&bytes[std::mem::offset_of!(Head, spans)..][..32]),
@@ -239,8 +295,8 @@ impl PackedPattern {
     #[inline]
     pub(super) fn get_flag_condition(&self) -> [u16; 2] {
         [
-            u16::from_le_bytes(self.head.flags),
-            u16::from_le_bytes(self.head.flag_masks),
+            u16::from_le_bytes(self.flags),
+            u16::from_le_bytes(self.flag_masks),
         ]
     }
 
@@ -253,32 +309,41 @@ impl PackedPattern {
 
     #[inline]
     pub(super) fn admits_protocol(&self, number: u8) -> bool {
-        PROTOCOL_CLASSES[usize::from(number)] & self.head.protocol_classes != 0
+        PROTOCOL_CLASSES[usize::from(number)] & self.protocol_classes != 0
     }
 
     #[inline]
     pub(super) fn admits_attributes(&self, attributes: u8) -> bool {
-        self.head.attribute_set >> (attributes & ATTRIBUTE_MASK) & 1 == 1
+        self.attribute_set >> (attributes & ATTRIBUTE_MASK) & 1 == 1
     }
 
     /// Returns zero if [`Self::matches_remainder`] is true for every header.
     #[inline]
     pub(crate) fn get_remaining_tests(&self) -> u8 {
-        self.head.remaining_tests
+        self.remaining_tests
     }
 
     /// Returns whether `header` meets the conditions that the key and the flags do not express.
     #[inline(always)]
-    pub(crate) fn matches_remainder(&self, header: &PacketHeader) -> bool {
-        (self.head.remaining_tests & TEST_SETS == 0
+    pub(crate) fn matches_remainder<'a>(
+        &self,
+        header: &PacketHeader,
+        get_extension: impl FnOnce() -> Option<&'a Extension>,
+    ) -> bool {
+        (self.remaining_tests & TEST_SETS == 0
             || self.admits_protocol(header.protocol) & self.admits_attributes(header.attributes))
-            & (self.head.remaining_tests & TEST_EXTENSION == 0 || self.matches_extension(header))
-            & (self.head.remaining_tests & TEST_OPENING == 0 || !header.is_opening_packet())
-            & (self.head.remaining_tests >> (CONNECTION_SHIFT + header.connection() as u8) & 1 == 0)
+            & (!self.has_extension()
+                || get_extension()
+                    .expect("a row has the extension that its head tests")
+                    .matches(header))
+            & (self.remaining_tests & TEST_OPENING == 0 || !header.is_opening_packet())
+            & (self.remaining_tests >> (CONNECTION_SHIFT + header.connection() as u8) & 1 == 0)
     }
+}
 
+impl Extension {
     #[inline(always)]
-    fn matches_extension(&self, header: &PacketHeader) -> bool {
+    fn matches(&self, header: &PacketHeader) -> bool {
         let addresses = [header.dst_addr, header.src_addr];
         let first: [u128; 2] = bytemuck::cast(self.first_addresses);
         let is_inside = if let Some(last) = &self.last_addresses {
@@ -290,7 +355,7 @@ impl PackedPattern {
             };
             compare_prefix(0) | compare_prefix(1) == 0
         };
-        let (min_payload, max_payload) = self.get_payload_bounds();
+        let [min_payload, max_payload] = self.payload_bounds;
         is_inside & (header.payload_prefix.wrapping_sub(min_payload) <= max_payload - min_payload)
     }
 }

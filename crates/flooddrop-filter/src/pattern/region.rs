@@ -7,7 +7,7 @@ use flooddrop_core::PacketHeader;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use super::AddressBounds;
+use super::{AddressBounds, Bounds};
 
 /// The number of 32-bit words in a header.
 pub const WORD_COUNT: usize = 12;
@@ -82,7 +82,7 @@ fn convert_to_point(header: PacketHeader) -> Point {
 }
 
 /// Inclusive bounds in each dimension.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Region {
     pub(crate) min: Point,
     pub(crate) max: Point,
@@ -90,8 +90,8 @@ pub(crate) struct Region {
 
 impl Region {
     #[inline]
-    pub(super) fn from_bounds(min: PacketHeader, max: PacketHeader) -> Self {
-        let (mut min, mut max) = (convert_to_point(min), convert_to_point(max));
+    pub(super) fn from_bounds(bounds: &Bounds) -> Self {
+        let (mut min, mut max) = (convert_to_point(bounds.min), convert_to_point(bounds.max));
         // The words of an address after the first one that varies can have any value.
         for dimension in [1, 2, 3, 5, 6, 7] {
             if min[dimension - 1] != max[dimension - 1] {

@@ -7,7 +7,7 @@ mod x86;
 use flooddrop_core::PacketHeader;
 
 use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
-use crate::pattern::PackedPattern;
+use crate::pattern::Head;
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) use x86::prefetch_line;
@@ -32,7 +32,7 @@ pub(crate) trait Kernel: Copy {
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R;
 
     /// Returns zero if the key and the flags of `header` meet the conditions of `pattern`.
-    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32;
+    fn compare_key(self, pattern: &Head, header: &PacketHeader) -> u32;
 
     fn compute_digest(self, layout: &DigestLayout, header: &PacketHeader) -> Digest;
 

@@ -4,7 +4,7 @@ use flooddrop_core::PacketHeader;
 
 use super::Kernel;
 use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
-use crate::pattern::{KEY_LENGTH, PackedPattern, extract_key};
+use crate::pattern::{Head, KEY_LENGTH, extract_key};
 
 #[derive(Clone, Copy)]
 pub(super) struct Portable;
@@ -16,7 +16,7 @@ impl Kernel for Portable {
     }
 
     #[inline]
-    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
+    fn compare_key(self, pattern: &Head, header: &PacketHeader) -> u32 {
         let (key, [minima, spans]) = (extract_key(header), pattern.get_range_vectors());
         let compute_excess = |index: usize| {
             key[index]

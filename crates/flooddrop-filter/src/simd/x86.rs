@@ -16,7 +16,7 @@ use flooddrop_core::PacketHeader;
 
 use super::Kernel;
 use crate::index::{Digest, DigestLayout, Entry, SCAN_WIDTH};
-use crate::pattern::{KEY_LENGTH, PackedPattern};
+use crate::pattern::{Head, KEY_LENGTH};
 
 /// The byte shuffle that computes [`crate::pattern::extract_key`]. Its input is the last 16 bytes of
 /// a header, and the first 32 bits of each address. Index -1 gives zero.
@@ -99,7 +99,7 @@ impl<const HAS_AVX512: bool> Kernel for X86<HAS_AVX512> {
     }
 
     #[inline(always)]
-    fn compare_key(self, pattern: &PackedPattern, header: &PacketHeader) -> u32 {
+    fn compare_key(self, pattern: &Head, header: &PacketHeader) -> u32 {
         // Read before the vectors, or the compiler extracts the flags from them, which is slower.
         let flag_mismatch = pattern.compute_flag_mismatch(header);
         let [minima, spans]: [__m256i; 2] = cast(pattern.get_range_vectors());
