@@ -123,11 +123,7 @@ impl AppliedChange {
         let rule = self.get_rule()?;
         Some(match &self.change {
             Change::Create(_) | Change::Update(_) => rule.clone(),
-            Change::Withdraw { author, .. } => {
-                let mut rule = rule.decode();
-                (rule.version, rule.author) = (rule.version.saturating_add(1), author.clone());
-                EncodedRule::from(&rule)
-            }
+            Change::Withdraw { author, .. } => rule.with_author(author),
             _ => rule.with_next_version(),
         })
     }

@@ -60,8 +60,8 @@ impl DigestTree {
                     }
                 } else {
                     for rule in state.rules().iter_range(children) {
-                        append_value(&mut content, &rule.bytes().len());
-                        content.extend_from_slice(rule.bytes());
+                        append_value(&mut content, &rule.count_bytes());
+                        rule.append_bytes(&mut content);
                     }
                 }
                 if content.is_empty() {

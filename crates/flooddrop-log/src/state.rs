@@ -316,7 +316,7 @@ impl LogState {
         self.time_ms = self.get_attested_time_ms();
     }
 
-    /// Returns a copy that is only good for encoding, and for reading rules by ID.
+    /// Returns a copy that rebuilds its index of automatic rules if it is searched.
     #[must_use]
     pub fn clone_without_index(&self) -> Self {
         Self {

@@ -44,7 +44,7 @@ impl StateMachine {
             .filter_map(|id| self.state.rules().get(id))
             .collect();
         self.check_rule_quota(added_count, &replaced, author)?;
-        let removed: usize = replaced.iter().map(|rule| rule.bytes().len()).sum();
+        let removed: usize = replaced.iter().map(|rule| rule.count_bytes()).sum();
         if added > removed && self.rule_bytes + added - removed > MAX_RULE_BYTES {
             return Err(RefusalKind::RuleLimit.with_message(format!(
                 "the log's rules take {} bytes, and {added} more would exceed the limit of {MAX_RULE_BYTES}",

@@ -206,7 +206,7 @@ impl StateMachine {
         let mut machine = Self::default();
         for rule in state.rules().iter() {
             machine.index_rule(&rule.decode());
-            machine.rule_bytes += rule.bytes().len();
+            machine.rule_bytes += rule.count_bytes();
             machine.last_rule_number = rule.decode_id().number();
         }
         Self { state, ..machine }
@@ -586,7 +586,7 @@ impl StateMachine {
     /// Adds an applied entry to the batch, and removes the version it replaced from the indexes.
     fn record_entry(&mut self, entry: BatchEntry, applied: AppliedChange) {
         if let Change::Create(rule) | Change::Update(rule) = &applied.change {
-            self.rule_bytes += rule.bytes().len();
+            self.rule_bytes += rule.count_bytes();
         }
         // The suppression has ended the local copies, and any later ones belong to another rule.
         if let Change::EndSuppression(id) = &applied.change {
@@ -594,7 +594,7 @@ impl StateMachine {
         }
         if let Some(encoded) = applied.previous {
             let previous = encoded.decode();
-            self.rule_bytes -= encoded.bytes().len();
+            self.rule_bytes -= encoded.count_bytes();
             self.unindex_feed_rule(&previous);
             if !matches!(applied.change, Change::Update(_)) {
                 self.derived_rules.remove(&previous.id);

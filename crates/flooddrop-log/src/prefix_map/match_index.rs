@@ -102,7 +102,7 @@ impl<T> Default for MatchIndex<T> {
 }
 
 /// Where a match with a number is in a [`MatchIndex`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct IndexKey((Prefix, Slot));
 
 impl IndexKey {

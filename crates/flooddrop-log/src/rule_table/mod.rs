@@ -1,21 +1,23 @@
 //! The live global rules, with an index of the automatic ones by match.
 
+mod destination_index;
+
+use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use bytes::Bytes;
-use flooddrop_core::{Match, Prefix, RuleId};
-use serde::de::Error;
+use flooddrop_core::{Match, Origin, Prefix, RuleId};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::destination_index::DestinationIndex;
 use crate::EncodedRule;
+use crate::encoded_rule::RULES_PER_BUFFER;
 use crate::paged_map::PagedMap;
-use crate::prefix_map::match_index::{IndexKey, MatchIndex, MatchRelation};
+use crate::prefix_map::match_index::MatchRelation;
 
-/// The rules that share one buffer once they are repacked.
-const RULES_PER_BUFFER: usize = 256;
 /// One sweep lasts for this many bytes of records, and [`SWEEP_BYTES_PER_RULE`] more for each rule.
 /// The table keeps only the records of the last sweep allocated.
 const MIN_SWEEP_BYTES: usize = 256 << 10;
@@ -27,15 +29,26 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 ///
 /// Applying a change allocates nothing, because the rule stays in its record. A sweep over the IDs
 /// copies the live rules to new buffers, which frees the records.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct RuleTable {
     rules: PagedMap<EncodedRule>,
-    automatic_index: MatchIndex<()>,
+    /// A search extends it.
+    automatic_index: Mutex<DestinationIndex>,
     allowlist_entry_count: usize,
     /// The number of the ID at which the sweep continues.
     next_repacked_number: u64,
     /// The bytes of records for which the sweep has yet to advance.
     unswept_bytes: usize,
+}
+
+impl Clone for RuleTable {
+    fn clone(&self) -> Self {
+        Self {
+            rules: self.rules.clone(),
+            automatic_index: self.lock_index().clone().into(),
+            ..*self
+        }
+    }
 }
 
 impl PartialEq for RuleTable {
@@ -142,8 +155,16 @@ impl RuleTable {
         matcher: &Match,
         relation: MatchRelation,
     ) -> impl Iterator<Item = &'a EncodedRule> + use<'a> {
-        let candidates = self.automatic_index.find_candidates(matcher, relation);
-        (candidates.into_iter()).filter_map(|(number, ())| self.rules.get(number))
+        let numbers = (self.lock_index()).find_candidates(&self.rules, matcher, relation);
+        (numbers.into_iter()).filter_map(|number| self.rules.get(number))
+    }
+
+    fn lock_index(&self) -> MutexGuard<'_, DestinationIndex> {
+        (self.automatic_index.lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_index_mut(&mut self) -> &mut DestinationIndex {
+        (self.automatic_index.get_mut()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Loads what changing the rules `ids` will access. These loads are independent of each other,
@@ -152,15 +173,15 @@ impl RuleTable {
         let mut numbers = Vec::with_capacity(ids.size_hint().1.unwrap_or(0));
         numbers.extend(ids.map(RuleId::number));
         for rule in self.rules.get_many(numbers) {
-            rule.prefetch_reference_count();
+            rule.prefetch_bytes();
         }
     }
 
     pub(crate) fn clone_without_index(&self) -> Self {
         Self {
             rules: self.rules.clone(),
-            allowlist_entry_count: self.allowlist_entry_count,
-            ..Self::default()
+            automatic_index: self.lock_index().clone_counts().into(),
+            ..*self
         }
     }
 
@@ -172,23 +193,31 @@ impl RuleTable {
             sweep_bytes.min(self.unswept_bytes + record_bytes + RECORD_OVERHEAD_BYTES);
         while let Some(unswept_bytes) = self.unswept_bytes.checked_sub(step_bytes) {
             self.unswept_bytes = unswept_bytes;
-            let mut rules = Vec::with_capacity(RULES_PER_BUFFER);
-            let mut remaining = self.rules.iter_mut_from(self.next_repacked_number);
+            let mut rules = Vec::with_capacity(2 * RULES_PER_BUFFER);
+            let mut remaining = (self.rules.iter_mut_from(self.next_repacked_number)).peekable();
             rules.extend(remaining.by_ref().take(RULES_PER_BUFFER));
+            // A buffer that is still full stays as it is, so one step takes all of its rules.
+            while rules.len() < 2 * RULES_PER_BUFFER
+                && let Some(rule) =
+                    remaining.next_if(|rule| rule.shares_buffer(rules[RULES_PER_BUFFER - 1]))
+            {
+                rules.push(rule);
+            }
             self.next_repacked_number =
                 remaining.next().map_or(0, |rule| rule.decode_id().number());
-            EncodedRule::repack_rules(rules);
+            EncodedRule::repack_rules(&mut rules);
         }
     }
 
     /// Adds a rule and returns its previous version.
     pub(crate) fn insert(&mut self, rule: EncodedRule) -> Option<EncodedRule> {
-        let index_key = build_index_key(&rule);
         self.allowlist_entry_count += usize::from(rule.is_allowlist_entry());
-        let previous = self.rules.insert(rule.decode_id().number(), rule);
+        let number = rule.decode_id().number();
+        let automatic_rule = (rule.decode_origin() == Origin::Automatic).then(|| rule.clone());
+        let previous = self.rules.insert(number, rule);
         self.remove_from_index(previous.as_ref());
-        if let Some(key) = index_key {
-            self.automatic_index.insert(key, ());
+        if let Some(rule) = automatic_rule {
+            self.get_index_mut().insert_rule(&rule);
         }
         previous
     }
@@ -201,7 +230,7 @@ impl RuleTable {
     ) -> Option<(EncodedRule, EncodedRule)> {
         let renewed = self.rules.get(number)?.with_expiry(expiry_ms).ok()?;
         // The new version has an allocation of its own until the sweep reaches it.
-        self.unswept_bytes += renewed.bytes().len();
+        self.unswept_bytes += renewed.count_bytes();
         Some((self.rules.insert(number, renewed.clone())?, renewed))
     }
 
@@ -214,14 +243,10 @@ impl RuleTable {
     fn remove_from_index(&mut self, rule: Option<&EncodedRule>) {
         self.allowlist_entry_count -=
             usize::from(rule.is_some_and(EncodedRule::is_allowlist_entry));
-        if let Some(key) = rule.and_then(build_index_key) {
-            self.automatic_index.remove(key);
+        if let Some(rule) = rule {
+            self.get_index_mut().remove_rule(rule);
         }
     }
-}
-
-fn build_index_key(rule: &EncodedRule) -> Option<IndexKey> {
-    IndexKey::new(&rule.decode_automatic_match()?, rule.decode_id().number())
 }
 
 impl Serialize for RuleTable {
@@ -235,31 +260,39 @@ impl Serialize for RuleTable {
 
 impl<'de> Deserialize<'de> for RuleTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut table = Self::default();
-        let mut previous_number = None;
-        for group in Vec::<&[u8]>::deserialize(deserializer)?.chunks(RULES_PER_BUFFER) {
-            let can_share = |bytes: &&[u8]| u8::try_from(bytes.len()).is_ok();
-            let shared_parts: Vec<_> = group.iter().copied().filter(can_share).collect();
-            let buffer = Arc::new(Bytes::from(shared_parts.concat()));
-            let mut remainder = &buffer[..];
-            for bytes in group {
-                let rule = if can_share(bytes) {
-                    let shared_bytes;
-                    (shared_bytes, remainder) = remainder.split_at(bytes.len());
-                    EncodedRule::from_shared(&buffer, shared_bytes)
-                } else {
-                    EncodedRule::from_slice(bytes)
-                };
-                let rule = rule.map_err(Error::custom)?;
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for RuleTable {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence of encoded rules")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut elements: A) -> Result<Self, A::Error> {
+        let (mut group, mut rules, mut previous_number) = (Vec::new(), Vec::new(), None);
+        loop {
+            while group.len() < RULES_PER_BUFFER
+                && let Some(bytes) = elements.next_element::<&[u8]>()?
+            {
+                group.push(bytes);
+            }
+            EncodedRule::copy_together(&group, |rule| rules.push(rule)).map_err(Error::custom)?;
+            for rule in rules.drain(..) {
                 let id = rule.decode_id();
                 if previous_number.replace(id.number()) >= Some(id.number()) {
                     return Err(Error::custom(format_args!(
                         "a snapshot lists rule {id} twice or out of order"
                     )));
                 }
-                table.insert(rule);
+                self.insert(rule);
             }
+            if group.len() < RULES_PER_BUFFER {
+                return Ok(self);
+            }
+            group.clear();
         }
-        Ok(table)
     }
 }
