@@ -253,7 +253,7 @@ mod tests {
                 .unwrap();
             tree.apply_changes(&replica, &changes);
         }
-        let live_bytes: usize = expected.values().map(|rule| rule.count_bytes()).sum();
+        let live_bytes: usize = expected.values().map(EncodedRule::count_bytes).sum();
         for state in [&replica, &subscriber] {
             assert!(state.rules().iter().eq(expected.values()));
             assert!(count_allocated_bytes(state) < live_bytes * 5 / 4 + (256 << 10));

@@ -137,14 +137,12 @@ impl EncodedRule {
 
     /// Returns whether `rules`, which share a buffer, use so much of it that moving them frees little.
     fn fill_buffer(rules: &[&mut Self]) -> bool {
-        let head_bytes: usize = rules.iter().map(|rule| usize::from(rule.head_length)).sum();
-        match rules {
-            [rule] => rule.head_length == 0 && u8::try_from(rule.buffer.len()).is_err(),
-            _ => {
-                let used_bytes = head_bytes + rules[0].get_parts()[1].len();
-                rules.len() >= RULES_PER_BUFFER / 2 && used_bytes * 8 >= rules[0].buffer.len() * 7
-            }
+        if let [rule] = rules {
+            return rule.head_length == 0 && u8::try_from(rule.buffer.len()).is_err();
         }
+        let head_bytes: usize = rules.iter().map(|rule| usize::from(rule.head_length)).sum();
+        let used_bytes = head_bytes + rules[0].get_parts()[1].len();
+        rules.len() >= RULES_PER_BUFFER / 2 && used_bytes * 8 >= rules[0].buffer.len() * 7
     }
 
     /// Moves `rules` to one new buffer, except those that already fill one.
@@ -158,14 +156,15 @@ impl EncodedRule {
             return;
         }
         let mut bytes = Vec::with_capacity(moved.iter().map(|rule| rule.count_bytes()).sum());
-        moved.iter().for_each(|rule| rule.append_bytes(&mut bytes));
-        let mut remainder = &bytes[..];
-        let split_rule = |rule: &&mut &mut Self| {
+        for rule in &moved {
+            rule.append_bytes(&mut bytes);
+        }
+        let (mut remainder, mut parts) = (&bytes[..], Vec::with_capacity(moved.len()));
+        for rule in &moved {
             let rule_bytes;
             (rule_bytes, remainder) = remainder.split_at(rule.count_bytes());
-            (rule_bytes, rule.partition)
-        };
-        let parts: Vec<_> = moved.iter().map(split_rule).collect();
+            parts.push((rule_bytes, rule.partition));
+        }
         let mut targets = moved.iter_mut();
         Self::pack_rules(&parts, |rule| {
             ***targets.next().expect("each part has a target") = rule;

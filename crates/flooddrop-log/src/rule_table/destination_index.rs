@@ -114,8 +114,9 @@ impl DestinationIndex {
         let mut keys: Vec<_> = new_rules.filter_map(build_key).collect();
         // Sorted keys find their nodes of the tree in the cache.
         keys.sort_unstable();
-        keys.into_iter()
-            .for_each(|key| self.matches.insert(key, ()));
+        for key in keys {
+            self.matches.insert(key, ());
+        }
     }
 }
 
