@@ -23,9 +23,6 @@ pub(crate) fn generate_version() -> u64 {
 
 /// A handle whose clones share their memory.
 pub(crate) trait SharedElement: Clone {
-    /// Returns whether the two show the same content, without reading it.
-    fn is_same(&self, other: &Self) -> bool;
-
     /// Like `clone_from`, but accesses no reference count of memory that the two already share.
     fn copy_from(&mut self, source: &Self);
 }
@@ -34,7 +31,9 @@ pub(crate) trait SharedElement: Clone {
 #[derive(Clone)]
 pub(crate) struct CowVec<T> {
     elements: Vec<T>,
-    /// One for each [`GROUP_LENGTH`] elements. Groups with equal versions have equal elements.
+    /// Elements with equal versions are equal. Workers do not read these, so they are stored apart.
+    versions: Vec<u64>,
+    /// The same for each [`GROUP_LENGTH`] elements.
     group_versions: Vec<u64>,
 }
 
@@ -47,8 +46,10 @@ impl<T> Default for CowVec<T> {
 impl<T> FromIterator<T> for CowVec<T> {
     fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Self {
         let elements = Vec::from_iter(elements);
+        let version = generate_version();
         Self {
-            group_versions: vec![generate_version(); elements.len().div_ceil(GROUP_LENGTH)],
+            versions: vec![version; elements.len()],
+            group_versions: vec![version; elements.len().div_ceil(GROUP_LENGTH)],
             elements,
         }
     }
@@ -61,7 +62,8 @@ impl<T: SharedElement> CowVec<T> {
     }
 
     pub(crate) fn get_mut(&mut self, index: usize) -> &mut T {
-        self.group_versions[index / GROUP_LENGTH] = generate_version();
+        self.versions[index] = generate_version();
+        self.group_versions[index / GROUP_LENGTH] = self.versions[index];
         &mut self.elements[index]
     }
 
@@ -69,6 +71,7 @@ impl<T: SharedElement> CowVec<T> {
         self.group_versions
             .truncate(self.elements.len() / GROUP_LENGTH);
         self.group_versions.push(generate_version());
+        self.versions.push(generate_version());
         self.elements.push(element);
     }
 
@@ -80,28 +83,23 @@ impl<T: SharedElement> CowVec<T> {
         mut on_change: impl FnMut(usize, Option<&T>),
     ) {
         self.elements.truncate(source.elements.len());
+        self.versions.resize(source.versions.len(), 0);
         self.group_versions.resize(source.group_versions.len(), 0);
         let versions = self.group_versions.iter_mut().zip(&source.group_versions);
         for (group_index, (version, &source_version)) in versions.enumerate() {
             if std::mem::replace(version, source_version) == source_version {
                 continue;
             }
-            let group = source
-                .elements
-                .iter()
-                .enumerate()
-                .skip(group_index * GROUP_LENGTH);
-            for (index, source_element) in group.take(GROUP_LENGTH) {
+            let start = group_index * GROUP_LENGTH;
+            for index in start..source.elements.len().min(start + GROUP_LENGTH) {
+                let (source_element, version) = (&source.elements[index], source.versions[index]);
+                if std::mem::replace(&mut self.versions[index], version) == version {
+                    continue;
+                }
+                on_change(index, self.elements.get(index));
                 match self.elements.get_mut(index) {
-                    Some(element) if element.is_same(source_element) => {}
-                    Some(element) => {
-                        on_change(index, Some(element));
-                        element.copy_from(source_element);
-                    }
-                    None => {
-                        on_change(index, None);
-                        self.elements.push(source_element.clone());
-                    }
+                    Some(element) => element.copy_from(source_element),
+                    None => self.elements.push(source_element.clone()),
                 }
             }
         }

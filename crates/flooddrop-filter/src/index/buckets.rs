@@ -327,7 +327,6 @@ impl Buckets {
         let segment = self.segments.get_mut(segment_index);
         if segment.get_indices().len() <= MAX_EDITED_SEGMENT_LENGTH
             && let Some(start) = stored_start
-                .inspect(|_| segment.mark_changed())
                 .or_else(|| (segment.try_prepend(records)).then(|| segment.get_indices().start))
         {
             self.directory[bucket_index] = Descriptor::new(start, records);

@@ -17,14 +17,16 @@
     reason = "a segment has fewer than 2^32 words"
 )]
 
+use std::mem::ManuallyDrop;
 use std::ops::Range;
+use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 
 use super::digest::Entry;
-use crate::cow_vec::{SharedElement, generate_version};
+use crate::cow_vec::SharedElement;
 use crate::rank::Rank;
 use crate::simd::{prefetch_elements, prefetch_line};
 
@@ -33,6 +35,10 @@ pub(crate) const SCAN_WIDTH: usize = 8;
 pub(crate) const ENTRY_WORDS: usize = size_of::<Entry>() / 4;
 pub(crate) const SCAN_WORDS: usize = SCAN_WIDTH * ENTRY_WORDS;
 const KEY_WORDS: usize = size_of::<SortKey>() / 4;
+const RECORD_WORDS: usize = ENTRY_WORDS + KEY_WORDS;
+/// Keeps a scan of the last entries within a short segment. Elsewhere the sort keys do that.
+const PADDING_WORDS: usize = SCAN_WORDS;
+const _: () = assert!(!PADDING_WORDS.is_multiple_of(RECORD_WORDS));
 /// The header takes the space of one entry. Its first word is the lowest `start` of any handle.
 const HEADER_WORDS: usize = ENTRY_WORDS;
 
@@ -47,36 +53,61 @@ pub(super) struct SortKey {
 pub(super) type Record = (Entry, SortKey);
 
 /// One snapshot's view of a buffer. The index of an entry counts from the start of the buffer.
-#[derive(Clone)]
 pub(crate) struct Segment {
-    buffer: Arc<[AtomicU32]>,
+    /// Owns one reference of an `Arc<[AtomicU32]>`, whose length follows from `start` and `end`.
+    /// Storing the length too would double the cache lines that the handles take from workers.
+    buffer: NonNull<AtomicU32>,
     /// The words that this handle may read. They are never written again.
     start: u32,
     end: u32,
-    /// The entries in those words, including the old versions of buckets.
-    entry_count: u32,
-    /// Changes with each edit of the segment's descriptors.
-    version: u32,
+}
+
+// SAFETY: a segment is an `Arc<[AtomicU32]>` and two numbers.
+unsafe impl Send for Segment {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Segment {}
+
+impl Clone for Segment {
+    fn clone(&self) -> Self {
+        std::mem::forget(Arc::clone(&self.borrow_buffer()));
+        Self { ..*self }
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        drop(ManuallyDrop::into_inner(self.borrow_buffer()));
+    }
 }
 
 impl Segment {
     /// Stores `records`, with room to prepend `spare_count` more.
     pub(super) fn new(records: &[Record], spare_count: usize) -> Self {
-        // Keeps a scan of the last entries within a short segment. Elsewhere the sort keys do that.
-        let padding_words = SCAN_WORDS.saturating_sub(records.len() * KEY_WORDS);
-        let start = HEADER_WORDS + (spare_count + records.len()) * ENTRY_WORDS;
-        let end = start + padding_words;
-        let word_count = end + (spare_count + records.len()) * KEY_WORDS;
+        let capacity = spare_count + records.len();
+        let start = HEADER_WORDS + capacity * ENTRY_WORDS;
+        let end = start + PADDING_WORDS * usize::from(records.len() * KEY_WORDS < SCAN_WORDS);
+        let word_count =
+            u32::try_from(end + capacity * KEY_WORDS).expect("a table is below 16 GiB");
+        let buffer: Arc<[_]> = (0..word_count).map(|_| AtomicU32::new(0)).collect();
+        buffer[0].store(start as u32, Relaxed);
         let mut segment = Self {
-            buffer: (0..word_count).map(|_| AtomicU32::new(0)).collect(),
+            buffer: NonNull::new(Arc::into_raw(buffer).cast_mut().cast())
+                .expect("an Arc is not null"),
             start: start as u32,
             end: end as u32,
-            entry_count: 0,
-            version: 0,
         };
-        segment.buffer[0].store(segment.start, Relaxed);
         assert!(segment.try_prepend(records), "the buffer has room");
         segment
+    }
+
+    /// Returns this handle's reference, which only [`Drop`] may release.
+    fn borrow_buffer(&self) -> ManuallyDrop<Arc<[AtomicU32]>> {
+        let spare_count = (self.start as usize - HEADER_WORDS) / ENTRY_WORDS;
+        let length = self.end as usize + spare_count * KEY_WORDS;
+        // SAFETY: `buffer` is from `Arc::into_raw`, and `try_prepend` keeps `length` as it was then.
+        ManuallyDrop::new(unsafe {
+            Arc::from_raw(ptr::slice_from_raw_parts(self.buffer.as_ptr(), length))
+        })
     }
 
     /// Inserts `records` before all others, unless the buffer is full or another handle has extended it.
@@ -86,13 +117,14 @@ impl Segment {
         else {
             return false;
         };
-        let claim = self.buffer[0].compare_exchange(self.start, start as u32, Relaxed, Relaxed);
+        let buffer = self.borrow_buffer();
+        let claim = buffer[0].compare_exchange(self.start, start as u32, Relaxed, Relaxed);
         if claim.is_err() {
             return false;
         }
         let end = self.end as usize + records.len() * KEY_WORDS;
-        let entry_cells = self.buffer[start..].as_chunks::<ENTRY_WORDS>().0.iter();
-        let key_cells = self.buffer[..end].as_rchunks::<KEY_WORDS>().1.iter().rev();
+        let entry_cells = buffer[start..].as_chunks::<ENTRY_WORDS>().0.iter();
+        let key_cells = buffer[..end].as_rchunks::<KEY_WORDS>().1.iter().rev();
         for ((entry, key), (entry_cells, key_cells)) in
             records.iter().zip(entry_cells.zip(key_cells))
         {
@@ -100,14 +132,7 @@ impl Segment {
             store_words(key_cells, bytemuck::cast(*key));
         }
         (self.start, self.end) = (start as u32, end as u32);
-        self.entry_count += records.len() as u32;
-        self.mark_changed();
         true
-    }
-
-    /// Makes the other snapshots copy this segment's descriptors.
-    pub(super) fn mark_changed(&mut self) {
-        self.version = generate_version() as u32;
     }
 
     #[inline(always)]
@@ -134,10 +159,12 @@ impl Segment {
         self.buffer.as_ptr().wrapping_add(word_offset).cast()
     }
 
-    /// Returns the indices of all entries.
+    /// Returns the indices of all entries, including the old versions of buckets.
     pub(super) const fn get_indices(&self) -> Range<usize> {
         let first = self.start as usize / ENTRY_WORDS;
-        first..first + self.entry_count as usize
+        let word_count = (self.end - self.start) as usize;
+        let padding_words = PADDING_WORDS * !word_count.is_multiple_of(RECORD_WORDS) as usize;
+        first..first + (word_count - padding_words) / RECORD_WORDS
     }
 
     pub(super) fn get_entries(&self, indices: Range<usize>) -> &[Entry] {
@@ -194,15 +221,11 @@ fn store_words<const COUNT: usize>(cells: &[AtomicU32; COUNT], words: [u32; COUN
 }
 
 impl SharedElement for Segment {
-    fn is_same(&self, other: &Self) -> bool {
-        self.version == other.version && Arc::ptr_eq(&self.buffer, &other.buffer)
-    }
-
     fn copy_from(&mut self, source: &Self) {
-        if !Arc::ptr_eq(&self.buffer, &source.buffer) {
-            self.buffer = Arc::clone(&source.buffer);
+        if self.buffer == source.buffer {
+            (self.start, self.end) = (source.start, source.end);
+        } else {
+            *self = source.clone();
         }
-        (self.start, self.end) = (source.start, source.end);
-        (self.entry_count, self.version) = (source.entry_count, source.version);
     }
 }

@@ -262,10 +262,6 @@ fn is_same_allocation<T>(left: Option<&Arc<T>>, right: Option<&Arc<T>>) -> bool 
 }
 
 impl SharedElement for PageHandle {
-    fn is_same(&self, other: &Self) -> bool {
-        self.find_differences(other) == 0
-    }
-
     fn copy_from(&mut self, source: &Self) {
         if !is_same_allocation(self.page.as_ref(), source.page.as_ref()) {
             self.page.clone_from(&source.page);
