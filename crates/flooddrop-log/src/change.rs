@@ -120,11 +120,28 @@ impl AppliedChange {
 
     /// Returns the rule as the change's event shows it: an end counts as one more version.
     pub fn build_event_rule(&self) -> Option<EncodedRule> {
-        let rule = self.get_rule()?;
-        Some(match &self.change {
-            Change::Create(_) | Change::Update(_) => rule.clone(),
-            Change::Withdraw { author, .. } => rule.with_author(author),
-            _ => rule.with_next_version(),
+        match &self.change {
+            Change::Create(rule) | Change::Update(rule) => Some(rule.clone()),
+            _ => Self::build_ended_rules(std::slice::from_ref(self)).pop(),
+        }
+    }
+
+    /// Returns whether the change ended a live rule.
+    pub const fn ends_rule(&self) -> bool {
+        self.previous.is_some() && !matches!(self.change, Change::Create(_) | Change::Update(_))
+    }
+
+    /// Returns [`Self::build_event_rule`] for each of `changes` that [ends a rule](Self::ends_rule).
+    /// The results share their allocations.
+    pub fn build_ended_rules(changes: &[Self]) -> Vec<EncodedRule> {
+        let ends = changes.iter().filter(|applied| applied.ends_rule());
+        let ends = ends.filter_map(|applied| Some((applied.previous.as_ref()?, &applied.change)));
+        EncodedRule::encode_together(ends, |bytes, (rule, change)| {
+            let author = match change {
+                Change::Withdraw { author, .. } => Some(author),
+                _ => None,
+            };
+            rule.append_next_version(author, bytes);
         })
     }
 }

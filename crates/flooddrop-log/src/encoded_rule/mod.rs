@@ -36,8 +36,6 @@ type BorrowedAuthor<'a> = (
 );
 
 const HEADER_INVARIANT: &str = "the header was checked at construction";
-/// A scope, an ID of up to 10 bytes, a version of up to 5, and an origin.
-const MAX_HEADER_BYTES: usize = 17;
 /// A rule of up to this many bytes is joined with its tail on the stack.
 const MAX_STACK_BYTES: usize = 192;
 
@@ -94,11 +92,6 @@ impl EncodedRule {
             head_length: 0,
             partition,
         }
-    }
-
-    /// Returns a rule with the destination of this one, whose bytes are `parts` joined.
-    fn build_version(&self, parts: &[&[u8]]) -> Self {
-        Self::from_vector(parts.concat(), self.partition)
     }
 
     /// Encodes the fields of `rule` that follow its match.
@@ -192,31 +185,42 @@ impl EncodedRule {
     /// Returns a copy whose version is one higher.
     #[must_use]
     pub fn with_next_version(&self) -> Self {
-        let ((id, version, origin), remainder) = self.split_header();
-        let mut header = [0; MAX_HEADER_BYTES];
-        let header = encode_header(&(id, version.saturating_add(1), origin), &mut header);
-        self.build_version(&[header, remainder, self.get_parts()[1]])
+        let mut bytes = Vec::with_capacity(self.count_bytes());
+        self.append_next_version(None, &mut bytes);
+        Self::from_vector(bytes, self.partition)
     }
 
-    /// Returns a copy whose version is one higher, and whose author is `author`.
-    pub(crate) fn with_author(&self, author: &Author) -> Self {
-        let replace_author = |bytes: &[u8]| {
-            let ((id, version, origin), body): (Header, _) = decode_prefix(bytes).ok()?;
-            let (_, from_author): ((Action, Match, u64, Expiry), _) = decode_prefix(body).ok()?;
-            let (_, remainder): (BorrowedAuthor, _) = decode_prefix(from_author).ok()?;
-            let mut header = [0; MAX_HEADER_BYTES];
-            Some(self.build_version(&[
-                encode_header(&(id, version.saturating_add(1), origin), &mut header),
-                &body[..body.len() - from_author.len()],
-                &encode_value(author),
-                remainder,
-            ]))
-        };
-        self.read_bytes(replace_author).unwrap_or_else(|| {
-            let mut rule = self.decode();
-            (rule.version, rule.author) = (rule.version.saturating_add(1), author.clone());
-            Self::from(&rule)
-        })
+    /// Appends the encoding of the next version. With an `author`, that replaces the rule's own.
+    pub(crate) fn append_next_version(&self, author: Option<&Author>, output: &mut Vec<u8>) {
+        let ((id, version, origin), body) = self.split_header();
+        let (header_length, version) = (
+            self.get_head().len() - body.len(),
+            version.saturating_add(1),
+        );
+        self.read_bytes(|bytes| {
+            let body = &bytes[header_length..];
+            let Some(author) = author else {
+                append_value(output, &(id, version, origin));
+                return output.extend_from_slice(body);
+            };
+            if let Ok((_, from_author)) = decode_prefix::<(Action, Match, u64, Expiry)>(body)
+                && let Ok((_, remainder)) = decode_prefix::<BorrowedAuthor>(from_author)
+            {
+                append_value(output, &(id, version, origin));
+                output.extend_from_slice(&body[..body.len() - from_author.len()]);
+                append_value(output, author);
+                return output.extend_from_slice(remainder);
+            }
+            let author = author.clone();
+            append_value(
+                output,
+                &Rule {
+                    version,
+                    author,
+                    ..self.decode()
+                },
+            );
+        });
     }
 
     /// Returns the next version, with the expiry `expiry_ms`. Every other field keeps its bytes.
@@ -247,14 +251,13 @@ impl EncodedRule {
                 Expiry::V2(_, extension) => Expiry::V2(Some(expiry_ms), extension),
                 _ => Expiry::Some(expiry_ms),
             };
-            let mut header = [0; MAX_HEADER_BYTES];
+            let mut output = Vec::with_capacity(bytes.len());
             let version = version.saturating_add(version_increment);
-            Ok(self.build_version(&[
-                encode_header(&(id, version, origin), &mut header),
-                &body[..body.len() - from_expiry.len()],
-                &encode_value(&expiry),
-                remainder,
-            ]))
+            append_value(&mut output, &(id, version, origin));
+            output.extend_from_slice(&body[..body.len() - from_expiry.len()]);
+            append_value(&mut output, &expiry);
+            output.extend_from_slice(remainder);
+            Ok(Self::from_vector(output, self.partition))
         })
     }
 
@@ -386,10 +389,6 @@ fn apply_reason(origin: Origin, reason: Option<&str>, matcher: &mut Match) {
     }
 }
 
-fn encode_header<'a>(header: &Header, buffer: &'a mut [u8; MAX_HEADER_BYTES]) -> &'a [u8] {
-    postcard::to_slice(header, buffer).expect("the buffer holds any header")
-}
-
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(128);
     append_value(&mut buffer, value);
@@ -466,7 +465,9 @@ mod tests {
             };
             assert_eq!(encoded.decode_for_filter(), expected);
             (rule.version, rule.author) = (u32::MAX, Author::new(SiteId(7), ServerId(9)));
-            assert_eq!(encoded.with_author(&rule.author), EncodedRule::from(&rule));
+            let mut bytes = Vec::new();
+            encoded.append_next_version(Some(&rule.author), &mut bytes);
+            assert_eq!(bytes, encode_value(&rule));
         }
     }
 

@@ -61,6 +61,9 @@ impl TailWriter {
 impl EncodedRule {
     /// Copies up to [`RULES_PER_BUFFER`] `rules` to one buffer, and calls `consume` with each result.
     fn pack_rules(rules: &[(&[u8], Partition)], mut consume: impl FnMut(Self)) {
+        if rules.is_empty() {
+            return;
+        }
         let mut tails = TailWriter::default();
         let mut parts = Vec::with_capacity(rules.len());
         for (index, &(bytes, partition)) in rules.iter().enumerate() {

@@ -119,12 +119,15 @@ impl Enforcement {
         let (state, is_full) = (context.state, self.level == EnforcementLevel::Full);
         let mut needs_snapshot = false;
         self.events.reserve(if is_full { changes.len() } else { 0 });
+        let mut ended_rules =
+            AppliedChange::build_ended_rules(if is_full { &changes } else { &[] }).into_iter();
         for applied in changes {
             let position = Position::from(state.cursor()).with_revision(applied.revision);
             self.update_suppressions(state, &applied.change, position);
             if is_full {
                 let revision = applied.revision;
-                if let Some(kind) = self.convert_change(context, applied) {
+                let ended_rule = applied.ends_rule().then(|| ended_rules.next()).flatten();
+                if let Some(kind) = self.convert_change(context, applied, ended_rule) {
                     self.push_event(Some(revision), kind);
                 }
             } else {
@@ -207,9 +210,10 @@ impl Enforcement {
         &mut self,
         context: &mut EnforcementContext,
         applied: AppliedChange,
+        ended_rule: Option<EncodedRule>,
     ) -> Option<EventKind> {
-        let mut end_rule = || {
-            let rule = applied.build_event_rule()?;
+        let end_rule = || {
+            let rule = ended_rule?;
             self.unregister_rule(context, rule.decode_id());
             Some(rule)
         };
