@@ -186,8 +186,10 @@ impl Policy {
 
     /// The most entries in each of the policy's lists.
     pub const MAX_LIST_LENGTH: usize = 10_000;
-    /// The largest `rule_limit`.
-    pub const MAX_RULE_LIMIT: u32 = 1_000_000;
+    /// The largest `rule_limit`: a million operator's rules, and a quota of 100,000 for one site.
+    pub const MAX_RULE_LIMIT: u32 = 1_200_000;
+    /// The largest `rule_limit` below feature level 4.
+    pub const MAX_LEVEL_3_RULE_LIMIT: u32 = 1_000_000;
     /// The default of `fleet_threshold_pps`, as a multiple of a destination's `threshold_pps`.
     pub const FLEET_THRESHOLD_FACTOR: u64 = 10;
 
@@ -250,6 +252,9 @@ impl Policy {
 
     /// Returns the lowest feature level that can store this policy.
     pub const fn get_required_level(&self) -> FeatureLevel {
+        if self.rule_limit > Self::MAX_LEVEL_3_RULE_LIMIT {
+            return FeatureLevel::V4;
+        }
         FeatureLevel::select_v2_if(
             self.fleet_threshold_pps.is_some() || !self.tunnel_sources.is_empty(),
         )

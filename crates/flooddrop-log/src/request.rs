@@ -374,6 +374,12 @@ impl Operation {
             Self::UploadPart(_) | Self::CommitUpload { .. } if level < FeatureLevel::V4 => {
                 return refuse_feature("an import in parts", FeatureLevel::V4);
             }
+            Self::SetPolicy { policy, .. }
+                if level < FeatureLevel::V4 && policy.get_required_level() == FeatureLevel::V4 =>
+            {
+                let feature = format!("a rule_limit above {}", Policy::MAX_LEVEL_3_RULE_LIMIT);
+                return refuse_feature(&feature, FeatureLevel::V4);
+            }
             _ if level >= FeatureLevel::V2 => None,
             Self::Propose(proposal) => find_level_2_feature(proposal.action, &proposal.matcher),
             Self::Create(spec) | Self::Update(_, spec) => spec.find_level_2_feature(),

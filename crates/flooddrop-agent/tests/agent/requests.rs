@@ -245,6 +245,27 @@ fn send_raw_request(fleet: &TestFleet, token: &str, framing_header: &str, body: 
 }
 
 #[test]
+fn only_a_feed_may_have_a_body_of_a_million_rules() {
+    const MAX_FEED_BODY_BYTES: usize = 128_000_000;
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let list = json!({"rules": [build_drop_rule("198.18.0.1")]}).to_string();
+    let body = " ".repeat(MAX_FEED_BODY_BYTES + 1 - list.len()) + &list;
+    let long_body = &body[body.len() - MAX_BODY_BYTES - 1..];
+    for (method, path, body, status) in [
+        ("PUT", "/v1/feeds/bots", long_body, 200),
+        ("PUT", "/v1/feeds/bots", &body, 413),
+        ("POST", "/v1/rules/import", long_body, 413),
+    ] {
+        assert_eq!(
+            client.send_request(method, path, body).status,
+            status,
+            "{path}"
+        );
+    }
+}
+
+#[test]
 fn refusal_of_a_long_body_reaches_a_client_that_is_still_sending() {
     let fleet = TestFleet::start_sites(&[1]);
     let (token, read_token) = (&fleet.provisioned.token, &fleet.provisioned.read_token);

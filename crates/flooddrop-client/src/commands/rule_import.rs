@@ -21,6 +21,8 @@ use crate::rule_file::{
 const IMPORT_PATH: &str = "/v1/rules/import";
 /// Just below the API's limit on a request body.
 const MAX_PART_BYTES: usize = 31_900_000;
+/// The same for the body of a feed.
+const MAX_FEED_BYTES: usize = 127_900_000;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ImportCommand {
@@ -183,7 +185,7 @@ impl ImportCommand {
         }
         let mut body = format_body(&rules, dry_run)?;
         // An export confirms every rule. The largest feeds fit a request only as they were saved.
-        if body.len() > MAX_PART_BYTES {
+        if body.len() > MAX_FEED_BYTES {
             body = body.replace(",\"confirm_broad\":true", "");
         }
         let options = self.write.for_part(format_args!("feeds/{name}"));

@@ -21,7 +21,7 @@ use crate::{
 /// Long enough for several retries of an import that is too long for one request's timeout.
 const PART_RETENTION_MS: u64 = 120_000;
 /// Two requests of the greatest size.
-const MAX_BYTES_PER_TOKEN: usize = 48 << 20;
+const MAX_BYTES_PER_TOKEN: usize = 80 << 20;
 /// A token with a rule quota gets this much for each rule, so that few cannot fill the room of all.
 const BYTES_PER_QUOTA_RULE: usize = 2 << 10;
 const MIN_BYTES_PER_TOKEN: usize = 2 << 20;

@@ -95,6 +95,30 @@ fn new_features_are_refused_until_the_level_is_raised() {
 }
 
 #[test]
+fn a_rule_limit_above_a_million_needs_level_4() {
+    let mut log = TestLog::with_level(build_policy(), FeatureLevel::V3);
+    let set_limit = |log: &mut TestLog, rule_limit| {
+        log.execute_operation(&build_set_policy(Policy {
+            rule_limit,
+            ..build_policy()
+        }))
+    };
+    set_limit(&mut log, 1_000_000).unwrap();
+    let refusal = set_limit(&mut log, 1_000_001).unwrap_err();
+    assert!(
+        refusal.message.contains("needs feature level 4"),
+        "{refusal}"
+    );
+    log.execute_operation(&Operation::RaiseFeatureLevel(FeatureLevel::V4))
+        .unwrap();
+    set_limit(&mut log, 1_200_000).unwrap();
+    assert_eq!(
+        get_refusal_kind(set_limit(&mut log, 1_200_001)),
+        RefusalKind::Invalid
+    );
+}
+
+#[test]
 fn an_entry_of_a_later_release_does_not_decode() {
     let command = Command {
         required_level: FeatureLevel(5),

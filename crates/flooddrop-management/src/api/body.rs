@@ -23,6 +23,8 @@ use super::state::Api;
 use crate::blocking::run_blocking;
 
 const MAX_BODY_BYTES: usize = 32_000_000;
+/// A feed cannot be split. This holds a million IPv6 addresses, each with a TTL and a mode.
+const MAX_FEED_BODY_BYTES: usize = 128_000_000;
 /// A longer body needs a permit, and is parsed on the blocking pool.
 const LARGE_BODY_BYTES: usize = 128 << 10;
 /// The number of large bodies that are read or parsed at a time.
@@ -49,10 +51,15 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Api>> for JsonBody<T>
             "/v1/policy" => &*POLICY_PERMITS,
             _ => &api.large_body_permits,
         };
+        let max_bytes = if request.uri().path().starts_with("/v1/feeds/") {
+            MAX_FEED_BODY_BYTES
+        } else {
+            MAX_BODY_BYTES
+        };
         let mut chunks = request.into_body().into_data_stream();
         let result = timeout(
             READ_TIMEOUT,
-            read_body(&mut chunks, declared_length, permits),
+            read_body(&mut chunks, declared_length, max_bytes, permits),
         )
         .await;
         let result = result.map_err(|_| {
@@ -71,14 +78,15 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Api>> for JsonBody<T>
 async fn read_body(
     chunks: &mut BodyDataStream,
     declared_length: usize,
+    max_bytes: usize,
     permits: &Arc<Semaphore>,
 ) -> ApiResult<(Vec<u8>, Option<OwnedSemaphorePermit>)> {
     let (mut data, mut permit) = (Vec::new(), None);
     loop {
         let length = declared_length.max(data.len());
-        if length > MAX_BODY_BYTES {
+        if length > max_bytes {
             return Err(ErrorCode::TooLarge.with_message(format!(
-                "the request body has at least {length} bytes, but the limit is {MAX_BODY_BYTES}"
+                "the request body has at least {length} bytes, but the limit is {max_bytes}"
             )));
         }
         if length > LARGE_BODY_BYTES && permit.is_none() {
