@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, Author, Endpoint, FilterChange, Mode, Policy, Prefix, Revision, RuleId, ServerId,
+    Action, Author, Endpoint, FilterChange, Mode, Origin, Policy, Prefix, Revision, RuleId,
+    ServerId,
 };
 use flooddrop_log::{EncodedRule, Refusal, Suppression};
 
@@ -78,7 +79,7 @@ pub enum PolicyChange {
 pub enum EventKind {
     /// A rule was added.
     Create(EnforcedRule),
-    /// A rule has a new version.
+    /// A rule has a new version. That of an automatic rule is a renewal, which changes no filter.
     Update(EnforcedRule),
     /// An operator ended a rule, directly or through a suppression or the policy.
     Withdraw(EncodedRule),
@@ -123,10 +124,12 @@ pub struct Event {
 }
 
 impl Event {
-    /// Returns the changes that make a filter enforce this event.
+    /// Returns the changes that make a filter enforce this event. Their rules have only the fields of
+    /// [`EncodedRule::decode_for_filter`].
     pub fn iter_filter_changes(&self) -> impl Iterator<Item = FilterChange> {
         let (mut removal, mut new_modes, mut upserts) = (None, None, [].as_slice());
         match &self.kind {
+            EventKind::Update(entry) if entry.rule.decode_origin() == Origin::Automatic => {}
             EventKind::Create(rule) | EventKind::Update(rule) => {
                 upserts = std::slice::from_ref(rule);
             }
@@ -158,7 +161,7 @@ impl Event {
             ]
         });
         let upserts = upserts.iter().map(|entry| {
-            let (rule, observe) = (Arc::new(entry.rule.decode_enforced()), entry.is_observed);
+            let (rule, observe) = (Arc::new(entry.rule.decode_for_filter()), entry.is_observed);
             // A data plane cannot observe an allowlist entry.
             if observe && rule.action == Action::Allow {
                 FilterChange::Remove(rule.id)

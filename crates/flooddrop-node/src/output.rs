@@ -5,7 +5,7 @@ use flooddrop_exchange::OutgoingHint;
 use flooddrop_log::{Reply, RequestId};
 use flooddrop_site::Transmit;
 
-use crate::{AttackNotification, Event, StorageCommand};
+use crate::{AttackNotification, EventBatch, StorageCommand};
 
 /// One action. Carry out actions in order: a record is written before the high-water mark, and the
 /// mark before the filter changes.
@@ -21,9 +21,8 @@ pub enum Output {
     Hint(OutgoingHint),
     /// Write to storage.
     Storage(StorageCommand),
-    /// Apply the [`Event::iter_filter_changes`] of all these events as one atomic batch, then
-    /// publish the events.
-    Apply(Vec<Event>),
+    /// Apply the [`EventBatch::iter_filter_changes`] as its kind requires, then publish the events.
+    Apply(EventBatch),
     /// Answer an operator's request.
     Reply(RequestId, Reply),
     /// Record that an attack started or ended.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{Action, MonotonicTime, Origin};
+use flooddrop_core::{MonotonicTime, Origin};
 use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState, SnapshotRecord};
 
 /// Appended records may reach this many times the size of the last snapshot before a compaction.
@@ -73,7 +73,7 @@ pub(crate) fn is_routine(applied: &AppliedChange) -> bool {
 }
 
 fn is_allowlist_entry(rule: &EncodedRule) -> bool {
-    rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
+    rule.is_allowlist_entry()
 }
 
 /// Chooses between appending a batch and rewriting the record file.

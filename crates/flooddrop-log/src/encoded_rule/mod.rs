@@ -317,10 +317,11 @@ impl EncodedRule {
     /// Returns whether `self` and `other` are automatic rules that differ at most in their version
     /// and their times, so that a data plane needs no change.
     pub fn is_renewal_of(&self, other: &Self) -> bool {
-        let [rule, other] = [self, other].map(Self::decode_for_filter);
-        rule.origin == Origin::Automatic
-            && (rule.id, rule.origin, rule.action, rule.matcher)
-                == (other.id, other.origin, other.action, other.matcher)
+        let decode_fields = |rule: &Self| {
+            let rule = rule.decode_for_filter();
+            (rule.id, rule.origin, rule.action, rule.matcher)
+        };
+        self.decode_origin() == Origin::Automatic && decode_fields(self) == decode_fields(other)
     }
 
     /// Returns whether an operator has updated this rule, and it still covers what detection derived.

@@ -227,7 +227,20 @@ impl Enforcement {
                 return Some(EventKind::Create(self.register_rule(context, rule)));
             }
             Change::Update(rule) => {
-                return Some(EventKind::Update(self.register_rule(context, rule)));
+                let previous = applied.previous.as_ref();
+                self.replaces_allowlist_entry |=
+                    previous.is_some_and(EncodedRule::is_allowlist_entry);
+                if applied.is_renewal
+                    || previous.is_some_and(|previous| rule.is_renewal_of(previous))
+                {
+                    return Some(EventKind::Update(self.modes.attach_mode(rule)));
+                }
+                let entry = self.register_rule(context, rule);
+                // No replica writes such an update, but its event alone would leave the filter as it is.
+                if entry.rule.decode_origin() == Origin::Automatic {
+                    self.push_mode_changes([PolicyChange::RuleMode(entry.clone())]);
+                }
+                return Some(EventKind::Update(entry));
             }
             Change::Policy(policy, author) => {
                 self.apply_policy(context);

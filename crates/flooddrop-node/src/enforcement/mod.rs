@@ -21,7 +21,9 @@ use crate::overrides::Overrides;
 use crate::pulse::PulseHistory;
 use crate::summary::Digest;
 use crate::suppressions::SuppressionIndex;
-use crate::{EnforcedRule, EnforcementLevel, Event, EventKind, NodeCounters, PolicyChange};
+use crate::{
+    EnforcedRule, EnforcementLevel, Event, EventBatch, EventKind, NodeCounters, PolicyChange,
+};
 
 /// The parts of the node that [`Enforcement`] uses and does not own.
 pub(crate) struct EnforcementContext<'a> {
@@ -40,6 +42,8 @@ pub(crate) struct Enforcement {
     suppressions: SuppressionIndex,
     pulses: PulseHistory,
     has_new_hold: bool,
+    /// Whether one of `events` updates a rule that was an allowlist entry.
+    replaces_allowlist_entry: bool,
     /// The events of the input being processed. They take effect together.
     events: Vec<Event>,
 }
@@ -63,6 +67,7 @@ impl Enforcement {
             suppressions: SuppressionIndex::from_state(state),
             pulses: PulseHistory::default(),
             has_new_hold: false,
+            replaces_allowlist_entry: false,
             events: Vec::new(),
         }
     }
@@ -145,6 +150,11 @@ impl Enforcement {
     pub(crate) fn take_events(&mut self, context: &mut EnforcementContext) -> Vec<Event> {
         self.collect_local_changes(context);
         std::mem::take(&mut self.events)
+    }
+
+    /// Classifies `events`, which include the result of the last [`Self::take_events`].
+    pub(crate) fn build_batch(&mut self, events: Vec<Event>) -> EventBatch {
+        EventBatch::new(events, std::mem::take(&mut self.replaces_allowlist_entry))
     }
 
     fn push_event(&mut self, revision: Option<Revision>, kind: EventKind) {

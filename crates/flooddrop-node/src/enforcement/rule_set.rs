@@ -1,6 +1,6 @@
 //! A view of the global and local rules that the filter holds.
 
-use flooddrop_core::{Action, Rule, RuleId};
+use flooddrop_core::{Rule, RuleId};
 use flooddrop_detect::RuleView;
 use flooddrop_log::{EncodedRule, LogState};
 
@@ -18,7 +18,7 @@ impl<'a> CombinedRules<'a> {
     pub(super) fn enforces_global_rule(self, rule: &EncodedRule) -> bool {
         match self.level {
             EnforcementLevel::None => false,
-            EnforcementLevel::Local => rule.decode_match().0 == Action::Allow,
+            EnforcementLevel::Local => rule.is_allowlist_entry(),
             EnforcementLevel::Full => true,
         }
     }

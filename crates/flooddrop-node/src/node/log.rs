@@ -19,7 +19,7 @@ impl Node {
     pub fn has_only_routine_outputs(&self) -> bool {
         self.has_routine_batch
             && self.outputs.iter().all(|output| match output {
-                Output::Apply(events) => events.iter().all(|event| event.revision.is_some()),
+                Output::Apply(batch) => batch.events.iter().all(|event| event.revision.is_some()),
                 Output::Reply(..) | Output::Attack(_) => false,
                 _ => true,
             })

@@ -174,8 +174,8 @@ fn repair_node(
 
 fn take_events(node: &mut Node) -> Vec<EventKind> {
     let batches = node.outputs.drain(..).filter_map(|output| {
-        if let Output::Apply(events) = output {
-            Some(events)
+        if let Output::Apply(batch) = output {
+            Some(batch.events)
         } else {
             None
         }

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use flooddrop_core::number::format_count;
-use flooddrop_core::{Action, EffectivePolicy, Policy, Rule, SiteId};
+use flooddrop_core::{EffectivePolicy, Policy, Rule, SiteId};
 use flooddrop_filter::{Counter, DataPlane};
 use flooddrop_log::{LogState, RuleTable};
 use flooddrop_node::SiteStatus;
@@ -119,7 +119,7 @@ fn find_busiest_entry(data_plane: &dyn DataPlane, rules: &RuleTable) -> Option<R
     let read_packet_count = |id| data_plane.get_rule_counter(id).unwrap_or_default().packets;
     let readings: Vec<_> = rules
         .iter()
-        .filter(|rule| rule.decode_match().0 == Action::Allow)
+        .filter(|rule| rule.is_allowlist_entry())
         .map(|rule| (rule, read_packet_count(rule.decode_id())))
         .collect();
     thread::sleep(SCAN_DURATION);

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use flooddrop_core::{Action, FilterChange, Mode};
+use flooddrop_core::{FilterChange, Mode};
 use flooddrop_filter::{Filter, Replacement};
 use flooddrop_node::{DestinationModes, EnforcedRule, Event, EventKind};
 
@@ -94,9 +94,7 @@ fn passes_protected_traffic(
     rules: &[EnforcedRule],
     modes: &DestinationModes,
 ) -> bool {
-    let mut allowlist = rules
-        .iter()
-        .filter(|entry| entry.rule.decode_match().0 == Action::Allow);
+    let mut allowlist = rules.iter().filter(|entry| entry.rule.is_allowlist_entry());
     modes.default == Mode::Enforce
         && modes
             .prefixes
@@ -128,7 +126,7 @@ fn apply_to_list(rules: &[EnforcedRule], events: Vec<Event>) -> impl Iterator<It
 
 #[cfg(test)]
 mod tests {
-    use flooddrop_core::{Revision, Rule, RuleId};
+    use flooddrop_core::{Action, Revision, Rule, RuleId};
 
     use super::*;
     use crate::fixtures::build_rule;

@@ -28,10 +28,6 @@ pub(super) struct UpstreamView<'a> {
     pub(super) log_silence: Duration,
 }
 
-fn is_allowlist_entry(rule: &EncodedRule) -> bool {
-    rule.decode_origin() == Origin::Operator && rule.decode_match().0 == Action::Allow
-}
-
 /// What an event does to [`ServerView::iter_exclusions`], in ascending order of the cost of following it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ExclusionChange {
@@ -47,14 +43,15 @@ pub(super) enum ExclusionChange {
 
 pub(super) fn classify_event(event: &Event) -> Option<ExclusionChange> {
     match &event.kind {
-        EventKind::Create(entry) => {
-            is_allowlist_entry(&entry.rule).then_some(ExclusionChange::Addition)
-        }
+        EventKind::Create(entry) => entry
+            .rule
+            .is_allowlist_entry()
+            .then_some(ExclusionChange::Addition),
         // An edit can turn an allowlist entry into another rule.
         EventKind::Update(entry) => {
             (entry.rule.decode_origin() == Origin::Operator).then_some(ExclusionChange::Edit)
         }
-        EventKind::Withdraw(rule) | EventKind::Expire(rule) if is_allowlist_entry(rule) => {
+        EventKind::Withdraw(rule) | EventKind::Expire(rule) if rule.is_allowlist_entry() => {
             Some(ExclusionChange::Edit)
         }
         EventKind::Withdraw(_) => Some(ExclusionChange::RuleEnd),
@@ -134,7 +131,7 @@ impl UpstreamView<'_> {
     pub(super) fn find_added_entry(&self, event: &Event) -> Option<Match> {
         match &event.kind {
             EventKind::Create(entry) | EventKind::Update(entry)
-                if is_allowlist_entry(&entry.rule) =>
+                if entry.rule.is_allowlist_entry() =>
             {
                 self.decode_entry(&entry.rule)
             }
@@ -201,7 +198,7 @@ impl ServerView for UpstreamView<'_> {
 
     fn iter_exclusions(&self) -> impl Iterator<Item = Match> {
         let rules = self.state.rules();
-        (rules.iter().filter(|rule| is_allowlist_entry(rule)))
+        (rules.iter().filter(|rule| rule.is_allowlist_entry()))
             .take(rules.count_allowlist_entries())
             .filter_map(|entry| self.decode_entry(entry))
             .chain(self.list_exemptions())
