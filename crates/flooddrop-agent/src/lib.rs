@@ -24,6 +24,6 @@ pub use flooddrop_core::frame::LinkType;
 pub use flooddrop_core::{PacketHeader, RuleId, Sample, Verdict};
 pub use flooddrop_filter::{Attachment, Counter, DataPlane, DataPlaneStatus, Filter, Totals};
 pub use flooddrop_management::{Alert, Event, EventSubscription, EventsLost, Status};
-pub use flooddrop_node::{DestinationModes, EnforcedRule, EventKind, PolicyChange};
+pub use flooddrop_node::{DestinationModes, EnforcedRule, EventKind, PolicyChange, SnapshotRules};
 pub use flooddrop_runtime::{AgentError, AgentWorker, Counters, SourceKind, SourceStatus};
 pub use kernel::detach_data_plane;

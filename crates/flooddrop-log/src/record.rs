@@ -20,6 +20,8 @@ enum Record<'a, State> {
     Snapshot(State),
 }
 
+const BATCH_VARIANT_INDEX: u32 = 0;
+
 /// The changes of one command.
 #[derive(Serialize, Deserialize)]
 struct Batch<'a> {
@@ -93,7 +95,13 @@ impl LogState {
     /// Applies the next batch or a newer snapshot, atomically. It checks no signature, so `record`
     /// must come from this server's own disk.
     pub fn apply_record(&mut self, record: &Bytes) -> Result<AppliedRecord, RecordError> {
-        self.verify_and_apply_record(record, None)
+        // A batch's rules stay in its record, which would keep the buffer of the whole file allocated.
+        match decode_prefix::<u32>(strip_version(record)?)?.0 {
+            BATCH_VARIANT_INDEX => {
+                self.verify_and_apply_record(&Bytes::copy_from_slice(record), None)
+            }
+            _ => self.verify_and_apply_record(record, None),
+        }
     }
 
     /// With a `verifier`, refuses a record that no replica signed.

@@ -63,7 +63,7 @@ impl Confinement {
             _ if !self.is_confined() => true,
             EventKind::Snapshot { rules, .. } => {
                 let included = rules.iter().filter(|entry| self.includes_rule(&entry.rule));
-                *rules = included.cloned().collect();
+                *rules = included.collect();
                 true
             }
             EventKind::Policy(change) => match &**change {

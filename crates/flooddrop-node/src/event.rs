@@ -6,7 +6,7 @@ use flooddrop_core::{
     Action, Author, Endpoint, FilterChange, Mode, Origin, Policy, Prefix, Revision, RuleId,
     ServerId,
 };
-use flooddrop_log::{EncodedRule, Refusal, Suppression};
+use flooddrop_log::{EncodedRule, Refusal, RuleList, Suppression};
 
 /// A rule as this server's filter holds it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +16,61 @@ pub struct EnforcedRule {
     /// Whether the rule's `mode` or `sites`, an override or the collateral guard keeps it from
     /// applying.
     pub is_observed: bool,
+}
+
+/// All rules of a server at one moment. Clones share their memory.
+#[derive(Clone, Debug, Default)]
+pub struct SnapshotRules(Arc<(RuleList, Vec<bool>)>);
+
+impl SnapshotRules {
+    /// Returns the number of rules.
+    pub fn len(&self) -> usize {
+        self.0.0.len()
+    }
+
+    /// Returns whether there is no rule.
+    pub fn is_empty(&self) -> bool {
+        self.0.0.is_empty()
+    }
+
+    /// Returns the rules, in order.
+    pub fn iter(&self) -> impl Iterator<Item = EnforcedRule> {
+        let (rules, observed_flags) = &*self.0;
+        (rules.iter().zip(observed_flags))
+            .map(|(rule, &is_observed)| EnforcedRule { rule, is_observed })
+    }
+}
+
+impl FromIterator<EnforcedRule> for SnapshotRules {
+    fn from_iter<I: IntoIterator<Item = EnforcedRule>>(entries: I) -> Self {
+        let mut observed_flags = Vec::new();
+        let split_entry = |entry: EnforcedRule| {
+            observed_flags.push(entry.is_observed);
+            entry.rule
+        };
+        let rules = entries.into_iter().map(split_entry).collect();
+        Self(Arc::new((rules, observed_flags)))
+    }
+}
+
+impl PartialEq for SnapshotRules {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for SnapshotRules {}
+
+impl EnforcedRule {
+    fn build_filter_change(&self) -> FilterChange {
+        let (rule, observe) = (self.rule.decode_for_filter(), self.is_observed);
+        // A data plane cannot observe an allowlist entry.
+        if observe && rule.action == Action::Allow {
+            return FilterChange::Remove(rule.id);
+        }
+        let rule = Arc::new(rule);
+        FilterChange::Upsert { rule, observe }
+    }
 }
 
 /// The mode of every destination at this server, after the policy and the overrides.
@@ -105,7 +160,7 @@ pub enum EventKind {
     /// Everything was replaced.
     Snapshot {
         /// All rules, global and local.
-        rules: Arc<[EnforcedRule]>,
+        rules: SnapshotRules,
         /// The mode of every destination.
         modes: Box<DestinationModes>,
         /// What was added to the log time of each expiry. A later setting event can replace it.
@@ -127,26 +182,26 @@ impl Event {
     /// Returns the changes that make a filter enforce this event. Their rules have only the fields of
     /// [`EncodedRule::decode_for_filter`].
     pub fn iter_filter_changes(&self) -> impl Iterator<Item = FilterChange> {
-        let (mut removal, mut new_modes, mut upserts) = (None, None, [].as_slice());
+        let (mut first_change, mut new_modes, mut snapshot) = (None, None, None);
         match &self.kind {
             EventKind::Update(entry) if entry.rule.decode_origin() == Origin::Automatic => {}
-            EventKind::Create(rule) | EventKind::Update(rule) => {
-                upserts = std::slice::from_ref(rule);
+            EventKind::Create(entry) | EventKind::Update(entry) => {
+                first_change = Some(entry.build_filter_change());
             }
             EventKind::Withdraw(rule) | EventKind::Expire(rule) | EventKind::Merge { rule, .. } => {
-                removal = Some(FilterChange::Remove(rule.decode_id()));
+                first_change = Some(FilterChange::Remove(rule.decode_id()));
             }
             EventKind::Refuse { .. } => {}
             EventKind::Policy(change) => match &**change {
                 PolicyChange::Replaced { modes, .. } | PolicyChange::Modes(modes) => {
                     new_modes = Some(modes);
                 }
-                PolicyChange::RuleMode(rule) => upserts = std::slice::from_ref(rule),
+                PolicyChange::RuleMode(entry) => first_change = Some(entry.build_filter_change()),
                 _ => {}
             },
             EventKind::Snapshot { rules, modes, .. } => {
-                (removal, new_modes, upserts) =
-                    (Some(FilterChange::Clear), Some(&**modes), &**rules);
+                (first_change, new_modes, snapshot) =
+                    (Some(FilterChange::Clear), Some(&**modes), Some(rules));
             }
         }
         let new_modes = new_modes.into_iter().flat_map(|modes| {
@@ -160,15 +215,8 @@ impl Event {
                 FilterChange::SetTunnelSources(tunnel_sources),
             ]
         });
-        let upserts = upserts.iter().map(|entry| {
-            let (rule, observe) = (Arc::new(entry.rule.decode_for_filter()), entry.is_observed);
-            // A data plane cannot observe an allowlist entry.
-            if observe && rule.action == Action::Allow {
-                FilterChange::Remove(rule.id)
-            } else {
-                FilterChange::Upsert { rule, observe }
-            }
-        });
-        removal.into_iter().chain(new_modes).chain(upserts)
+        let entries = snapshot.into_iter().flat_map(SnapshotRules::iter);
+        let upserts = entries.map(|entry| entry.build_filter_change());
+        first_change.into_iter().chain(new_modes).chain(upserts)
     }
 }

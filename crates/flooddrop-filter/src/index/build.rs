@@ -56,6 +56,15 @@ fn assign_rules(
     rng: &mut SmallRng,
 ) -> Vec<Vec<Slot>> {
     let mut groups = vec![Vec::new(); keys.len()];
+    // With one key there is no choice, so the lengths of buckets need not be tracked.
+    if let ([key], [group]) = (keys, &mut groups[..]) {
+        let fits = |slot: &mut Slot| {
+            key.count_cells(&rules.get_rule(*slot).pattern.compute_region())
+                .is_some()
+        };
+        group.extend(slots.extract_if(.., fits));
+        return groups;
+    }
     let mut tables: Vec<_> = keys
         .iter()
         .map(|key| (key, KeyHasher::new(key, rng), Histogram::new(slots.len())))

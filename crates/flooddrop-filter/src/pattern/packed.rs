@@ -8,7 +8,7 @@ use flooddrop_core::{Origin, PacketHeader};
 
 use super::{
     ALL_CLASSES, ATTRIBUTE_MASK, AddressBounds, DIMENSIONS, FLAGS_DIMENSION, PREFIX_MASKS,
-    PROTOCOL_CLASSES, Pattern, Region,
+    PROTOCOL_CLASSES, Pattern, Point, Region,
 };
 
 pub(crate) const KEY_LENGTH: usize = 12;
@@ -248,26 +248,29 @@ impl Head {
     /// and building an index does this three times for each rule.
     #[inline]
     fn compute_region(&self) -> Region {
-        let [destination, source] = ADDRESS_INDICES.map(|index| self.get_word_bounds(index));
-        let payload = self.get_word_bounds(PAYLOAD_INDEX);
-        let [min, max] = [0, u16::MAX].map(|mask| {
-            let side = usize::from(mask != 0);
-            let get_word =
-                |index: usize| u32::from(self.minima[index] + (self.spans[index] & mask));
-            let get_flags = |index: usize, dimension: usize| {
-                let bits = u16::from(self.flags[index]) | u16::from(!self.flag_masks[index]) & mask;
-                u32::from(bits) & DIMENSIONS[dimension].get_max_value()
-            };
-            let host = join_halves(mask, mask);
-            #[rustfmt::skip]
-            let point = [
-                destination[side], host, host, host, source[side], host, host, host,
-                get_word(0), get_word(1), get_word(2), get_word(3), payload[side], get_word(6),
-                get_word(7), get_flags(0, FLAGS_DIMENSION), get_flags(1, FLAGS_DIMENSION + 1),
-            ];
-            point
-        });
-        Region { min, max }
+        Region {
+            min: self.compute_corner(0),
+            max: self.compute_corner(u16::MAX),
+        }
+    }
+
+    /// Returns the minima, plus the spans under `mask`.
+    #[inline(always)]
+    #[rustfmt::skip]
+    fn compute_corner(&self, mask: u16) -> Point {
+        let get_word = |index: usize| u32::from(self.minima[index] + (self.spans[index] & mask));
+        let get_pair = |index: usize| get_word(index + 1) << 16 | get_word(index);
+        let get_flags = |index: usize| {
+            let bits = u16::from(self.flags[index]) | u16::from(!self.flag_masks[index]) & mask;
+            u32::from(bits) & DIMENSIONS[FLAGS_DIMENSION + index].get_max_value()
+        };
+        let host = join_halves(mask, mask);
+        [
+            get_pair(ADDRESS_INDICES[0]), host, host, host,
+            get_pair(ADDRESS_INDICES[1]), host, host, host,
+            get_word(0), get_word(1), get_word(2), get_word(3), get_pair(PAYLOAD_INDEX),
+            get_word(6), get_word(7), get_flags(0), get_flags(1),
+        ]
     }
 
     /// Returns the bounds of the 32-bit field whose low half is at `index` of the key.

@@ -1,5 +1,6 @@
 //! Rules in their wire form, which takes a quarter of the memory of a decoded [`Rule`].
 
+mod list;
 mod packing;
 mod partition;
 
@@ -15,6 +16,7 @@ use flooddrop_core::{
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::list::RuleList;
 pub(crate) use self::packing::RULES_PER_BUFFER;
 pub(crate) use self::partition::Partition;
 use crate::FormatError;

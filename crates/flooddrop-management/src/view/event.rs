@@ -2,7 +2,7 @@
 
 use flooddrop_core::RuleId;
 use flooddrop_log::EncodedRule;
-use flooddrop_node::{EnforcedRule, EventKind, PolicyChange};
+use flooddrop_node::{EnforcedRule, EventKind, PolicyChange, SnapshotRules};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -80,11 +80,11 @@ impl RuleChange {
     }
 }
 
-struct RuleList<'a>(&'a [EnforcedRule]);
+struct RuleList<'a>(&'a SnapshotRules);
 
 impl Serialize for RuleList<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().cloned().map(RuleJson::from))
+        serializer.collect_seq(self.0.iter().map(RuleJson::from))
     }
 }
 

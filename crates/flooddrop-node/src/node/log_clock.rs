@@ -1,12 +1,10 @@
 //! Converts expiries from log time, which omits outages of the whole log, to the wall clock.
 
-use std::sync::Arc;
-
 use flooddrop_core::MonotonicTime;
 use flooddrop_log::{EncodedRule, Setting};
 
 use super::Node;
-use crate::{Event, EventKind, PolicyChange};
+use crate::{EnforcedRule, Event, EventKind, PolicyChange};
 
 /// Offsets are multiples of this, so that servers list equal rules despite delay and clock skew.
 const RESOLUTION_MS: u64 = 5000;
@@ -105,9 +103,11 @@ fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
                 shift_rule(rule);
             }
             EventKind::Snapshot { rules, .. } => {
-                for entry in Arc::make_mut(rules) {
+                let shift_entry = |mut entry: EnforcedRule| {
                     shift_rule(&mut entry.rule);
-                }
+                    entry
+                };
+                *rules = rules.iter().map(shift_entry).collect();
             }
             EventKind::Policy(change) => match &mut **change {
                 PolicyChange::RuleMode(entry) => shift_rule(&mut entry.rule),

@@ -5,6 +5,7 @@
 //! start; a new local rule ends that wait. Both waits are bounded. `journal/agent-threads.md` and
 //! `journal/reboot-rule.md` have the reasoning and the measurements.
 
+mod heap;
 mod queue;
 mod snapshot;
 mod synchronizer;
@@ -15,6 +16,7 @@ use std::time::Instant;
 use flooddrop_node::{Atomicity, BatchKind, Event, EventBatch, EventKind};
 use parking_lot::{Condvar, Mutex};
 
+use self::heap::HeapTrimmer;
 pub(crate) use self::queue::Step;
 use self::queue::{IMPORT_SLICE_LENGTH, StepQueue};
 use self::snapshot::{apply_atomically, apply_snapshot, replace_in_background};
@@ -81,6 +83,7 @@ impl Enforcer {
 
     /// The enforcer thread. It returns after [`Self::close_queue`].
     pub(crate) fn run_loop(&self, context: &AgentContext) {
+        let mut trimmer = HeapTrimmer::default();
         let mut mark_file = MarkFile::new(&self.runtime_directory);
         loop {
             let mut queue = self.queue.lock();
@@ -91,7 +94,7 @@ impl Enforcer {
                 return;
             }
             drop(queue);
-            self.run_steps(context, &mut mark_file);
+            self.run_steps(context, &mut mark_file, &mut trimmer);
         }
     }
 
@@ -162,7 +165,12 @@ impl Enforcer {
         }
     }
 
-    fn run_steps(&self, context: &AgentContext, mark_file: &mut MarkFile) {
+    fn run_steps(
+        &self,
+        context: &AgentContext,
+        mark_file: &mut MarkFile,
+        trimmer: &mut HeapTrimmer,
+    ) {
         let counters = &context.counters;
         while let Some(step) = self.take_step() {
             match step {
@@ -173,8 +181,14 @@ impl Enforcer {
                 Step::WriteMark(mark) => counters
                     .storage_errors
                     .add_count(mark_file.write_mark(&mark).is_err().into()),
-                Step::Apply(batch) => self.apply_batch(context, batch),
-                Step::RenewLease => self.synchronizer.renew_lease(context),
+                Step::Apply(batch) => {
+                    trimmer.record_batch(&batch);
+                    self.apply_batch(context, batch);
+                }
+                Step::RenewLease => {
+                    self.synchronizer.renew_lease(context);
+                    trimmer.handle_tick();
+                }
                 // An error also lets every packet pass.
                 Step::DiscardInheritedRules => drop(context.data_plane.synchronize_rules()),
                 Step::Reply(send_reply) => send_reply(),

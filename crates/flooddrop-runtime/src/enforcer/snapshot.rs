@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use flooddrop_core::{FilterChange, Mode};
 use flooddrop_filter::{Filter, Replacement};
-use flooddrop_node::{DestinationModes, EnforcedRule, Event, EventKind};
+use flooddrop_node::{DestinationModes, EnforcedRule, Event, EventKind, SnapshotRules};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-fn prepare_replacement(filter: &Filter, snapshot: &Event, rules: &[EnforcedRule]) -> Replacement {
+fn prepare_replacement(filter: &Filter, snapshot: &Event, rules: &SnapshotRules) -> Replacement {
     let changes = snapshot.iter_filter_changes();
     filter.prepare_replacement(
         rules.iter().map(|entry| entry.rule.decode_id()),
@@ -91,7 +91,7 @@ pub(super) fn replace_in_background(
 /// a new local rule from dropping.
 fn passes_protected_traffic(
     filter: &Filter,
-    rules: &[EnforcedRule],
+    rules: &SnapshotRules,
     modes: &DestinationModes,
 ) -> bool {
     let mut allowlist = rules.iter().filter(|entry| entry.rule.is_allowlist_entry());
@@ -103,7 +103,7 @@ fn passes_protected_traffic(
         && allowlist.all(|entry| filter.enforces_rule(&entry.rule.decode()))
 }
 
-fn apply_to_list(rules: &[EnforcedRule], events: Vec<Event>) -> impl Iterator<Item = EnforcedRule> {
+fn apply_to_list(rules: &SnapshotRules, events: Vec<Event>) -> impl Iterator<Item = EnforcedRule> {
     let mut changes = BTreeMap::new();
     for event in events {
         match event.kind {
@@ -120,7 +120,6 @@ fn apply_to_list(rules: &[EnforcedRule], events: Vec<Event>) -> impl Iterator<It
     rules
         .iter()
         .filter(move |entry| !changes.contains_key(&entry.rule.decode_id()))
-        .cloned()
         .chain(added)
 }
 
@@ -158,7 +157,7 @@ mod tests {
             revision: Some(Revision(1)),
             kind: EventKind::Snapshot {
                 clock_offset_ms: 0,
-                rules: rules.into(),
+                rules: rules.iter().cloned().collect(),
                 modes,
             },
         };
@@ -180,7 +179,7 @@ mod tests {
                 .iter()
                 .all(|entry| filter.enforces_rule(&entry.rule.decode()))
         );
-        rules.to_vec()
+        rules.iter().collect()
     }
 
     #[test]
@@ -190,7 +189,7 @@ mod tests {
             revision: Some(Revision(1)),
             kind: EventKind::Snapshot {
                 clock_offset_ms: 0,
-                rules: [build_entry(id, Action::Drop)].into(),
+                rules: [build_entry(id, Action::Drop)].into_iter().collect(),
                 modes: Box::new(DestinationModes {
                     tunnel_sources: Vec::new(),
                     default: Mode::Enforce,

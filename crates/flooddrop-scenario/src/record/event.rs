@@ -55,7 +55,7 @@ pub fn convert_event(kind: &EventKind, clock_offset_ms: &mut u64) -> Change {
     {
         *clock_offset_ms = offset_ms;
     }
-    let convert_rule = |rule| convert_rule(rule, *clock_offset_ms);
+    let convert_rule = |rule: &EnforcedRule| convert_rule(rule, *clock_offset_ms);
     match kind {
         EventKind::Create(rule) => Change::Upsert(convert_rule(rule)),
         EventKind::Update(rule) => Change::Upsert(RuleRecord {
@@ -94,7 +94,7 @@ pub fn convert_event(kind: &EventKind, clock_offset_ms: &mut u64) -> Change {
             ..
         } => {
             let (mut rules, mut digest) = (Vec::new(), RuleSetDigest::default());
-            for rule in enforced_rules.iter().map(convert_rule) {
+            for rule in enforced_rules.iter().map(|entry| convert_rule(&entry)) {
                 if !rule.id.is_local() {
                     digest.add_rule(&rule);
                 }
