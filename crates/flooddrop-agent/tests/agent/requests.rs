@@ -74,7 +74,13 @@ fn every_documented_operation_is_routed_and_checks_its_token() {
             .send_request(&method, &path, "")
             .expect_error(401, "unauthorized", "not valid");
         let is_read = method == "GET"
-            || ["/v1/classify", "/v1/explain", "/v1/rules/dry-run"].contains(&path.as_str());
+            || [
+                "/v1/classify",
+                "/v1/explain",
+                "/v1/rules/dry-run",
+                "/v1/top",
+            ]
+            .contains(&path.as_str());
         assert_eq!(
             reader.send_request(&method, &path, "").status != 401,
             is_read,
