@@ -6,6 +6,7 @@ use std::sync::Arc;
 use flooddrop_core::{
     Action, FilterChange, Mode, PacketHeader, Prefix, Rule, RuleId, Sample, Verdict, tcp_flags,
 };
+use flooddrop_node::{EnforcedRule, Event, EventKind, PolicyChange};
 
 /// What one server enforces.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +18,37 @@ pub struct ReferenceFilter {
 }
 
 impl ReferenceFilter {
+    /// Applies the filter changes of `event`. Its rules also get the fields that those omit, and
+    /// the version of a renewal. What they match and do comes only from the filter changes.
+    pub(crate) fn apply_event(&mut self, event: &Event) {
+        for change in event.iter_filter_changes() {
+            self.apply_change(change);
+        }
+        match &event.kind {
+            EventKind::Create(entry) | EventKind::Update(entry) => self.complete_rule(entry),
+            EventKind::Snapshot { rules, .. } => {
+                rules.iter().for_each(|entry| self.complete_rule(&entry));
+            }
+            EventKind::Policy(change) => {
+                if let PolicyChange::RuleMode(entry) = &**change {
+                    self.complete_rule(entry);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn complete_rule(&mut self, entry: &EnforcedRule) {
+        if let Some((rule, _)) = self.rules.get_mut(&entry.rule.decode_id()) {
+            *rule = Arc::new(Rule {
+                origin: rule.origin,
+                action: rule.action,
+                matcher: rule.matcher.clone(),
+                ..entry.rule.decode()
+            });
+        }
+    }
+
     pub(crate) fn apply_change(&mut self, change: FilterChange) {
         match change {
             FilterChange::Upsert { rule, observe } => {
