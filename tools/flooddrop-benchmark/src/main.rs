@@ -50,6 +50,8 @@ enum Command {
     Endpoints(Product),
     /// The time of each command
     Commands(Product),
+    /// The time of `top` and `capture`, on fleets of up to 300 sites
+    Top(interfaces::top::Arguments),
     #[command(flatten)]
     Fanout(fanout::Command),
     /// Run the benchmarks, and write their tables into docs/performance.md
@@ -92,6 +94,7 @@ fn main() -> anyhow::Result<()> {
         Command::AgentCost(arguments) => arguments.run_benchmark(report),
         Command::Endpoints(product) => interfaces::time_endpoints(&product.executable, report),
         Command::Commands(product) => interfaces::time_commands(&product.executable, report),
+        Command::Top(arguments) => arguments.run_benchmark(report),
         Command::Fanout(command) => command.execute(report),
         Command::Figures(arguments) => arguments.write_figures(),
         Command::Execute { program, arguments } => process::execute_as_child(&program, &arguments),

@@ -23,6 +23,39 @@ pub fn encode_datagram(
     sequence_number: u32,
     samples: &[FlowSample],
 ) -> Vec<u8> {
+    let build_section = |sample: &FlowSample| {
+        let mut frame = Vec::with_capacity(88);
+        let frame_length = build_ethernet(&sample.header, &mut frame);
+        (frame, frame_length, sample.sampling_rate)
+    };
+    encode_sections(
+        agent_address,
+        sequence_number,
+        samples.iter().map(build_section),
+    )
+}
+
+/// Like [`encode_datagram`], for whole Ethernet `frames`.
+pub fn encode_frames(
+    agent_address: IpAddr,
+    sequence_number: u32,
+    sampling_rate: u32,
+    frames: &[Vec<u8>],
+) -> Vec<u8> {
+    let sections = frames
+        .iter()
+        .map(|it| (it.clone(), it.len(), sampling_rate));
+    encode_sections(agent_address, sequence_number, sections)
+}
+
+/// The start of a frame, the frame's length, and its sampling rate.
+type Section = (Vec<u8>, usize, u32);
+
+fn encode_sections(
+    agent_address: IpAddr,
+    sequence_number: u32,
+    samples: impl ExactSizeIterator<Item = Section>,
+) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(40 + 152 * samples.len());
     let (address_type, octets): (_, &[u8]) = match agent_address {
         IpAddr::V4(address) => (ADDRESS_IPV4, &address.octets()),
@@ -44,16 +77,14 @@ pub fn encode_datagram(
     buffer
 }
 
-fn write_flow_sample(buffer: &mut Vec<u8>, sequence_number: u32, sample: &FlowSample) {
-    let mut frame = Vec::with_capacity(88);
-    let frame_length =
-        encode_length(build_ethernet(&sample.header, &mut frame)) + FRAME_CHECK_BYTES;
-    let (sample_pool, drops, record_count) =
-        (sequence_number.wrapping_mul(sample.sampling_rate), 0, 1);
+fn write_flow_sample(buffer: &mut Vec<u8>, sequence_number: u32, section: Section) {
+    let (frame, frame_length, sampling_rate) = section;
+    let frame_length = encode_length(frame_length) + FRAME_CHECK_BYTES;
+    let (sample_pool, drops, record_count) = (sequence_number.wrapping_mul(sampling_rate), 0, 1);
     write_words(buffer, &[FORMAT_FLOW_SAMPLE]);
     write_opaque(buffer, |buffer| {
         write_words(buffer, &[sequence_number, INPUT_INTERFACE]);
-        write_words(buffer, &[sample.sampling_rate, sample_pool, drops]);
+        write_words(buffer, &[sampling_rate, sample_pool, drops]);
         write_words(buffer, &[INPUT_INTERFACE, OUTPUT_INTERFACE]);
         write_words(buffer, &[record_count, FORMAT_SAMPLED_HEADER]);
         write_opaque(buffer, |buffer| {

@@ -5,7 +5,7 @@ mod encode;
 mod format;
 
 pub use self::decode::{SflowDecoder, SflowError, decode_datagram};
-pub use self::encode::{MAX_SAMPLES_PER_DATAGRAM, encode_datagram};
+pub use self::encode::{MAX_SAMPLES_PER_DATAGRAM, encode_datagram, encode_frames};
 pub use crate::exporter::FlowSample;
 
 /// The registered UDP port of sFlow collectors.

@@ -2,6 +2,7 @@
 
 mod commands;
 mod endpoints;
+pub(crate) mod top;
 
 pub(crate) use self::commands::time_commands;
 pub(crate) use self::endpoints::time_endpoints;
