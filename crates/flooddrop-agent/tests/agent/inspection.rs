@@ -1,7 +1,7 @@
 //! `top` and captures, of frames and headers that workers classify in memory.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use flooddrop_core::frame::{LinkType, build_ethernet};
 use flooddrop_core::{Match, PacketHeader, Verdict};
 use flooddrop_ingest::capture::visit_frames;
+use flooddrop_ingest::sflow::encode_frames;
 use serde_json::{Value, json};
 
 use crate::client::{Client, Reply, build_drop_rule, collect_values, wait_until};
@@ -216,6 +217,49 @@ fn source_with_only_headers_has_rates_but_no_bytes() {
     for reply in [top, capture] {
         assert!(String::from_utf8_lossy(&reply.body).contains("their source has only headers"));
     }
+}
+
+#[test]
+fn local_exporter_adds_only_the_traffic_that_the_data_plane_lacks() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let frames = ["198.18.0.1", "198.18.0.2"].map(|it| build_frame(&format!("dst_addr={it}"), 0));
+    let _worker = send_frames(&fleet, 0, vec![frames[0].clone(); 20]);
+    let (socket, mut sequence_number) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
+    let address = fleet.configs[0].agent.sflow_address;
+    let _exporter = start_sender(move || {
+        sequence_number += 1;
+        let datagram = encode_frames(address.ip(), sequence_number, 20, &frames);
+        drop(socket.send_to(&datagram, address));
+    });
+    let body = json!({"by": ["dst_addr"], "duration_ms": 4000});
+    let reply = request_top(&fleet.create_client(0), &body).expect_status(200);
+    for index in 0..2 {
+        assert_rate(&reply["rows"][index]["pps"], 2000.0);
+    }
+}
+
+#[test]
+fn name_inside_a_tunnel_is_read_with_the_inner_header() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let mut policy = client.get_json("/v1/policy");
+    policy["tunnel_sources"] = json!(["192.0.2.9"]);
+    client
+        .send_request("PUT", "/v1/policy", &policy)
+        .expect_status(200);
+    let mut inner = build_frame("dst_addr=198.18.0.1 dst_port=53", 0);
+    let message = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x04bank\x07example\0";
+    inner[UDP_PAYLOAD_OFFSET..][..message.len()].copy_from_slice(message);
+    let outer: Match = "src_addr=192.0.2.9 dst_addr=198.19.0.1 protocol=4 length=120"
+        .parse()
+        .unwrap();
+    let mut frame = Vec::new();
+    build_ethernet(&PacketHeader::try_from(&outer).unwrap(), &mut frame);
+    let _sender = send_frames(&fleet, 0, vec![[&frame[..34], &inner[14..]].concat()]);
+    let body = json!({"match": {"dst_port": 53}, "by": ["dst_addr", "dns_name"]});
+    let reply = request_top(&client, &body).expect_status(200);
+    let key = json!({"dst_addr": "198.18.0.1", "dns_name": "bank.example"});
+    assert_eq!(collect_values(&reply["rows"], "key"), [key]);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::query::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a server that is not in the site's exchange. It ends before the others' measurement does.
 const ABSENT_SERVER_TIMEOUT: Duration = Duration::from_millis(400);
-/// With the default duration of 1 s, the fleet's answer takes at most 2 s, whatever does not answer.
+/// With the default duration of 1 s, the fleet's answer takes under 2 s, also if sites are down.
 const FLEET_ALLOWANCE: Duration = Duration::from_millis(800);
 const FLEET_CONNECT_TIMEOUT: Duration = Duration::from_millis(1750);
 /// While other handshakes keep completing, this server is the slow one, and no site times out.

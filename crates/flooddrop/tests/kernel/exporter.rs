@@ -75,6 +75,20 @@ fn check_exporter(kind: &str, prepare_exporter: fn(&Programs, &str) -> String) {
             &network.clients,
             &format!("wrk -t1 -c20 -d12 http://{SERVICE_ADDRESS}/"),
         );
+        let path = fleet_directory.join("capture.pcapng");
+        let options = format!("dst_port=80 --count 200 --output {}", path.display());
+        assert_eq!(
+            run_command(&format!("capture {options}"))["packet_count"],
+            200
+        );
+        let tshark = format!("tshark -r {} -T fields -e tcp.payload", path.display());
+        // The exporter's sections end within the request line or soon after it.
+        assert!(
+            server
+                .run_command(&tshark)
+                .unwrap()
+                .contains("474554202f2048")
+        );
         std::thread::sleep(Duration::from_secs(6));
         assert_eq!(list_rules(), [""; 0]);
         build_flood(FloodVector::DnsReflection)
