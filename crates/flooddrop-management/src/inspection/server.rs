@@ -24,9 +24,9 @@ use crate::query::{CaptureTask, CapturedPacket, Failure, Inspection, Task, TopTa
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The longest DNS question fits, behind a tunnel's headers.
 const DNS_FRAME_BYTES: usize = 512;
-/// A server sends at most one batch in this time, which is 10 MB/s.
+/// A server sends at most one batch in this time. That is 20 MB/s, above a tap's rate of full-size frames.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_BATCH_BYTES: usize = 1 << 20;
+const MAX_BATCH_BYTES: usize = 2 << 20;
 /// The captured frames that may wait for their batch.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// A capture must also work with a stalled disk. Its entry is then written later.
