@@ -156,6 +156,8 @@ fn sites_and_servers_that_do_not_answer_are_named() {
     }
     let reply = request_capture(&client, &json!({"site": "site1", "duration_ms": 100}));
     assert!(read_frames(&reply).is_empty());
+    let history = client.get_json("/v1/history?category=policy").to_string();
+    assert!(history.contains("capture at site site1") && !history.contains("site2"));
     let text = String::from_utf8_lossy(&reply.body);
     assert!(
         text.contains("No answer from server site1-server1"),

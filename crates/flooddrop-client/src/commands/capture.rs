@@ -42,6 +42,9 @@ pub(super) struct CaptureCommand {
     /// Why, for the history
     #[arg(long, value_name = "TEXT", value_parser = parse_text::<256>)]
     reason: Option<String>,
+    /// Who, for the history. A named token's own name replaces it [default: the login name]
+    #[arg(long, value_name = "NAME", value_parser = parse_text::<64>)]
+    user: Option<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -106,7 +109,7 @@ impl CaptureCommand {
         body["count"] = self.count.into();
         body["duration_ms"] = json!(convert_to_millis(self.duration));
         let query = QueryParameters::default()
-            .with_optional("user", get_login_name())
+            .with_optional("user", self.user.clone().or_else(get_login_name))
             .with_optional("reason", self.reason.as_ref());
         let start_capture =
             || (session.client).open_stream("/v1/captures", &query, &body, self.duration);

@@ -28,6 +28,7 @@ use super::overrides::send_to_members;
 use super::parameters::NoParameters;
 use super::reader::Reader;
 use super::state::Api;
+use crate::history::Note;
 use crate::inspection::{CoverageReport, SiteServers};
 use crate::query::{
     CaptureTask, Coverage, Inspection, MAX_CAPTURE_BYTES, PeerQuery, Task, TopTask, Update,
@@ -308,17 +309,12 @@ impl CaptureStream {
     }
 }
 
-/// Each capturing server records the capture. This adds it at the asked site's other servers.
-async fn record_capture(api: &Arc<Api>, inspection: &Inspection, sites: Option<&[SiteServers]>) {
-    let is_own_site = |site: &SiteServers| site.name == api.context.config.site_name;
-    let note = inspection.build_note();
-    let Some(note) = note.filter(|_| !sites.is_some_and(|sites| sites.iter().any(is_own_site)))
-    else {
-        return;
-    };
+/// Each capturing server records the capture. This adds it at the servers of the asked site that do
+/// not capture: all of them, or with `is_capturing` all but this one.
+async fn record_capture(api: &Arc<Api>, note: Note, is_capturing: bool) {
     let query = PeerQuery::RecordOverride(Box::new(note.clone()));
     tokio::spawn(send_to_members(Arc::clone(api), query));
-    if sites.is_some() {
+    if !is_capturing {
         api.responder.create_inspector().record_note(note).await;
     }
 }
@@ -349,7 +345,8 @@ pub(super) async fn capture_packets(
     };
     inspection.validate()?;
     let permit = api.inspection_permits.acquire_permit(&operator.reader)?;
-    record_capture(&api, &inspection, sites.as_deref()).await;
+    let has_own_site = (sites.iter().flatten()).any(|it| it.name == api.context.config.site_name);
+    let (note, is_local) = (inspection.build_note(), sites.is_none());
     let mut capture = CaptureStream {
         updates: start_inspection(&api, inspection, sites),
         encoder: PcapNgEncoder::new().map_err(convert_error)?,
@@ -361,6 +358,9 @@ pub(super) async fn capture_packets(
     while !capture.encode_update().await.map_err(convert_error)? {}
     if capture.coverage.server_count == 0 {
         return Err(refuse_request(capture.coverage, &operator.reader));
+    }
+    if let Some(note) = note.filter(|_| !has_own_site) {
+        record_capture(&api, note, is_local).await;
     }
     let chunks = stream::try_unfold(Some(capture), async |capture| match capture {
         Some(capture) => capture.read_chunk().await.map(Some),
