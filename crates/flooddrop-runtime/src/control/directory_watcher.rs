@@ -2,12 +2,16 @@
 
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
+use std::time::Duration;
 
 use flooddrop_config::FleetDirectory;
 use flooddrop_net::host::read_file_version;
 use flooddrop_node::FleetLayout;
+
+/// The file changes only when an operator changes the inventory.
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// What the control thread needs of the directory.
 #[derive(Default)]
@@ -16,22 +20,27 @@ pub(super) struct DirectoryContent {
     pub(super) host_addresses: Vec<IpAddr>,
 }
 
-/// A thread of its own reads the file: a disk can stall, and 18,000 hosts take long to parse. The
-/// channel has no buffer, so that thread checks once per poll, and ends with the watcher.
-pub(super) struct DirectoryWatcher(Receiver<Option<DirectoryContent>>);
+/// A thread of its own reads the file: a disk can stall, and 18,000 hosts take long to parse.
+pub(super) struct DirectoryWatcher {
+    contents: Receiver<DirectoryContent>,
+    /// Dropping it ends the thread.
+    _stop_guard: Sender<()>,
+}
 
 impl DirectoryWatcher {
     /// Returns a watcher of `path`, and its content. An agent without one protects only its own site.
     pub(super) fn new(path: &Path) -> (Self, DirectoryContent) {
         let (path, mut file_version) = (path.to_owned(), read_file_version(path));
         let (content, (sender, receiver)) = (load_content(&path), mpsc::sync_channel(0));
+        let (stop_guard, stop_receiver) = mpsc::channel();
         let watch_file = move || {
-            let mut new_content = None;
-            while sender.send(new_content).is_ok() {
+            while stop_receiver.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let previous = std::mem::replace(&mut file_version, read_file_version(&path));
-                new_content = (previous != file_version)
-                    .then(|| load_content(&path))
-                    .flatten();
+                if previous != file_version
+                    && let Some(new_content) = load_content(&path)
+                {
+                    drop(sender.send(new_content));
+                }
             }
         };
         if let Err(error) = thread::Builder::new()
@@ -40,12 +49,16 @@ impl DirectoryWatcher {
         {
             tracing::error!(%error, "a new directory.json takes effect only after a restart");
         }
-        (Self(receiver), content.unwrap_or_default())
+        let watcher = Self {
+            contents: receiver,
+            _stop_guard: stop_guard,
+        };
+        (watcher, content.unwrap_or_default())
     }
 
-    /// Returns the content of a new file, at the second call after its change. An invalid file yields none.
+    /// Returns the content of a new file. An invalid file yields none.
     pub(super) fn poll_content(&self) -> Option<DirectoryContent> {
-        self.0.try_recv().ok()?
+        self.contents.try_recv().ok()
     }
 }
 
