@@ -278,6 +278,7 @@ HistoryPage:
     next_cursor: { type: [string, "null"] }
     live_rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
     has_more_live_rules: { type: boolean }
+    has_omissions: { type: boolean }
     recorded_since_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
 Policy:
   type: object

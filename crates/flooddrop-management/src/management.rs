@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use flooddrop_config::TokenHashes;
+use flooddrop_core::{Endpoint, FeatureLevel};
 use flooddrop_net::Connection;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_node::AttackNotification;
 use flooddrop_runtime::{AgentContext, ControlOutputs, ControlStopped};
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::api::serve_api;
 use crate::attacks::AttackTracker;
@@ -24,6 +25,8 @@ const QUERY_QUEUE_LENGTH: usize = 256;
 pub struct ManagementInputs {
     attacks: mpsc::Receiver<Box<AttackNotification>>,
     queries: mpsc::Receiver<Connection>,
+    members: watch::Receiver<Vec<Endpoint>>,
+    feature_level: watch::Receiver<FeatureLevel>,
     events: Arc<EventBuffer>,
 }
 
@@ -32,12 +35,20 @@ impl ManagementInputs {
     pub fn create_channels() -> (ControlOutputs, Self) {
         let (attacks, attack_receiver) = mpsc::channel(ATTACK_QUEUE_LENGTH);
         let (queries, query_receiver) = mpsc::channel(QUERY_QUEUE_LENGTH);
+        let outputs = ControlOutputs {
+            attacks,
+            queries,
+            members: watch::Sender::default(),
+            feature_level: watch::Sender::default(),
+        };
         let inputs = Self {
             attacks: attack_receiver,
             queries: query_receiver,
+            members: outputs.members.subscribe(),
+            feature_level: outputs.feature_level.subscribe(),
             events: Arc::default(),
         };
-        (ControlOutputs { attacks, queries }, inputs)
+        (outputs, inputs)
     }
 
     /// Returns the function that takes each batch of events once the filter enforces it.
@@ -53,7 +64,12 @@ pub struct Management(Arc<Responder>);
 impl Management {
     /// Creates the records of the agent with `context`. It reads no file yet.
     pub fn new(context: Arc<AgentContext>, inputs: &ManagementInputs) -> Self {
-        let history = HistoryService::new(Arc::clone(&context), Arc::clone(&inputs.events));
+        let history = HistoryService::new(
+            Arc::clone(&context),
+            Arc::clone(&inputs.events),
+            inputs.members.clone(),
+            inputs.feature_level.clone(),
+        );
         Self(Arc::new(Responder {
             attacks: AttackTracker::new(Arc::clone(&context), Arc::clone(&history)),
             events: Arc::clone(&inputs.events),

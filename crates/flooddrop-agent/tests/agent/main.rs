@@ -1,6 +1,7 @@
 //! Agents and a replica on real sockets and disks, driven through the HTTP API.
 
 mod adoption;
+mod archivers;
 mod attack_status;
 mod client;
 mod confined_tokens;

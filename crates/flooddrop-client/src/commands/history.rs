@@ -21,6 +21,9 @@ use crate::output::{format_table, print_json, print_text, run_with_spinner};
 const OTHER_SITES_HINT: &str =
     "\nFor attacks at other sites: flooddrop attacks --since TIME, or --address ADDRESS.";
 
+const OMISSIONS_WARNING: &str =
+    "\nChanges of rules may be missing: no server of the site that recorded them all has answered.";
+
 #[derive(Debug, clap::Args)]
 pub(super) struct HistoryCommand {
     /// Only entries about this address or prefix
@@ -73,7 +76,9 @@ impl HistoryCommand {
             return print_json(&listing);
         }
         let live_rules = format_live_rules(&json!(listing.other_keys));
-        print_text(&(format_entries(session, &listing)? + &live_rules + footer))
+        let has_omissions = listing.other_keys.get("has_omissions") == Some(&true.into());
+        let warning = if has_omissions { OMISSIONS_WARNING } else { "" };
+        print_text(&(format_entries(session, &listing)? + &live_rules + warning + footer))
     }
 }
 

@@ -108,6 +108,7 @@ struct HistoryPage {
     has_more_live_rules: bool,
     /// `None` from a server of release 0.3.0.
     recorded_since_unix_ms: Option<u64>,
+    has_omissions: bool,
 }
 
 impl HistoryPage {
@@ -128,6 +129,7 @@ impl HistoryPage {
                 .map(EntryView)
                 .collect(),
             recorded_since_unix_ms: Some(answer.recorded_since_unix_ms).filter(|it| *it > 0),
+            has_omissions: answer.has_omissions,
             has_more_live_rules: rules.len() > page_length,
             live_rules: rules
                 .into_iter()

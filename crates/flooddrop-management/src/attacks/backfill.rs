@@ -22,7 +22,8 @@ const MAX_ENTRY_COUNT: usize = 20_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
 
-const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// The interval of the requests to a member that has returned.
+const SPLIT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// Covers the time that the site takes to notice an absence, and the skew between its clocks.
 const SPLIT_MARGIN_MS: u64 = 60_000;
 
@@ -71,13 +72,14 @@ impl AttackTracker {
     /// Copies the attacks that a member recorded while it was cut off from this server.
     pub(super) async fn copy_records_after_splits(&self) -> Result<(), ControlStopped> {
         let (mut previous, mut absent_since) = (Vec::<Endpoint>::new(), HashMap::new());
+        let mut receiver = self.history.members.clone();
         loop {
-            tokio::time::sleep(MEMBER_POLL_INTERVAL).await;
-            let members = self
-                .context
-                .control
-                .read_node(|node, _| node.members().to_vec())
-                .await?;
+            let has_returned = |peer: &Endpoint| absent_since.contains_key(&peer.identity.server);
+            if !previous.iter().any(has_returned) {
+                receiver.changed().await.map_err(|_| ControlStopped)?;
+            }
+            tokio::time::sleep(SPLIT_RETRY_INTERVAL).await;
+            let members = receiver.borrow_and_update().clone();
             for absent in previous.iter().filter(|peer| !members.contains(peer)) {
                 absent_since
                     .entry(absent.identity.server)

@@ -1,8 +1,10 @@
 //! Consecutive events in compressed form. The history writes these bytes as they are.
 //! `journal/history-blocks.md` has the measurements.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
-use flooddrop_core::{Origin, Revision, RuleId};
+use flooddrop_core::{Action, Origin, Revision, RuleId};
 use flooddrop_log::{EncodedRule, Refusal};
 use flooddrop_node::{EnforcedRule, EventKind};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,22 @@ enum StoredKind {
     Expire(EncodedRule),
     Merge(EncodedRule, RuleId),
     Refuse(EncodedRule, Box<Refusal>),
+}
+
+impl StoredKind {
+    /// Returns whether the change neither concerns the allowlist nor overrules the detector.
+    fn is_routine(&self) -> bool {
+        let (Self::Create(rule, _)
+        | Self::Update(rule, _)
+        | Self::Withdraw(rule)
+        | Self::Expire(rule)
+        | Self::Merge(rule, _)
+        | Self::Refuse(rule, _)) = self;
+        match rule.decode_origin() {
+            Origin::Automatic => !matches!(self, Self::Withdraw(_)),
+            Origin::Operator => rule.decode_match().0 != Action::Allow,
+        }
+    }
 }
 
 impl TryFrom<EventKind> for StoredKind {
@@ -81,13 +99,70 @@ impl DeltaCoder {
 struct ChangeEncoder {
     records: Vec<u8>,
     coders: [DeltaCoder; 3],
+    change_count: usize,
+    routine_count: usize,
 }
 
 impl ChangeEncoder {
-    fn compress_records(&self) -> Option<CompressedChanges> {
+    /// `offset` is the number of earlier events in the block.
+    fn append_change(
+        &mut self,
+        offset: u64,
+        time_unix_ms: u64,
+        revision: Option<Revision>,
+        kind: StoredKind,
+    ) {
+        self.change_count += 1;
+        self.routine_count += usize::from(revision.is_some() && kind.is_routine());
+        let [sequence_coder, time_coder, revision_coder] = &mut self.coders;
+        let record = Record {
+            sequence_delta: sequence_coder.encode_value(offset),
+            time_delta_ms: time_coder.encode_value(time_unix_ms),
+            revision_delta: revision.map(|number| revision_coder.encode_value(number.0)),
+            kind,
+        };
+        postcard::to_extend(&record, &mut self.records).expect("every sequence has a known length");
+    }
+
+    fn compress_records(&self) -> Option<BlockPart> {
         let compress = || lz4_flex::block::compress_prepend_size(&self.records);
-        // A copy, because shrinking the compressor's buffer in place would fragment the heap.
-        (!self.records.is_empty()).then(|| CompressedChanges(Bytes::copy_from_slice(&compress())))
+        (!self.records.is_empty()).then(|| BlockPart {
+            // A copy, because shrinking the compressor's buffer in place would fragment the heap.
+            changes: CompressedChanges(Bytes::copy_from_slice(&compress())),
+            routine_count: self.routine_count,
+            change_count: self.change_count,
+        })
+    }
+}
+
+/// A block's changes of one category.
+#[derive(Clone)]
+pub(crate) struct BlockPart {
+    pub(crate) changes: CompressedChanges,
+    /// The number of routine changes of global rules, which only some servers have to record.
+    pub(crate) routine_count: usize,
+    change_count: usize,
+}
+
+impl BlockPart {
+    /// Returns the routine changes, and the others.
+    pub(crate) fn split_routine_changes(&self) -> [Option<Self>; 2] {
+        if self.routine_count == self.change_count {
+            return [Some(self.clone()), None];
+        }
+        let mut encoders = <[ChangeEncoder; 2]>::default();
+        for event in self.changes.decompress_events(0) {
+            if let Ok(kind) = StoredKind::try_from(event.kind) {
+                let index = usize::from(event.revision.is_none() || !kind.is_routine());
+                encoders[index].append_change(
+                    event.sequence,
+                    event.time_unix_ms,
+                    event.revision,
+                    kind,
+                );
+            }
+        }
+        encoders.map(|encoder| encoder.compress_records())
     }
 }
 
@@ -119,12 +194,14 @@ impl CompressedChanges {
 pub(crate) struct EventBlock {
     pub(crate) first_sequence: u64,
     pub(crate) last_sequence: u64,
+    /// The earliest and the latest time of an event.
+    pub(crate) times_unix_ms: RangeInclusive<u64>,
     pub(super) weight: usize,
     /// The changes of operators' rules, and every withdrawal.
-    pub(crate) operator_changes: Option<CompressedChanges>,
-    pub(crate) automatic_changes: Option<CompressedChanges>,
+    pub(crate) operator_changes: Option<BlockPart>,
+    pub(crate) automatic_changes: Option<BlockPart>,
     /// Updates of automatic rules. They change only the expiry, so the history omits them.
-    renewals: Option<CompressedChanges>,
+    renewals: Option<BlockPart>,
     /// Snapshots and changes of the policy.
     pub(crate) other_events: Vec<Event>,
 }
@@ -133,6 +210,8 @@ impl EventBlock {
     /// Returns `None` if `events` is empty.
     pub(crate) fn compress_events(events: Vec<Event>) -> Option<Self> {
         let (first_sequence, last_sequence) = (events.first()?.sequence, events.last()?.sequence);
+        let times = events.iter().map(|event| event.time_unix_ms);
+        let times_unix_ms = times.clone().min()?..=times.max()?;
         let weight = events.iter().map(Event::get_weight).sum();
         let [mut operator, mut automatic, mut renewals] = <[ChangeEncoder; 3]>::default();
         let mut other_events = Vec::new();
@@ -157,19 +236,13 @@ impl EventBlock {
                 }
                 _ => &mut operator,
             };
-            let [sequence, time, revision] = &mut encoder.coders;
-            let record = Record {
-                sequence_delta: sequence.encode_value(event.sequence - first_sequence),
-                time_delta_ms: time.encode_value(event.time_unix_ms),
-                revision_delta: event.revision.map(|number| revision.encode_value(number.0)),
-                kind,
-            };
-            postcard::to_extend(&record, &mut encoder.records)
-                .expect("every sequence has a known length");
+            let offset = event.sequence - first_sequence;
+            encoder.append_change(offset, event.time_unix_ms, event.revision, kind);
         }
         Some(Self {
             first_sequence,
             last_sequence,
+            times_unix_ms,
             weight,
             operator_changes: operator.compress_records(),
             automatic_changes: automatic.compress_records(),
@@ -185,8 +258,8 @@ impl EventBlock {
             &self.automatic_changes,
             &self.renewals,
         ];
-        for changes in parts.into_iter().flatten() {
-            events.extend(changes.decompress_events(self.first_sequence));
+        for part in parts.into_iter().flatten() {
+            events.extend(part.changes.decompress_events(self.first_sequence));
         }
         events.sort_by_key(|event| event.sequence);
         events

@@ -10,11 +10,11 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-pub(crate) use self::block::{CompressedChanges, EventBlock};
+pub(crate) use self::block::{BlockPart, CompressedChanges, EventBlock};
 pub use self::event::Event;
 
 /// The retained weight: 40 s of 3,000 changes a second, or a whole import of 100,000 rules.
-const MAX_RETAINED_WEIGHT: usize = 120_000;
+pub(crate) const MAX_RETAINED_WEIGHT: usize = 120_000;
 /// The further weight that waits for the history: the replacement of the largest feed.
 const MAX_EVICTED_WEIGHT: usize = 2_000_000;
 /// The newest events are compressed together once they have this weight.

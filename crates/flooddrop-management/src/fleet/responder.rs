@@ -185,13 +185,15 @@ impl Responder {
     }
 
     async fn search_history(&self, search: HistorySearch) -> Result<HistoryAnswer, ControlStopped> {
-        Ok(HistoryAnswer {
+        let answer = HistoryAnswer {
             live_rules: self.find_live_rules(&search).await?,
-            entries: self.history.search_entries(search).await,
+            entries: self.history.search_entries(search.clone()).await,
+            has_omissions: self.history.has_omissions(search.clone()).await,
             server: self.context.config.node.identity.server,
             complete_since_unix_ms: self.history.read_complete_since_unix_ms().await,
             recorded_since_unix_ms: self.history.read_start_unix_ms(Category::Policy).await,
-        })
+        };
+        Ok(self.history.complete_answer(search, answer).await)
     }
 
     /// Returns the rules that were neither created nor ended in the interval of `search`, but live.

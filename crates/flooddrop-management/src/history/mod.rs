@@ -1,7 +1,9 @@
 //! This server's durable, size-limited record of attacks and changes.
 
+mod archivers;
 mod entry;
 mod note;
+mod omissions;
 mod policy_summary;
 mod rule_versions;
 mod search;
@@ -13,12 +15,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use flooddrop_core::Revision;
+use flooddrop_core::{Endpoint, FeatureLevel, Revision};
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_runtime::AgentContext;
 use flooddrop_runtime::record_file::sync_path;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::entry::{Category, EntryView, StoredEntry, Subject};
 pub(crate) use self::note::Note;
@@ -39,6 +41,8 @@ const MAX_CONCURRENT_SEARCHES: usize = 4;
 pub(crate) struct HistoryService {
     context: Arc<AgentContext>,
     events: Arc<EventBuffer>,
+    pub(crate) members: watch::Receiver<Vec<Endpoint>>,
+    feature_level: watch::Receiver<FeatureLevel>,
     store: OnceLock<Mutex<HistoryStore>>,
     search_permits: Arc<Semaphore>,
     /// Held during an append, so that a stalled disk does not occupy the whole blocking pool.
@@ -49,10 +53,17 @@ pub(crate) struct HistoryService {
 }
 
 impl HistoryService {
-    pub(crate) fn new(context: Arc<AgentContext>, events: Arc<EventBuffer>) -> Arc<Self> {
+    pub(crate) fn new(
+        context: Arc<AgentContext>,
+        events: Arc<EventBuffer>,
+        members: watch::Receiver<Vec<Endpoint>>,
+        feature_level: watch::Receiver<FeatureLevel>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             context,
             events,
+            members,
+            feature_level,
             store: OnceLock::new(),
             append_lock: tokio::sync::Mutex::default(),
             unmarked_loss_count: AtomicU64::new(0),
@@ -121,7 +132,7 @@ impl HistoryService {
             let mut store = history.lock_current_store();
             if store.lacks_current_policy() {
                 let result = store.append_loaded_policy(read_system_unix_ms(), policy, revision);
-                history.count_failure(1, result.and_then(|()| store.flush_files()));
+                history.finish_write(&mut store, 1, result);
             }
         };
         run_blocking(write).await;
@@ -149,7 +160,7 @@ impl HistoryService {
     fn write_subjects(&self, store: &mut HistoryStore, subjects: Vec<(u64, Subject)>) {
         let (count, mut subjects) = (subjects.len(), subjects.into_iter());
         let result = subjects.try_for_each(|(time, subject)| store.append_subject(time, subject));
-        self.count_failure(count as u64, result.and_then(|()| store.flush_files()));
+        self.finish_write(store, count as u64, result);
     }
 
     /// Returns the matching entries, newest first. They include every change applied so far.
@@ -178,6 +189,17 @@ impl HistoryService {
         .await
     }
 
+    /// Returns whether this server may have left changes that `search` asks for to the archivers.
+    pub(crate) async fn has_omissions(self: &Arc<Self>, search: HistorySearch) -> bool {
+        let permit = Arc::clone(&self.search_permits).acquire_owned().await;
+        let history = Arc::clone(self);
+        run_blocking(move || {
+            let _permit = permit;
+            (history.lock_current_store().omissions).affects_search(&search)
+        })
+        .await
+    }
+
     /// Returns the time since which the history has every attack of the site.
     pub(crate) async fn read_complete_since_unix_ms(self: &Arc<Self>) -> u64 {
         self.read_start_unix_ms(Category::Attack).await
@@ -202,15 +224,16 @@ impl HistoryService {
         let (blocks, lost_count) = self.events.take_new_blocks();
         if lost_count > 0 {
             let error = io::Error::other("the disk is slower than the changes");
-            self.count_failure(lost_count, Err(error));
+            self.count_failure(lost_count, &error);
         }
         self.mark_lost_entries(&mut store);
         if let Some((first, last)) = blocks.first().zip(blocks.last()) {
+            store.is_archiver = self.is_archiver();
             let result = blocks
                 .iter()
                 .try_for_each(|block| store.append_block(block));
             let event_count = last.last_sequence - first.first_sequence + 1;
-            self.count_failure(event_count, result.and_then(|()| store.flush_files()));
+            self.finish_write(&mut store, event_count, result);
         }
         store
     }
@@ -241,10 +264,16 @@ impl HistoryService {
         store
     }
 
-    fn count_failure(&self, entry_count: u64, result: io::Result<()>) {
-        let Err(error) = result else {
-            return self.files_changed.notify_one();
-        };
+    /// Flushes the `entry_count` entries that were appended with `result`, and requests their sync.
+    fn finish_write(&self, store: &mut HistoryStore, entry_count: u64, result: io::Result<()>) {
+        match result.and_then(|()| store.flush_files()) {
+            Err(error) => self.count_failure(entry_count, &error),
+            Ok(()) if store.has_unsynced_paths() => self.files_changed.notify_one(),
+            Ok(()) => {}
+        }
+    }
+
+    fn count_failure(&self, entry_count: u64, error: &io::Error) {
         self.unmarked_loss_count
             .fetch_add(entry_count, Ordering::Relaxed);
         let counter = &self.context.counters.history_lost_entries;

@@ -121,6 +121,10 @@ impl SegmentLog {
         Ok(())
     }
 
+    pub(super) fn has_unsynced_paths(&self) -> bool {
+        !self.unsynced_paths.is_empty()
+    }
+
     pub(super) fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
         std::mem::take(&mut self.unsynced_paths)
     }

@@ -12,11 +12,12 @@ use flooddrop_node::EventKind;
 
 use super::entry::{Category, StoredEntry, Subject};
 use super::note::Note;
+use super::omissions::Omissions;
 use super::policy_summary::PolicySummary;
 use super::search::HistorySearch;
 use super::segments::{Segment, SegmentLog};
 use crate::confinement::Confinement;
-use crate::events::EventBlock;
+use crate::events::{BlockPart, EventBlock};
 
 /// A new log commits its epoch, and then its policy.
 const INITIAL_POLICY_REVISION: Revision = Revision(2);
@@ -24,6 +25,9 @@ const INITIAL_POLICY_REVISION: Revision = Revision(2);
 pub(super) struct HistoryStore {
     logs: [SegmentLog; Category::ALL.len()],
     last_id: u64,
+    pub(super) omissions: Omissions,
+    /// Whether routine changes are written at any rate.
+    pub(super) is_archiver: bool,
     /// `None` if this server may have missed a change of the policy.
     previous_policy: Option<Arc<Policy>>,
 }
@@ -39,6 +43,8 @@ impl HistoryStore {
         Self {
             last_id: logs.iter().map(SegmentLog::read_last_id).max().unwrap_or(0),
             logs,
+            omissions: Omissions::open_directory(directory),
+            is_archiver: true,
             previous_policy: None,
         }
     }
@@ -69,18 +75,29 @@ impl HistoryStore {
                 self.write_entry(Category::Policy, &entry)?;
             }
         }
-        for (category, changes) in [
+        let build_entry = |part: BlockPart| StoredEntry {
+            id: first_id,
+            time_unix_ms: 0,
+            revision: None,
+            subject: Subject::RuleBlock(part.changes),
+        };
+        for (category, part) in [
             (Category::Operator, &block.operator_changes),
             (Category::Automatic, &block.automatic_changes),
         ] {
-            if let Some(subject) = changes.clone().map(Subject::RuleBlock) {
-                let entry = StoredEntry {
-                    id: first_id,
-                    time_unix_ms: 0,
-                    revision: None,
-                    subject,
-                };
+            let Some(part) = part else { continue };
+            let (times, count) = (&block.times_unix_ms, part.routine_count);
+            let is_high_rate = self.omissions.exceeds_rate(category, *times.end(), count);
+            let [omitted, written] = if is_high_rate && !self.is_archiver {
+                part.split_routine_changes()
+            } else {
+                [None, Some(part.clone())]
+            };
+            if let Some(entry) = written.map(build_entry) {
                 self.write_entry(category, &entry)?;
+            }
+            if let Some(entry) = omitted.map(build_entry) {
+                self.omissions.omit_block(category, times, entry, count)?;
             }
         }
         Ok(())
@@ -153,6 +170,10 @@ impl HistoryStore {
         results.into_iter().collect()
     }
 
+    pub(super) fn has_unsynced_paths(&self) -> bool {
+        self.logs.iter().any(SegmentLog::has_unsynced_paths)
+    }
+
     /// Returns the files and directories that have changed since the last call.
     pub(super) fn take_unsynced_paths(&mut self) -> Vec<PathBuf> {
         let logs = self.logs.iter_mut();
@@ -172,6 +193,9 @@ impl HistoryStore {
                     required == *category
                 })
         });
+        let omitted: Vec<_> = (categories.clone())
+            .map(|category| self.omissions.list_recent_blocks(category))
+            .collect();
         let logs: Vec<_> = categories
             .map(|category| self.logs[category as usize].list_segments())
             .collect();
@@ -197,15 +221,16 @@ impl HistoryStore {
                 _ => search.matches_entry(entry),
             };
             let limit = search.limit.min(HistorySearch::MAX_LIMIT + 1);
-            let mut entries: Vec<_> = logs
-                .iter()
-                .flat_map(|segments| {
-                    search_segments(segments, &scan)
-                        .filter(has_address)
-                        .filter(&is_included)
-                        .take(limit)
-                })
-                .collect();
+            let is_selected = |entry: &StoredEntry| has_address(entry) && is_included(entry);
+            let mut entries = Vec::new();
+            for (blocks, segments) in omitted.into_iter().zip(&logs) {
+                let unwritten = (blocks.into_iter())
+                    .flat_map(|block| block.unpack_entries().into_iter().rev())
+                    .filter(|entry| scan.matches_entry(entry));
+                entries.extend(unwritten.filter(is_selected).take(limit));
+                let written = search_segments(segments, &scan);
+                entries.extend(written.filter(is_selected).take(limit));
+            }
             entries.sort_by_key(|entry| Reverse(entry.id));
             entries.truncate(limit);
             entries

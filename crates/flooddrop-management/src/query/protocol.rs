@@ -99,6 +99,8 @@ pub(crate) struct HistoryAnswer {
     pub(crate) live_rules: Vec<EncodedRule>,
     /// The server has recorded no change before this time. It is 0 in version 2.
     pub(crate) recorded_since_unix_ms: u64,
+    /// Whether the server may have left some of the matching changes to its site's archivers.
+    pub(crate) has_omissions: bool,
 }
 
 /// One server's own state.

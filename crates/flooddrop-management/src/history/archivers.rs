@@ -1,0 +1,135 @@
+//! The few servers of a site that record every routine change, and how the others search them.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use flooddrop_core::{Endpoint, FeatureLevel, ServerId, get_rendezvous_score};
+use futures_util::StreamExt;
+use tokio::time::timeout;
+
+use super::{HistorySearch, HistoryService, Subject};
+use crate::query::{HistoryAnswer, PeerQuery, QueryClient};
+
+const ARCHIVER_HASH_KEY: u64 = u64::from_be_bytes(*b"archiver");
+/// More than a third of a site of up to 23. At 60 servers, a random third has all 8 once in 20,000.
+const MAX_ARCHIVER_COUNT: usize = 8;
+/// The next few in rank have stood in for archivers that were down.
+const MAX_ASKED_COUNT: usize = 12;
+const CONCURRENT_SEARCH_COUNT: usize = 3;
+/// An archiver that was down has omitted nothing, but has missed changes. Another one has them.
+const COMPARED_ANSWER_COUNT: usize = 2;
+/// Below the 8 s for which another site waits for this server.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn rank_members(members: &[Endpoint]) -> Vec<Endpoint> {
+    let mut ranking = members.to_vec();
+    ranking.sort_by_key(|member| {
+        Reverse(get_rendezvous_score(
+            ARCHIVER_HASH_KEY,
+            member.identity.server,
+        ))
+    });
+    ranking
+}
+
+fn is_archiver(members: &[Endpoint], server: ServerId) -> bool {
+    let archiver_count = MAX_ARCHIVER_COUNT.min(members.len() / 3 + 1);
+    let mut others = rank_members(members).into_iter().skip(archiver_count);
+    others.all(|other| other.identity.server != server)
+}
+
+/// Orders the answers to a search for `limit` entries. A full page that has no hole reaches back least.
+fn rate_answer(answer: &HistoryAnswer, limit: usize) -> impl Ord + use<> {
+    let changes = (answer.entries.iter()).filter(|entry| matches!(entry.subject, Subject::Rule(_)));
+    let is_full = answer.entries.len() >= limit;
+    (
+        if is_full {
+            limit
+        } else {
+            changes.clone().count()
+        },
+        answer.live_rules.len(),
+        !answer.has_omissions,
+        changes
+            .filter_map(|entry| entry.revision)
+            .min()
+            .filter(|_| is_full),
+    )
+}
+
+impl HistoryService {
+    /// Returns whether this server records every change. Below level 4 all do, since an archiver
+    /// could be of a release that does not say what it lacks.
+    pub(super) fn is_archiver(&self) -> bool {
+        let server = self.context.config.node.identity.server;
+        *self.feature_level.borrow() < FeatureLevel::V4
+            || is_archiver(&self.members.borrow(), server)
+    }
+
+    /// Returns the most complete of this server's `answer` to `search` and those of the archivers.
+    pub(crate) async fn complete_answer(
+        &self,
+        search: HistorySearch,
+        mut answer: HistoryAnswer,
+    ) -> HistoryAnswer {
+        if !answer.has_omissions || search.before_id.is_some() {
+            return answer;
+        }
+        let limit = search.limit.min(HistorySearch::MAX_LIMIT + 1);
+        // A search that continues at an ID is not passed on again.
+        let query = &PeerQuery::build_history_search(HistorySearch {
+            before_id: Some(u64::MAX),
+            ..search
+        });
+        let mut peers = rank_members(&self.members.borrow());
+        peers.retain(|peer| peer.identity.server != answer.server);
+        peers.truncate(MAX_ASKED_COUNT);
+        let fetch_answer = |peer| async move {
+            let mut client = QueryClient::new(self.context.network.clone(), vec![peer]);
+            (client.fetch_answer::<HistoryAnswer>(query, SEARCH_TIMEOUT)).await
+        };
+        let fetches: Vec<_> = peers.into_iter().map(fetch_answer).collect();
+        let mut results =
+            futures_util::stream::iter(fetches).buffer_unordered(CONCURRENT_SEARCH_COUNT);
+        let compare_answers = async {
+            let mut complete_count = 0;
+            while complete_count < COMPARED_ANSWER_COUNT
+                && let Some(result) = results.next().await
+            {
+                let Ok(other) = result else { continue };
+                complete_count += usize::from(!other.has_omissions);
+                if rate_answer(&other, limit) > rate_answer(&answer, limit) {
+                    answer = other;
+                }
+            }
+        };
+        let _elapsed = timeout(SEARCH_TIMEOUT, compare_answers).await;
+        answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::{PeerIdentity, Role, SiteId};
+
+    use super::*;
+
+    #[test]
+    fn archivers_outnumber_a_third_of_a_site_up_to_eight() {
+        for (server_count, expected) in [(0, 0), (1, 1), (2, 1), (3, 2), (6, 3), (23, 8), (60, 8)] {
+            let members: Vec<_> = (0..server_count)
+                .map(|server| Endpoint {
+                    identity: PeerIdentity {
+                        role: Role::Agent,
+                        site: SiteId(0),
+                        server: ServerId(server),
+                    },
+                    address: ([127, 0, 0, 1], 1).into(),
+                })
+                .collect();
+            let archivers = (0..server_count).filter(|it| is_archiver(&members, ServerId(*it)));
+            assert_eq!(archivers.count(), expected);
+            assert!(is_archiver(&members, ServerId(999)), "an unknown server");
+        }
+    }
+}
