@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use flooddrop_core::{Admission, Family, protocol};
 
+use crate::fast_path::flow_summary::FlowSummary;
+use crate::flow_hash::FlowHasher;
 use crate::layout::{
     COOKIE_MASK, COOKIE_SALT, ConnectionMap, FINGERPRINT_BITS, FLOW_SET_COUNT, FingerprintSet,
     FlowSet, SampleRecord,
@@ -26,25 +28,15 @@ pub(crate) struct AdmissionSet<'a>(pub(crate) &'a SharedMemory);
 
 impl AdmissionSet<'_> {
     fn mix_words(&self, hash: u64, words: &[u64]) -> u64 {
-        let [initial_state, multiplier] = [0, 8].map(|offset| {
-            let offset = offset_of!(ConnectionMap, header.hash_key) + offset;
-            self.0.mapping.get_u64(offset).load(Relaxed)
-        });
-        let words = words.iter().chain([&multiplier]);
-        words.fold(hash.wrapping_add(initial_state), |hash, word| {
-            let product = (hash ^ word).wrapping_mul(multiplier);
-            product ^ product >> 32
-        })
+        FlowHasher::read(self.0).mix_words(hash, words)
     }
 
     fn hash_endpoints(&self, admission: &Admission) -> u64 {
-        let [[dst_low, dst_high], [src_low, src_high]] = [admission.destination, admission.source]
-            .map(|address| bytemuck::cast::<u128, [u64; 2]>(Family::split_address(address).1));
-        let port = admission.dst_port.into();
-        self.mix_words(
-            protocol::TCP.into(),
-            &[dst_high, dst_low, src_high, src_low, port],
-        )
+        let (addresses, port) = (
+            [admission.destination, admission.source],
+            admission.dst_port,
+        );
+        FlowHasher::read(self.0).hash_endpoints(protocol::TCP, addresses, port.into())
     }
 
     /// Returns the bucket and the fingerprint of a challenge with `acknowledgment`.
@@ -69,12 +61,13 @@ impl AdmissionSet<'_> {
     }
 
     /// Inserts both acknowledgments that this server's cookie can give the SYN of another's `admission`.
-    pub(crate) fn insert_admission(&self, admission: &Admission) {
+    pub(crate) fn insert_admission(&self, admission: &Admission, summary: &FlowSummary) {
         let endpoint_hash = self.hash_endpoints(admission);
         let [cookie, _]: [u32; 2] = bytemuck::cast(self.mix_words(endpoint_hash, &[COOKIE_SALT]));
         for distance in [0, COOKIE_MASK] {
             let sequence = admission.acknowledgment.wrapping_add(distance);
             let acknowledgment = sequence.wrapping_sub(sequence.wrapping_sub(cookie) & COOKIE_MASK);
+            summary.insert_admission(self.mix_words(endpoint_hash, &[acknowledgment.into()]));
             let (bucket, fingerprint) = self.locate_bucket(endpoint_hash, acknowledgment);
             bucket.store(
                 bucket.load(Relaxed) << FINGERPRINT_BITS | fingerprint,

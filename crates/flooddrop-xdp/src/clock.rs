@@ -9,6 +9,7 @@ use crate::error::Context;
 const OFFSETS_PATH: &str = "/proc/self/timens_offsets";
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
+#[derive(Clone, Copy)]
 pub(crate) struct KernelClock {
     /// The monotonic time of the process minus that of the kernel.
     offset_ns: i64,
@@ -26,7 +27,7 @@ impl KernelClock {
         Ok(Self { offset_ns })
     }
 
-    pub(crate) fn read_time_ns(&self) -> u64 {
+    pub(crate) fn read_time_ns(self) -> u64 {
         let time = rustix::time::clock_gettime(ClockId::Monotonic);
         (time.tv_sec * NANOSECONDS_PER_SECOND + time.tv_nsec - self.offset_ns).cast_unsigned()
     }

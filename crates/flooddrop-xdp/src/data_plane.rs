@@ -3,20 +3,24 @@
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use flooddrop_core::onset::{DenseSample, OnsetModel, OnsetMonitor};
 use flooddrop_core::{Admission, Connection, RuleId, Sample, Verdict};
-use flooddrop_filter::export::{IndexChanges, IndexView, SAMPLE_SIZE, Slot};
+use flooddrop_filter::export::{IndexChanges, IndexView};
 use flooddrop_filter::tap::{Tap, TapOptions};
 use flooddrop_filter::{Counter, DataPlane, DataPlaneStatus, Filter, LossCounter, Totals};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::admissions::{AdmissionQueue, AdmissionSet};
-use crate::bound_sockets::BoundSockets;
+use crate::bound_sockets::mark_bound_ports;
 use crate::clock::KernelClock;
 use crate::closed_ports::{ClosedPortMonitor, is_closed_confirmed};
+use crate::fast_path::Tuner;
+use crate::fast_path::flow_summary::SUMMARY_BYTES;
+use crate::fast_path::repeats::{LOG_BYTES, RepeatMap};
 use crate::layout::{
     ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, OnsetMap, ReceiveQueue, SampleRecord,
 };
@@ -26,6 +30,7 @@ use crate::program::XDP_PASS;
 use crate::receive_loss::LossMonitor;
 use crate::sample_ring::{RING_BYTES, SampleRing};
 use crate::setup::KernelObjects;
+use crate::socket_list::SocketList;
 use crate::tap::KernelTap;
 use crate::{XdpConfig, sys};
 
@@ -33,22 +38,28 @@ use crate::{XdpConfig, sys};
 /// challenge. A small flood earns too few by itself.
 const MIN_SYN_BUDGET: u64 = 50;
 
+const FIXED_MAP_BYTES: usize = size_of::<ConnectionMap>()
+    + size_of::<OnsetMap>()
+    + size_of::<RepeatMap>()
+    + SUMMARY_BYTES
+    + (RING_BYTES + LOG_BYTES) as usize;
+
 /// Enforces the rules of a [`Filter`] in the kernel.
 pub struct XdpDataPlane {
     filter: Filter,
     pub(crate) config: XdpConfig,
     clock: KernelClock,
     /// Absent if the kernel has no `sock_diag`.
-    bound_sockets: Option<Mutex<BoundSockets>>,
+    bound_sockets: Option<Mutex<SocketList>>,
     pub(crate) objects: KernelObjects,
     /// Absent before the first synchronization, and after a failed one. It is locked before `view`.
-    pub(crate) loaded: Mutex<Option<LoadedFilter>>,
+    pub(crate) loaded: Arc<Mutex<Option<LoadedFilter>>>,
     /// The rules that the kernel has, or is being given.
-    view: RwLock<IndexView>,
+    pub(crate) view: RwLock<IndexView>,
     /// Whether the filter has rules that may replace those of a previous process.
     has_taken_over: AtomicBool,
-    /// The slots of the latest samples.
-    recent_matches: Mutex<Vec<Slot>>,
+    /// It is locked after `loaded`, for which it never waits.
+    pub(crate) tuner: Mutex<Tuner>,
     sampling: Mutex<(SampleRing, ClosedPortMonitor)>,
     admissions: Mutex<AdmissionQueue>,
     loss_monitor: LossMonitor,
@@ -75,32 +86,22 @@ impl XdpDataPlane {
         };
         let monitor = ClosedPortMonitor::open(config.get_frames_per_sample())?;
         let clock = KernelClock::open()?;
-        let objects = KernelObjects::create(&config)?;
+        let (objects, loaded) = (KernelObjects::create(&config)?, Arc::default());
         Ok(Self {
             sampling: Mutex::new((SampleRing::from_map(&objects.samples)?, monitor)),
             admissions: Mutex::default(),
             loss_monitor: LossMonitor::start(config.interfaces.clone())?,
             loss_attribution: Mutex::default(),
-            loaded: Mutex::default(),
-            recent_matches: Mutex::default(),
+            tuner: Mutex::new(Tuner::new(Arc::clone(&loaded), clock)),
+            loaded,
             has_taken_over: AtomicBool::new(false),
             view: RwLock::default(),
             filter,
             config,
             clock,
-            bound_sockets: BoundSockets::open().ok().map(Mutex::new),
+            bound_sockets: SocketList::open().ok().map(Mutex::new),
             objects,
         })
-    }
-
-    fn record_matches(&self, records: &[SampleRecord]) {
-        let mut slots = self.recent_matches.lock();
-        let newest_first = records
-            .iter()
-            .rev()
-            .map(|record| record.slot)
-            .chain(slots.iter().copied());
-        *slots = newest_first.take(SAMPLE_SIZE).collect();
     }
 
     fn extend_lease(&self, loaded: &LoadedFilter) {
@@ -122,12 +123,13 @@ impl XdpDataPlane {
             self.extend_lease(&updated);
             return Ok(updated);
         }
-        let mut next = LoadedFilter::load(view, self.objects.get_maps(), &self.config)?;
+        let mut next = LoadedFilter::load(view, &self.objects.get_maps(), &self.config)?;
         self.extend_lease(&next);
         sys::store_program(&self.objects.programs, FILTER_PROGRAM, Some(&next.program))?;
         if let Some(previous) = current {
             next.inherit_counters(&previous, view);
         }
+        self.tuner.lock().selector.repeat_selection();
         Ok(next)
     }
 }
@@ -176,8 +178,7 @@ impl DataPlane for XdpDataPlane {
     fn synchronize_rules(&self) -> io::Result<Vec<RuleId>> {
         self.has_taken_over.store(true, Relaxed);
         let (mut loaded, mut view) = (self.loaded.lock(), self.view.write());
-        let mut recent_matches = self.recent_matches.lock().clone();
-        let changes = view.follow_filter(&self.filter, &mut recent_matches);
+        let changes = view.follow_filter(&self.filter, &mut []);
         let view = RwLockWriteGuard::downgrade(view);
         match self.publish_view(loaded.take(), &view, &changes) {
             Ok(next) => {
@@ -212,7 +213,7 @@ impl DataPlane for XdpDataPlane {
             &self.objects.connections,
             self.clock.read_time_ns(),
         );
-        self.record_matches(&records);
+        self.tuner.lock().adapt_to_samples(&records, &self.objects);
         let mut attribution = self.loss_attribution.lock();
         attribution.add_samples(
             self.clock.read_time_ns(),
@@ -259,7 +260,8 @@ impl DataPlane for XdpDataPlane {
 
     fn add_admissions(&self, admissions: &[Admission]) {
         for admission in admissions {
-            AdmissionSet(&self.objects.connections).insert_admission(admission);
+            AdmissionSet(&self.objects.connections)
+                .insert_admission(admission, &self.objects.summary);
         }
     }
 
@@ -303,11 +305,12 @@ impl DataPlane for XdpDataPlane {
             refill_budget(loaded.get_long_lived_budget(), min_balance);
         }
         if let Some(sockets) = &self.bound_sockets {
-            drop(
-                sockets
-                    .lock()
-                    .mark_ports(&self.objects.connections, self.clock.read_time_ns()),
-            );
+            let now_ns = self.clock.read_time_ns();
+            drop(mark_bound_ports(
+                &mut sockets.lock(),
+                &self.objects.connections,
+                now_ns,
+            ));
         }
         self.objects.reattach_interfaces(&self.config);
         // Synchronizing extends the lease. It also retries after a failure, and adopts an index that
@@ -333,9 +336,7 @@ impl DataPlane for XdpDataPlane {
             unenforced_rule_count: loaded
                 .as_ref()
                 .map_or_else(count_rows, |loaded| loaded.index.omitted_slots.len()),
-            memory_bytes: (filter_bytes + size_of::<ConnectionMap>() + size_of::<OnsetMap>())
-                as u64
-                + u64::from(RING_BYTES),
+            memory_bytes: (filter_bytes + FIXED_MAP_BYTES) as u64,
         }
     }
 }

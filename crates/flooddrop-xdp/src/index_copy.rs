@@ -15,8 +15,10 @@ use flooddrop_filter::export::{
 };
 
 use crate::arena::{Arena, ArenaFull, Block, EMPTY_ROW};
+use crate::fast_path::hot_rules::{HotRules, RuleKey};
+use crate::fast_path::prefilter::Prefilter;
 use crate::layout::{ArenaHeader, EntryRecord, Root, Span, convert_to_u32};
-use crate::records::{encode_row, encode_table};
+use crate::records::{RowBounds, encode_row, encode_table};
 
 #[derive(Default)]
 struct TableCopy {
@@ -129,12 +131,22 @@ pub(crate) struct IndexCopy {
     table_records: Block,
     root: Block,
     limiters: Block,
+    pub(crate) prefilter: Prefilter,
+    pub(crate) hot_rules: HotRules,
+    hot_list: Block,
+    /// Earlier lists of the current root, which searches may still read.
+    replaced_hot_lists: Vec<Block>,
+}
+
+fn read_row(arena: &Arena, block: Block) -> Option<RowBounds> {
+    (!block.is_empty()).then(|| RowBounds::read(&arena.memory, block.offset as usize))
 }
 
 impl IndexCopy {
     /// Writes all of `view` to an empty `arena`.
     pub(crate) fn create(
         mut arena: Arena,
+        prefilter: Prefilter,
         view: &IndexView,
         slot_capacity: Slot,
         max_row_count: usize,
@@ -154,6 +166,10 @@ impl IndexCopy {
             table_records: Block::default(),
             root: Block::default(),
             limiters,
+            prefilter,
+            hot_rules: HotRules::new([]),
+            hot_list: Block::default(),
+            replaced_hot_lists: Vec::new(),
         };
         let changes = IndexChanges {
             slots: (0..view.get_slot_count()).collect(),
@@ -171,15 +187,28 @@ impl IndexCopy {
     ) -> Result<(), ArenaFull> {
         let side = (self.increment_version() / 2 + 1) as usize % 2;
         self.arena.reclaim_blocks();
+        for block in mem::take(&mut self.replaced_hot_lists) {
+            self.arena.retire_block(block);
+        }
+        (self.prefilter).advance_rebuild(changes.slots.len(), self.rows.len(), |slot| {
+            read_row(&self.arena, self.rows[slot])
+        });
         self.write_rows(view, &changes.slots)?;
+        if let Some(list) = self.hot_rules.take_changed_list() {
+            (self.arena).replace_block(&mut self.hot_list, std::slice::from_ref(list))?;
+        }
+        let observed_destinations = (self.observed_destinations)
+            .write_set(&mut self.arena, view.get_observed_destinations())?;
+        let tunnel_sources =
+            (self.tunnel_sources).write_set(&mut self.arena, view.get_tunnel_sources())?;
+        let has_boundary = |spans: [Span; 2]| u16::from(spans.iter().any(|span| span.length > 0));
         let root = Root {
             tables: self.write_tables(view, changes, side)?,
-            observed_destinations: self
-                .observed_destinations
-                .write_set(&mut self.arena, view.get_observed_destinations())?,
-            tunnel_sources: self
-                .tunnel_sources
-                .write_set(&mut self.arena, view.get_tunnel_sources())?,
+            observed_destinations,
+            tunnel_sources,
+            hot_list: self.hot_list.offset,
+            has_observed_destinations: has_boundary(observed_destinations),
+            has_tunnel_sources: has_boundary(tunnel_sources),
         };
         self.arena.replace_block(&mut self.root, &[root])?;
         self.arena.memory.write_values(
@@ -188,6 +217,34 @@ impl IndexCopy {
         );
         self.increment_version();
         Ok(())
+    }
+
+    /// Makes those of `keys` that still exist the hot rules, unless the arena is full. It reads every row.
+    pub(crate) fn set_hot_rules(&mut self, keys: &[RuleKey]) {
+        let mut hot_rules = HotRules::new(keys.iter().filter_map(|&(slot, generation)| {
+            let block = *self.rows.get(slot as usize)?;
+            let row = read_row(&self.arena, block)?;
+            (row.record.generation == generation).then_some((block.offset, row))
+        }));
+        for row in self
+            .rows
+            .iter()
+            .filter_map(|block| read_row(&self.arena, *block))
+        {
+            hot_rules.add_row(&row);
+        }
+        let mut block = Block::default();
+        if let Some(list) = hot_rules.take_changed_list()
+            && (self.arena)
+                .replace_block(&mut block, std::slice::from_ref(list))
+                .is_ok()
+        {
+            let field_offset = self.root.offset as usize + offset_of!(Root, hot_list);
+            self.arena.memory.mapping.get_words(field_offset)[0].store(block.offset, SeqCst);
+            self.replaced_hot_lists
+                .push(mem::replace(&mut self.hot_list, block));
+            self.hot_rules = hot_rules;
+        }
     }
 
     /// Returns the previous version.
@@ -205,7 +262,11 @@ impl IndexCopy {
     fn write_rows(&mut self, view: &IndexView, slots: &[Slot]) -> Result<(), ArenaFull> {
         for &slot in slots {
             let block = mem::take(self.rows.get_mut(slot as usize).ok_or(ArenaFull)?);
-            self.free_row_count += isize::from(!block.is_empty());
+            if !block.is_empty() {
+                self.free_row_count += 1;
+                self.prefilter.count_removal();
+                self.hot_rules.remove_row(slot);
+            }
             self.arena.retire_block(block);
             self.omitted_slots.remove(&slot);
         }
@@ -215,8 +276,11 @@ impl IndexCopy {
                 continue;
             }
             self.free_row_count -= 1;
+            let bounds = encode_row(&row);
             self.arena
-                .replace_block(&mut self.rows[row.slot as usize], &encode_row(&row))?;
+                .replace_block(&mut self.rows[row.slot as usize], &bounds.get_records())?;
+            self.prefilter.add_row(&bounds);
+            self.hot_rules.add_row(&bounds);
             self.arena.memory.write_values(
                 self.limiters.offset as usize + row.slot as usize * size_of::<u64>(),
                 &[0_u64],

@@ -1,16 +1,17 @@
 //! The data that the programs share with this process. An offset counts bytes from the start of its map.
 
-use bytemuck::{Pod, Zeroable};
 use flooddrop_core::PacketHeader;
 use flooddrop_core::onset::{CELL_COUNT, DENSE_SAMPLE_CAPACITY};
 use flooddrop_filter::export::{Rank, Slot, WINDOW_COUNT, WORD_COUNT};
 use flooddrop_filter::{Counter, Totals};
 
+use crate::fast_path::repeats::RefusalBatch;
+
 /// Defines structs that have the C layout and no padding, with fields that the whole crate can use.
 macro_rules! define_records {
     ($($(#[$attribute:meta])* struct $name:ident { $($(#[$field_attribute:meta])* $field:ident: $field_type:ty,)* })*) => {$(
         $(#[$attribute])*
-        #[derive(Clone, Copy, Pod, Zeroable)]
+        #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
         #[repr(C)]
         pub(crate) struct $name {
             $($(#[$field_attribute])* pub(crate) $field: $field_type,)*
@@ -36,10 +37,18 @@ pub(crate) enum MapIndex {
     Taps,
     /// Has a ring buffer of `TappedRecord`s for each open tap.
     TapRings,
+    /// Has the Bloom filters of `fast_path::flow_summary`.
+    Summary,
+    /// Has a `RepeatMap`.
+    Repeats,
+    /// A ring buffer of [`RefusalBatch`]es.
+    RefusalLog,
     /// Has a [`RuleCounter`] for each slot and processor.
     Counters,
     /// Has an [`ArenaHeader`], and then the rules and their index.
     Arena,
+    /// Has the tables of `fast_path::prefilter`.
+    Prefilter,
 }
 
 /// The low bits of the indexes of a packet's interface and receive queue.
@@ -63,9 +72,10 @@ pub(crate) const FILTER_PROGRAM: u32 = 0;
 pub(crate) const NEXT_PROGRAM: u32 = 1;
 
 /// A program masks each offset to the arena's size, and then reads up to this many bytes further.
-pub(crate) const ARENA_PADDING_BYTES: usize = 4096;
+pub(crate) const ARENA_PADDING_BYTES: usize = 8192;
 pub(crate) const DROPPED_DATAGRAM_COUNT: usize = 256;
 pub(crate) const PROBE_CANDIDATE_COUNT: usize = 256;
+pub(crate) const ROUTE_COUNT: usize = 16;
 pub(crate) const MAX_TABLE_COUNT: usize = 1024;
 pub(crate) const MAX_SEGMENT_LENGTH: usize = 1 << 24;
 
@@ -96,6 +106,11 @@ define_records! {
         /// For each family, the `u128` boundaries of an address set.
         observed_destinations: [Span; 2],
         tunnel_sources: [Span; 2],
+        /// The offset of the `HotList`. It alone can change while searches read this root.
+        hot_list: u32,
+        /// Whether each of the two kinds of set has any boundary.
+        has_observed_destinations: u16,
+        has_tunnel_sources: u16,
     }
 
     /// The bits of one 32-bit word of a header that a table hashes.
@@ -167,6 +182,17 @@ define_records! {
         counter: Counter,
     }
 
+    /// Says that challenges from a local address return to a router that has sent their SYNs.
+    struct RouteRecord {
+        /// The router's MAC address.
+        sender: u64,
+        address: [u64; 2],
+        /// The record is valid while the cached time has this value.
+        time_ns: u64,
+        vlan_tag: u64,
+        padding: [u64; 3],
+    }
+
     struct Statistics {
         totals: Totals,
         random_state: u64,
@@ -185,8 +211,12 @@ define_records! {
         admission_counts: [u32; 2],
         /// For each tunnel datagram whose first fragment was dropped, its hash plus that tick.
         dropped_datagrams: [u64; DROPPED_DATAGRAM_COUNT],
+        /// The tick in which `refusals` were last submitted.
+        refusal_tick: u64,
+        refusals: RefusalBatch,
+        routes: [RouteRecord; ROUTE_COUNT],
         /// Keeps processors from sharing a cache line.
-        padding: u64,
+        padding: [u64; 8],
     }
 
     struct SampleRecord {
@@ -285,6 +315,9 @@ define_records! {
     }
 }
 
+/// Set in [`FlowRecord::progress`] once it holds an acknowledgment, and so only for TCP.
+pub(crate) const ACKNOWLEDGED_BIT: u16 = 1 << 15;
+
 /// The lower and upper bound of the destination, and of the source.
 pub(crate) type AddressBounds = [[u128; 2]; 2];
 
@@ -334,7 +367,7 @@ pub(crate) const FLOW_SET_COUNT: usize = 1 << 17;
 /// The name under which the [`ConnectionMap`] is pinned. A change of its layout needs a new number.
 pub(crate) const CONNECTION_MAP_NAME: &str = "connections-1";
 
-/// The only data that a new process takes over from the previous one.
+/// A new process takes it over from the previous one.
 #[repr(C)]
 pub(crate) struct ConnectionMap {
     pub(crate) header: ConnectionHeader,

@@ -10,6 +10,7 @@ use flooddrop_filter::export::{IndexView, Slot};
 
 use crate::arena::Arena;
 use crate::assembler::Program;
+use crate::fast_path::prefilter::{PREFILTER_BYTES, Prefilter};
 use crate::index_copy::IndexCopy;
 use crate::layout::{ArenaHeader, MAX_TABLE_COUNT, RuleCounter};
 use crate::shared_memory::PerCpuArray;
@@ -34,7 +35,7 @@ impl LoadedFilter {
     /// Loads a program that enforces `view`. `fixed_maps` are the maps before `MapIndex::Counters`.
     pub(crate) fn load(
         view: &IndexView,
-        fixed_maps: [BorrowedFd<'_>; 7],
+        fixed_maps: &[BorrowedFd<'_>],
         config: &XdpConfig,
     ) -> io::Result<Self> {
         let slot_capacity = view
@@ -43,7 +44,7 @@ impl LoadedFilter {
             .max(MIN_SLOT_CAPACITY);
         let index = copy_index(view, slot_capacity, config.max_rule_count)?;
         let counters = PerCpuArray::create("flooddrop_count", slot_capacity)?;
-        let maps = list_maps(&fixed_maps, &counters, &index);
+        let maps = list_maps(fixed_maps, &counters, &index);
         let program = sys::load_program(
             &program::build_filter_program(index.arena.byte_count, slot_capacity, config),
             config.get_hook(),
@@ -105,7 +106,7 @@ impl LoadedFilter {
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.index.arena.byte_count + self.counters.get_memory_bytes()
+        self.index.arena.byte_count + PREFILTER_BYTES + self.counters.get_memory_bytes()
     }
 }
 
@@ -115,7 +116,11 @@ fn list_maps<'a>(
     counters: &'a PerCpuArray<RuleCounter>,
     index: &'a IndexCopy,
 ) -> Vec<BorrowedFd<'a>> {
-    let own_maps = [&counters.memory, &index.arena.memory];
+    let own_maps = [
+        &counters.memory,
+        &index.arena.memory,
+        &index.prefilter.memory,
+    ];
     [fixed_maps, &own_maps.map(|memory| memory.map.as_fd())].concat()
 }
 
@@ -137,8 +142,13 @@ fn copy_index(
     let mut byte_count = (slot_capacity as usize * ARENA_BYTES_PER_SLOT).min(MAX_ARENA_BYTES);
     while byte_count <= MAX_ARENA_BYTES {
         let arena = Arena::create(byte_count)?;
-        if let Ok(copy) = IndexCopy::create(arena, view, slot_capacity, max_row_count)
-            && (copy.arena.used_bytes <= byte_count / 4 * 3 || byte_count == MAX_ARENA_BYTES)
+        if let Ok(copy) = IndexCopy::create(
+            arena,
+            Prefilter::create()?,
+            view,
+            slot_capacity,
+            max_row_count,
+        ) && (copy.arena.used_bytes <= byte_count / 4 * 3 || byte_count == MAX_ARENA_BYTES)
         {
             return Ok(copy);
         }

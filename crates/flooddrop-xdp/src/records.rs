@@ -9,6 +9,7 @@ use flooddrop_filter::export::{Row, Table};
 use crate::layout::{
     AddressBounds, DigestWindow, Fields, KeyWord, RowRecord, TableRecord, convert_to_u32,
 };
+use crate::shared_memory::SharedMemory;
 
 /// Returns whether `row` spares `established` packets, and is no automatic rule.
 fn spares_long_lived_flows(row: &Row) -> bool {
@@ -16,9 +17,52 @@ fn spares_long_lived_flows(row: &Row) -> bool {
         && !row.bounds.is_automatic
 }
 
-/// Returns the record of `row`, followed by its [`AddressBounds`] if it needs them.
-pub(crate) fn encode_row(row: &Row) -> Vec<RowRecord> {
-    const HOST_BITS: u128 = u128::MAX >> 32;
+/// The bits of an address after its first 32.
+const HOST_BITS: u128 = u128::MAX >> 32;
+
+/// A row, with its whole addresses.
+#[derive(Clone, Copy)]
+pub(crate) struct RowBounds {
+    pub(crate) record: RowRecord,
+    pub(crate) addresses: AddressBounds,
+}
+
+impl RowBounds {
+    /// Returns the record, followed by its [`AddressBounds`] if it needs them.
+    pub(crate) fn get_records(&self) -> Vec<RowRecord> {
+        let count = 1 + usize::from(self.record.min.has_address_bounds);
+        [self.record, bytemuck::cast(self.addresses)][..count].to_vec()
+    }
+
+    /// Reads the result of [`Self::get_records`] at `offset`.
+    pub(crate) fn read(memory: &SharedMemory, offset: usize) -> Self {
+        let record: RowRecord = memory.read_value(offset);
+        let addresses = if record.min.has_address_bounds == 0 {
+            (record.address_prefixes)
+                .map(|[first, last]| [u128::from(first) << 96, u128::from(last) << 96 | HOST_BITS])
+        } else {
+            memory.read_value(offset + size_of::<RowRecord>())
+        };
+        Self { record, addresses }
+    }
+
+    /// Returns false only if no header matches both rows.
+    pub(crate) fn can_overlap(&self, other: &Self) -> bool {
+        let is_below = |left: &Self, right: &Self| {
+            let (min, max) = (left.record.min, right.record.max);
+            (0..2).all(|index| left.addresses[index][0] <= right.addresses[index][1])
+                && (0..4).all(|index| min.words[index] <= max.words[index])
+                && (0..2).all(|index| min.bytes[index] <= max.bytes[index])
+                && min.payload_prefix <= max.payload_prefix
+                && min.tcp_flags & !max.tcp_flags == 0
+        };
+        is_below(self, other)
+            && is_below(other, self)
+            && self.record.attribute_set & other.record.attribute_set != 0
+    }
+}
+
+pub(crate) fn encode_row(row: &Row) -> RowBounds {
     let (min, max) = (row.bounds.min, row.bounds.max);
     let addresses: AddressBounds = [[min.dst_addr, max.dst_addr], [min.src_addr, max.src_addr]];
     let needs_addresses = addresses
@@ -41,7 +85,7 @@ pub(crate) fn encode_row(row: &Row) -> Vec<RowRecord> {
             | (crate::layout::OPENING_BIT * u8::from(row.bounds.spares_opening))
             | (crate::layout::LONG_LIVED_BIT * u8::from(spares_long_lived_flows(row))),
     };
-    [record, bytemuck::cast(addresses)][..=usize::from(needs_addresses)].to_vec()
+    RowBounds { record, addresses }
 }
 
 /// Returns the record of `table`, whose descriptors are at the offset `directory` and whose

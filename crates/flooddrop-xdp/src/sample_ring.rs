@@ -40,6 +40,10 @@ impl RingReader {
         })
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.consumer.get_u64(0).load(Acquire) == self.producer.get_u64(0).load(Acquire)
+    }
+
     /// Passes each new record to `read_record`. The programs submit only multiples of 8 bytes, and
     /// discard no record.
     pub(crate) fn read_records(&mut self, mut read_record: impl FnMut(&[AtomicU32])) {

@@ -11,7 +11,10 @@ use flooddrop_filter::Attachment;
 use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
 
+use crate::clock::KernelClock;
 use crate::error::Context;
+use crate::fast_path::flow_summary::{FlowSummary, SUMMARY_MAP_NAME};
+use crate::fast_path::repeats::RepeatLog;
 use crate::interface::AttachedInterface;
 use crate::layout::{CONNECTION_MAP_NAME, ConnectionMap, NEXT_PROGRAM, Statistics};
 use crate::onset_map::OnsetMemory;
@@ -24,7 +27,9 @@ use crate::{AttachMode, XdpConfig, netlink, program};
 
 pub(crate) struct KernelObjects {
     pub(crate) programs: OwnedFd,
-    pub(crate) connections: SharedMemory,
+    pub(crate) connections: Arc<SharedMemory>,
+    pub(crate) summary: Arc<FlowSummary>,
+    pub(crate) repeats: Arc<RepeatLog>,
     pub(crate) statistics: PerCpuArray<Statistics>,
     pub(crate) samples: OwnedFd,
     pub(crate) onset: OnsetMemory,
@@ -55,7 +60,8 @@ impl KernelObjects {
             None => sys::create_map("flooddrop_progs", MapType::ProgramArray(2))
                 .add_context("the bpf system call cannot create a map")?,
         };
-        let connections = open_connection_map(&pins)?;
+        let has_predecessor = pins.find_object(CONNECTION_MAP_NAME)?.is_some();
+        let connections = Arc::new(open_connection_map(&pins)?);
         let objects = Self {
             entry: sys::load_program(
                 &program::build_entry_program(),
@@ -67,6 +73,8 @@ impl KernelObjects {
                 .add_context("cannot create the ring buffer")?,
             onset: OnsetMemory::create()?,
             taps: Arc::new(TapMaps::create()?),
+            summary: Arc::new(FlowSummary::open(&pins)?),
+            repeats: Arc::new(RepeatLog::create()?),
             interfaces: Mutex::default(),
             namespace: identify_namespace(),
             programs,
@@ -82,6 +90,11 @@ impl KernelObjects {
         *objects.interfaces.lock() = names
             .map(|name| objects.attach_interface(name, config))
             .collect::<io::Result<_>>()?;
+        if has_predecessor {
+            objects
+                .summary
+                .start_recording(KernelClock::open()?.read_time_ns());
+        }
         objects.pin_objects(config)?;
         Ok(objects)
     }
@@ -142,6 +155,7 @@ impl KernelObjects {
         let (mut interfaces, mut pins) = (self.interfaces.lock(), self.pins.lock());
         pins.store_object(get_programs_name(config), &self.programs)?;
         pins.store_object(CONNECTION_MAP_NAME, &self.connections.map)?;
+        pins.store_object(SUMMARY_MAP_NAME, &self.summary.0.map)?;
         pins.store_object("entry", &self.entry)?;
         interfaces
             .iter_mut()
@@ -150,7 +164,7 @@ impl KernelObjects {
     }
 
     /// Returns the maps in the order of `MapIndex`.
-    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 7] {
+    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 10] {
         [
             &self.programs,
             &self.connections.map,
@@ -159,6 +173,9 @@ impl KernelObjects {
             &self.onset.0.map,
             &self.taps.memory.map,
             &self.taps.rings,
+            &self.summary.0.map,
+            &self.repeats.memory.map,
+            &self.repeats.ring,
         ]
         .map(AsFd::as_fd)
     }

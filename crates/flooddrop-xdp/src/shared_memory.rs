@@ -49,6 +49,15 @@ impl SharedMemory {
             target.store(*word, Relaxed);
         }
     }
+
+    pub(crate) fn read_value<T: Pod>(&self, offset: usize) -> T {
+        let mut value = [T::zeroed()];
+        let words = bytemuck::cast_slice_mut(&mut value).iter_mut();
+        for (word, source) in words.zip(self.mapping.get_words(offset)) {
+            *word = source.load(Relaxed);
+        }
+        value[0]
+    }
 }
 
 /// For each processor, `length` values that consist of `u64`s. The kernel's own per-processor array
@@ -81,6 +90,13 @@ impl<T: Pod> PerCpuArray<T> {
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.cpu_count * self.length * size_of::<T>()
+    }
+
+    /// Returns the sum, over the processors, of the `u64` at `offset` of the value at `index`.
+    pub(crate) fn sum_field(&self, index: usize, offset: usize) -> u64 {
+        let starts = (0..self.cpu_count).map(|cpu| (cpu * self.length + index) * size_of::<T>());
+        let fields = starts.map(|start| self.memory.mapping.get_u64(start + offset));
+        fields.map(|field| field.load(Relaxed)).sum()
     }
 
     /// Returns each processor's value, or none if `index` is outside the array.

@@ -345,6 +345,10 @@ impl Mapping {
         &self.0[byte_offset / 8]
     }
 
+    pub(crate) fn get_u64s(&self) -> &[AtomicU64] {
+        self.0
+    }
+
     /// Returns the memory from `byte_offset` on.
     pub(crate) fn get_words(&self, byte_offset: usize) -> &[AtomicU32] {
         // SAFETY: this is the same memory, with a type of lower alignment that accepts any bits.
@@ -358,6 +362,16 @@ impl Drop for Mapping {
         let memory = std::ptr::from_ref(std::mem::take(&mut self.0));
         // SAFETY: every reference to the memory borrowed from `self`.
         let _ = unsafe { rustix::mm::munmap(memory.cast_mut().cast(), 8 * memory.len()) };
+    }
+}
+
+/// Asks for transparent huge pages for the untouched parts of `values`, to save TLB misses.
+pub(crate) fn request_huge_pages(values: &mut [u64]) {
+    let padding_count = values.as_ptr().align_offset(rustix::param::page_size());
+    if let Some(pages) = values.get_mut(padding_count..) {
+        let (address, advice) = (pages.as_mut_ptr().cast(), rustix::mm::Advice::LinuxHugepage);
+        // SAFETY: this advice changes no content, also in the rest of the last page.
+        let _ = unsafe { rustix::mm::madvise(address, size_of_val(pages), advice) };
     }
 }
 

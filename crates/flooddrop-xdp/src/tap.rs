@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 use flooddrop_core::frame::{FrameSection, LinkType};
 use flooddrop_core::{Field, Match, PacketHeader};
 use flooddrop_filter::tap::{

@@ -28,6 +28,7 @@ const GROUPS: &[&[Benchmark]] = &[
         ["chatter", "", "--servers 15,60,240 --jobs 3"],
     ],
     &[["kernel", "", "--shard-lengths 0,22 --repetitions 3"]],
+    &[["kernel-cost", "", "--repetitions 7"]],
     &[["fanout", "", "--duration-s 2"]],
     &[[
         "rule-log",

@@ -29,7 +29,8 @@ pub struct KernelFleet {
     /// Keeps alive the mount namespace in which the agents pin their filters.
     mount_namespace: KillOnDrop,
     provisioned: ProvisionedFleet,
-    executable: String,
+    /// The flooddrop that [`Self::start_node`] runs.
+    pub executable: String,
     _directory: TempDir,
     /// The network of the nodes.
     pub network: Arc<TestNetwork>,

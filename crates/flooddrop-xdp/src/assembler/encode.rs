@@ -1,10 +1,10 @@
 //! Translates expressions and conditions to instructions (RFC 9669).
 //!
-//! Registers 1 to 5 hold intermediate values. A `temporary` parameter is the first that is free.
+//! Registers 1 to 4 hold intermediate values. A `temporary` parameter is the first that is free.
 
 use bytemuck::{Pod, Zeroable};
 
-use super::expression::Operator;
+use super::expression::{EQUALITY, Operator};
 use super::{Assembler, Condition, Expression, Label, RESULT, Register};
 
 const ALU32: u8 = 0x04;
@@ -16,6 +16,7 @@ const TO_BIG_ENDIAN: u8 = 0xdc;
 pub(super) const STORE: u8 = 0x63;
 pub(super) const ATOMIC_ADD: u8 = 0xc3;
 pub(super) const JUMP: u8 = 0x05;
+const JUMP_IF_SET: u8 = 0x40;
 pub(super) const CALL: u8 = 0x85;
 pub(super) const EXIT: u8 = 0x95;
 
@@ -52,7 +53,7 @@ impl<O> Assembler<O> {
         immediate: i32,
     ) {
         let registers = source.0 << 4 | destination.0;
-        self.instructions.push(Instruction {
+        self.sections[self.section_index].push(Instruction {
             opcode,
             registers,
             offset,
@@ -89,8 +90,8 @@ impl<O> Assembler<O> {
             return *register;
         }
         assert!(
-            temporary <= 5,
-            "an expression needs more than five temporary registers"
+            temporary <= 4,
+            "an expression needs more than four temporary registers"
         );
         self.evaluate_expression(value, Register(temporary), temporary + 1);
         Register(temporary)
@@ -155,6 +156,17 @@ impl<O> Assembler<O> {
     /// Jumps to `target` if the result of `condition` is `expected`.
     pub(super) fn emit_branch(&mut self, condition: Condition, expected: bool, target: Label) {
         match condition {
+            Condition::Comparison(
+                EQUALITY,
+                Expression::Binary(Operator::BitAnd, left, mask),
+                Expression::Constant(0),
+            ) if !expected => {
+                self.emit_branch(
+                    Condition::Comparison([JUMP_IF_SET; 2], *left, *mask),
+                    true,
+                    target,
+                );
+            }
             Condition::Comparison([if_true, if_false], left, right) => {
                 let left = self.load_register(&left, 1);
                 self.emit_operation(
@@ -163,7 +175,8 @@ impl<O> Assembler<O> {
                     &right,
                     2,
                 );
-                self.jumps.push((self.instructions.len() - 1, target));
+                let (section_index, index) = self.get_position();
+                self.jumps.push(((section_index, index - 1), target));
             }
             Condition::Not(inner) => self.emit_branch(*inner, !expected, target),
             Condition::All(mut conditions) => self.run_block(|code, end| {

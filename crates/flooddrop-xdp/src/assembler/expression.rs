@@ -11,6 +11,8 @@ pub(crate) struct Register(pub(super) u8);
 
 /// Holds the result of a call, and is free for other values between calls.
 pub(crate) const RESULT: Register = Register(0);
+/// Holds the last argument of a call, and is likewise free between calls.
+pub(crate) const SPARE: Register = Register(5);
 pub(super) const FRAME_POINTER: Register = Register(10);
 
 impl Register {
@@ -65,11 +67,13 @@ impl<T: Zeroable> Memory<T> {
         self.cast_at(0)
     }
 
+    /// Returns the offset of this field within `parent`.
+    pub(crate) fn get_offset_in<U: Copy>(self, parent: Memory<U>) -> usize {
+        usize::try_from(self.offset - parent.offset).expect("a field is inside its parent")
+    }
+
     pub(crate) fn get_address(self) -> Expression {
-        match self.offset {
-            0 => self.base.into(),
-            offset => self.base + i32::from(offset),
-        }
+        self.base + i32::from(self.offset)
     }
 }
 
@@ -80,6 +84,15 @@ impl<T: Integer> Memory<T> {
     /// Returns the value, which is stored in network byte order.
     pub(crate) fn load_big_endian(self) -> Expression {
         self.swap_bytes::<T>()
+    }
+
+    /// Returns the value that this would have if its register held `base`.
+    pub(crate) fn load_from(self, base: Expression) -> Expression {
+        Expression::Load {
+            address: Box::new(base),
+            offset: self.offset,
+            byte_count: size_of::<T>(),
+        }
     }
 }
 
@@ -118,6 +131,14 @@ pub(crate) enum Expression {
 }
 
 impl Expression {
+    fn combine(self, operator: Operator, right: Self) -> Self {
+        match (operator, right) {
+            (Operator::Add | Operator::BitOr | Operator::Shr, Self::Constant(0))
+            | (Operator::Mul, Self::Constant(1)) => self,
+            (_, right) => Self::Binary(operator, Box::new(self), Box::new(right)),
+        }
+    }
+
     pub(super) fn reads_register(&self, register: Register) -> bool {
         match self {
             Self::Constant(_) | Self::Map(_) | Self::MapValue(_) => false,
@@ -198,12 +219,15 @@ macro_rules! implement_operators {
             type Output = Expression;
 
             fn $method(self, right: R) -> Expression {
-                Expression::Binary(Operator::$operator, Box::new(self.into()), Box::new(right.into()))
+                Expression::from(self).combine(Operator::$operator, right.into())
             }
         }
     };
 }
 implement_operators!(Add add, Sub sub, Mul mul, Div div, BitOr bitor, BitAnd bitand, BitXor bitxor, Shl shl, Shr shr);
+
+/// The jumps of a test for equality.
+pub(super) const EQUALITY: [u8; 2] = [0x10, 0x50];
 
 /// A test, evaluated lazily from left to right.
 #[derive(Clone)]
@@ -243,7 +267,7 @@ impl ops::Not for Condition {
 )]
 pub(crate) trait Operand: Into<Expression> {
     fn equals(self, other: impl Operand) -> Condition {
-        Condition::Comparison([0x10, 0x50], self.into(), other.into())
+        Condition::Comparison(EQUALITY, self.into(), other.into())
     }
 
     fn is_above(self, other: impl Operand) -> Condition {

@@ -4,7 +4,7 @@
 //! alone, so its work is the sum over the functions and not the product over nested calls.
 
 use super::function::Definition;
-use super::{Assembler, Function, Instruction, Parameter};
+use super::{Assembler, Function, Instruction, Parameter, Position};
 use crate::layout::convert_to_u32;
 
 /// What the kernel needs to load a program.
@@ -21,22 +21,35 @@ fn compute_distance<T: TryFrom<isize>>(from: usize, to: usize) -> T {
         .unwrap_or_else(|_| panic!("instruction {from} cannot reach instruction {to}"))
 }
 
-fn assemble_function<O>(function: &Definition<O>, options: O) -> Assembler<O> {
+/// The index of each call in a function, and its callee.
+type Calls<O> = Vec<(usize, Definition<O>)>;
+
+fn assemble_function<O>(function: &Definition<O>, options: O) -> (Vec<Instruction>, Calls<O>) {
     let mut code = Assembler {
         options,
-        instructions: Vec::new(),
+        sections: vec![Vec::new()],
+        section_index: 0,
         labels: Vec::new(),
         jumps: Vec::new(),
         calls: Vec::new(),
         stack_bytes: 0,
+        scratch_word: None,
         allocated_register_count: 0,
     };
     let result = (function.emit_body)(&mut code);
     code.return_value(result);
-    for &(index, label) in &code.jumps {
-        code.instructions[index].offset = compute_distance(index, code.labels[label.0]);
+    let (mut instructions, mut starts) = (Vec::new(), Vec::new());
+    for section in code.sections {
+        starts.push(instructions.len());
+        instructions.extend(section);
     }
-    code
+    let get_index = |(section_index, index): Position| starts[section_index] + index;
+    for (position, label) in code.jumps {
+        let (index, target) = (get_index(position), get_index(code.labels[label.0]));
+        instructions[index].offset = compute_distance(index, target);
+    }
+    let calls = (code.calls.into_iter()).map(|(position, callee)| (get_index(position), callee));
+    (instructions, calls.collect())
 }
 
 /// Assembles `main` and every function that it reaches. `context_type` is the name of the kernel's
@@ -53,14 +66,15 @@ pub(crate) fn link_program<O: Copy + 'static, P>(
     let mut pending_calls = vec![(None, main)];
     while let Some((call_index, function)) = pending_calls.pop() {
         let start = *starts.entry(function.path).or_insert_with(|| {
-            let (start, code) = (instructions.len(), assemble_function(&function, options));
+            let (start, (body, calls)) =
+                (instructions.len(), assemble_function(&function, options));
             function_info.push([
                 convert_to_u32(start),
                 types.add_function(&function, context_type),
             ]);
-            instructions.extend(code.instructions);
+            instructions.extend(body);
             pending_calls.extend(
-                code.calls
+                calls
                     .into_iter()
                     .map(|(index, callee)| (Some(start + index), callee)),
             );

@@ -11,14 +11,14 @@ mod link;
 
 pub(crate) use encode::Instruction;
 pub(crate) use expression::{
-    Condition, Expression, Integer, Memory, Operand, RESULT, Register, at,
+    Condition, Expression, Integer, Memory, Operand, RESULT, Register, SPARE, at,
 };
 pub(crate) use function::{Argument, Function, Parameter};
 pub(crate) use link::{Program, link_program};
 
 use bytemuck::Zeroable;
 use encode::{ATOMIC_ADD, CALL, EXIT, JUMP, LOCAL_FUNCTION, STORE, encode_size};
-use expression::FRAME_POINTER;
+use expression::{FRAME_POINTER, Operator};
 
 /// Converts the operands of a call to expressions.
 macro_rules! arguments {
@@ -54,17 +54,24 @@ pub(crate) enum Helper {
 #[derive(Clone, Copy)]
 pub(crate) struct Label(usize);
 
+/// The index of a section, and that of an instruction in it.
+type Position = (usize, usize);
+const UNDEFINED_POSITION: Position = (usize::MAX, 0);
+
 /// The code of one function.
 pub(crate) struct Assembler<O: 'static> {
     /// The constants that the program is generated for.
     pub(crate) options: O,
-    instructions: Vec<Instruction>,
-    /// The instruction index of each label.
-    labels: Vec<usize>,
-    jumps: Vec<(usize, Label)>,
-    calls: Vec<(usize, function::Definition<O>)>,
+    /// The common path, and then the blocks of [`Self::run_with_fallback`].
+    sections: Vec<Vec<Instruction>>,
+    /// The section that is being written.
+    section_index: usize,
+    labels: Vec<Position>,
+    jumps: Vec<(Position, Label)>,
+    calls: Vec<(Position, function::Definition<O>)>,
     allocated_register_count: u8,
     stack_bytes: i16,
+    scratch_word: Option<Memory<u32>>,
 }
 
 /// A register or an integer in memory.
@@ -119,6 +126,11 @@ impl<O> Assembler<O> {
 
     pub(crate) fn add_atomically(&mut self, memory: Memory<u64>, increment: impl Operand) {
         self.write_memory(ATOMIC_ADD, memory, &increment.into());
+    }
+
+    pub(crate) fn or_atomically(&mut self, memory: Memory<u32>, bits: Register) {
+        let (opcode, operation) = (ATOMIC_ADD | encode_size(4), Operator::BitOr as i32);
+        self.emit_instruction(opcode, [memory.base, bits], memory.offset, operation);
     }
 
     /// Adds `register` to `memory` atomically, and leaves the previous value of `memory` in it.
@@ -182,20 +194,37 @@ impl<O> Assembler<O> {
         }
     }
 
+    /// Returns an uninitialized word on the stack, which all of the function's code shares.
+    pub(crate) fn get_scratch_word(&mut self) -> Memory<u32> {
+        *self.scratch_word.get_or_insert_with(|| {
+            self.stack_bytes += 8;
+            Memory {
+                offset: -self.stack_bytes,
+                ..FRAME_POINTER.dereference()
+            }
+        })
+    }
+
     /// Emits `body`, which can leave early by a jump to the label that it receives.
     pub(crate) fn run_block(&mut self, body: impl FnOnce(&mut Self, Label)) {
         let end = self.create_label();
+        self.labels[end.0] = UNDEFINED_POSITION;
         body(self, end);
-        self.labels[end.0] = self.instructions.len();
+        self.labels[end.0] = self.get_position();
+    }
+
+    /// Returns the position of the next instruction.
+    fn get_position(&self) -> Position {
+        (self.section_index, self.sections[self.section_index].len())
     }
 
     fn create_label(&mut self) -> Label {
-        self.labels.push(self.instructions.len());
+        self.labels.push(self.get_position());
         Label(self.labels.len() - 1)
     }
 
     pub(crate) fn jump(&mut self, target: Label) {
-        self.jumps.push((self.instructions.len(), target));
+        self.jumps.push((self.get_position(), target));
         self.emit_instruction(JUMP, [RESULT; 2], 0, 0);
     }
 
@@ -208,6 +237,36 @@ impl<O> Assembler<O> {
             code.jump_if(!condition, end);
             body(code);
         });
+    }
+
+    /// Like [`Self::run_if`], with `body` as a [fallback](Self::run_with_fallback).
+    pub(crate) fn run_rarely_if(&mut self, condition: Condition, body: impl FnOnce(&mut Self)) {
+        self.run_with_fallback(|code, is_true| code.jump_if(condition, is_true), body);
+    }
+
+    /// Runs `body`, which can jump to the label that it receives to run `fallback` instead of its rest.
+    /// A fallback follows the rest of the function, so the common path takes no jump, and is dense in
+    /// the instruction cache.
+    pub(crate) fn run_with_fallback(
+        &mut self,
+        body: impl FnOnce(&mut Self, Label),
+        fallback: impl FnOnce(&mut Self),
+    ) {
+        let (start, section_index) = (self.create_label(), self.section_index);
+        body(self, start);
+        let end = self.create_label();
+        self.section_index = self.sections.len();
+        self.sections.push(Vec::new());
+        self.labels[start.0] = self.get_position();
+        fallback(self);
+        // The verifier refuses unreachable instructions.
+        let position = self.get_position();
+        let is_target = (self.jumps.iter()).any(|(_, label)| self.labels[label.0] == position);
+        let last = self.sections[self.section_index].last();
+        if is_target || !last.is_some_and(|last| [JUMP, EXIT].contains(&last.opcode)) {
+            self.jump(end);
+        }
+        self.section_index = section_index;
     }
 
     /// Runs `body` `count` times, counting down in `counter`. A jump to the label that it receives
@@ -254,7 +313,8 @@ impl<O> Assembler<O> {
             function.path
         );
         self.emit_call(LOCAL_FUNCTION, 0, arguments);
-        self.calls.push((self.instructions.len() - 1, function));
+        let (section_index, index) = self.get_position();
+        self.calls.push(((section_index, index - 1), function));
         RESULT
     }
 

@@ -1,13 +1,15 @@
 //! Counts, samples and records packets, in memory that belongs to one processor.
 
+use flooddrop_core::tcp_flags;
 use flooddrop_filter::Counter;
 use flooddrop_filter::export::{ALLOW_RANK, CHALLENGE_RANK, VACANT_RANK};
 
 use super::connection::{
     Purpose, UdpFlowState, delete_udp_flow, record_udp_packet, resolve_connection,
 };
+use super::flow_summary::record_received_syn;
 use super::onset::{score_sample, store_dense_sample};
-use super::{Code, Context, Packet, XDP_PASS, read_ticks, update_element};
+use super::{Code, Context, Packet, XDP_PASS, look_up_element, read_ticks};
 use crate::assembler::{Helper, Memory, Operand, RESULT, Register, arguments, at};
 use crate::layout::{MapIndex, RuleCounter, SampleRecord, Statistics};
 
@@ -30,49 +32,42 @@ fn add_packet(code: &mut Code, packet: Memory<Packet>, counter: Memory<Counter>)
     );
 }
 
-/// Counts `packet`, whose action is set and whose rule has `rank`, and may sample it. It overwrites
-/// both registers.
+/// Counts `packet`, whose action is set and whose rule has `rank`, and may sample it. It overwrites `rank`.
 pub(super) fn account_packet(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    rank: Register,
-    address: Register,
-) {
-    code.run_if(!rank.equals(VACANT_RANK), |code| {
-        update_element(code, MapIndex::Counters, at!(packet.slot), |code, rule| {
-            count_match(code, packet, rule);
-        });
-    });
-    update_element(
-        code,
-        MapIndex::Statistics,
-        0,
-        |code, element: Memory<Statistics>| {
-            code.set(address, element.get_address());
-            let statistics = address.dereference();
-            count_totals(code, packet, rank, statistics);
-            select_packet(code, context, packet, rank, statistics);
-        },
-    );
-}
-
-fn count_totals(
-    code: &mut Code,
-    packet: Memory<Packet>,
-    rank: Register,
     statistics: Memory<Statistics>,
+    rank: Register,
 ) {
-    let (totals, is_passed) = (at!(statistics.totals), at!(packet.action).equals(XDP_PASS));
-    let is_observed = (!rank.equals(VACANT_RANK)).and(rank.is_above(CHALLENGE_RANK));
-    for (condition, counter) in [
-        (is_passed.clone(), at!(totals.passed)),
-        (!is_passed, at!(totals.dropped)),
-        (rank.equals(ALLOW_RANK), at!(totals.allowed)),
-        (is_observed, at!(totals.observed)),
-    ] {
-        code.run_if(condition, |code| add_packet(code, packet, counter));
-    }
+    let totals = at!(statistics.totals);
+    code.run_if(!rank.equals(VACANT_RANK), |code| {
+        let index = at!(packet.processor) * code.options.slot_capacity + at!(packet.slot);
+        let rule = look_up_element(code, MapIndex::Counters, index);
+        code.run_if(!rule.is_zero(), |code| {
+            count_match(code, packet, rule.dereference());
+        });
+        for (condition, counter) in [
+            (rank.equals(ALLOW_RANK), at!(totals.allowed)),
+            (rank.is_above(CHALLENGE_RANK), at!(totals.observed)),
+        ] {
+            code.run_rarely_if(condition, |code| add_packet(code, packet, counter));
+        }
+    });
+    code.run_block(|code, done| {
+        code.run_if(at!(packet.action).equals(XDP_PASS), |code| {
+            add_packet(code, packet, at!(totals.passed));
+            code.run_rarely_if(
+                at!(packet.header.tcp_flags).has_any_bit(tcp_flags::SYN),
+                |code| {
+                    code.call(record_received_syn, arguments![packet]);
+                },
+            );
+            code.jump(done);
+        });
+        add_packet(code, packet, at!(totals.dropped));
+    });
+    select_packet(code, context, packet, rank, statistics);
 }
 
 /// Decides at random whether to sample the packet, and whether to record it in the flow table.
@@ -95,7 +90,7 @@ fn select_packet(
     let is_skipped = (random >> 32)
         .is_above(threshold)
         .or(rank.equals(ALLOW_RANK));
-    code.run_if(!is_skipped, |code| {
+    code.run_rarely_if(!is_skipped, |code| {
         submit_sample(code, context, packet, statistics);
     });
     let is_recorded = at!(packet.action)
@@ -103,10 +98,10 @@ fn select_packet(
         .and(at!(packet.is_flow_restricted).is_zero());
     // Otherwise a flood's next pulse would find its own flows long-lived.
     let is_recent = at!(packet.udp_flow_state).equals(UdpFlowState::Recent as u8);
-    code.run_if(is_recent.and(!is_recorded.clone()), |code| {
+    code.run_rarely_if(is_recent.and(!is_recorded.clone()), |code| {
         code.call(delete_udp_flow, arguments![packet]);
     });
-    code.run_if(is_recorded.and(packet.is_udp()), |code| {
+    code.run_rarely_if(is_recorded.and(packet.is_udp()), |code| {
         let now = rank;
         read_ticks(code, now);
         code.set_if(!at!(statistics.tick).equals(now), udp_count, 0);
@@ -123,7 +118,7 @@ fn select_packet(
 }
 
 fn count_match(code: &mut Code, packet: Memory<Packet>, rule: Memory<RuleCounter>) {
-    code.run_if(
+    code.run_rarely_if(
         !at!(rule.generation).equals(at!(packet.generation)),
         |code| {
             code.set(at!(rule.counter.packets), 0);

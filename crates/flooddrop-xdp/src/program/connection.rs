@@ -1,11 +1,11 @@
 //! Determines the connection state of a received packet.
 
-use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{Connection, Fragment, OPENING_PACKETS, PacketHeader, protocol};
 
+use super::flow_summary::check_absence;
 use super::flow_table::{
     FingerprintBucket, Lookup, get_protocol_index, hash_flow, locate_flow, locate_port,
-    prefetch_set, refresh_udp_flow,
+    prefetch_set, refresh_port, refresh_udp_flow,
 };
 use super::parse::{copy_ports, parse_inner_packet};
 use super::wire::Ports;
@@ -13,20 +13,22 @@ use super::{
     Code, Context, Packet, get_address_prefix, locate_in_connections, read_ticks, split_address,
 };
 use crate::assembler::{
-    Condition, Expression, Helper, Memory, Operand, RESULT, Register, arguments, at,
+    Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
+use crate::fast_path::flow_summary::SummarySet;
 use crate::layout::{
-    ConnectionHeader, FingerprintSet, OPENING_BIT, convert_to_ticks, define_records,
+    ConnectionHeader, FingerprintSet, OPENING_BIT, RowRecord, convert_to_ticks, define_records,
 };
+use crate::socket_list::{TCP_CLOSE, TCP_LISTEN, TCP_NEW_SYN_RECV};
 
 /// A UDP flow that has passed for this long may be spared without replies. A sudden flood is detected sooner.
 const LONG_LIVED_TICKS: u64 = convert_to_ticks(3200);
 
-/// Socket states of `linux/bpf.h`. An unconnected UDP socket is in the first.
-const UNCONNECTED_STATES: [u32; 3] = [TCP_CLOSE, TCP_LISTEN, TCP_NEW_SYN_RECV];
-const TCP_CLOSE: u32 = 7;
-const TCP_LISTEN: u32 = 10;
-const TCP_NEW_SYN_RECV: u32 = 12;
+/// The states of a socket without a connection, other than a TCP listener.
+const UNCONNECTED_STATES: [u32; 2] = [TCP_CLOSE, TCP_NEW_SYN_RECV];
+/// A TCP port counts as listening for this long after a lookup has found its listener, so that the
+/// next packets of a flood need no lookup.
+const LISTENER_TICKS: u64 = convert_to_ticks(250);
 
 /// Destination unreachable, time exceeded and parameter problem.
 const ICMP_ERROR_TYPES: [u8; 3] = [3, 11, 12];
@@ -73,6 +75,48 @@ pub(super) fn resolve_connection(
         attributes,
         RESULT << PacketHeader::CONNECTION_MASK.trailing_zeros() | attributes,
     );
+}
+
+/// Jumps to `needs_lookup` unless `row` matches the packet in every state that it can have. That takes
+/// no lookup for a TCP packet whose flow is not in the summary. It hashes the flow, unless that is a SYN's.
+pub(super) fn match_unconnected_segment(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    row: Memory<RowRecord>,
+    scratch: Register,
+    needs_lookup: Label,
+) {
+    let excludes_any = |states: &[Connection]| {
+        at!(row.excluded_states)
+            .has_any_bit(states.iter().map(|state| 1 << *state as u8).sum::<u8>())
+    };
+    let is_tcp = at!(packet.header.protocol)
+        .equals(protocol::TCP)
+        .and(packet.has_transport());
+    code.jump_if((!is_tcp).or(excludes_any(&[Connection::New])), needs_lookup);
+    code.run_if(!packet.is_syn(), |code| {
+        hash_flow(code, packet, scratch);
+        check_absence(code, packet, SummarySet::TcpFlows, scratch, needs_lookup);
+    });
+    code.run_block(|code, is_matched| {
+        code.jump_if(
+            !excludes_any(&[Connection::Unknown, Connection::Closed]),
+            is_matched,
+        );
+        // The packet is `new` if it has a socket, and otherwise has the state of its port.
+        classify_port(
+            code,
+            packet,
+            scratch,
+            |code, state| {
+                if state != Connection::New {
+                    code.jump_if(excludes_any(&[state]), needs_lookup);
+                }
+                code.jump(is_matched);
+            },
+            |_| {},
+        );
+    });
 }
 
 /// Sets `packet.states`.
@@ -148,21 +192,23 @@ fn classify_flow(
     const ESTABLISHED: u8 = Connection::Established as u8;
     let [state] = code.allocate_registers();
     hash_flow(code, packet, state);
-    code.run_if(!packet.is_udp(), |code| {
-        code.run_if(!packet.is_syn(), |code| {
-            prefetch_set(code, packet);
-            let is_known = code.call(find_tcp_flow, arguments![packet]);
-            code.return_if(!is_known.is_zero(), ESTABLISHED);
+    code.run_block(|code, is_absent| {
+        code.run_if(packet.is_udp(), |code| {
+            code.run_block(|code, may_be_present| {
+                check_absence(code, packet, SummarySet::UdpFlows, state, may_be_present);
+                code.jump(is_absent);
+            });
+            code.call(check_udp_flow, arguments![packet, purpose]);
+            code.return_if(RESULT.equals(UdpFlowState::Answered as u8), ESTABLISHED);
+            code.set(at!(packet.udp_flow_state), RESULT);
+            code.jump(is_absent);
         });
-        let socket_state = code.call(classify_by_socket, arguments![context, packet]);
-        code.return_value(socket_state);
+        code.jump_if(packet.is_syn(), is_absent);
+        prefetch_set(code, packet);
+        let is_known = code.call(find_tcp_flow, arguments![packet]);
+        code.return_if(!is_known.is_zero(), ESTABLISHED);
     });
-    code.call(check_udp_flow, arguments![packet, purpose]);
-    code.set(state, RESULT);
-    code.return_if(state.equals(UdpFlowState::Answered as u8), ESTABLISHED);
-    code.set(at!(packet.udp_flow_state), state);
-    let socket_state = code.call(classify_by_socket, arguments![context, packet]);
-    socket_state.into()
+    classify_by_socket(code, context, packet, state)
 }
 
 /// Returns whether the host has used the packet's flow, or the packet completes a recorded handshake.
@@ -287,10 +333,14 @@ fn build_socket_tuple(
     tuple
 }
 
-/// Returns the state of a TCP or UDP packet whose flow the table does not know.
-fn classify_by_socket(code: &mut Code, context: Context, packet: Memory<Packet>) -> Expression {
+/// Ends the function with the state of a TCP or UDP packet whose flow the table does not know.
+fn classify_by_socket(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    value: Register,
+) -> Expression {
     const CURRENT_NAMESPACE: i32 = -1;
-    let [value] = code.allocate_registers();
     let tuple = build_socket_tuple(code, packet, value);
     code.run_block(|code, has_no_socket| {
         for (is_protocol, helper) in [
@@ -306,6 +356,10 @@ fn classify_by_socket(code: &mut Code, context: Context, packet: Memory<Packet>)
                 let socket = address.dereference::<Socket>();
                 code.set(value, at!(socket.state));
                 code.call_helper(Helper::SkRelease, arguments![address]);
+                code.run_if(value.equals(TCP_LISTEN), |code| {
+                    refresh_port(code, packet, value, LISTENER_TICKS);
+                    code.return_value(Connection::New as u8);
+                });
                 code.return_if(
                     value.is_any_of(UNCONNECTED_STATES).or(packet.is_syn()),
                     Connection::New as u8,
@@ -314,23 +368,45 @@ fn classify_by_socket(code: &mut Code, context: Context, packet: Memory<Packet>)
             });
         }
     });
-    // Address translation and load balancers deliver packets that have no socket here.
-    read_ticks(code, value);
+    let mark_unserved = |code: &mut Code| code.set(at!(packet.is_unserved), 1);
+    code.run_block(|code, done| {
+        classify_port(
+            code,
+            packet,
+            value,
+            |code, state| {
+                code.set(value, state as u8);
+                code.jump(done);
+            },
+            mark_unserved,
+        );
+    });
+    value.into()
+}
+
+/// Runs `use_state`, which must end with a jump, on the state of a packet that has no socket. Address
+/// translation and load balancers deliver such packets too. It overwrites `now`.
+fn classify_port(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    now: Register,
+    use_state: impl Fn(&mut Code, Connection),
+    mark_unserved: impl FnOnce(&mut Code),
+) {
+    read_ticks(code, now);
     let port = locate_port(code, packet, RESULT);
-    code.return_if(
-        at!(port.listening_until).is_above(value),
-        Connection::New as u8,
-    );
-    code.return_if(
-        at!(port.served_until).is_above(value),
-        Connection::Unknown as u8,
-    );
-    code.set(at!(packet.is_unserved), 1);
-    let header =
-        locate_in_connections::<ConnectionHeader>(code, RESULT, get_protocol_index(packet) * 8);
-    code.return_if(
-        at!(header.is_closed_confirmed[0]).is_zero(),
-        Connection::Unknown as u8,
-    );
-    (Connection::Closed as u8).into()
+    code.run_rarely_if(!at!(port.listening_until).is_above(now), |code| {
+        code.run_if(!at!(port.served_until).is_above(now), |code| {
+            mark_unserved(code);
+            let header = locate_in_connections::<ConnectionHeader>(
+                code,
+                RESULT,
+                get_protocol_index(packet) * 8,
+            );
+            let is_confirmed = !at!(header.is_closed_confirmed[0]).is_zero();
+            code.run_if(is_confirmed, |code| use_state(code, Connection::Closed));
+        });
+        use_state(code, Connection::Unknown);
+    });
+    use_state(code, Connection::New);
 }

@@ -2,18 +2,20 @@
 
 use flooddrop_core::tcp_flags;
 
+use super::flow_summary::insert_hash;
 use super::flow_table::{
-    FingerprintBucket, Lookup, RETENTION_TICKS, hash_flow, locate_flow, locate_port,
+    FingerprintBucket, Lookup, RETENTION_TICKS, hash_flow, locate_flow, refresh_port,
     refresh_udp_flow,
 };
 use super::next_hop::record_router;
 use super::parse::parse_frame;
 use super::vlan::record_vlan_tag;
-use super::{Code, Context, Packet, read_ticks};
+use super::{Code, Context, Packet};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
-use crate::layout::{FingerprintSet, convert_to_ticks};
+use crate::fast_path::flow_summary::SummarySet;
+use crate::layout::{ACKNOWLEDGED_BIT, FingerprintSet, convert_to_ticks};
 
 /// Hands the packet to the next program or filter.
 const TC_ACT_UNSPEC: i32 = -1;
@@ -23,8 +25,6 @@ const GSO_SEGMENTS_OFFSET: usize = 164;
 /// The received packets that one UDP reply earns. A QUIC upload needs more than 4.
 const CREDIT_PER_REPLY: u16 = 16;
 const MAX_CREDIT: u16 = 4096;
-/// Set in `FlowRecord::progress` once it holds an acknowledgment.
-const ACKNOWLEDGED_BIT: u16 = 1 << 15;
 /// A port that has sent a SYN-ACK or a datagram counts as listening for this long.
 const PORT_RETENTION_TICKS: u64 = convert_to_ticks(600_000);
 
@@ -68,7 +68,7 @@ pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
     let (packet, [value, now]) = (code.declare_local::<Packet>(), code.allocate_registers());
     let has_flag = |flag: u8| at!(packet.header.tcp_flags).has_any_bit(flag);
     code.run_block(|code, done| {
-        parse_frame(code, context, packet, value, done);
+        parse_frame(code, context, packet, [value, now], done, |_| {});
         code.jump_if(!packet.has_ports(), done);
         code.jump_if(has_flag(tcp_flags::RST), done);
         packet.reverse_direction(code);
@@ -84,29 +84,17 @@ pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
                 code.jump(done);
             },
         );
+        insert_hash(code, packet, SummarySet::TcpFlows, value);
         let (set, salt) = (
             FingerprintSet::Handshakes,
             (at!(packet.sequence) + 1).truncate(),
         );
         FingerprintBucket::locate(code, set, packet, salt, value).insert_fingerprint(code);
-        refresh_port(code, packet, now);
+        refresh_port(code, packet, now, PORT_RETENTION_TICKS);
         code.run_block(|code, done| record_router(code, context, packet, [value, now], done));
         record_vlan_tag(code, context, packet, value, done);
     });
     TC_ACT_UNSPEC.into()
-}
-
-/// Records that something listens at the local port. It writes at most once per tick, because all
-/// processors share the cache line.
-fn refresh_port(code: &mut Code, packet: Memory<Packet>, now: Register) {
-    read_ticks(code, now);
-    let port = locate_port(code, packet, RESULT);
-    let time = at!(port.listening_until);
-    code.set_if(
-        time.is_below(now + PORT_RETENTION_TICKS),
-        time,
-        now + PORT_RETENTION_TICKS,
-    );
 }
 
 fn record_udp_reply(
@@ -116,7 +104,7 @@ fn record_udp_reply(
     [flow, now]: [Register; 2],
     done: Label,
 ) {
-    refresh_port(code, packet, now);
+    refresh_port(code, packet, now, PORT_RETENTION_TICKS);
     // The payload may be outside the contiguous part. A shorter one reads as zero.
     let payload = code.declare_local::<u64>();
     code.call_helper(
@@ -160,8 +148,6 @@ fn record_tcp_segment(
         at!(flow.credit),
         at!(flow.progress),
     );
-    let has_data =
-        !(at!(packet.offsets.ip) + at!(packet.header.length)).equals(at!(packet.offsets.payload));
     // If the acknowledgment advances, the host has accepted data, as during an upload.
     code.set(
         value,
@@ -172,7 +158,7 @@ fn record_tcp_segment(
         .and(progress.has_any_bit(ACKNOWLEDGED_BIT))
         .and(!progress.equals(value));
     let is_open = Condition::any([
-        has_data,
+        packet.has_payload(),
         flags.has_any_bit(tcp_flags::SYN),
         has_accepted_data,
     ]);

@@ -4,6 +4,7 @@
 
 use std::mem::offset_of;
 
+use super::flow_summary::insert_flow;
 use super::parse::get_port_word;
 use super::{Code, Packet, locate_in_connections, read_ticks, split_address};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, at};
@@ -112,6 +113,10 @@ pub(super) fn locate_flow(
                     code.set(address, entry.get_address());
                     code.jump_if(at!(entry.tag).equals(get_tag()), is_found);
                 }
+                if !matches!(lookup, Lookup::Existing) {
+                    insert_flow(code, packet, address);
+                    locate_set(code, packet, RESULT);
+                }
                 for (index, entry) in entries[..lookup as usize].iter().enumerate() {
                     let select_entry = |code: &mut Code| code.set(address, entry.get_address());
                     match index {
@@ -161,6 +166,20 @@ pub(super) fn locate_port(
         register,
         index * size_of::<PortRecord>() + offset_of!(ConnectionMap, ports),
     )
+}
+
+/// Records that something listens at the local port, for `tick_count`. It writes at most once per
+/// tick, because all processors share the cache line.
+pub(super) fn refresh_port(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    now: Register,
+    tick_count: u64,
+) {
+    read_ticks(code, now);
+    let port = locate_port(code, packet, RESULT);
+    let time = at!(port.listening_until);
+    code.set_if(time.is_below(now + tick_count), time, now + tick_count);
 }
 
 /// Returns 0 for TCP, which is protocol 6, and 1 for UDP, which is 17.

@@ -1,5 +1,7 @@
 //! The path of a received packet: classify, enforce, count and sample.
 
+use std::mem::offset_of;
+
 use flooddrop_core::{Connection, tcp_flags};
 use flooddrop_filter::export::{
     ALLOW_RANK, BURST_TICKS, CHALLENGE_RANK, DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK,
@@ -7,20 +9,25 @@ use flooddrop_filter::export::{
 };
 
 use super::accounting::account_packet;
-use super::challenge::{accrue_budget, challenge_syn, filter_connectionless_ack, record_reset};
-use super::connection::{UdpFlowState, resolve_states};
+use super::challenge::{challenge_syn, record_reset};
+use super::connection::{UdpFlowState, match_unconnected_segment, resolve_states};
 use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
+use super::prefilter::search_fast_path;
 use super::probe::probe_closed_port;
-use super::search::{run_if_member, search_index};
+use super::repeats::{accrue_budget, locate_balance, pass_if_repeated};
+use super::search::{improve_match, run_if_member, search_index};
 use super::tap::tap_packet;
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
-use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, read_time_ns};
+use super::{
+    Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, locate_statistics, read_time_ns,
+    update_statistics,
+};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::{
-    ArenaHeader, Budget, FILTER_PROGRAM, LONG_LIVED_BIT, MapIndex, NEXT_PROGRAM, OPENING_BIT,
-    RowRecord,
+    ArenaHeader, Budget, FILTER_PROGRAM, LONG_LIVED_BIT, MapIndex, NEXT_PROGRAM, OPENING_BIT, Root,
+    RowRecord, Statistics,
 };
 
 /// Continues in the program at `index` of the program array, if there is one.
@@ -38,32 +45,46 @@ pub(super) fn flooddrop(code: &mut Code, context: Context) -> Expression {
     XDP_PASS.into()
 }
 
-/// The filter program. Its common path has only one call, because the mitigations for speculative
+/// The filter program. Its common paths have no call, because the mitigations for speculative
 /// execution make each return cost as much as a hundred instructions.
 pub(super) fn flooddrop_rules(code: &mut Code, context: Context) -> Expression {
-    let (packet, [version, scratch]) = (code.declare_local::<Packet>(), code.allocate_registers());
+    let (packet, registers) = (code.declare_local::<Packet>(), code.allocate_registers());
+    let [first, second, _] = registers;
     code.run_block(|code, is_passed| {
-        parse_frame(code, context, packet, scratch, is_passed);
-        read_split_payload(code, context, packet);
-        let header = locate_header(code, RESULT);
+        parse_frame(code, context, packet, [first, second], is_passed, |code| {
+            read_split_payload(code, context, packet);
+        });
+        let processor = code.call_helper(Helper::GetSmpProcessorId, &[]);
+        code.set(at!(packet.processor), processor);
+        let (header, version) = (locate_header(code, RESULT), first);
         code.set(version, at!(header.version) & !1);
-        let root_address = (version & 2) * 2 + at!(header.roots).get_address();
-        code.set(at!(packet.root), root_address.load_integer::<u32>());
+        code.set(at!(packet.version), version);
+        code.set(
+            second,
+            at!(header.roots[0]).load_from((version & 2) * 2 + RESULT),
+        );
+        code.set(at!(packet.root), second);
+        let root = locate_in_arena::<Root>(code, second, second);
+        let [source, target] = [
+            root.cast_at::<u64>(offset_of!(Root, hot_list)),
+            packet.cast_at(offset_of!(Packet, hot_list)),
+        ];
+        code.set(target, source);
         code.run_block(|code, done| {
-            open_tunnel(code, context, packet, is_passed);
-            classify_packet(code, context, packet, scratch, done);
+            code.run_rarely_if(!at!(packet.has_tunnel_sources).is_zero(), |code| {
+                open_tunnel(code, context, packet, is_passed);
+            });
+            classify_packet(code, context, packet, registers, done);
         });
         // After a stall across two batches of changes, the rules that were read may have been overwritten.
         let header = locate_header(code, RESULT);
-        code.run_if(
-            (at!(header.version) - version).truncate().is_above(2),
-            |code| {
-                try_tail_call(code, context, FILTER_PROGRAM);
-                code.jump(is_passed);
-            },
-        );
-        handle_packet(code, context, packet, [version, scratch]);
-        code.run_if(!at!(packet.datagram_hash).is_zero(), |code| {
+        let distance = (at!(header.version) - at!(packet.version)).truncate();
+        code.run_rarely_if(distance.is_above(2), |code| {
+            try_tail_call(code, context, FILTER_PROGRAM);
+            code.jump(is_passed);
+        });
+        handle_packet(code, context, packet, registers, is_passed);
+        code.run_rarely_if(!at!(packet.datagram_hash).is_zero(), |code| {
             code.call(record_first_fragment, arguments![packet]);
         });
         code.return_if(!at!(packet.action).equals(XDP_PASS), at!(packet.action));
@@ -96,61 +117,75 @@ fn open_tunnel(code: &mut Code, context: Context, packet: Memory<Packet>, is_pas
     );
 }
 
-/// Finds the deciding rule, and applies the mode.
+/// Sets the packet's `rank`, `slot` and `generation` for the deciding rule, and applies the mode.
 fn classify_packet(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    scratch: Register,
+    registers: [Register; 3],
     done: Label,
 ) {
     let (destination, rank) = (at!(packet.header.dst_addr), at!(packet.rank));
-    find_deciding_rule(code, context, packet, scratch);
+    let [scratch, value, _] = registers;
+    code.set(rank, VACANT_RANK);
+    code.run_with_fallback(
+        |code, is_incomplete| search_fast_path(code, packet, registers, done, is_incomplete),
+        |code| {
+            improve_match(code, packet);
+            code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
+        },
+    );
+    let row = locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
+    code.run_if(!at!(row.excluded_states).is_zero(), |code| {
+        code.run_with_fallback(
+            |code, needs_lookup| match_unconnected_segment(code, packet, row, value, needs_lookup),
+            |code| {
+                apply_states(code, context, packet, ALLOW_RANK, scratch);
+                code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
+                locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
+            },
+        );
+    });
+    code.set(rank, at!(packet.search.rank));
+    code.set(at!(packet.slot), at!(row.slot));
+    code.set(at!(packet.generation), at!(row.generation));
     code.jump_if(
         rank.equals(ALLOW_RANK).or(rank.is_above(CHALLENGE_RANK)),
         done,
     );
-    run_if_member(
-        code,
-        packet,
-        destination,
-        |root| &root.observed_destinations,
-        |code| {
-            code.set(rank, OBSERVED_RANK);
-            code.jump(done);
-        },
-    );
+    code.run_rarely_if(!at!(packet.has_observed_destinations).is_zero(), |code| {
+        run_if_member(
+            code,
+            packet,
+            destination,
+            |root| &root.observed_destinations,
+            |code| {
+                code.set(rank, OBSERVED_RANK);
+                code.jump(done);
+            },
+        );
+    });
     code.jump_if(rank.is_below(RATE_LIMIT_RANK).or(!packet.is_syn()), done);
     // A rate limit hides any challenge rule from the first search, and both apply.
-    code.run_if(!rank.equals(CHALLENGE_RANK), |code| {
-        find_best_row(code, context, packet, CHALLENGE_RANK, scratch);
-    });
-    code.set_if(
-        at!(packet.search.rank).equals(CHALLENGE_RANK),
-        at!(packet.is_challenged),
-        1,
-    );
-}
-
-/// Sets the packet's `rank`, `slot` and `generation`.
-fn find_deciding_rule(
-    code: &mut Code,
-    context: Context,
-    packet: Memory<Packet>,
-    scratch: Register,
-) {
-    find_best_row(code, context, packet, ALLOW_RANK, scratch);
-    code.set(at!(packet.rank), at!(packet.search.rank));
-    code.run_if(!at!(packet.rank).equals(VACANT_RANK), |code| {
+    code.run_rarely_if(!rank.equals(CHALLENGE_RANK), |code| {
+        search_index(code, packet, CHALLENGE_RANK);
+        code.jump_if(!at!(packet.search.rank).equals(CHALLENGE_RANK), done);
         let row = locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
-        code.set(at!(packet.slot), at!(row.slot));
-        code.set(at!(packet.generation), at!(row.generation));
+        code.run_if(
+            (!at!(row.excluded_states).is_zero()).and(at!(packet.states).is_zero()),
+            |code| {
+                code.set(at!(packet.has_no_rival), 0);
+                apply_states(code, context, packet, CHALLENGE_RANK, scratch);
+                code.jump_if(!at!(packet.search.rank).equals(CHALLENGE_RANK), done);
+            },
+        );
     });
+    code.set(at!(packet.is_challenged), 1);
 }
 
-/// Like [`search_index`], with conditions on the connection. The first search ignores
-/// them, so that the state is looked up only if the best match has one.
-fn find_best_row(
+/// Looks up the connection for the best match, which is at the address in `scratch` and has a
+/// condition on it. If that spares the packet, it searches again from `min_rank` on.
+fn apply_states(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
@@ -161,18 +196,14 @@ fn find_best_row(
         let search_row = |code: &mut Code| {
             search_index(code, packet, min_rank);
             code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
-            locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row))
+            locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
         };
-        let row = search_row(code);
-        code.jump_if(
-            at!(row.excluded_states)
-                .is_zero()
-                .or(!at!(packet.states).is_zero()),
-            done,
-        );
+        let row = scratch.dereference::<RowRecord>();
         resolve_states(code, context, packet);
         let is_excluded = at!(row.excluded_states).has_any_bit(at!(packet.states));
         code.run_if(is_excluded, |code| {
+            code.set(at!(packet.search.rank), VACANT_RANK);
+            code.jump_if(!at!(packet.has_no_rival).is_zero(), done);
             search_row(code);
         });
         // Sparing a flow from an allowlist entry would expose it to the other rules.
@@ -232,7 +263,11 @@ fn spare_long_lived_flow(
         1,
     );
     code.jump_if(excludes_state(LONG_LIVED_BIT), is_refused);
-    let balance = accrue_budget(code, Budget::LongLivedFlow, scratch);
+    update_statistics(code, packet, |code, statistics| {
+        code.set(scratch, statistics.get_address());
+        accrue_budget(code, Budget::LongLivedFlow, scratch.dereference());
+    });
+    let balance = locate_balance(code, Budget::LongLivedFlow, scratch);
     code.jump_if(
         (!is_long_lived(packet)).or(balance.is_signed_below(1)),
         is_refused,
@@ -246,11 +281,13 @@ fn handle_packet(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    [rank, action]: [Register; 2],
+    [rank, action, address]: [Register; 3],
+    is_passed: Label,
 ) {
+    let statistics = locate_statistics(code, packet, address, is_passed);
     code.set(rank, at!(packet.rank));
     code.set(action, XDP_PASS);
-    code.run_if(
+    code.run_rarely_if(
         at!(packet.header.tcp_flags).has_any_bit(tcp_flags::RST),
         |code| {
             code.call(record_reset, arguments![packet]);
@@ -258,11 +295,11 @@ fn handle_packet(
     );
     let is_enforced = !rank.is_above(CHALLENGE_RANK).or(rank.equals(ALLOW_RANK));
     code.run_if(is_enforced, |code| {
-        enforce_rule(code, context, packet, rank, action);
+        enforce_rule(code, context, packet, statistics, [rank, action]);
     });
     code.set(at!(packet.action), action);
     tap_packet(code, context, packet, action);
-    account_packet(code, context, packet, rank, action);
+    account_packet(code, context, packet, statistics, rank);
 }
 
 /// Sets `action` for an enforced rule. After the end of the lease, it makes `rank` observed instead.
@@ -270,13 +307,14 @@ fn enforce_rule(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    rank: Register,
-    action: Register,
+    statistics: Memory<Statistics>,
+    [rank, action]: [Register; 2],
 ) {
     code.run_block(|code, done| {
         let now_ns = read_time_ns(code, action);
         let header = locate_header(code, action);
-        code.run_if(now_ns.is_above(at!(header.lease_end_ns)), |code| {
+        code.set(at!(packet.time_ns), now_ns);
+        code.run_rarely_if(now_ns.is_above(at!(header.lease_end_ns)), |code| {
             code.set(rank, OBSERVED_RANK);
             code.set(action, XDP_PASS);
             code.jump(done);
@@ -285,14 +323,27 @@ fn enforce_rule(
         code.jump_if(rank.equals(DROP_RANK), done);
         code.run_if(rank.equals(PARTIAL_DROP_RANK), |code| {
             code.jump_if(!packet.has_tcp_flags(RESETTABLE_ACK), done);
-            code.call(filter_connectionless_ack, arguments![packet]);
-            code.set(action, RESULT);
+            // The rule has a condition on the connection, so the flow has been hashed.
+            code.run_with_fallback(
+                |code, is_passed| {
+                    pass_if_repeated(
+                        code,
+                        packet,
+                        statistics,
+                        Budget::ConnectionlessAck,
+                        action,
+                        is_passed,
+                    );
+                    code.set(action, XDP_DROP);
+                },
+                |code| code.set(action, XDP_PASS),
+            );
             code.jump(done);
         });
         code.set(action, XDP_PASS);
         code.run_if(!at!(packet.is_challenged).is_zero(), |code| {
-            code.call(challenge_syn, arguments![context, packet]);
-            code.set(action, RESULT);
+            challenge_syn(code, context, packet, statistics, [action, rank]);
+            code.set(rank, at!(packet.rank));
         });
         code.jump_if(
             rank.equals(CHALLENGE_RANK).or(!action.equals(XDP_PASS)),

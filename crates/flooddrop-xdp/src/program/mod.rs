@@ -6,30 +6,34 @@
 
 mod accounting;
 mod challenge;
+mod common_frame;
 mod connection;
 mod egress;
+mod flow_summary;
 mod flow_table;
 mod ingress;
 mod next_hop;
 mod onset;
 mod parse;
+mod prefilter;
 mod probe;
+mod repeats;
+mod reply;
 mod search;
 mod tap;
 mod tunnel_fragments;
 mod vlan;
 mod wire;
 
-use bytemuck::{Pod, Zeroable};
 use flooddrop_core::{PacketHeader, TcpFlagsMatch, protocol, tcp_flags};
 use flooddrop_filter::export::{Rank, Slot};
 
 use crate::XdpConfig;
 use crate::assembler::{
-    Argument, Assembler, Condition, Expression, Helper, Memory, Operand, Parameter, Program,
+    Argument, Assembler, Condition, Expression, Helper, Label, Memory, Operand, Parameter, Program,
     RESULT, Register, arguments, at, link_program,
 };
-use crate::layout::{ConnectionHeader, MapIndex, Span, TICK_SHIFT, define_records};
+use crate::layout::{ConnectionHeader, MapIndex, Span, Statistics, TICK_SHIFT, define_records};
 
 pub(crate) const XDP_DROP: u32 = 1;
 pub(crate) const XDP_PASS: u32 = 2;
@@ -137,9 +141,12 @@ define_records! {
         /// The hash of the outer datagram of a fragment from a tunnel source, and otherwise zero.
         datagram_hash: u64,
         /// The `UdpFlowState`, once `states` is set.
-        udp_flow_state: u32,
+        udp_flow_state: u8,
         /// Whether the flow would escape the packet's rule by becoming long-lived, and must not.
-        is_flow_restricted: u32,
+        is_flow_restricted: u8,
+        /// Whether the first search has found a hot rule, and no other rule can match if that spares the packet.
+        has_no_rival: u8,
+        is_challenged: u8,
         /// The TCP sequence and acknowledgment numbers.
         sequence: u32,
         acknowledgment: u32,
@@ -151,7 +158,15 @@ define_records! {
         link_bytes: u32,
         /// The packet's bits of `RowRecord::excluded_states`. Zero until a rule asks for them.
         states: u16,
-        is_challenged: u16,
+        processor: u16,
+        /// The version of the rules at the start of the search.
+        version: u32,
+        /// The last fields of the `Root`, as the search has read them.
+        hot_list: u32,
+        has_observed_destinations: u16,
+        has_tunnel_sources: u16,
+        /// The result of `read_time_ns`, if a rule is enforced.
+        time_ns: u64,
     }
 }
 
@@ -233,30 +248,45 @@ fn locate_in_connections<T>(
     register: Register,
     offset: impl Operand,
 ) -> Memory<T> {
-    code.set(
-        register,
-        offset.into() + Expression::MapValue(MapIndex::Connections as u8),
-    );
+    let start = Expression::MapValue(MapIndex::Connections as u8);
+    match offset.into() {
+        Expression::Constant(0) => code.set(register, start),
+        offset => code.set(register, offset + start),
+    }
     register.dereference()
 }
 
-/// Runs `body` on this processor's element at `index` of `map`. The element's address is in [`RESULT`].
-fn update_element<T>(
+/// Returns [`RESULT`] with the address of the element at `index` of an array, or zero.
+fn look_up_element(code: &mut Code, map: MapIndex, index: impl Operand) -> Register {
+    let key = code.get_scratch_word();
+    code.set(key, index);
+    code.call_helper(Helper::MapLookupElem, arguments![map, key.get_address()])
+}
+
+/// Points `register` to the statistics of the packet's processor. They always exist, but the
+/// verifier needs a jump to `is_absent`.
+fn locate_statistics(
     code: &mut Code,
-    map: MapIndex,
-    index: impl Operand,
-    body: impl FnOnce(&mut Code, Memory<T>),
+    packet: Memory<Packet>,
+    register: Register,
+    is_absent: Label,
+) -> Memory<Statistics> {
+    let element = look_up_element(code, MapIndex::Statistics, at!(packet.processor));
+    code.jump_if(element.is_zero(), is_absent);
+    code.set(register, element);
+    register.dereference()
+}
+
+/// Runs `body` on the statistics of the packet's processor, whose address is in [`RESULT`].
+fn update_statistics(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    body: impl FnOnce(&mut Code, Memory<Statistics>),
 ) {
-    let key = code.declare_local::<u32>();
-    let length = if matches!(map, MapIndex::Counters) {
-        code.options.slot_capacity
-    } else {
-        1
-    };
-    let cpu = code.call_helper(Helper::GetSmpProcessorId, &[]);
-    code.set(key, cpu * length + index);
-    let element = code.call_helper(Helper::MapLookupElem, arguments![map, key.get_address()]);
-    code.run_if(!element.is_zero(), |code| body(code, element.dereference()));
+    code.run_block(|code, done| {
+        let statistics = locate_statistics(code, packet, RESULT, done);
+        body(code, statistics);
+    });
 }
 
 /// Returns [`RESULT`] with the monotonic time, to within two jiffies. It reads the clock once per
@@ -264,7 +294,7 @@ fn update_element<T>(
 fn read_time_ns(code: &mut Code, scratch: Register) -> Register {
     let header = locate_in_connections::<ConnectionHeader>(code, scratch, 0);
     let jiffy = code.call_helper(Helper::Jiffies64, &[]);
-    code.run_if(!jiffy.equals(at!(header.cached_jiffy)), |code| {
+    code.run_rarely_if(!jiffy.equals(at!(header.cached_jiffy)), |code| {
         for (helper, field) in [
             (Helper::KtimeGetCoarseNs, at!(header.cached_time_ns)),
             (Helper::Jiffies64, at!(header.cached_jiffy)),
@@ -316,6 +346,10 @@ impl Memory<Packet> {
         at!(self.header.protocol)
             .equals(protocol::UDP)
             .and(self.has_transport())
+    }
+
+    fn has_payload(self) -> Condition {
+        !(at!(self.offsets.ip) + at!(self.header.length)).equals(at!(self.offsets.payload))
     }
 
     /// The flags of a packet without a TCP header are zero, so `flags` must need a set bit.

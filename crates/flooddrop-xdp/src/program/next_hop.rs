@@ -61,37 +61,23 @@ pub(super) fn record_router(
     code.set(router, value);
 }
 
-/// Addresses a reply to the recorded next hop, unless its destination is a router or the client.
+/// Addresses a reply to the recorded next hop, unless its destination is the client. It jumps to
+/// `is_router` instead if that is a router.
 pub(super) fn select_next_hop(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
     [scratch, value]: [Register; 2],
+    is_router: Label,
     done: Label,
 ) {
-    // The reply keeps the tags of its frame, and the router may be on another VLAN.
-    code.jump_if(
-        at!(packet.link_bytes).is_above(size_of::<EthernetHeader>()),
-        done,
-    );
-    let remote = locate_record(
-        code,
-        context,
-        packet,
-        RecordKind::RemoteAddress,
-        scratch,
-        done,
-    );
-    hash_remote_address(code, packet, value);
-    let reaches_client = at!(remote.tag)
-        .equals(ANY_ADDRESS)
-        .or(at!(remote.tag).equals(value));
-    code.jump_if(
-        at!(remote.hash)
-            .equals(at!(packet.flow_hash))
-            .and(reaches_client),
-        done,
-    );
+    let kind = RecordKind::RemoteAddress;
+    let remote = locate_record(code, context, packet, kind, scratch, done);
+    code.run_if(at!(remote.hash).equals(at!(packet.flow_hash)), |code| {
+        code.jump_if(at!(remote.tag).equals(ANY_ADDRESS), is_router);
+        hash_remote_address(code, packet, value);
+        code.jump_if(at!(remote.tag).equals(value), done);
+    });
     code.run_block(|code, found| {
         for kind in [RecordKind::Router, RecordKind::Neighbor] {
             let record = locate_record(code, context, packet, kind, scratch, done);

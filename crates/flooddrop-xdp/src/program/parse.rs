@@ -3,6 +3,7 @@
 use flooddrop_core::frame::{EXTENSION_HEADERS, MAX_MPLS_PAYLOAD_BYTES};
 use flooddrop_core::{Fragment, PacketHeader, protocol};
 
+use super::common_frame::parse_common_frame;
 use super::tunnel_fragments::hash_datagram;
 use super::wire::{
     ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, EthernetHeader, ExtensionHeader, Ipv4Header, Ipv6Header,
@@ -10,10 +11,10 @@ use super::wire::{
 };
 use super::{Code, Context, Packet, split_address};
 use crate::assembler::{
-    Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
+    Expression, Helper, Label, Memory, Operand, RESULT, Register, SPARE, arguments, at,
 };
 
-const VLAN_ETHER_TYPES: [u16; 3] = [0x8100, 0x88a8, 0x9100];
+pub(super) const VLAN_ETHER_TYPES: [u16; 3] = [0x8100, 0x88a8, 0x9100];
 const ETHER_TYPE_MPLS: u16 = 0x8847;
 const ETHER_TYPE_PPPOE: u16 = 0x8864;
 const PPP_IP_PROTOCOLS: [u16; 2] = [0x0021, 0x0057];
@@ -26,12 +27,31 @@ const FRAGMENT_HEADER: u8 = 44;
 const AUTHENTICATION_HEADER: u8 = 51;
 /// A page holds no more. A packet whose headers are longer has no transport fields.
 const MAX_EXTENSION_HEADER_COUNT: u32 = 512;
+const EXTENSION_HEADERS_PER_CALL: u32 = 64;
 pub(super) const TCP_HEADER_BYTES: usize = 20;
 /// ICMP headers have this size too.
-const UDP_HEADER_BYTES: usize = 8;
+pub(super) const UDP_HEADER_BYTES: usize = 8;
 
-/// Parses the outermost IP packet of an Ethernet frame, or jumps to `not_ip`.
+/// Parses the outermost IP packet of an Ethernet frame, or jumps to `not_ip`. `finish_rare_frame`
+/// runs unless the frame is a common one, with its payload prefix in the first buffer.
 pub(super) fn parse_frame(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    registers: [Register; 2],
+    not_ip: Label,
+    finish_rare_frame: impl FnOnce(&mut Code),
+) {
+    code.run_with_fallback(
+        |code, is_other| parse_common_frame(code, context, packet, registers, is_other),
+        |code| {
+            parse_any_frame(code, context, packet, registers[0], not_ip);
+            finish_rare_frame(code);
+        },
+    );
+}
+
+fn parse_any_frame(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
@@ -126,7 +146,8 @@ fn check_mpls_payload(
 /// Reduces `sum` to 16 bits in one's complement arithmetic.
 pub(super) fn fold_checksum(code: &mut Code, sum: Register) {
     for _ in 0..3 {
-        code.set(sum, (sum & 0xffff) + (sum >> 16));
+        code.set(SPARE, sum >> 16);
+        code.set(sum, (sum & 0xffff) + SPARE);
     }
 }
 
@@ -195,8 +216,7 @@ fn mark_fragment(
     }
 }
 
-fn parse_ipv4(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv4Header>, value: Register) {
-    let (header, offsets) = (at!(packet.header), at!(packet.offsets));
+pub(super) fn copy_ipv4_addresses(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv4Header>) {
     for (address, field) in packet
         .get_addresses()
         .into_iter()
@@ -206,6 +226,23 @@ fn parse_ipv4(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv4Header>, v
         code.set(high, field.load_big_endian() << 32);
         code.set(low, 0);
     }
+}
+
+pub(super) fn copy_ipv6_addresses(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv6Header>) {
+    for (address, field) in packet
+        .get_addresses()
+        .into_iter()
+        .zip([at!(ip.destination), at!(ip.source)])
+    {
+        for (index, half) in split_address(address).into_iter().enumerate() {
+            code.set(half, at!(field[index]).load_big_endian());
+        }
+    }
+}
+
+fn parse_ipv4(code: &mut Code, packet: Memory<Packet>, ip: Memory<Ipv4Header>, value: Register) {
+    let (header, offsets) = (at!(packet.header), at!(packet.offsets));
+    copy_ipv4_addresses(code, packet, ip);
     code.set(at!(header.ttl), at!(ip.ttl));
     code.set(at!(header.protocol), at!(ip.protocol));
     code.set(at!(header.attributes), 0);
@@ -232,15 +269,7 @@ fn parse_ipv6(
     value: Register,
 ) {
     let (header, offsets) = (at!(packet.header), at!(packet.offsets));
-    for (address, field) in packet
-        .get_addresses()
-        .into_iter()
-        .zip([at!(ip.destination), at!(ip.source)])
-    {
-        for (index, half) in split_address(address).into_iter().enumerate() {
-            code.set(half, at!(field[index]).load_big_endian());
-        }
-    }
+    copy_ipv6_addresses(code, packet, ip);
     code.set(at!(header.ttl), at!(ip.hop_limit));
     code.set(at!(header.protocol), at!(ip.next_header));
     code.set(at!(header.attributes), PacketHeader::IPV6);
@@ -263,10 +292,14 @@ fn parse_ipv6(
 
 fn skip_extension_headers(code: &mut Code, context: Context, packet: Memory<Packet>) -> Expression {
     let [counter] = code.allocate_registers();
-    code.repeat(counter, MAX_EXTENSION_HEADER_COUNT, |code, _| {
-        let may_continue = code.call(skip_extension_header, arguments![context, packet]);
-        code.return_if(may_continue.is_zero(), 0);
-    });
+    code.repeat(
+        counter,
+        MAX_EXTENSION_HEADER_COUNT / EXTENSION_HEADERS_PER_CALL,
+        |code, _| {
+            let may_continue = code.call(skip_next_extension_headers, arguments![context, packet]);
+            code.return_if(may_continue.is_zero(), 0);
+        },
+    );
     mark_no_transport(code, packet);
     0.into()
 }
@@ -276,29 +309,65 @@ fn mark_no_transport(code: &mut Code, packet: Memory<Packet>) {
     code.set(attributes, attributes | PacketHeader::NO_TRANSPORT);
 }
 
-/// Advances `offsets.transport` past one IPv6 extension header. Returns whether another may follow.
-fn skip_extension_header(code: &mut Code, context: Context, packet: Memory<Packet>) -> Expression {
-    let [kind, end] = code.allocate_registers();
-    let offset = at!(packet.offsets.transport);
-    code.set(kind, at!(packet.header.protocol));
-    code.return_if(!kind.is_any_of(EXTENSION_HEADERS), 0);
+/// Returns a multiplier that gives each of [`EXTENSION_HEADERS`] another value in bits 3 to 5 of the
+/// product's third byte, and two tables with a byte for each value: the header, and its length unit.
+fn build_extension_tables() -> (u32, [u64; 2]) {
+    let get_index = |kind: u8, multiplier: u32| ((u32::from(kind) * multiplier) >> 19) as usize % 8;
+    let is_perfect = |multiplier: &u32| {
+        let bits = EXTENSION_HEADERS.map(|kind| 1 << get_index(kind, *multiplier));
+        bits.iter().fold(0, |all, bit| all | bit) == u8::MAX
+    };
+    let multiplier = (0..1 << 22)
+        .find(is_perfect)
+        .expect("a perfect hash exists");
+    let mut tables = [[0; 8]; 2];
+    for kind in EXTENSION_HEADERS {
+        tables[0][get_index(kind, multiplier)] = kind;
+        tables[1][get_index(kind, multiplier)] = match kind {
+            FRAGMENT_HEADER => 0,
+            AUTHENTICATION_HEADER => 4,
+            _ => 8,
+        };
+    }
+    (multiplier, tables.map(u64::from_le_bytes))
+}
+
+/// Advances `offsets.transport` past some IPv6 extension headers. Returns whether more may follow.
+/// No branch depends on their kinds, so no sequence of them makes the processor mispredict.
+fn skip_next_extension_headers(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+) -> Expression {
+    let ([unit, offset], counter) = (code.allocate_registers(), code.declare_local::<u64>());
+    let (multiplier, [kinds, units]) = build_extension_tables();
+    let (kind, attributes) = (at!(packet.header.protocol), at!(packet.header.attributes));
+    code.set(offset, at!(packet.offsets.transport));
     code.run_block(|code, no_transport| {
-        let extension =
-            context.locate_in_packet::<ExtensionHeader>(code, packet, offset, no_transport);
-        let length = at!(extension.length);
-        code.set(end, (length + 1) * 8);
-        code.set_if(kind.equals(AUTHENTICATION_HEADER), end, (length + 2) * 4);
-        code.set_if(kind.equals(FRAGMENT_HEADER), end, 8);
-        code.add(end, offset);
-        code.jump_if(end.is_above(at!(packet.offsets.end)), no_transport);
-        code.set(offset, end);
-        code.set(at!(packet.header.protocol), at!(extension.next_header));
-        code.run_if(kind.equals(FRAGMENT_HEADER), |code| {
-            code.set(at!(packet.fragment_id), at!(extension.identification));
-            let word = at!(extension.fragment).load_big_endian();
-            mark_fragment(code, packet, word.clone() >> 3, word & 1);
+        code.repeat(counter, EXTENSION_HEADERS_PER_CALL, |code, _| {
+            code.set(SPARE, (kind * multiplier) >> 16 & 0x38);
+            code.return_if(!(Expression::from(kinds) >> SPARE & 0xff).equals(kind), 0);
+            code.set(unit, Expression::from(units) >> SPARE & 0xff);
+            let extension = context.locate_in_frame::<ExtensionHeader>(code, offset, no_transport);
+            code.add(
+                offset,
+                at!(extension.length) * unit + size_of::<ExtensionHeader>(),
+            );
+            code.jump_if(offset.is_above(at!(packet.offsets.end)), no_transport);
+            code.set(at!(packet.offsets.transport), offset);
+            code.set(kind, at!(extension.next_header));
+            // All ones for a fragment header, and otherwise zero.
+            let (mask, id) = (unit, at!(packet.fragment_id));
+            code.set(mask, ((unit - 1) >> 63) * -1);
+            code.set(id, (id ^ at!(extension.identification)) & mask ^ id);
+            code.set(SPARE, at!(extension.fragment).load_big_endian() & mask);
+            code.run_rarely_if(SPARE.is_above(7), |code| {
+                code.set(attributes, PacketHeader::IPV6 | Fragment::Later as u8);
+                code.jump(no_transport);
+            });
+            code.set(attributes, SPARE & Fragment::First as u8 | attributes);
         });
-        code.return_if(packet.has_transport(), 1);
+        code.return_value(1);
     });
     mark_no_transport(code, packet);
     0.into()

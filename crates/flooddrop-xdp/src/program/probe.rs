@@ -6,9 +6,9 @@ use std::mem::offset_of;
 use flooddrop_core::Connection;
 
 use super::flow_table::mix_words;
-use super::{Code, Packet, split_address, update_element};
+use super::{Code, Packet, split_address, update_statistics};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, arguments, at};
-use crate::layout::{MapIndex, OPENING_BIT, PROBE_CANDIDATE_COUNT, RowRecord, Statistics};
+use crate::layout::{OPENING_BIT, PROBE_CANDIDATE_COUNT, RowRecord, Statistics};
 
 /// The sender of one in this many packets becomes a candidate. It is a power of two.
 const CANDIDATE_INTERVAL: u32 = 512;
@@ -38,24 +38,19 @@ fn select_probe(code: &mut Code, packet: Memory<Packet>) -> Expression {
     let [hash, count] = code.allocate_registers();
     code.set(hash, at!(packet.header.dst_port));
     mix_words(code, hash, split_address(at!(packet.header.src_addr)));
-    update_element(
-        code,
-        MapIndex::Statistics,
-        0,
-        |code, statistics: Memory<Statistics>| {
-            code.set(count, at!(statistics.closed_packet_count) + 1);
-            code.set(at!(statistics.closed_packet_count), count);
-            code.add(
-                RESULT,
-                hash & ((PROBE_CANDIDATE_COUNT - 1) * size_of::<u64>()),
-            );
-            let candidate = statistics.cast_at::<u64>(offset_of!(Statistics, probe_candidates));
-            code.run_if(candidate.equals(hash), |code| {
-                code.set(candidate, 0);
-                code.return_value(1);
-            });
-            code.set_if(!count.has_any_bit(CANDIDATE_INTERVAL - 1), candidate, hash);
-        },
-    );
+    update_statistics(code, packet, |code, statistics| {
+        code.set(count, at!(statistics.closed_packet_count) + 1);
+        code.set(at!(statistics.closed_packet_count), count);
+        code.add(
+            RESULT,
+            hash & ((PROBE_CANDIDATE_COUNT - 1) * size_of::<u64>()),
+        );
+        let candidate = statistics.cast_at::<u64>(offset_of!(Statistics, probe_candidates));
+        code.run_if(candidate.equals(hash), |code| {
+            code.set(candidate, 0);
+            code.return_value(1);
+        });
+        code.set_if(!count.has_any_bit(CANDIDATE_INTERVAL - 1), candidate, hash);
+    });
     0.into()
 }

@@ -12,8 +12,8 @@ use super::{
     Code, Options, Packet, get_address_prefix, get_arena_address, locate_in_arena, split_address,
 };
 use crate::assembler::{
-    Condition, Expression, Function, Integer, Label, Memory, Operand, RESULT, Register, arguments,
-    at,
+    Condition, Expression, Function, Integer, Label, Memory, Operand, RESULT, Register, SPARE,
+    arguments, at,
 };
 use crate::layout::{
     ARENA_PADDING_BYTES, AddressBounds, EntryRecord, Fields, MAX_SEGMENT_LENGTH, MAX_TABLE_COUNT,
@@ -30,6 +30,9 @@ const _: () = assert!(ENTRIES_PER_CALL * size_of::<EntryRecord>() <= ARENA_PADDI
 
 /// The lowest bit of the byte above each byte of a digest.
 const BORROW_BITS: u64 = 0x0001_0101_0101_0100;
+
+/// The same for the fields with ranges in each word of [`Fields`].
+const FIELD_BORROW_BITS: [u64; 2] = [0x0001_0001_0001_0000, 0x0001_0101_0000_0000];
 
 /// Calls `function` until it returns zero, at most `max_count` times, and returns its last result.
 fn call_until_done(
@@ -48,10 +51,15 @@ fn call_until_done(
 
 /// Sets `search.rank` and `search.row` to the best matching rule whose rank is at least `min_rank`.
 pub(super) fn search_index(code: &mut Code, packet: Memory<Packet>, min_rank: u32) {
-    let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
-    code.copy_memory(at!(packet.search.tables), at!(root.tables));
     code.set(at!(packet.search.min_rank), min_rank);
     code.set(at!(packet.search.rank), VACANT_RANK);
+    improve_match(code, packet);
+}
+
+/// Searches the tables for a rule that outranks the best match so far.
+pub(super) fn improve_match(code: &mut Code, packet: Memory<Packet>) {
+    let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
+    code.copy_memory(at!(packet.search.tables), at!(root.tables));
     let has_more = code.call(search_tables, arguments![packet]);
     code.run_if(!has_more.is_zero(), |code| {
         code.call(search_all_tables, arguments![packet]);
@@ -223,7 +231,7 @@ fn scan_bucket(
             let borrows =
                 ((maxima - digest) ^ maxima ^ digest) | ((digest - minima) ^ minima ^ digest);
             code.jump_if(borrows.has_any_bit(BORROW_BITS), next_entry);
-            test_row(code, packet, at!(entry.row), next_entry);
+            test_row(code, packet, at!(entry.row), true, next_entry);
             code.jump_if(
                 !at!(packet.search.rank).is_above(at!(packet.search.final_rank)),
                 done,
@@ -236,10 +244,6 @@ fn scan_bucket(
     code.add(at!(entries.offset), max_count * size_of::<EntryRecord>());
 }
 
-fn is_outside<T: Integer>([value, min, max]: [Memory<T>; 3]) -> Condition {
-    value.is_below(min).or(value.is_above(max))
-}
-
 fn is_address_below(left: [impl Operand + Copy; 2], right: [impl Operand + Copy; 2]) -> Condition {
     left[0]
         .is_below(right[0])
@@ -247,33 +251,50 @@ fn is_address_below(left: [impl Operand + Copy; 2], right: [impl Operand + Copy;
 }
 
 /// Makes the row at `offset` the best match if it matches and has a lower rank, or else jumps to `mismatch`.
-fn test_row(code: &mut Code, packet: Memory<Packet>, offset: Memory<u32>, mismatch: Label) {
+/// The first search has no use for the search's ranks and the packet's states until it `has_started`.
+pub(super) fn test_row(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    offset: Memory<u32>,
+    has_started: bool,
+    mismatch: Label,
+) {
     let (search, row) = (
         at!(packet.search),
         locate_in_arena::<RowRecord>(code, RESULT, offset),
     );
     let rank = at!(row.rank);
-    code.jump_if(
-        rank.is_below(at!(search.min_rank))
-            .or(!rank.is_below(at!(search.rank))),
-        mismatch,
-    );
+    if has_started {
+        let is_spared = at!(row.excluded_states).has_any_bit(at!(packet.states));
+        let is_outranked = !rank.is_below(at!(search.rank));
+        code.jump_if(
+            rank.is_below(at!(search.min_rank))
+                .or(is_outranked)
+                .or(is_spared),
+            mismatch,
+        );
+    }
     test_fields(code, packet, row, mismatch);
     let all_bounds = RESULT.dereference::<[AddressBounds; 2]>();
     for (index, address) in packet.get_addresses().into_iter().enumerate() {
         let [min, max] = [0, 1].map(|side| at!(row.address_prefixes[index][side]));
-        code.jump_if(
-            is_outside([get_address_prefix(address), min, max]),
-            mismatch,
-        );
-        let [min, max] = [0, 1].map(|side| split_address(at!(all_bounds[1][index][side])));
-        let address = split_address(address);
-        let is_excluded = is_address_below(address, min).or(is_address_below(max, address));
-        code.jump_if(
-            (!at!(row.min.has_address_bounds).is_zero()).and(is_excluded),
-            mismatch,
-        );
+        code.set(SPARE, get_address_prefix(address));
+        code.jump_if(SPARE.is_below(min).or(SPARE.is_above(max)), mismatch);
     }
+    code.run_rarely_if(!at!(row.min.has_address_bounds).is_zero(), |code| {
+        for (index, address) in packet
+            .get_addresses()
+            .map(split_address)
+            .into_iter()
+            .enumerate()
+        {
+            let [min, max] = [0, 1].map(|side| split_address(at!(all_bounds[1][index][side])));
+            code.jump_if(
+                is_address_below(address, min).or(is_address_below(max, address)),
+                mismatch,
+            );
+        }
+    });
     code.set(at!(search.rank), rank);
     code.set(at!(search.row), offset);
 }
@@ -285,22 +306,17 @@ fn test_fields(code: &mut Code, packet: Memory<Packet>, row: Memory<RowRecord>, 
         at!(row.min),
         at!(row.max),
     ];
-    for index in 0..4 {
-        code.jump_if(
-            is_outside(sides.map(|side| at!(side.words[index]))),
-            mismatch,
-        );
+    // Each word has several fields. All are within their bounds if neither subtraction borrows from
+    // the next field. For the last field of the first word, that is a comparison of the whole word.
+    for (offset, borrow_bits) in [0, 8].into_iter().zip(FIELD_BORROW_BITS) {
+        let [word, min, max] = sides.map(|side| side.cast_at::<u64>(offset));
+        code.set(SPARE, word);
+        if offset == 0 {
+            code.jump_if(SPARE.is_below(min).or(SPARE.is_above(max)), mismatch);
+        }
+        let borrows = ((max - SPARE) ^ max ^ SPARE) | ((SPARE - min) ^ min ^ SPARE);
+        code.jump_if(borrows.has_any_bit(borrow_bits), mismatch);
     }
-    for index in 0..2 {
-        code.jump_if(
-            is_outside(sides.map(|side| at!(side.bytes[index]))),
-            mismatch,
-        );
-    }
-    code.jump_if(
-        is_outside(sides.map(|side| at!(side.payload_prefix))),
-        mismatch,
-    );
     let [flags, required_flags, permitted_flags] = sides.map(|side| at!(side.tcp_flags));
     code.jump_if(
         !(flags & permitted_flags | required_flags).equals(flags),
@@ -310,14 +326,15 @@ fn test_fields(code: &mut Code, packet: Memory<Packet>, row: Memory<RowRecord>, 
         !(at!(row.attribute_set) >> (at!(packet.header.attributes) & 0xf)).has_any_bit(1),
         mismatch,
     );
-    code.jump_if(
-        at!(row.excluded_states).has_any_bit(at!(packet.states)),
-        mismatch,
-    );
     // The bounds of the protocol are in an admitted class, so a single protocol needs no further test.
+    let (number, classes) = (at!(packet.header.protocol), at!(row.protocol_classes));
+    code.run_rarely_if(!number.equals(at!(row.min.bytes[0])), |code| {
+        test_protocol_class(code, number, classes, mismatch);
+    });
+}
+
+fn test_protocol_class(code: &mut Code, number: Memory<u8>, classes: Memory<u8>, mismatch: Label) {
     code.run_block(|code, admitted| {
-        let (number, classes) = (at!(packet.header.protocol), at!(row.protocol_classes));
-        code.jump_if(number.equals(at!(row.min.bytes[0])), admitted);
         let [tcp, udp, icmp, _] = CLASS_PROTOCOLS;
         for (member, class) in [
             (tcp, 0b1),

@@ -11,7 +11,7 @@ use super::accounting::NO_WAKEUP;
 use super::connection::{Purpose, resolve_connection};
 use super::{Code, Context, Packet, split_address};
 use crate::assembler::{
-    Condition, Expression, Helper, Memory, Operand, RESULT, Register, arguments, at,
+    Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::MapIndex;
 use crate::tap::{ATTRIBUTE_MASK, TapMap, TapRecord, TappedRecord};
@@ -21,7 +21,7 @@ const SIZE_CLASSES: [usize; 4] = [128, 512, 1600, MAX_TAPPED_BYTES];
 /// A selection has a byte for each tap: the sampling exponent plus 1, or 0 if the tap skips the packet.
 const SELECTION_BITS: usize = 8;
 /// Replaces `is_challenged` once [`tap_challenged_syn`] has offered the packet.
-const IS_TAPPED: u16 = 2;
+const IS_TAPPED: u8 = 2;
 
 /// Returns a bit for each open tap.
 fn get_open_mask() -> Expression {
@@ -36,8 +36,7 @@ pub(super) fn tap_packet(
     packet: Memory<Packet>,
     selection: Register,
 ) {
-    code.run_block(|code, done| {
-        code.jump_if(get_open_mask().is_zero(), done);
+    let offer_packet = |code: &mut Code, done: Label| {
         code.jump_if(at!(packet.is_challenged).equals(IS_TAPPED), done);
         code.call(select_taps, arguments![packet]);
         code.jump_if(RESULT.is_zero(), done);
@@ -47,12 +46,15 @@ pub(super) fn tap_packet(
             resolve_connection(code, context, packet, Purpose::Sample);
         });
         code.call(copy_to_taps, arguments![context, packet, selection]);
+    };
+    code.run_rarely_if(!get_open_mask().is_zero(), |code| {
+        code.run_block(offer_packet);
     });
 }
 
 /// Offers a SYN to the open taps, before its challenge overwrites the frame.
 pub(super) fn tap_challenged_syn(code: &mut Code, context: Context, packet: Memory<Packet>) {
-    code.run_if(!get_open_mask().is_zero(), |code| {
+    code.run_rarely_if(!get_open_mask().is_zero(), |code| {
         code.set(at!(packet.is_challenged), IS_TAPPED);
         let selection = code.call(select_taps, arguments![packet]);
         code.call(copy_to_taps, arguments![context, packet, selection]);

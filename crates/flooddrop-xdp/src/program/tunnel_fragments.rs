@@ -6,9 +6,9 @@
 use std::mem::offset_of;
 
 use super::flow_table::hash_endpoints;
-use super::{Code, Packet, XDP_PASS, read_ticks, update_element};
+use super::{Code, Packet, XDP_PASS, read_ticks, update_statistics};
 use crate::assembler::{Expression, Memory, Operand, RESULT, Register, at};
-use crate::layout::{DROPPED_DATAGRAM_COUNT, MapIndex, Statistics};
+use crate::layout::{DROPPED_DATAGRAM_COUNT, Statistics};
 
 /// Sets `packet.datagram_hash`.
 pub(super) fn hash_datagram(code: &mut Code, packet: Memory<Packet>) -> Expression {
@@ -28,22 +28,17 @@ fn update_entry(
     let ([value], hash) = (code.allocate_registers(), at!(packet.datagram_hash));
     read_ticks(code, value);
     code.add(value, hash);
-    update_element(
-        code,
-        MapIndex::Statistics,
-        0,
-        |code, statistics: Memory<Statistics>| {
-            code.add(
-                RESULT,
-                hash & ((DROPPED_DATAGRAM_COUNT - 1) * size_of::<u64>()),
-            );
-            body(
-                code,
-                statistics.cast_at(offset_of!(Statistics, dropped_datagrams)),
-                value,
-            );
-        },
-    );
+    update_statistics(code, packet, |code, statistics| {
+        code.add(
+            RESULT,
+            hash & ((DROPPED_DATAGRAM_COUNT - 1) * size_of::<u64>()),
+        );
+        body(
+            code,
+            statistics.cast_at(offset_of!(Statistics, dropped_datagrams)),
+            value,
+        );
+    });
 }
 
 /// Records the action for a first fragment.

@@ -84,26 +84,30 @@ pub(super) fn record_vlan_tag(
     code.set(at!(record.hash), at!(packet.flow_hash));
 }
 
-/// Adds the recorded tag to the link header of a reply that has none.
-pub(super) fn restore_vlan_tag(
+/// Sets `tag` to the recorded tag for a reply, or to zero.
+pub(super) fn read_vlan_tag(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    scratch: Register,
-    done: Label,
+    tag: Register,
+    too_short: Label,
 ) {
-    code.jump_if(
-        at!(packet.link_bytes).is_above(size_of::<EthernetHeader>()),
-        done,
-    );
-    let record = locate_record(code, context, packet, RecordKind::VlanTag, scratch, done);
-    code.jump_if(
-        at!(record.tag)
-            .is_zero()
-            .or(!at!(record.hash).equals(at!(packet.flow_hash))),
-        done,
-    );
-    let tag = context.locate_in_frame::<u32>(code, offset_of!(EthernetHeader, ether_type), done);
+    let record = locate_record(code, context, packet, RecordKind::VlanTag, tag, too_short);
+    code.set(RESULT, at!(record.hash));
     code.set(tag, at!(record.tag));
+    code.set_if(!RESULT.equals(at!(packet.flow_hash)), tag, 0);
+}
+
+/// Adds `tag` to the link header of a reply that has none.
+pub(super) fn insert_vlan_tag(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    tag: Register,
+    too_short: Label,
+) {
+    let field =
+        context.locate_in_frame::<u32>(code, offset_of!(EthernetHeader, ether_type), too_short);
+    code.set(field, tag);
     code.add(at!(packet.link_bytes), size_of::<u32>());
 }

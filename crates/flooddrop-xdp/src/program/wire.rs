@@ -1,9 +1,7 @@
 //! Headers as they are in a frame, in network byte order, and checked access to them.
 
-use bytemuck::{Pod, Zeroable};
-
 use super::{Code, Context, Packet};
-use crate::assembler::{Label, Memory, Operand, RESULT, at};
+use crate::assembler::{Expression, Label, Memory, Operand, RESULT, at};
 use crate::layout::define_records;
 
 pub(super) const ETHER_TYPE_IPV4: u16 = 0x0800;
@@ -83,7 +81,10 @@ impl Context {
         too_short: Label,
     ) -> Memory<T> {
         let [start, end] = self.get_frame_bounds(code);
-        code.set(RESULT, (offset.into() & MAX_FRAME_OFFSET) + start);
+        match offset.into() {
+            offset @ Expression::Constant(_) => code.set(RESULT, start + offset),
+            offset => code.set(RESULT, (offset & MAX_FRAME_OFFSET) + start),
+        }
         code.jump_if((RESULT + size_of::<T>()).is_above(end), too_short);
         RESULT.dereference()
     }

@@ -3,6 +3,7 @@
 //! A [`Namespace`] has no link to the host's network and no name. The kernel removes it, with its
 //! interfaces, once its handle and its last socket and process are gone.
 
+mod fast_path;
 mod interpreter;
 mod trace;
 
@@ -18,11 +19,16 @@ use rustix::net::{
     AddressFamily, MMsgHdr, SendAncillaryBuffer, SendFlags, SocketFlags, SocketType,
 };
 
+pub use self::fast_path::{
+    age_summary, fill_summary, get_summary_side, is_refusal_log_read, set_hot_rules,
+    start_refusal_log,
+};
 pub use self::interpreter::{InstructionCount, count_instructions};
 pub use self::trace::{FrameTrace, TraceRunner};
 use crate::arena::Arena;
 use crate::assembler::Program;
 use crate::error::Context;
+use crate::fast_path::prefilter::Prefilter;
 use crate::layout::RuleCounter;
 use crate::loaded_filter::MAX_ARENA_BYTES;
 use crate::program::{
@@ -269,7 +275,9 @@ pub fn process_frame(data_plane: &XdpDataPlane, frame: &[u8]) -> io::Result<XdpA
 pub fn load_largest_filter(data_plane: &XdpDataPlane) -> io::Result<()> {
     let (arena, config) = (Arena::create(MAX_ARENA_BYTES)?, XdpConfig::default());
     let counters = PerCpuArray::<RuleCounter>::create("flooddrop_count", 1)?;
-    let own_maps = [counters.memory.map.as_fd(), arena.memory.map.as_fd()];
+    let prefilter = Prefilter::create()?;
+    let own_maps =
+        [&counters.memory, &arena.memory, &prefilter.memory].map(|memory| memory.map.as_fd());
     let maps = [&data_plane.objects.get_maps()[..], &own_maps].concat();
     let program = build_filter_program(MAX_ARENA_BYTES, 1, &config);
     sys::load_program(&program, config.get_hook(), &maps).map(drop)

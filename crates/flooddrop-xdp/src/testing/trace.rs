@@ -127,9 +127,15 @@ pub struct TraceRunner {
 }
 
 impl TraceRunner {
-    /// Runs the next `frame_count` frames on the calling thread, in its network namespace.
+    /// Runs the next `frame_count` frames on the calling thread, in its network namespace. After a
+    /// signal it counts from zero again.
     pub fn run_frames(&self, frame_count: u32) -> io::Result<()> {
-        sys::run_program(&self.driver, &vec![0; self.frame_bytes], frame_count).map(drop)
+        loop {
+            match sys::run_program(&self.driver, &vec![0; self.frame_bytes], frame_count) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => return result.map(drop),
+            }
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{apply_changes, build_frame, create_data_plane, is_dropped, take_samp
 const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
 const BALANCER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 5];
 
-fn build_automatic_rule(action: Action, matcher: &str) -> FilterChange {
+pub(crate) fn build_automatic_rule(action: Action, matcher: &str) -> FilterChange {
     let rule = Rule::new(
         RuleId::Local(1),
         Origin::Automatic,
@@ -63,7 +63,7 @@ fn build_segment(src_port: u16, tcp_flags: u8) -> PacketHeader {
 }
 
 /// Returns both ends of a new connection to port 80 of the server.
-fn connect_tcp(network: &Network, listener: &TcpListener) -> [TcpStream; 2] {
+pub(crate) fn connect_tcp(network: &Network, listener: &TcpListener) -> [TcpStream; 2] {
     let is_ipv6 = listener.local_addr().unwrap().is_ipv6();
     let address = SocketAddr::new(SERVER_ADDRESSES[usize::from(is_ipv6)].parse().unwrap(), 80);
     let client = network
@@ -73,7 +73,7 @@ fn connect_tcp(network: &Network, listener: &TcpListener) -> [TcpStream; 2] {
     [client, listener.accept().unwrap().0]
 }
 
-fn transfer_bytes(mut sender: &TcpStream, mut receiver: &TcpStream) {
+pub(crate) fn transfer_bytes(mut sender: &TcpStream, mut receiver: &TcpStream) {
     receiver.set_read_timeout(Some(TIMEOUT)).unwrap();
     sender.write_all(&[7; 5000]).unwrap();
     receiver.read_exact(&mut [0; 5000]).unwrap();

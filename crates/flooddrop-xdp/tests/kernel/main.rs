@@ -4,6 +4,7 @@ mod closed_ports;
 mod connections;
 mod counting;
 mod encapsulation;
+mod fast_path;
 mod lifecycle;
 #[path = "../../../flooddrop-filter/tests/model/mod.rs"]
 mod model;

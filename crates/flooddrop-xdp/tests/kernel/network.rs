@@ -49,6 +49,18 @@ impl Network {
         }
     }
 
+    /// Makes the client use a second address of each family.
+    pub(crate) fn add_client_addresses(&self) {
+        let commands = "ip address add 192.0.2.3/24 dev eth0
+                        ip route replace 192.0.2.1 dev eth0 src 192.0.2.3
+                        ip address add 2001:db8::3/64 dev eth0 nodad
+                        ip route replace 2001:db8::1 dev eth0 src 2001:db8::3";
+        self.client.run_commands(commands).unwrap();
+        let commands =
+            "ip route add 192.0.2.3 via 192.0.2.2\nip route add 2001:db8::3 via 2001:db8::2";
+        self.server.run_commands(commands).unwrap();
+    }
+
     /// Returns whether the server has an XDP program.
     pub(crate) fn has_program(&self) -> bool {
         let description = self.server.run_command("ip link show eth0");

@@ -9,8 +9,9 @@ use flooddrop_core::{
     tcp_flags,
 };
 use flooddrop_xdp::XdpDataPlane;
-use flooddrop_xdp::testing::{XdpAction, process_frame};
+use flooddrop_xdp::testing::{XdpAction, process_frame, set_hot_rules};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use crate::model::{
     Generator, ReferenceFilter, build_header, build_upsert, generate_changes, parse_upsert,
@@ -213,6 +214,20 @@ fn kernel_equals_the_reference_after_each_batch_of_changes() {
             changes.extend(generate_changes(&mut generator, id_count));
             reference.apply_changes(&changes);
             apply_changes(&data_plane, changes.drain(..));
+            // Hot rules stay for some batches, which add their rivals and replace them.
+            if generator.rng.random_bool(0.3) {
+                let ids: Vec<_> = reference.rules.keys().copied().collect();
+                set_hot_rules(
+                    &data_plane,
+                    &ids.sample(&mut generator.rng, 12)
+                        .copied()
+                        .collect::<Vec<_>>(),
+                );
+            }
+            if generator.rng.random_bool(0.2) {
+                // A batch without changes rebuilds the prefilter.
+                apply_changes(&data_plane, []);
+            }
             // The retained headers aim at rules that may just have been replaced or removed.
             headers.drain(..headers.len().saturating_sub(40));
             headers.extend(reference.generate_headers(&mut generator, usize::MAX, 120));
@@ -274,8 +289,7 @@ fn flood_gets_the_reference_verdicts_after_its_hot_rules_change() {
         apply_changes(&data_plane, [parse_upsert(1, "dst_port=1", Action::Drop)]);
         for _ in 0..2 {
             assert!((0..100).all(|_| is_dropped(&data_plane, &build_header(1))));
-            take_samples(&data_plane);
-            apply_changes(&data_plane, []);
+            set_hot_rules(&data_plane, &[RuleId::Global(1)]);
         }
         apply_changes(&data_plane, [change]);
         assert!(!is_dropped(&data_plane, &build_header(1)));
@@ -307,6 +321,9 @@ fn no_packet_sees_half_a_batch() {
             &data_plane,
             removals.into_iter().chain(others).chain(replacements),
         );
+        if index % 4 == 1 {
+            set_hot_rules(&data_plane, &[RuleId::Global(2 * index + 2)]);
+        }
     };
     apply_batch(0);
     thread::scope(|scope| {

@@ -1,6 +1,7 @@
 //! P2 and P5 on real packets, while the agent is killed and restarted.
 
-use std::net::UdpSocket;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
@@ -127,6 +128,53 @@ fn verdicts_hold_while_the_agent_restarts_with_a_current_old_or_empty_disk() {
     }
     drop(passing_sender);
     assert!(checker.join().unwrap() > 100);
+}
+
+/// `.ci/upgrade` names the released executable. Without it, this tests a restart.
+#[test]
+#[ignore = "needs root"]
+fn upgrade_keeps_the_pinned_rules_and_flows() {
+    let released =
+        std::env::var("FLOODDROP_PROMISES_RELEASED_BINARY").unwrap_or(EXECUTABLE.to_owned());
+    let mut fleet = KernelFleet::start(released.as_ref(), 1, &XdpSettings::default()).unwrap();
+    let prober = Prober::open(&fleet.network);
+    // Behind DNAT, only the flow table knows the connection.
+    let container = fleet.network.servers[0].create_container("80").unwrap();
+    let listener = container
+        .run_inside(|| TcpListener::bind("10.0.0.2:80"))
+        .unwrap();
+    let connect_client = || TcpStream::connect((SERVICE_ADDRESS, 80));
+    let client = fleet.network.clients.run_inside(connect_client).unwrap();
+    let server = listener.accept().unwrap().0;
+    let exchange_bytes = || {
+        for [mut sender, mut receiver] in [[&client, &server], [&server, &client]] {
+            receiver
+                .set_read_timeout(Some(Duration::from_secs(10)))
+                .unwrap();
+            sender.write_all(b"data").unwrap();
+            receiver.read_exact(&mut [0; 4]).unwrap();
+        }
+    };
+    exchange_bytes();
+    create_rule(&fleet, "drop", "0-9");
+    create_rule(&fleet, "allow", 1);
+    let matcher = json!({"dst_addr": SERVICE_ADDRESS, "protocol": "tcp", "dst_port": 80, "connection": "unknown+new+closed"});
+    let rule = json!({"action": "drop", "match": matcher}).to_string();
+    fleet.send_request(0, "POST", "/v1/rules", &rule).unwrap();
+    EXECUTABLE.clone_into(&mut fleet.executable);
+    std::thread::scope(|scope| {
+        let upgrade = scope.spawn(|| {
+            fleet.kill_node(REPLICA_NODE);
+            fleet.start_node(REPLICA_NODE).unwrap();
+            fleet.restart_agent(0).unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+        });
+        while !upgrade.is_finished() {
+            assert_eq!(prober.list_passing(&[0, 1]), [1]);
+            exchange_bytes();
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    });
 }
 
 #[test]

@@ -6,10 +6,13 @@ use std::net::{TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use flooddrop_core::frame::EXTENSION_HEADERS;
 use flooddrop_core::tcp_flags::{ACK, PSH, SYN};
 use flooddrop_core::{Action, Family, FilterChange, Origin, PacketHeader, Rule, RuleId, protocol};
 use flooddrop_filter::DataPlane;
-use flooddrop_xdp::testing::{FrameTrace, Namespace, TraceRunner, count_instructions};
+use flooddrop_xdp::testing::{
+    FrameTrace, Namespace, TraceRunner, XdpAction, count_instructions, process_frame,
+};
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -25,8 +28,10 @@ use crate::report::{Goal, Report, Series, format_number};
 const TRACE_LENGTH: u32 = 1 << 20;
 /// The agent's work between two runs of this many frames is that of its control loop.
 const RUN_LENGTH: u32 = 1 << 18;
+const LONG_RUN_LENGTH: u32 = 2_000_000;
 /// The agent adapts to a flood within this time.
 const WARM_UP_TIME: Duration = Duration::from_millis(1500);
+const MIN_WARM_UP_RUN_COUNT: usize = 5;
 const INTERPRETED_FRAME_COUNT: usize = 10_000;
 const FLOODED_PORT: u16 = 443;
 /// xdp-filter's 140 ns, divided by the target of each kind of case.
@@ -62,7 +67,7 @@ enum Traffic {
     Benchmark(Trace),
     /// Small packets from random sources to one port, with this protocol and these TCP flags.
     Flood(u8, u8),
-    /// ACKs of the established flows.
+    /// ACKs of the established flows, after an ACK flood.
     Established,
     /// The host's data on those flows.
     Sent,
@@ -194,10 +199,16 @@ impl Arguments {
         } else {
             runners.push(trace.load_egress(&data_plane)?);
         }
-        let start = Instant::now();
-        while start.elapsed() < WARM_UP_TIME {
-            measure_run(&runners[1], &data_plane)?;
+        if case.traffic == Traffic::Established {
+            let frames = workload.generate_frames(ACK_FLOOD);
+            warm_up(
+                &workload
+                    .create_trace(ACK_FLOOD, &frames)?
+                    .load_ingress(&data_plane)?,
+                &data_plane,
+            )?;
         }
+        warm_up(&runners[1], &data_plane)?;
         // The agent's other threads work for the flood too. Only it runs here.
         let (start_ns, initial_totals) = (read_other_threads_ns(), data_plane.get_totals());
         for _ in 0..self.repetitions {
@@ -248,8 +259,55 @@ impl Arguments {
             instruction_count,
         );
         report.add_value(&format!("{name}_agent"), "ns", agent_ns);
+        if let ("stateful_drop" | "challenge", Traffic::Flood(number, tcp_flags)) =
+            (name, case.traffic)
+        {
+            let build_frame = |index| {
+                workload.build_frame(&workload.build_header(u64::MAX - index, number, tcp_flags))
+            };
+            let shares = measure_repetitions(
+                (0..1000).map(build_frame).collect(),
+                &runners[1],
+                &data_plane,
+            )?;
+            for (index, share) in shares.into_iter().enumerate().skip(1) {
+                let name = format!("{name}_clients_passed_by_transmission_{}", index + 1);
+                report.add_value(&name, "share", share);
+                eprintln!("{name}: {share}");
+            }
+        }
         Ok(())
     }
+}
+
+/// Repeats the frames of `clients` after every 14 million of `flood`. Returns the share of the clients
+/// that have passed after each transmission.
+fn measure_repetitions(
+    mut clients: Vec<Vec<u8>>,
+    flood: &TraceRunner,
+    data_plane: &XdpDataPlane,
+) -> Result<Vec<f64>> {
+    let (client_count, mut shares) = (clients.len() as f64, Vec::new());
+    for flood_length in [0, 14_000_000, 14_000_000, 14_000_000_u32] {
+        for _ in 0..flood_length.div_ceil(LONG_RUN_LENGTH) {
+            flood.run_frames(LONG_RUN_LENGTH)?;
+            data_plane.drain_samples(&mut Vec::new());
+        }
+        data_plane.renew_lease();
+        clients.retain(|frame| !matches!(process_frame(data_plane, frame), Ok(XdpAction::Pass)));
+        shares.push(1.0 - clients.len() as f64 / client_count);
+    }
+    Ok(shares)
+}
+
+fn warm_up(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<()> {
+    let start = Instant::now();
+    for _ in
+        (0..).take_while(|count| *count < MIN_WARM_UP_RUN_COUNT || start.elapsed() < WARM_UP_TIME)
+    {
+        measure_run(runner, data_plane)?;
+    }
+    Ok(())
 }
 
 /// Returns the CPU time per frame of one run, and then does the agent's periodic work.
@@ -346,7 +404,7 @@ impl Workload {
                 .collect();
         }
         if traffic == Traffic::ExtensionHeaders {
-            return vec![build_extension_frame()];
+            return (0..1024).map(|_| build_extension_frame(&mut rng)).collect();
         }
         let generate_frame = |_| {
             let index = rng.random_range(0..self.flow_count.max(1));
@@ -414,9 +472,8 @@ impl Workload {
     }
 }
 
-/// Returns a full-size frame with 180 destination options headers.
-fn build_extension_frame() -> Vec<u8> {
-    const DESTINATION_OPTIONS: u8 = 60;
+/// Returns a full-size frame with 180 extension headers of random kinds.
+fn build_extension_frame(rng: &mut SmallRng) -> Vec<u8> {
     let header = PacketHeader {
         length: 1500,
         ..PacketHeader::new([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into(), protocol::UDP)
@@ -424,7 +481,8 @@ fn build_extension_frame() -> Vec<u8> {
     let mut frame = Vec::new();
     flooddrop_core::frame::build_ethernet(&header, &mut frame);
     for _ in 0..180 {
-        let next_header = std::mem::replace(&mut frame[20], DESTINATION_OPTIONS);
+        let next_header =
+            std::mem::replace(&mut frame[20], EXTENSION_HEADERS[rng.random_range(0..8)]);
         frame.splice(54..54, [next_header, 0, 0, 0, 0, 0, 0, 0]);
     }
     frame

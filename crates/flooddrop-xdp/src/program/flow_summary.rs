@@ -1,0 +1,88 @@
+//! Reads and writes the Bloom filters of `fast_path::flow_summary`, for the hash in `packet.flow_hash`.
+
+use super::flow_table::hash_flow;
+use super::{Code, Packet};
+use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, SPARE, at};
+use crate::fast_path::flow_summary::{BIT_SHIFTS, SIDE_OFFSETS, SummaryHeader, SummarySet};
+use crate::layout::MapIndex;
+
+/// Returns the offset of the packet's word within a side.
+fn get_word_offset(packet: Memory<Packet>, set: SummarySet) -> Expression {
+    ((at!(packet.flow_hash) & (set.get_word_count() - 1)) << 2) + set.get_offset()
+}
+
+fn get_bit_index(packet: Memory<Packet>, shift: u32) -> Expression {
+    at!(packet.flow_hash) >> shift & 31
+}
+
+/// Jumps to `may_be_present` unless `set` certainly lacks the hash. It overwrites `offset`.
+pub(super) fn check_absence(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    set: SummarySet,
+    offset: Register,
+    may_be_present: Label,
+) {
+    let header = RESULT.dereference::<SummaryHeader>();
+    code.set(RESULT, Expression::MapValue(MapIndex::Summary as u8));
+    code.set(offset, at!(header.complete_offset));
+    code.jump_if(
+        offset.is_zero().or(offset.is_above(SIDE_OFFSETS[1])),
+        may_be_present,
+    );
+    code.set(
+        SPARE,
+        (get_word_offset(packet, set) + offset + RESULT).load_integer::<u32>(),
+    );
+    // The agent clears a side only after it has selected the other one.
+    code.jump_if(!offset.equals(at!(header.complete_offset)), may_be_present);
+    let [first, second, third] = BIT_SHIFTS.map(|shift| SPARE >> get_bit_index(packet, shift));
+    code.jump_if((first & second & third).has_any_bit(1), may_be_present);
+}
+
+/// Adds the hash to `set` on both sides. It overwrites `bits`.
+pub(super) fn insert_hash(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    set: SummarySet,
+    bits: Register,
+) {
+    code.set(bits, 0);
+    for shift in BIT_SHIFTS {
+        code.set(
+            bits,
+            bits | Expression::from(1) << get_bit_index(packet, shift),
+        );
+    }
+    for side_offset in SIDE_OFFSETS {
+        let offset = get_word_offset(packet, set) + side_offset;
+        code.set(
+            RESULT,
+            offset + Expression::MapValue(MapIndex::Summary as u8),
+        );
+        let word = RESULT.dereference::<u32>();
+        code.run_if(!(word & bits).equals(bits), |code| {
+            code.or_atomically(word, bits);
+        });
+    }
+}
+
+/// Adds the flow of a TCP or UDP packet. It overwrites `scratch`.
+pub(super) fn insert_flow(code: &mut Code, packet: Memory<Packet>, scratch: Register) {
+    code.run_block(|code, done| {
+        code.run_if(packet.is_udp(), |code| {
+            insert_hash(code, packet, SummarySet::UdpFlows, scratch);
+            code.jump(done);
+        });
+        insert_hash(code, packet, SummarySet::TcpFlows, scratch);
+    });
+}
+
+/// Adds the flow of a received SYN or SYN-ACK that has passed. It can create a socket whose
+/// packets leave through another interface.
+pub(super) fn record_received_syn(code: &mut Code, packet: Memory<Packet>) -> Expression {
+    let [value] = code.allocate_registers();
+    hash_flow(code, packet, value);
+    insert_hash(code, packet, SummarySet::TcpFlows, value);
+    0.into()
+}
