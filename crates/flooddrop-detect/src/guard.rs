@@ -1,7 +1,8 @@
 //! Holds another site's automatic rule in observe mode if it would drop legitimate traffic here.
 //!
 //! A server that finds collateral in its own history holds the rule before it drops anything, and
-//! asks the site. The question makes every server hold it until the counts are in.
+//! asks the site. The others hold it only if the counts confirm that: a server that gets a rule late
+//! finds the flood itself in its history, and its question must not stop them from dropping.
 
 pub(crate) mod recent_services;
 
@@ -27,10 +28,12 @@ const MAX_NARROWED_RULE_COUNT: usize = 16;
 
 #[derive(Debug)]
 enum GuardState {
-    /// Held until the site has counted.
+    /// The site has yet to count.
     Questioned {
         candidate: Box<Candidate>,
         next_query_time: MonotonicTime,
+        /// Whether this server has a reason of its own to hold the rule meanwhile.
+        is_held: bool,
     },
     /// Held until a server without a baseline has learned which rules its site holds.
     Unverified,
@@ -55,18 +58,21 @@ pub(crate) struct Guard {
 impl Guard {
     #[inline]
     pub(crate) fn is_held(&self, id: RuleId) -> bool {
-        self.rules
-            .get(&id)
-            .is_some_and(|(state, _)| !matches!(state, GuardState::Cleared))
+        self.rules.get(&id).is_some_and(|(state, _)| match state {
+            GuardState::Questioned { is_held, .. } => *is_held,
+            GuardState::Unverified | GuardState::Held { .. } => true,
+            GuardState::Cleared => false,
+        })
     }
 
-    /// Holds the rule of `candidate`, unless the site has decided on it. This server asks the site
-    /// at `next_query_time`, if there is no verdict by then.
+    /// Questions the rule of `candidate`, unless the site has decided on it. This server asks the
+    /// site at `next_query_time`, if there is no verdict by then.
     fn question_rule(
         &mut self,
         now: MonotonicTime,
         candidate: &Candidate,
         next_query_time: MonotonicTime,
+        is_held: bool,
     ) -> Option<Hold> {
         let rule = candidate.rule?;
         if matches!(
@@ -82,6 +88,7 @@ impl Guard {
             GuardState::Questioned {
                 candidate,
                 next_query_time,
+                is_held,
             },
         )
     }
@@ -92,16 +99,17 @@ impl Guard {
         now: MonotonicTime,
         candidate: &Candidate,
     ) -> Option<Hold> {
-        self.question_rule(now, candidate, now)
+        self.question_rule(now, candidate, now, true)
     }
 
-    /// Holds a rule because a server has asked the site about it.
+    /// Takes note that a server has asked the site about a rule, which stays in its mode.
     pub(crate) fn record_query(
         &mut self,
         now: MonotonicTime,
         candidate: &Candidate,
     ) -> Option<Hold> {
-        self.question_rule(now, candidate, now + RETRY_INTERVAL)
+        let is_held = self.is_held(candidate.rule?);
+        self.question_rule(now, candidate, now + RETRY_INTERVAL, is_held)
     }
 
     pub(crate) fn record_verdict(
@@ -131,6 +139,9 @@ impl Guard {
     pub(crate) fn record_unchecked_rule(&mut self, now: MonotonicTime, rule: RuleId) {
         if self.site_holds.binary_search(&rule).is_ok() {
             self.record_verdict(now, rule, true);
+        } else if let Some((GuardState::Questioned { is_held, .. }, _)) = self.rules.get_mut(&rule)
+        {
+            *is_held = true;
         } else if !self.is_verified {
             (self.rules.entry(rule)).or_insert((GuardState::Unverified, now));
         }
@@ -196,6 +207,7 @@ impl Guard {
                 GuardState::Questioned {
                     candidate,
                     next_query_time,
+                    ..
                 } if *next_query_time <= now => Some(&**candidate),
                 _ => None,
             })

@@ -69,6 +69,22 @@ fn rule_with_collateral_within_the_limits_is_enforced() {
 }
 
 #[test]
+fn question_of_one_server_does_not_interrupt_the_others() {
+    let mut site = TestSite::with_web_baseline(6, Policy::default());
+    site.add_flow(2e4, RANDOM_UDP).server = Some(3);
+    site.run_for(1300);
+    assert_eq!(
+        install_foreign_rule(&mut site, "dst_addr=198.18.0.1 protocol=udp"),
+        1
+    );
+    for _ in 0..100 {
+        site.run_for(1);
+        assert!(count_holds(&mut site) <= 1);
+    }
+    assert_eq!(count_holds(&mut site), 0);
+}
+
+#[test]
 fn rule_is_enforced_where_its_flood_has_run_below_the_threshold() {
     let mut site = TestSite::with_web_baseline(6, Policy::default());
     site.add_flow(2e5, RANDOM_UDP);
