@@ -1,5 +1,6 @@
 //! Scenario files: a fleet, its traffic and its faults.
 
+mod basic_source;
 mod fault;
 mod key;
 mod syntax;

@@ -122,12 +122,21 @@ fn the_full_size_scenario_keeps_its_faults_with_smaller_sites() {
             ..ScenarioOverrides::default()
         };
         let source = ScenarioSource::read_file(&path, overrides).unwrap();
+        let scenario = Scenario::parse(&source).unwrap();
         let Scenario {
             topology, faults, ..
-        } = Scenario::parse(&source).unwrap();
+        } = &scenario;
         let outages = faults.iter().filter_map(Fault::get_scheduled_outage);
         let descriptions = outages.map(|outage| topology.describe_nodes(&outage.nodes));
         assert_eq!(descriptions.collect::<Vec<_>>(), expected);
+
+        let text = scenario.build_basic_source(&source).unwrap().text;
+        assert!(!text.contains("server_fraction"));
+        let basic = Scenario::parse_text(&text).unwrap();
+        assert_eq!(
+            (basic.topology, &basic.faults[..]),
+            (*topology, &faults[..1])
+        );
     }
 }
 

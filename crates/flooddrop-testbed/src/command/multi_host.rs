@@ -28,6 +28,9 @@ pub struct PrepareArguments {
     /// The nodes of a host take two consecutive ports each, from this one. The first host takes one more
     #[arg(long, value_name = "PORT", default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
+    /// Test an upgrade: each node runs this executable of the previous release until a fault restarts it
+    #[arg(long, value_name = "FILE")]
+    initial_executable: Option<PathBuf>,
     #[command(flatten)]
     overrides: ScenarioOverrides,
 }
@@ -40,6 +43,10 @@ impl PrepareArguments {
             (self.placement).assign_ports(scenario.topology, self.first_port)?;
         let mut plan = RunPlan::new(source);
         plan.coordinator = Some(coordinator);
+        plan.initial_executable = self
+            .initial_executable
+            .map(std::path::absolute)
+            .transpose()?;
         let directory = RunDirectory::new(&self.directory)?;
         directory.prepare_run(plan, &scenario, &self.placement, &ports)?;
         println!(

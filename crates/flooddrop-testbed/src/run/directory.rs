@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -54,6 +54,9 @@ pub(crate) struct RunPlan {
     /// `None` for a run on this machine alone.
     #[serde(default)]
     pub(crate) coordinator: Option<CoordinatorPlan>,
+    /// What each node runs until its first restart, in place of the launcher's executable.
+    #[serde(default)]
+    pub(crate) initial_executable: Option<PathBuf>,
 }
 
 impl RunPlan {
@@ -65,6 +68,7 @@ impl RunPlan {
             packet_interval_ms: 0,
             data_plane: DataPlaneKind::Memory,
             coordinator: None,
+            initial_executable: None,
         }
     }
 }
@@ -123,6 +127,22 @@ impl RunDirectory {
     pub(crate) fn save_plan(&self, mut plan: RunPlan, agent_count: usize) -> anyhow::Result<()> {
         plan.packet_interval_ms = choose_packet_interval_ms(agent_count);
         self.write_json_file(PLAN_FILE, &plan)
+    }
+
+    /// Returns a directory with the same records, and a plan that the previous release can read.
+    pub(super) fn prepare_initial_directory(&self, scenario: &Scenario) -> anyhow::Result<Self> {
+        let mut plan = self.load_plan()?;
+        plan.source = scenario.build_basic_source(&plan.source)?;
+        let directory = Self::new(&self.path.join("initial"))?;
+        directory.write_json_file(PLAN_FILE, &plan)?;
+        let link = directory.path.join("records");
+        // Hosts on loopback share the directory.
+        match std::os::unix::fs::symlink("../records", &link) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                Err(error).with_context(|| format!("cannot create {}", link.display()))
+            }
+            _ => Ok(directory),
+        }
     }
 
     pub(crate) fn load_plan(&self) -> anyhow::Result<RunPlan> {

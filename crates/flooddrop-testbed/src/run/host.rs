@@ -1,6 +1,7 @@
 //! One host's part of a run: it starts its nodes, injects their faults and sends their churn.
 
 use std::net::IpAddr;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -53,7 +54,14 @@ impl<'a> HostRun<'a> {
         host_ip: IpAddr,
         mut condition: StartCondition<'_>,
     ) -> anyhow::Result<Self> {
-        let mut fleet = ProcessFleet::new(load_manifest(directory, scenario)?);
+        let mut manifest = FleetManifest::load(&directory.path)?;
+        set_commands(
+            &mut manifest,
+            scenario,
+            &std::env::current_exe()?,
+            directory,
+        );
+        let mut fleet = ProcessFleet::new(manifest);
         let is_local = |node: &usize| fleet.manifest.nodes[*node].peer_address.ip() == host_ip;
         let local_nodes: Vec<_> = scenario.topology.nodes().filter(is_local).collect();
         ensure!(
@@ -83,8 +91,23 @@ impl<'a> HostRun<'a> {
             clock
         } else {
             progress.print_line(&format!("Starting {} nodes", local_nodes.len()));
+            if let Some(executable) = directory.load_plan()?.initial_executable {
+                let initial_directory = directory.prepare_initial_directory(scenario)?;
+                set_commands(
+                    &mut fleet.manifest,
+                    scenario,
+                    &executable,
+                    &initial_directory,
+                );
+            }
             start_new_fleet(&mut fleet, scenario, &local_nodes, &mut condition).await?
         };
+        set_commands(
+            &mut fleet.manifest,
+            scenario,
+            &std::env::current_exe()?,
+            directory,
+        );
         directory.save_clock(host_ip, clock)?;
         let description = HostDescription {
             address: host_ip,
@@ -308,19 +331,25 @@ async fn record_elections(node: usize, api_url: String, client: ApiClient, sende
     }
 }
 
-/// Loads the manifest, with commands that use this host's executable and give agents a generator.
-fn load_manifest(directory: &RunDirectory, scenario: &Scenario) -> anyhow::Result<FleetManifest> {
-    let mut manifest = FleetManifest::load(&directory.path)?;
-    let executable = std::env::current_exe()?.display().to_string();
+/// Makes the nodes run `executable`, and gives each agent a generator for the run in `directory`.
+fn set_commands(
+    manifest: &mut FleetManifest,
+    scenario: &Scenario,
+    executable: &Path,
+    directory: &RunDirectory,
+) {
     for (node, entry) in manifest.nodes.iter_mut().enumerate() {
-        entry.command[0].clone_from(&executable);
+        entry.command[0] = executable.display().to_string();
         if scenario.topology.agents().contains(&node) {
-            "testbed-agent".clone_into(&mut entry.command[1]);
-            entry.command.extend([
-                format!("--directory={}", directory.path.display()),
-                format!("--node={node}"),
-            ]);
+            entry.command.splice(
+                1..,
+                [
+                    "testbed-agent".to_owned(),
+                    format!("--config={}", entry.config_file.display()),
+                    format!("--directory={}", directory.path.display()),
+                    format!("--node={node}"),
+                ],
+            );
         }
     }
-    Ok(manifest)
 }
