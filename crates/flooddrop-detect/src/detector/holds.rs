@@ -150,6 +150,13 @@ impl Detector {
                 .holds
                 .extend(self.guard.record_verdict(round.now, id, is_held));
             released.extend((!is_held).then_some(counted));
+            // Enforcing the rule removes only the last seconds of its flood from the history. The
+            // rest would count as collateral once a server that missed this verdict asks again.
+            if !is_held && let onset_age_ms @ 1.. = counted.get_onset_age_ms() {
+                let selector = &counted.candidate.selector;
+                (self.samples)
+                    .forget_flood(round.now, onset_age_ms, |header| selector.matches(header));
+            }
             let Some(rule) = round.rules.get_rule(id) else {
                 continue;
             };

@@ -185,3 +185,26 @@ fn earlier_burst_from_an_amplifier_port_holds_a_rule_if_its_sources_repeat() {
         assert_eq!(count_holds(&mut site), expected_count, "sources: {sources}");
     }
 }
+
+#[test]
+fn rule_that_a_slow_site_has_cleared_is_cleared_by_a_second_count() {
+    for delay_ms in [1900, 2300, 2700] {
+        let mut site = TestSite::new(6);
+        site.add_flow(6e5, WEB);
+        site.run_for(30_000);
+        site.round_duration_ms = 700;
+        let carpet = "dst_addr = '198.18.0.0/22'; dst_port = '444-65535'";
+        site.add_flow(1e5, &override_fields(RANDOM_UDP, carpet));
+        site.run_for(delay_ms);
+        install_foreign_rule(&mut site, "dst_addr=198.18.0.0/22 protocol=udp");
+        site.run_for(4500);
+        assert_eq!(count_holds(&mut site), 0);
+        // The servers now check the rule as if it had only just arrived.
+        for detector in &mut site.detectors {
+            detector.handle_rule_removed(site.table.rules[0].id);
+        }
+        count_holds(&mut site);
+        site.run_for(6000);
+        assert_eq!(count_holds(&mut site), 0, "delay_ms: {delay_ms}");
+    }
+}
