@@ -3,6 +3,7 @@
 use flooddrop_core::{Field, Fragment, PacketHeader, protocol};
 use itertools::Itertools;
 
+use super::Signal;
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use super::senders::FIRST_EPHEMERAL_PORT;
 use crate::contrast::label_new_headers;
@@ -16,7 +17,7 @@ use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_
 /// greatest, and the most that all fields get together.
 const FIELD_POINTS: u64 = 5;
 const ALL_LENGTHS_POINTS: u64 = 11;
-pub(super) const MAX_GENERATED_POINTS: u8 = 13;
+const MAX_GENERATED_POINTS: u64 = Signal::GeneratedFields.get_weight().points as u64;
 /// A keepalive is up to this many bytes shorter than the shortest usual datagrams of its service.
 const MAX_KEEPALIVE_DEFICIT: u128 = 20;
 /// Stacks scale their windows to stay below this, whereas random ones fill the field.
@@ -209,7 +210,7 @@ impl VectorSample<'_> {
         let repeated_request =
             self.measure_long_flows() * u64::from(self.is_tcp() && self.large_crowd == 0);
         multiply_strengths([
-            ((content + stack) / u64::from(MAX_GENERATED_POINTS)).min(100),
+            ((content + stack) / MAX_GENERATED_POINTS).min(100),
             100 - repeated_request,
         ])
         .max(self.measure_shared_port(&usual))
@@ -327,7 +328,7 @@ impl VectorSample<'_> {
         multiply_strengths([constancy, 100 - known_clients]) * FIELD_POINTS
             + multiply_strengths([constancy, self.large_crowd, 100 - self.established])
                 * u64::from(is_large)
-                * (u64::from(MAX_GENERATED_POINTS) - FIELD_POINTS)
+                * (MAX_GENERATED_POINTS - FIELD_POINTS)
     }
 
     /// Returns the points of the payloads, in hundredths.
@@ -345,7 +346,7 @@ impl VectorSample<'_> {
         {
             0
         } else if get_percent(self.headers, protocols::has_filler) > 50 {
-            u64::from(MAX_GENERATED_POINTS) - FIELD_POINTS
+            MAX_GENERATED_POINTS - FIELD_POINTS
         } else {
             FIELD_POINTS * u64::from(is_replayed || !self.reference.service.is_empty())
         };

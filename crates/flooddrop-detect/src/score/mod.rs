@@ -2,16 +2,19 @@
 
 mod addresses;
 mod conversation;
+mod encoding;
 mod fields;
 mod packets;
 mod sample;
 mod senders;
+mod signal;
 
 use flooddrop_core::{EvidenceFactor, Field, PacketHeader, protocol};
 use serde::{Deserialize, Serialize};
 
-use self::fields::MAX_GENERATED_POINTS;
 use self::sample::{VectorSample, multiply_strengths};
+pub(crate) use self::signal::Signal;
+use self::signal::{ABSENT_EVIDENCE, OVERRIDES};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
 use crate::statistics::get_percent;
@@ -20,149 +23,37 @@ use crate::vectors::{Baseline, Vector};
 /// The highest strength of [`Signal::SmallSample`] that the vote of several sites makes up for: 60 headers.
 const MAX_WAIVED_STRENGTH: u64 = 70;
 
-/// One kind of evidence for or against a flood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Signal {
-    NoConnection,
-    NoSession,
-    Established,
-    Malformed,
-    Reflection,
-    OrphanFragments,
-    Portless,
-    PortScatter,
-    OneSided,
-    SeparateSenders,
-    GeneratedFields,
-    StreamData,
-    FlowChurn,
-    RandomPorts,
-    ImpossibleTtl,
-    TtlMismatch,
-    UnusedDestinations,
-    UnroutableSources,
-    UnrepeatedSources,
-    UnusualStacks,
-    LongFlows,
-    NewShape,
-    OutOfRange,
-    MixChange,
+/// Signals have tags below this.
+const TAG_COUNT: usize = 48;
+
+/// Why a vector is no flood, whatever its points.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Veto {
+    /// The site is starting up, and a steady service may have the same signals. An onset lifts this.
     NoBaseline,
-    SmallSample,
+    /// The traffic was normal at a server that is now absent.
+    MovedBetweenServers,
 }
 
-/// What a signal contributes to the score.
-struct SignalWeight {
-    name: &'static str,
-    /// The points at full strength.
-    weight: i32,
-    /// The percentage of the points that is lost if the rest of the service changes with the vector.
-    /// The vector is then a slice of a conversation, and how it was selected explains the signal.
-    mix_discount: i32,
+/// The evidence about one vector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Score {
+    /// In percent, by tag. A later release's signals are forwarded, but have no points here.
+    strengths: [u8; TAG_COUNT],
+    pub(crate) veto: Option<Veto>,
+    /// Whether the score is encoded with tags, which needs feature level 4.
+    pub(crate) is_tagged: bool,
 }
 
-const fn define_signal(name: &'static str, weight: i32, mix_discount: i32) -> SignalWeight {
-    SignalWeight {
-        name,
-        weight,
-        mix_discount,
+impl Default for Score {
+    fn default() -> Self {
+        Self {
+            strengths: [0; TAG_COUNT],
+            veto: None,
+            is_tagged: false,
+        }
     }
 }
-
-/// In the order of [`Signal`].
-const DEFINITIONS: [SignalWeight; Signal::SmallSample as usize + 1] = [
-    define_signal("no_connection", 18, 0),
-    define_signal("no_session", 13, 75),
-    define_signal("established", -12, 0),
-    define_signal("malformed", 16, 0),
-    define_signal("reflection", 16, 60),
-    define_signal("orphan_fragments", 16, 100),
-    define_signal("portless", 13, 0),
-    define_signal("port_scatter", 14, 0),
-    define_signal("one_sided", 9, 100),
-    define_signal("separate_senders", 2, 0),
-    define_signal("generated_fields", MAX_GENERATED_POINTS as i32, 75),
-    define_signal("stream_data", -8, 0),
-    define_signal("flow_churn", 14, 100),
-    define_signal("random_ports", 10, 100),
-    define_signal("impossible_ttl", 10, 25),
-    define_signal("ttl_mismatch", 14, 50),
-    define_signal("unused_destinations", 14, 0),
-    define_signal("unroutable_sources", 14, 50),
-    define_signal("unrepeated_sources", 6, 0),
-    define_signal("unusual_stacks", 6, 50),
-    define_signal("long_flows", -3, 0),
-    define_signal("new_shape", 9, 100),
-    define_signal("out_of_range", 5, 100),
-    define_signal("mix_change", -2, 0),
-    define_signal("no_baseline", -30, 0),
-    define_signal("small_sample", -3, 0),
-];
-
-/// Signals that count only as far as none of the others does, which contradict them or include them.
-const OVERRIDES: [(Signal, &[Signal]); 5] = [
-    (Signal::PortScatter, &[Signal::Reflection]),
-    (
-        Signal::StreamData,
-        &[
-            Signal::FlowChurn,
-            Signal::RandomPorts,
-            Signal::NoConnection,
-            Signal::NoSession,
-            Signal::Portless,
-            Signal::UnusedDestinations,
-        ],
-    ),
-    (
-        Signal::LongFlows,
-        &[
-            Signal::Malformed,
-            Signal::GeneratedFields,
-            Signal::Reflection,
-            Signal::Portless,
-            Signal::OrphanFragments,
-            Signal::NoSession,
-        ],
-    ),
-    (Signal::Portless, &[Signal::Reflection]),
-    (Signal::RandomPorts, &[Signal::FlowChurn]),
-];
-
-/// Each kind of evidence that is absent from a vector, and how an alert says so.
-const ABSENT_EVIDENCE: [(&[Signal], &str); 5] = [
-    (
-        &[Signal::NoConnection, Signal::NoSession],
-        "Connection state is unknown, or does not show that the packets are unwanted.",
-    ),
-    (
-        &[Signal::NewShape],
-        "The service has no history, has had such packets before, or grew as a whole.",
-    ),
-    (
-        &[Signal::Malformed, Signal::Reflection],
-        "The packets are valid, and are not reflected replies.",
-    ),
-    (
-        &[Signal::OneSided, Signal::OrphanFragments],
-        "No part of the conversation is known to be missing.",
-    ),
-    (
-        &[
-            Signal::FlowChurn,
-            Signal::RandomPorts,
-            Signal::ImpossibleTtl,
-            Signal::TtlMismatch,
-            Signal::UnroutableSources,
-            Signal::UnrepeatedSources,
-            Signal::UnusualStacks,
-        ],
-        "The senders look like real clients.",
-    ),
-];
-
-/// The strength of each signal, in percent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Score([u8; DEFINITIONS.len()]);
 
 impl Score {
     /// Measures the signals of `vector`, which is a part of `shared`. The site's counts add the rest.
@@ -231,16 +122,16 @@ impl Score {
             score.weaken_signal(signal, strongest.unwrap_or(0));
         }
         if baseline.is_starting_up && !score.has_evidence_without_baseline(&sample) {
-            score.set_strength(Signal::NoBaseline, 100);
+            score.veto = Some(Veto::NoBaseline);
         }
-        // Fields that a steady service may have count if the site finds an onset, which clears `NoBaseline`.
+        // Fields that a steady service may have count if the site finds an onset.
         if sample.may_be_steady && !score.is_flood() {
             sample.may_be_steady = false;
             let strength = sample.measure_generated_fields();
             if strength > score.get_strength(Signal::GeneratedFields) {
                 score.set_strength(Signal::GeneratedFields, strength);
                 score.weaken_signal(Signal::LongFlows, strength);
-                score.set_strength(Signal::NoBaseline, 100);
+                score.veto = Some(Veto::NoBaseline);
             }
         }
         score
@@ -249,7 +140,7 @@ impl Score {
     /// Returns whether any signal is one that no steady service has. Any service may have unusual
     /// senders, or one constant field.
     fn has_evidence_without_baseline(&self, sample: &VectorSample) -> bool {
-        let has_generated_field = self.get_centipoints(Signal::GeneratedFields as usize) >= 400;
+        let has_generated_field = self.get_centipoints(Signal::GeneratedFields) >= 400;
         let has_spoofed_sources =
             self.has_any(&[Signal::UnrepeatedSources, Signal::UnroutableSources]);
         // Subscribers, and the small services of many addresses, receive packets at all ports too.
@@ -297,11 +188,11 @@ impl Score {
     }
 
     pub(crate) fn get_strength(&self, signal: Signal) -> u64 {
-        self.0[signal as usize].min(100).into()
+        self.strengths[signal as usize].min(100).into()
     }
 
     pub(crate) fn set_strength(&mut self, signal: Signal, percent: u64) {
-        self.0[signal as usize] = percent.min(100).to_le_bytes()[0];
+        self.strengths[signal as usize] = percent.min(100).to_le_bytes()[0];
     }
 
     /// Reduces the strength of `signal` by `percent` of itself.
@@ -312,18 +203,29 @@ impl Score {
         );
     }
 
-    /// Returns the points of the signal at `index`, in hundredths.
-    fn get_centipoints(&self, index: usize) -> i32 {
-        let get_percent = |index: usize| i32::from(self.0[index].min(100));
-        let discount =
-            DEFINITIONS[index].mix_discount * get_percent(Signal::MixChange as usize) / 100;
-        DEFINITIONS[index].weight * get_percent(index) * (100 - discount) / 100
+    /// Returns the points of `signal`, in hundredths.
+    fn get_centipoints(&self, signal: Signal) -> i32 {
+        let get_percent = |signal: Signal| i32::from(self.strengths[signal as usize].min(100));
+        let weight = signal.get_weight();
+        let discount = weight.mix_discount * get_percent(Signal::MixChange) / 100;
+        weight.points * get_percent(signal) * (100 - discount) / 100
     }
 
-    pub(crate) fn sum_centipoints(&self) -> i32 {
-        (0..DEFINITIONS.len())
-            .map(|index| self.get_centipoints(index))
+    fn sum_signals(&self) -> i32 {
+        Signal::ALL
+            .iter()
+            .map(|signal| self.get_centipoints(*signal))
             .sum()
+    }
+
+    /// Returns the points that count toward a verdict, in hundredths. Under a veto, none do.
+    pub(crate) fn sum_centipoints(&self) -> i32 {
+        self.veto.map_or_else(|| self.sum_signals(), |_| 0)
+    }
+
+    /// Returns a key that sorts the likeliest floods first.
+    pub(crate) fn get_rank(&self) -> (bool, i32) {
+        (self.veto.is_some(), -self.sum_signals())
     }
 
     /// Returns whether the evidence suffices for a rule.
@@ -357,18 +259,19 @@ impl Score {
 
     /// Returns whether the site's counts could still make this a flood.
     pub(crate) fn may_become_flood(mut self) -> bool {
-        self.set_strength(Signal::NoBaseline, 0);
+        self.veto = None;
         self.waive_sample_size(false);
         self.is_flood()
     }
 
     /// Returns the signals that contribute at least half a point, strongest first.
     pub fn list_factors(&self) -> Vec<EvidenceFactor> {
-        let mut factors: Vec<_> = (DEFINITIONS.iter().enumerate())
-            .map(|(index, definition)| {
-                let centipoints = self.get_centipoints(index);
+        let mut factors: Vec<_> = Signal::ALL
+            .iter()
+            .map(|signal| {
+                let centipoints = self.get_centipoints(*signal);
                 EvidenceFactor {
-                    name: definition.name.into(),
+                    name: signal.get_weight().name.into(),
                     points: (centipoints + 50 * centipoints.signum()) / 100,
                 }
             })
@@ -381,15 +284,24 @@ impl Score {
     /// Returns sentences that say why this is no flood.
     pub(crate) fn describe_missing_evidence(&self) -> Vec<String> {
         let points: i32 = self.list_factors().iter().map(|factor| factor.points).sum();
-        let total = format!(
-            "The evidence scores {} points, and a rule needs {}.",
-            points.min(PARAMETERS.flood_points - 1),
-            PARAMETERS.flood_points
-        );
+        let total = match self.veto {
+            Some(Veto::NoBaseline) => {
+                "The site has no baseline yet, and a steady service may send such packets."
+                    .to_owned()
+            }
+            Some(Veto::MovedBetweenServers) => {
+                "This traffic was normal at a server that has left the site.".to_owned()
+            }
+            None => format!(
+                "The evidence scores {} points, and a rule needs {}.",
+                points.min(PARAMETERS.flood_points - 1),
+                PARAMETERS.flood_points
+            ),
+        };
         let absent = ABSENT_EVIDENCE.iter().filter(|(signals, _)| {
             signals
                 .iter()
-                .all(|signal| self.get_centipoints(*signal as usize) < 200)
+                .all(|signal| self.get_centipoints(*signal) < 200)
         });
         std::iter::once(total)
             .chain(absent.map(|(_, text)| (*text).to_owned()))

@@ -9,7 +9,7 @@ use crate::candidate::Mitigation;
 use crate::history::{MIN_BASELINE_MS, SEGMENT_COUNT, SegmentCounts};
 use crate::parameters::PARAMETERS;
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW, WINDOWS_MS, WindowRates};
-use crate::score::{MixClass, Score, Signal};
+use crate::score::{MixClass, Score, Signal, Veto};
 use crate::volume::scale_count;
 
 /// A vector with few samples waits at most this long for more.
@@ -165,10 +165,10 @@ impl CountedCandidate<'_> {
         }
         // A vector that began after the site's other traffic has an onset, even without a baseline.
         if self.counts.max_age_ms < self.counts.span_ms.min(MIN_BASELINE_MS) * 7 / 8 {
-            score.set_strength(Signal::NoBaseline, 0);
+            score.veto = None;
         }
         if self.has_moved_between_servers() {
-            score.set_strength(Signal::NoBaseline, 100);
+            score.veto = Some(Veto::MovedBetweenServers);
         }
         // Where the victim's ICMP messages have always looked like these, their type alone is no evidence.
         let matched_count = self.sum_baseline(&self.counts.matched_baseline);

@@ -51,7 +51,7 @@ impl CountedCandidate<'_> {
             other => format!("{other:?}"),
         };
         format!(
-            "{outcome}: {} ({} destinations, {} sources) {}; {} pps; baseline {} of {}; attempt {}; {} points: {}",
+            "{outcome}: {} ({} destinations, {} sources) {}; {} pps; baseline {} of {}; attempt {}; {} points{}: {}",
             self.candidate.get_victim(),
             destinations.len(),
             sources.len(),
@@ -61,6 +61,9 @@ impl CountedCandidate<'_> {
             self.sum_baseline(&self.counts.victim_baseline),
             self.candidate.attempt_count,
             score.sum_centipoints() / 100,
+            score
+                .veto
+                .map_or_else(String::new, |veto| format!(" ({veto:?})")),
             score
                 .list_factors()
                 .iter()
