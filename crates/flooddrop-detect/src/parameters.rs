@@ -108,6 +108,12 @@ pub(crate) struct Parameters {
     pub(crate) repeated_source_share: Ramp,
     /// The part of the port space that the middle 80% of the destination ports span.
     pub(crate) port_span_share: Ramp,
+    /// The share of SYNs, resets and FINs in a service's new packets, above twice the clients' share.
+    pub(crate) control_surplus_share: Ramp,
+    /// The clients' share of those is taken to be at least this.
+    pub(crate) min_usual_control_percent: u64,
+    /// The pairs of headers with one source from which no repeated flow shows that there is no connection pool.
+    pub(crate) source_pair_count: Ramp,
     /// The change in the rest of a service, relative to a vector's excess, that makes the vector
     /// part of a conversation: for full-size TCP segments and fragments, for TCP control packets,
     /// and for all other packets.
@@ -124,6 +130,10 @@ pub(crate) struct Parameters {
     pub(crate) margin_leak_ppm: u64,
     /// A smaller remainder of a dropped flood gets no rule, unless it is near the threshold itself.
     pub(crate) min_remainder_ppm: u64,
+    /// The headers with one combination of TCP flags that show its constants, and the share that has them.
+    pub(crate) min_flag_group_count: usize,
+    /// The share of a flood, or of one such group, that a list or a constant must cover.
+    pub(crate) flag_group_percent: u64,
 }
 
 pub(crate) const PARAMETERS: Parameters = Parameters {
@@ -169,6 +179,9 @@ pub(crate) const PARAMETERS: Parameters = Parameters {
     low_port_share: Ramp(15, 35),
     repeated_source_share: Ramp(1, 4),
     port_span_share: Ramp(42, 62),
+    control_surplus_share: Ramp(4, 12),
+    min_usual_control_percent: 8,
+    source_pair_count: Ramp(1000, 3000),
     mix_change_shares: [Ramp(2, 5), Ramp(50, 200), Ramp(8, 40)],
 
     victim_collateral_ppm: 8000,
@@ -176,6 +189,8 @@ pub(crate) const PARAMETERS: Parameters = Parameters {
     flow_collateral_ppm: 30_000,
     margin_leak_ppm: 7000,
     min_remainder_ppm: 8000,
+    min_flag_group_count: 5,
+    flag_group_percent: 85,
 };
 
 #[cfg(test)]

@@ -46,6 +46,8 @@ pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
 ];
 /// The lengths of their SYNs, without the IP header.
 pub(crate) const CLIENT_SYN_LENGTHS: RangeInclusive<u16> = 28..=44;
+/// Those of any stack, which sends at least the maximum segment size.
+pub(crate) const STACK_SYN_LENGTHS: RangeInclusive<u16> = 24..=44;
 /// The first TTL of each band. The odd bands are within 43 hops of an initial TTL.
 const TTL_BAND_STARTS: [u8; 5] = [21, 65, 85, 129, 212];
 /// The band of hosts whose initial TTL is 255: routers, a few devices, and packet generators.
@@ -79,6 +81,11 @@ const REFLECTED_PAYLOADS: [PayloadPattern; 9] = [
 ];
 /// An NTP server's reply (mode 4). With NTS it is as large as the request.
 const NTP_SERVER_PAYLOAD: PayloadPattern = (0x3fe0_0000, 0x2400_0000);
+/// The port and header of requests that begin with a constant of the client's software.
+const REQUEST_HEADERS: [(u16, PayloadPattern); 2] = [
+    (123, (0x3f00_0000, 0x1b00_0000)), // NTP 3, client mode
+    (123, (0x3f00_0000, 0x2300_0000)), // NTP 4, client mode
+];
 /// RTP and RTCP.
 const RTP_PAYLOAD: PayloadPattern = (0xc000_0000, 0x8000_0000);
 /// The bits of a GRE header that are zero in RFC 2784, with keys (RFC 2890) and in PPTP (RFC 2637).
@@ -365,10 +372,14 @@ pub(crate) fn is_single_exchange(header: &PacketHeader) -> bool {
     is_udp_to(header, &SINGLE_EXCHANGE_PORTS)
 }
 
+pub(crate) const fn has_tls_data(header: &PacketHeader) -> bool {
+    header.payload_prefix >> 8 == TLS_DATA_PREFIX
+}
+
 /// Returns whether `header` looks like the data of a transfer or a media stream.
 pub(crate) fn is_stream_data(header: &PacketHeader) -> bool {
     if PacketKind::from_header(header).is_segment() {
-        return header.length >= MIN_FULL_LENGTH || header.payload_prefix >> 8 == TLS_DATA_PREFIX;
+        return header.length >= MIN_FULL_LENGTH || has_tls_data(header);
     }
     let has_short_header = has_udp_payload(header, &[SHORT_HEADER_PAYLOAD])
         && [header.src_port, header.dst_port]
@@ -393,6 +404,12 @@ pub(crate) fn is_padded_opening_packet(header: &PacketHeader) -> bool {
 /// Returns whether `header` is syslog from the port of that protocol, which has no replies.
 pub(crate) fn is_from_syslog(header: &PacketHeader) -> bool {
     header.src_port == 514 && has_udp_payload(header, &[SYSLOG_PAYLOAD])
+}
+
+/// Returns whether `header` is a valid request that begins with a constant of its client's software.
+pub(crate) fn has_request_header(header: &PacketHeader) -> bool {
+    (REQUEST_HEADERS.iter())
+        .any(|(port, pattern)| header.dst_port == *port && has_udp_payload(header, &[*pattern]))
 }
 
 pub(crate) fn is_dns_query(header: &PacketHeader) -> bool {

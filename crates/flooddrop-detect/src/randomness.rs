@@ -5,16 +5,19 @@ use flooddrop_core::Field;
 use crate::dimension::Dimension;
 use crate::statistics::{Headers, count_values};
 
+/// The scaled Kolmogorov-Smirnov distance that a sample of its own distribution exceeds once in 300 times.
+const KOLMOGOROV_QUANTILE: f64 = 1.8;
+
 /// Returns whether the lengths are evenly spread over a wide range. Real protocols have typical sizes.
 pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
     let lengths = Dimension::Field(Field::Length).sort_values(headers);
     let Some((low, high)) = lengths.first().zip(lengths.last()) else {
         return false;
     };
-    // The Kolmogorov-Smirnov distance that a uniform sample exceeds once in 300 times.
     let (count, width) = (lengths.len() as f64, (high - low) as f64);
     let is_near_uniform = |(index, length): (usize, &u128)| {
-        ((length - low) as f64 / width - index as f64 / count).abs() < 0.02 + 1.8 / count.sqrt()
+        ((length - low) as f64 / width - index as f64 / count).abs()
+            < 0.02 + KOLMOGOROV_QUANTILE / count.sqrt()
     };
     width >= 600.0 && lengths.iter().enumerate().all(is_near_uniform)
 }
@@ -27,4 +30,16 @@ pub(crate) fn has_random_windows(syns: &Headers) -> bool {
 /// Returns whether the first four bits of the payloads take more values than QUIC's 13.
 pub(crate) fn has_random_payloads(headers: &Headers) -> bool {
     count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
+}
+
+/// Returns whether `left` and `right`, which are not empty, may have the same distribution of `field`.
+pub(crate) fn have_same_distribution(field: Field, left: &Headers, right: &Headers) -> bool {
+    let [left, right] = [left, right].map(|headers| Dimension::Field(field).sort_values(headers));
+    let get_share = |values: &[u128], limit: u128| {
+        values.partition_point(|value| *value <= limit) as f64 / values.len() as f64
+    };
+    let max_distance =
+        KOLMOGOROV_QUANTILE * (1.0 / left.len() as f64 + 1.0 / right.len() as f64).sqrt();
+    (left.iter().chain(&right))
+        .all(|limit| (get_share(&left, *limit) - get_share(&right, *limit)).abs() < max_distance)
 }

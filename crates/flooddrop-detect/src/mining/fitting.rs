@@ -14,7 +14,8 @@ use super::essential::{
 };
 use super::exclusion::exclude_services;
 use super::shape::{
-    MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_partitions, restrict_initial_ttl,
+    MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_flag_groups, list_partitions,
+    restrict_initial_ttl,
 };
 use crate::candidate::Selector;
 use crate::dimension::Dimension;
@@ -173,6 +174,16 @@ impl Fitter<'_> {
 
     /// Returns the best draft for `wide` that names no sources.
     fn select_draft(&self, wide: &Match) -> Draft {
+        if let Some(groups) = list_flag_groups(wide, self.flood) {
+            // Later rounds add the groups that had too few headers.
+            let draft = self.measure_draft(groups, &self.at_victim);
+            if draft.collateral_count == 0 {
+                return Draft {
+                    is_separating: true,
+                    ..draft
+                };
+            }
+        }
         let mut drafts = vec![self.cut_services(wide)];
         if drafts[0].is_simple() && drafts[0].collateral_count == 0 {
             return drafts.remove(0);

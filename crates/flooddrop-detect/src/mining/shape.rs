@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use flooddrop_core::tcp_flags::{ACK, FIN, RST};
 use flooddrop_core::{
     Connection, ConnectionSet, Field, Fragment, Match, PacketHeader, TcpFlagsMatch, ValueRange,
     protocol,
@@ -330,6 +331,38 @@ pub(super) fn list_partitions<'a>(
         .filter_map(divide_flood)
         .sorted_by_key(Vec::len)
         .collect()
+}
+
+/// Returns one match for each combination of TCP flags in `flood`, if `shape` would match FINs or resets
+/// and the combinations have constants of their own. They are then separate floods, whose common
+/// match is far wider than any of them. Clients send such segments after their sockets are gone, too
+/// seldom to be sampled before a crowd.
+pub(super) fn list_flag_groups(shape: &Match, flood: &Headers) -> Option<Vec<Match>> {
+    let matches_closing = [FIN | ACK, RST, RST | ACK]
+        .into_iter()
+        .any(|closing| shape.tcp_flags.is_none_or(|flags| flags.matches(closing)));
+    if !matches_closing || flood.iter().any(|header| get_known_flags(header).is_none()) {
+        return None;
+    }
+    let min_percent = PARAMETERS.flag_group_percent;
+    let sorted = (flood.iter().copied())
+        .sorted_by_key(|header| header.tcp_flags)
+        .collect_vec();
+    let groups = (sorted.chunk_by(|left, right| left.tcp_flags == right.tcp_flags))
+        .filter(|group| group.len() >= PARAMETERS.min_flag_group_count)
+        .collect_vec();
+    let listed_count: usize = groups.iter().map(|group| group.len()).sum();
+    let parts = (groups.iter())
+        .map(|group| add_constants(shape.clone(), group, min_percent))
+        .collect_vec();
+    let has_own_constants = [Field::Length, Field::TcpWindow].into_iter().any(|field| {
+        let get_constant = |part: &Match| part.get_range(field).filter(|range| range.is_exact());
+        !parts.iter().filter_map(get_constant).all_equal()
+    });
+    (has_own_constants
+        && parts.len() <= MAX_LISTED_VALUE_COUNT
+        && listed_count as u64 * 100 >= flood.len() as u64 * min_percent)
+        .then_some(parts)
 }
 
 /// Removes the destination port from a list of TCP windows if other `shared` headers have those windows

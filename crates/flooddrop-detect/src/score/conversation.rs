@@ -1,13 +1,13 @@
 //! The signals of the kinds of packets that make up a connection.
 
-use flooddrop_core::PacketHeader;
+use flooddrop_core::{Field, PacketHeader};
 use itertools::Itertools;
 
 use super::sample::{VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
-use crate::randomness::has_random_lengths;
-use crate::statistics::{count_headers, get_percent};
+use crate::randomness::{has_random_lengths, have_same_distribution};
+use crate::statistics::{count_headers, find_mode, get_percent};
 
 /// The longest TCP header that common stacks send.
 const MAX_TCP_HEADER_LENGTH: u16 = 44;
@@ -70,6 +70,59 @@ impl VectorSample<'_> {
         }
     }
 
+    /// The flags are drawn independently of the rest: control packets are far more frequent than the
+    /// clients', and SYNs have the lengths of the segments instead of a stack's. Such a mix is no
+    /// conversation, so its parts do not excuse each other.
+    pub(super) fn measure_random_flags(&self) -> u64 {
+        let all = [self.headers, &self.siblings].concat();
+        let select_kind = |is_selected: fn(PacketKind) -> bool| {
+            let headers = all.iter().copied();
+            headers
+                .filter(|header| is_selected(PacketKind::from_header(header)))
+                .collect_vec()
+        };
+        let syns = select_kind(|kind| kind == PacketKind::Syn);
+        let segments = select_kind(PacketKind::is_segment);
+        let has_stack_length = |header: &PacketHeader| {
+            protocols::STACK_SYN_LENGTHS.contains(&protocols::get_transport_length(header))
+        };
+        let resembles_syns = |headers| {
+            [Field::Length, Field::Ttl]
+                .into_iter()
+                .all(|field| have_same_distribution(field, headers, &syns))
+        };
+        if syns.len().min(segments.len()) < PARAMETERS.min_sample_count
+            || get_percent(&syns, has_stack_length) > 50
+            || !resembles_syns(&segments)
+            || !resembles_syns(self.headers)
+        {
+            return 0;
+        }
+        let is_control = |header: &PacketHeader| PacketKind::from_header(header) < PacketKind::Ack;
+        let usual_percent = get_percent(self.reference.get_clients(), is_control)
+            .max(PARAMETERS.min_usual_control_percent);
+        multiply_strengths([
+            (PARAMETERS.control_surplus_share)
+                .scale_value(get_percent(&all, is_control).saturating_sub(2 * usual_percent)),
+            100 - self.established,
+        ])
+    }
+
+    /// Each segment is a whole message outside TLS, and all have one length and one window. A transfer
+    /// pushes only the last segment of each write. The sample is large enough to show a connection pool.
+    pub(super) fn measure_repeated_message(&self) -> u64 {
+        let get_shape = |header: &PacketHeader| (header.length, header.tcp_window);
+        let shape = find_mode(self.headers.iter().map(|header| get_shape(header)));
+        multiply_strengths([
+            self.measure_dominance(|header| {
+                PacketKind::from_header(header) == PacketKind::Push
+                    && !protocols::has_tls_data(header)
+                    && shape.is_some_and(|(_, shape)| get_shape(header) == shape)
+            }),
+            (PARAMETERS.source_pair_count).scale_value(self.senders.source_pair_count),
+        ])
+    }
+
     /// The senders are identical devices that hold whole connections. All their packets are equally
     /// new, so the vector itself may hold the rest of the mix.
     pub(super) fn measure_device_connections(&self) -> u64 {
@@ -84,10 +137,9 @@ impl VectorSample<'_> {
         let common_syn = syns
             .map(|header| (protocols::get_transport_length(header), header.tcp_window))
             .all_equal_value();
-        let has_one_stack = matches!(
-            common_syn,
-            Ok((24..=MAX_TCP_HEADER_LENGTH, MIN_SYN_WINDOW..))
-        ) && self
+        let has_one_stack = common_syn.is_ok_and(|(length, window)| {
+            protocols::STACK_SYN_LENGTHS.contains(&length) && window >= MIN_SYN_WINDOW
+        }) && self
             .senders
             .find_common_ttl_band()
             .is_some_and(|band| band % 2 == 1);

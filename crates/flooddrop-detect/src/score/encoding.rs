@@ -85,7 +85,9 @@ mod tests {
     use super::*;
 
     fn encode_score(score: &Score) -> Vec<u8> {
-        postcard::to_extend(score, Vec::new()).unwrap()
+        let mut bytes = Vec::new();
+        postcard::to_extend(score, &mut bytes).unwrap();
+        bytes
     }
 
     #[test]

@@ -94,6 +94,9 @@ impl VectorSample<'_> {
         if self.has_download_windows() {
             dimensions.retain(|dimension| *dimension != Dimension::Field(Field::TcpWindow));
         }
+        if self.measure_client_requests() > 50 {
+            dimensions.retain(|dimension| *dimension != Dimension::Field(Field::PayloadPrefix));
+        }
         let labels = label_new_headers(
             &thin_evenly(self.headers, 400),
             &self.reference.service,
@@ -214,22 +217,6 @@ impl VectorSample<'_> {
             100 - repeated_request,
         ])
         .max(self.measure_shared_port(&usual))
-        .max(self.measure_empty_conversation())
-    }
-
-    /// The flags are those of whole connections, but no SYN has options and no segment has data.
-    fn measure_empty_conversation(&self) -> u64 {
-        let is_empty = |header: &PacketHeader| protocols::get_transport_length(header) <= 20;
-        let has_kind = |kind| {
-            get_percent(self.headers, |header| {
-                PacketKind::from_header(header) == kind
-            }) >= 5
-        };
-        let is_generated = self.is_tcp()
-            && get_percent(self.headers, is_empty) >= 98
-            && has_kind(PacketKind::Syn)
-            && (has_kind(PacketKind::Ack) || has_kind(PacketKind::Push));
-        100 * u64::from(is_generated)
     }
 
     /// Returns whether the port explains one length. It does not if that length goes to other ports too.
@@ -343,6 +330,7 @@ impl VectorSample<'_> {
             && self.senders.sources.len() >= 4;
         let points = if get_percent(self.headers, has_payload) <= 50
             || get_percent(self.headers, protocols::is_fragmented_ike) > 50
+            || self.measure_client_requests() > 50
         {
             0
         } else if get_percent(self.headers, protocols::has_filler) > 50 {

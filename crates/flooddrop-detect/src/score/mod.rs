@@ -62,10 +62,14 @@ impl Score {
         let new_shape = sample.measure_new_shape();
         let out_of_range = multiply_strengths([new_shape, sample.measure_out_of_range()]);
         // Bots can complete handshakes, so a connection excuses only half of packets that are out of range.
+        // It does not excuse a few hosts that repeat one message on ever new connections.
+        let flow_churn = sample.measure_flow_churn();
         let established = multiply_strengths([
             sample.measure_share(protocols::is_in_session),
             100 - out_of_range / 2,
+            100 - multiply_strengths([flow_churn, sample.measure_repeated_message()]),
         ]);
+        let random_flags = sample.measure_random_flags();
         let mut score = Self::default();
         for (signal, strength) in [
             (
@@ -80,9 +84,12 @@ impl Score {
             (Signal::Portless, sample.measure_portless(out_of_range)),
             (Signal::PortScatter, sample.measure_port_scatter()),
             (Signal::OneSided, sample.measure_one_sided()),
-            (Signal::GeneratedFields, sample.measure_generated_fields()),
+            (
+                Signal::GeneratedFields,
+                sample.measure_generated_fields().max(random_flags),
+            ),
             (Signal::StreamData, sample.stream_data),
-            (Signal::FlowChurn, sample.measure_flow_churn()),
+            (Signal::FlowChurn, flow_churn),
             (Signal::RandomPorts, sample.measure_random_ports()),
             (Signal::ImpossibleTtl, sample.measure_impossible_ttl()),
             (Signal::TtlMismatch, sample.measure_ttl_mismatch()),
@@ -106,7 +113,10 @@ impl Score {
                 Signal::OutOfRange,
                 multiply_strengths([out_of_range, sample.compare_with_clients().1.max(35)]),
             ),
-            (Signal::SeparateSenders, sample.measure_separate_senders()),
+            (
+                Signal::SeparateSenders,
+                sample.measure_separate_senders().max(random_flags),
+            ),
             (
                 Signal::MixChange,
                 sample

@@ -62,7 +62,10 @@ impl VectorSample<'_> {
             100 - self.large_crowd,
             100 - self
                 .measure_conversation()
-                .max(self.established)
+                .max(multiply_strengths([
+                    self.established,
+                    100 - self.measure_repeated_message(),
+                ]))
                 .max(nat_sessions),
             new_ports,
         ])
@@ -251,6 +254,22 @@ impl VectorSample<'_> {
                 // Like a SYN, a QUIC Initial comes from a client that has sent nothing else yet.
                 .max(self.measure_dominance(protocols::is_padded_opening_packet)),
         ]) * u64::from(!self.is_control() && !self.baseline.is_starting_up)
+    }
+
+    /// The packets are valid requests whose first bytes name the client's software, from addresses, TTLs
+    /// and ports that real hosts have. Each release of that software may bring a new constant there.
+    pub(super) fn measure_client_requests(&self) -> u64 {
+        let requests = self.measure_dominance(protocols::has_request_header);
+        if requests == 0 {
+            return 0;
+        }
+        let clients = self.reference.get_clients();
+        let unroutable_percent =
+            self.get_surplus_percent(clients, protocols::has_unroutable_source);
+        let spoofed = (PARAMETERS.unroutable_share.scale_value(unroutable_percent))
+            .max(self.measure_impossible_ttl())
+            .max(self.measure_low_ports(clients));
+        multiply_strengths([requests, 100 - spoofed])
     }
 
     fn measure_diversity(&self) -> u64 {
