@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 
 use flooddrop_core::{PacketHeader, protocol};
 
+use crate::parameters::PARAMETERS;
 use crate::protocols::{PacketKind, is_client_syn};
 use crate::statistics::Headers;
-
-/// An address with this many more SYNs than other TCP samples has not had them by chance.
-const MIN_SYN_SURPLUS_COUNT: i64 = 4;
 
 pub(crate) fn is_syn(header: &PacketHeader) -> bool {
     PacketKind::from_header(header) == PacketKind::Syn
@@ -26,7 +24,7 @@ pub(crate) fn remove_flood_syns(headers: &mut Vec<&PacketHeader>) {
     headers.retain(|header| {
         !is_syn(header)
             || is_client_syn(header)
-            || surpluses[&header.dst_addr] < MIN_SYN_SURPLUS_COUNT
+            || surpluses[&header.dst_addr] < PARAMETERS.vectors.min_syn_surplus_count
     });
 }
 

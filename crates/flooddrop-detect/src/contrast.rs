@@ -35,7 +35,8 @@ pub(crate) fn label_new_headers(
             (indexes.len() * reference.len()) as u64
                 >= (node_reference.len() * headers.len()) as u64 * ratio
         };
-        let is_mixed = indexes.len() > 2 && !is_denser(8 * PARAMETERS.novelty_ratio);
+        let is_mixed = indexes.len() > 2
+            && !is_denser(PARAMETERS.vectors.pure_novelty_ratio * PARAMETERS.novelty_ratio);
         if is_mixed
             && split_count < MAX_SPLIT_COUNT
             && let Some((dimension, bounds)) =

@@ -6,6 +6,17 @@ use flooddrop_core::protocol::{ESP, GRE, ICMP, ICMPV6, TCP, UDP};
 use flooddrop_core::tcp_flags::{ACK, FIN, PSH, RST, SYN, URG};
 use flooddrop_core::{Connection, Family, Field, Fragment, PacketHeader};
 
+pub(crate) const DNS_PORT: u16 = 53;
+/// HTTPS over TCP, and QUIC over UDP.
+pub(crate) const HTTPS_PORT: u16 = 443;
+pub(crate) const SIP_PORT: u16 = 5060;
+/// Lower ports are those of services, and no client chooses one.
+pub(crate) const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+/// Linux's ephemeral ports begin here, and those of other stacks later.
+pub(crate) const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+pub(crate) const MIN_TCP_HEADER_LENGTH: u16 = 20;
+/// The longest TCP header that common stacks send.
+pub(crate) const MAX_TCP_HEADER_LENGTH: u16 = 44;
 /// UDP services whose replies hardly cross the Internet, except as reflection.
 const AMPLIFIER_PORTS: [u16; 29] = [
     7, 17, 19, 69, 111, 137, 161, 177, 389, 427, 520, 623, 1434, 1900, 3283, 3389, 3702, 5093,
@@ -19,7 +30,7 @@ const ORDINARY_REPLY_LENGTHS: [(u16, RangeInclusive<u16>); 4] = [
     (5683, 0..=200),
 ];
 /// UDP services whose peers send both requests and replies between these ports: SIP and `CoAP`.
-const PEER_PORTS: [u16; 2] = [5060, 5683];
+const PEER_PORTS: [u16; 2] = [SIP_PORT, 5683];
 /// The payload lengths of valid requests to UDP services.
 const REQUEST_LENGTHS: [(u16, RangeInclusive<u16>); 3] =
     [(53, 17..=480), (123, 48..=1300), (443, 20..=1472)];
@@ -47,7 +58,7 @@ pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
 /// The lengths of their SYNs, without the IP header.
 pub(crate) const CLIENT_SYN_LENGTHS: RangeInclusive<u16> = 28..=44;
 /// Those of any stack, which sends at least the maximum segment size.
-pub(crate) const STACK_SYN_LENGTHS: RangeInclusive<u16> = 24..=44;
+pub(crate) const STACK_SYN_LENGTHS: RangeInclusive<u16> = 24..=MAX_TCP_HEADER_LENGTH;
 /// The first TTL of each band. The odd bands are within 43 hops of an initial TTL.
 const TTL_BAND_STARTS: [u8; 5] = [21, 65, 85, 129, 212];
 /// The band of hosts whose initial TTL is 255: routers, a few devices, and packet generators.
@@ -231,13 +242,13 @@ pub(crate) fn find_defect(header: &PacketHeader) -> Option<Defect> {
         });
     // No client connects from a service's port. Those of NFS and rsh use reserved ports from 512.
     let min_client_port = if matches!(header.dst_port, 80 | 443) {
-        1024
+        FIRST_UNPRIVILEGED_PORT
     } else {
         512
     };
     let joins_two_services = header.get_tcp_flags().is_some()
         && header.src_port < min_client_port
-        && header.dst_port < 1024;
+        && header.dst_port < FIRST_UNPRIVILEGED_PORT;
     // A QUIC server's unconnected socket may have any port.
     let may_be_served = match header.connection() {
         Connection::Established => true,
@@ -298,7 +309,7 @@ pub(crate) fn is_reflected(header: &PacketHeader) -> bool {
     }
     // A requested reply goes to the port of a client.
     AMPLIFIER_PORTS.contains(&header.src_port)
-        || (has_ordinary_replies(header.src_port) && header.dst_port < 1024)
+        || (has_ordinary_replies(header.src_port) && header.dst_port < FIRST_UNPRIVILEGED_PORT)
         || is_length_unlisted(&ORDINARY_REPLY_LENGTHS, header.src_port, length)
         || has_udp_payload(header, &REFLECTED_PAYLOADS)
 }
@@ -308,7 +319,7 @@ pub(crate) fn is_reflected(header: &PacketHeader) -> bool {
 pub(crate) fn is_from_amplifier(header: &PacketHeader) -> bool {
     header.protocol == UDP
         && (header.src_port == 123
-            || (header.src_port < 32_768
+            || (header.src_port < FIRST_EPHEMERAL_PORT
                 && ![161, 3389].contains(&header.src_port)
                 && AMPLIFIER_PORTS.contains(&header.src_port)))
 }
@@ -334,7 +345,8 @@ pub(crate) fn is_ordinary_reply(header: &PacketHeader) -> bool {
 
 /// Returns whether the source port names the service, rather than the destination port.
 pub(crate) fn is_reply(header: &PacketHeader) -> bool {
-    is_reflected(header) || (header.src_port < 1024 && header.src_port != header.dst_port)
+    is_reflected(header)
+        || (header.src_port < FIRST_UNPRIVILEGED_PORT && header.src_port != header.dst_port)
 }
 
 /// Returns whether the host has nothing that could accept `header`.
@@ -413,7 +425,7 @@ pub(crate) fn has_request_header(header: &PacketHeader) -> bool {
 }
 
 pub(crate) fn is_dns_query(header: &PacketHeader) -> bool {
-    is_udp_to(header, &[53])
+    is_udp_to(header, &[DNS_PORT])
 }
 
 fn has_openvpn_opcode(header: &PacketHeader, opcodes: [u32; 2]) -> bool {

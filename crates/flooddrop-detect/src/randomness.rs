@@ -3,10 +3,8 @@
 use flooddrop_core::Field;
 
 use crate::dimension::Dimension;
+use crate::parameters::PARAMETERS;
 use crate::statistics::{Headers, count_values};
-
-/// The scaled Kolmogorov-Smirnov distance that a sample of its own distribution exceeds once in 300 times.
-const KOLMOGOROV_QUANTILE: f64 = 1.8;
 
 /// Returns whether the lengths are evenly spread over a wide range. Real protocols have typical sizes.
 pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
@@ -17,19 +15,27 @@ pub(crate) fn has_random_lengths(headers: &Headers) -> bool {
     let (count, width) = (lengths.len() as f64, (high - low) as f64);
     let is_near_uniform = |(index, length): (usize, &u128)| {
         ((length - low) as f64 / width - index as f64 / count).abs()
-            < 0.02 + KOLMOGOROV_QUANTILE / count.sqrt()
+            < PARAMETERS.score.uniform_length_tolerance
+                + PARAMETERS.score.kolmogorov_quantile / count.sqrt()
     };
-    width >= 600.0 && lengths.iter().enumerate().all(is_near_uniform)
+    width >= PARAMETERS.score.min_random_length_span
+        && lengths.iter().enumerate().all(is_near_uniform)
 }
 
 /// Returns whether the windows of `syns` are mostly distinct. TCP stacks use few initial windows.
 pub(crate) fn has_random_windows(syns: &Headers) -> bool {
-    3 * count_values(syns.iter().map(|header| header.tcp_window)).len() > 2 * syns.len() + 6
+    count_values(syns.iter().map(|header| header.tcp_window)).len()
+        > syns.len()
+            - syns
+                .len()
+                .div_ceil(PARAMETERS.score.repeated_window_divisor)
+            + PARAMETERS.score.chance_window_count
 }
 
 /// Returns whether the first four bits of the payloads take more values than QUIC's 13.
 pub(crate) fn has_random_payloads(headers: &Headers) -> bool {
-    count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len() > 13
+    count_values(headers.iter().map(|header| header.payload_prefix >> 28)).len()
+        > PARAMETERS.score.max_format_nibble_count
 }
 
 /// Returns whether `left` and `right`, which are not empty, may have the same distribution of `field`.
@@ -38,8 +44,8 @@ pub(crate) fn have_same_distribution(field: Field, left: &Headers, right: &Heade
     let get_share = |values: &[u128], limit: u128| {
         values.partition_point(|value| *value <= limit) as f64 / values.len() as f64
     };
-    let max_distance =
-        KOLMOGOROV_QUANTILE * (1.0 / left.len() as f64 + 1.0 / right.len() as f64).sqrt();
+    let max_distance = PARAMETERS.score.kolmogorov_quantile
+        * (1.0 / left.len() as f64 + 1.0 / right.len() as f64).sqrt();
     (left.iter().chain(&right))
         .all(|limit| (get_share(&left, *limit) - get_share(&right, *limit)).abs() < max_distance)
 }

@@ -22,7 +22,9 @@ fn moved_connections_and_their_replay_are_dropped_except_for_some_resets() {
     );
     let [moved_rules, replayed_rules] = [moved, replayed].map(|score| {
         let rules = score.report.automatic_rules.into_iter();
-        Vec::from_iter(rules.map(|rule| (rule.time_s, rule.action, rule.matcher)))
+        rules
+            .map(|rule| (rule.time_s, rule.action, rule.matcher))
+            .collect::<Vec<_>>()
     });
     assert_eq!(moved_rules.len(), 1);
     assert_eq!(moved_rules, replayed_rules);

@@ -5,31 +5,23 @@ use flooddrop_core::{
 };
 use itertools::Itertools;
 
-use super::exclusion::{FloodDistribution, NEGLIGIBLE_SHARE};
+use super::exclusion::FloodDistribution;
 use super::fitting::Fitter;
 use crate::client_syns::is_syn;
 use crate::dimension::Dimension;
+use crate::parameters::PARAMETERS;
 use crate::protocols::{
-    CLIENT_SYN_LENGTHS, CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, PacketKind, get_transport_length,
-    is_client_syn,
+    CLIENT_SYN_LENGTHS, CLIENT_SYN_WINDOWS, ESSENTIAL_ICMP, FIRST_UNPRIVILEGED_PORT, PacketKind,
+    get_transport_length, is_client_syn,
 };
 use crate::randomness::{has_random_payloads, has_random_windows};
 use crate::statistics::{Bounds, Headers, count_headers, count_values, find_mode, get_percent};
 
-/// One of 256 equally likely values may pass, if that saves rules.
-const MAX_VALUE_SHARE: f64 = 0.005;
 /// The ports below this hold 0.8% of a flood on random ports, so cuts among them add few rules.
 const FIRST_UNRESERVED_PORT: u16 = 512;
 
 /// FTP, SSH, SMTP, DNS, HTTP, POP3 and IMAP; HTTPS and SMTPS; mail submission; IMAPS and POP3S.
 const COMMON_TCP_PORTS: [Bounds; 4] = [(0, 143), (443, 465), (587, 587), (993, 995)];
-
-/// The first payload byte of a protocol with message types has at most this many values.
-const MAX_MESSAGE_TYPE_COUNT: usize = 32;
-/// Pings are shorter than this.
-const MIN_LARGE_ICMP_LENGTH: u128 = 256;
-/// A flood over this many protocols has ICMP too.
-const MIN_RANDOM_PROTOCOL_COUNT: usize = 16;
 
 const fn get_icmp_protocol(family: Family) -> u8 {
     match family {
@@ -51,16 +43,18 @@ pub(super) fn add_large_icmp(
     let Some(mut icmp) = shapes
         .first()
         .cloned()
-        .filter(|_| protocols.len() >= MIN_RANDOM_PROTOCOL_COUNT)
+        .filter(|_| protocols.len() >= PARAMETERS.mining.min_random_protocol_count)
     else {
         return shapes;
     };
     let distribution = FloodDistribution::from_field(Field::Protocol, flood);
-    if distribution.estimate_share((number.into(), number.into())) <= NEGLIGIBLE_SHARE {
+    if distribution.estimate_share((number.into(), number.into()))
+        <= PARAMETERS.mining.negligible_share
+    {
         return shapes;
     }
     icmp.set_range(Field::Protocol, Some(ValueRange::exact(number.into())));
-    let lengths = (MIN_LARGE_ICMP_LENGTH, u128::MAX);
+    let lengths = (PARAMETERS.mining.min_large_icmp_length, u128::MAX);
     let mut parts =
         Vec::from_iter(Dimension::Field(Field::Length).restrict_match(&icmp, family, lengths));
     for (_, types, _) in ESSENTIAL_ICMP.iter().filter(|entry| entry.0 == number) {
@@ -89,7 +83,9 @@ pub(super) fn exclude_client_windows(shapes: Vec<Match>, flood: &Headers) -> Vec
                 && matches(&similar)
         })
     };
-    if get_percent(flood, matches_client) <= 20 || !has_random_windows(flood) {
+    if get_percent(flood, matches_client) <= PARAMETERS.mining.min_copy_percent
+        || !has_random_windows(flood)
+    {
         return shapes;
     }
     let windows = FloodDistribution::from_field(Field::TcpWindow, flood);
@@ -106,7 +102,7 @@ pub(super) fn exclude_client_syn_lengths(shapes: Vec<Match>, flood: &Headers) ->
     if flood[0].protocol != protocol::TCP
         || !flood[0].has_transport()
         || flood.iter().map(|header| header.tcp_flags).all_equal()
-        || get_percent(flood, is_syn) >= 90
+        || get_percent(flood, is_syn) >= PARAMETERS.mining.single_kind_percent
         || flood.iter().any(|header| has_client_length(header))
     {
         return shapes;
@@ -142,8 +138,11 @@ pub(super) fn exclude_common_tcp_ports(shapes: Vec<Match>, fitter: &Fitter) -> V
     let is_copy = |header: &PacketHeader| {
         PacketKind::from_header(header) == PacketKind::Syn && is_client_syn(header)
     };
-    let is_costly = get_percent(flood, |header| header.dst_port < 1024) >= 10;
-    if get_percent(flood, is_copy) <= 20 || is_costly && !fitter.lacks_client_syns {
+    let is_costly = get_percent(flood, |header| header.dst_port < FIRST_UNPRIVILEGED_PORT)
+        >= PARAMETERS.mining.costly_port_percent;
+    if get_percent(flood, is_copy) <= PARAMETERS.mining.min_copy_percent
+        || is_costly && !fitter.lacks_client_syns
+    {
         return shapes;
     }
     let ports = FloodDistribution::from_field(Field::DstPort, flood);
@@ -176,18 +175,22 @@ pub(super) fn exclude_padded_message(mut shape: Match, fitter: &Fitter) -> Vec<M
     let types = count_values(service.iter().map(|header| header.payload_prefix >> 24));
     let is_rare = |header: &PacketHeader| {
         (types.iter()).all(|(count, value)| {
-            *value != header.payload_prefix >> 24 || count * MAX_MESSAGE_TYPE_COUNT < service.len()
+            *value != header.payload_prefix >> 24
+                || count * PARAMETERS.mining.max_message_type_count < service.len()
         })
     };
     let padded =
         (examples.iter()).filter(|header| u32::from(header.length) > max_length && is_rare(header));
     let longer_count = count_headers(&service, |header| u32::from(header.length) > max_length);
-    if types.len() > MAX_MESSAGE_TYPE_COUNT || service.len() <= MAX_MESSAGE_TYPE_COUNT {
+    if types.len() > PARAMETERS.mining.max_message_type_count
+        || service.len() <= PARAMETERS.mining.max_message_type_count
+    {
         return vec![shape];
     }
     if fitter.is_first_attempt
         && longer_count > 0
-        && (longer_count + 1) * (MAX_MESSAGE_TYPE_COUNT as u64) < service.len() as u64
+        && (longer_count + 1) * (PARAMETERS.mining.max_message_type_count as u64)
+            < service.len() as u64
         && let Some(range) = (shape.get_range(Field::Length)).filter(|range| !range.is_exact())
     {
         let max = Field::Length.max_value();
@@ -217,7 +220,13 @@ pub(super) fn exclude_service_ports(
             && (1..FIRST_UNRESERVED_PORT).contains(&header.dst_port)
     });
     let mut ports = count_values(requests.iter().map(|header| header.dst_port));
-    ports.retain(|(count, _)| *count >= 8.max(requests.len() / 50));
+    ports.retain(|(count, _)| {
+        *count
+            >= PARAMETERS
+                .mining
+                .main_port_count
+                .max(requests.len() / PARAMETERS.mining.main_port_divisor)
+    });
     let would_match = |header: &&PacketHeader| {
         // Any length or TTL may be that of a rare packet, such as the first of a connection.
         let PacketHeader {
@@ -242,7 +251,7 @@ pub(super) fn exclude_service_ports(
     (ports
         .into_iter()
         .map(|(_, port)| (port.into(), port.into())))
-    .filter(|bounds| distribution.estimate_share(*bounds) <= NEGLIGIBLE_SHARE)
+    .filter(|bounds| distribution.estimate_share(*bounds) <= PARAMETERS.mining.negligible_share)
     .fold(shapes, |shapes, bounds| {
         distribution.subtract_bounds(&shapes, bounds)
     })
@@ -280,10 +289,12 @@ pub(super) fn exclude_essential_traffic(mut shapes: Vec<Match>, flood: &Headers)
                 .restrict_match(shape, family, code_bounds)
                 .is_some()
         };
-        if get_percent(flood, is_essential) >= 20 || !same_types.iter().any(has_code) {
+        if get_percent(flood, is_essential) >= PARAMETERS.mining.min_copy_percent
+            || !same_types.iter().any(has_code)
+        {
             continue;
         }
-        shapes = if codes.estimate_share(code_bounds) <= MAX_VALUE_SHARE {
+        shapes = if codes.estimate_share(code_bounds) <= PARAMETERS.mining.max_value_share {
             codes.subtract_bounds(&shapes, code_bounds)
         } else {
             let other_codes = codes.subtract_bounds(&same_types, code_bounds);

@@ -9,22 +9,13 @@ use itertools::Itertools;
 use super::shape::{ORDERED_FIELDS, estimate_hull};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
+use crate::protocols::FIRST_UNPRIVILEGED_PORT;
 use crate::statistics::{
     Bounds, Headers, add_margin, compute_surprise, count_values, find_heaviest_run,
 };
 use crate::volume::PPM;
 
 pub(super) const MAX_CUT_COUNT: usize = 24;
-/// The log-likelihood ratio of a cut. Two samples with the same port reach it.
-const MIN_CUT_NATS: f64 = 9.0;
-/// A gap of this many mean spacings between samples is as unlikely as [`MIN_CUT_NATS`].
-const MAX_GAP_SPACING_COUNT: u128 = 9;
-/// Port ranges are excluded in blocks of this size where that costs little, so that all sites agree.
-const PORT_GRID: u128 = 256;
-/// No range counts as less likely than this, or two close samples would be significant.
-const MIN_SHARE: f64 = 1e-4;
-/// A smaller part of a flood gets no rule, and cuts that cost up to twice as much are equally good.
-pub(super) const NEGLIGIBLE_SHARE: f64 = 0.002;
 /// How much a share of the flood counts against the same share of the baseline, in three searches.
 const FLOOD_WEIGHTS: [f64; 3] = [400.0, 20.0, 1.5];
 
@@ -110,10 +101,16 @@ pub(super) struct FloodDistribution {
 impl FloodDistribution {
     fn new(dimension: Dimension, flood: &Headers, whole: &Match, family: Family) -> Self {
         let values = dimension.sort_values(flood);
-        let hull = estimate_hull(&values, flood.len()).filter(|_| flood.len() >= 4);
+        let hull = estimate_hull(&values, flood.len())
+            .filter(|_| flood.len() >= PARAMETERS.mining.min_hull_count);
         // The reserved source ports are those of servers, so a flood has them only if they were sampled.
         let min_value = match values.first() {
-            Some(1024..) if dimension == Dimension::Field(Field::SrcPort) => 1024,
+            Some(port)
+                if dimension == Dimension::Field(Field::SrcPort)
+                    && *port >= FIRST_UNPRIVILEGED_PORT.into() =>
+            {
+                FIRST_UNPRIVILEGED_PORT.into()
+            }
             _ => 0,
         };
         let hull = hull.map(|(low, high)| (low.max(min_value), high));
@@ -135,8 +132,10 @@ impl FloodDistribution {
     pub(super) fn subtract_bounds(&self, shapes: &[Match], bounds: Bounds) -> Vec<Match> {
         let split_shape = |shape: &Match| {
             let mut parts = self.dimension.subtract_bounds(shape, self.family, bounds);
-            parts
-                .retain(|part| part == shape || self.estimate_match_share(part) > NEGLIGIBLE_SHARE);
+            parts.retain(|part| {
+                part == shape
+                    || self.estimate_match_share(part) > PARAMETERS.mining.negligible_share
+            });
             parts
         };
         shapes.iter().flat_map(split_shape).collect()
@@ -178,14 +177,15 @@ impl FloodDistribution {
     /// Returns the widest gap that the sample may have by chance, also beyond an end of its hull.
     fn get_max_gap_width(&self) -> u128 {
         (self.hull.1 - self.hull.0)
-            .saturating_mul(MAX_GAP_SPACING_COUNT)
+            .saturating_mul(PARAMETERS.mining.max_gap_spacing_count)
             .div_ceil(self.values.len().max(1) as u128)
     }
 
     /// Returns whether the flood has significantly less than `share` within `bounds`.
     fn is_sparser_than(&self, bounds: Bounds, share: f64) -> bool {
         let expected_count = share * self.values.len() as f64;
-        expected_count - self.count_values(bounds) > (2.0 * MIN_CUT_NATS * expected_count).sqrt()
+        expected_count - self.count_values(bounds)
+            > (2.0 * PARAMETERS.mining.min_cut_nats * expected_count).sqrt()
     }
 
     /// Returns the flood's share in a range. Where it has few samples, it is taken to be uniform.
@@ -195,9 +195,12 @@ impl FloodDistribution {
         let expected_count = uniform_share * self.values.len() as f64;
         // What passes in the margin around a port is shared more often than what is dropped.
         let is_margin = self.is_port()
-            && uniform_share <= 2.0 * NEGLIGIBLE_SHARE
+            && uniform_share <= PARAMETERS.mining.cheap_cut_share
             && count * 2.0 < self.values.len() as f64;
-        if is_margin || (count - expected_count).abs() <= 3.0 + expected_count.sqrt() {
+        if is_margin
+            || (count - expected_count).abs()
+                <= PARAMETERS.mining.uniform_tolerance_count + expected_count.sqrt()
+        {
             uniform_share
         } else {
             count / self.values.len() as f64
@@ -234,19 +237,21 @@ impl FloodDistribution {
             let (low, high) = (members.first()?.1, members.last()?.1);
             let grids = [
                 if self.is_port() && high > low {
-                    PORT_GRID.max(high - low)
+                    PARAMETERS.mining.port_grid.max(high - low)
                 } else {
                     high - low
                 },
                 high - low,
-                (high - low) / 8,
+                (high - low) / PARAMETERS.mining.fine_grid_divisor,
             ];
             let ranges = grids
                 .into_iter()
                 .map(|grid| add_margin((low, high), count, grid));
             ranges
-                .find_or_last(|bounds| self.estimate_share(*bounds) <= 2.0 * NEGLIGIBLE_SHARE)
-                .filter(|_| count >= 2)
+                .find_or_last(|bounds| {
+                    self.estimate_share(*bounds) <= PARAMETERS.mining.cheap_cut_share
+                })
+                .filter(|_| count >= PARAMETERS.mining.min_cut_count)
         };
         FLOOD_WEIGHTS.iter().filter_map(find_range).collect()
     }
@@ -269,7 +274,7 @@ fn find_cut(part: &Part, whole: &Match, family: Family) -> Option<(FloodDistribu
     for dimension in fields
         .map(Dimension::Field)
         .chain(addresses)
-        .filter(|_| total_count >= 2)
+        .filter(|_| total_count >= PARAMETERS.mining.min_cut_count)
     {
         let distribution = part.build_distribution(dimension, whole, family);
         // A port identifies a service better than the fields after it.
@@ -281,28 +286,36 @@ fn find_cut(part: &Part, whole: &Match, family: Family) -> Option<(FloodDistribu
                 .filter(|(_, value)| (bounds.0..=bounds.1).contains(value));
             let count: usize = inside.map(|(count, _)| count).sum();
             let share = distribution.estimate_share(bounds);
-            let rank = compute_surprise(count, total_count, share.max(2.0 * NEGLIGIBLE_SHARE));
+            let rank = compute_surprise(
+                count,
+                total_count,
+                share.max(PARAMETERS.mining.cheap_cut_share),
+            );
             // Significance allows for the error of the flood's own sample.
             let flood_count = distribution.count_values(bounds);
-            let highest_share = ((flood_count + 2.0 * flood_count.sqrt())
+            let highest_share = ((flood_count
+                + PARAMETERS.mining.cut_deviations * flood_count.sqrt())
                 / distribution.values.len().max(1) as f64)
                 .max(share)
-                .max(MIN_SHARE);
+                .max(PARAMETERS.mining.min_range_share);
             // One busy client says little about the others of its service.
             let min_count = if dimension == Dimension::Source {
-                8.max(total_count / 8)
+                PARAMETERS
+                    .mining
+                    .min_source_cut_count
+                    .max(total_count / PARAMETERS.mining.source_cut_divisor)
             } else {
-                2
+                PARAMETERS.mining.min_cut_count
             };
             // Many small cuts inside a service would only tile the gaps between its samples.
             let min_count = min_count.max(if part.is_in_margin() {
-                total_count * 3 / 4
+                total_count * PARAMETERS.mining.margin_cut_percent / 100
             } else {
                 0
             });
             let differs_from_share = |share: f64| {
                 compute_surprise(count, total_count, share)
-                    >= MIN_CUT_NATS + (total_count as f64).ln()
+                    >= PARAMETERS.mining.min_cut_nats + (total_count as f64).ln()
             };
             let uniform_share =
                 distribution.get_uniform_share(bounds, distribution.get_max_gap_width());
@@ -310,12 +323,15 @@ fn find_cut(part: &Part, whole: &Match, family: Family) -> Option<(FloodDistribu
             let is_sampling_gap = !differs_from_share(uniform_share.max(highest_share))
                 && !distribution.is_sparser_than(bounds, count as f64 / total_count as f64);
             // The earlier values of a counter look like a service on a wide range.
-            let is_counter = distribution.is_drifting && bounds.1 - bounds.0 >= 2 * PORT_GRID;
+            let is_counter =
+                distribution.is_drifting && bounds.1 - bounds.0 >= 2 * PARAMETERS.mining.port_grid;
             if count >= min_count
-                && count as f64 > highest_share.max(2.0 * share) * total_count as f64
+                && count as f64
+                    > highest_share.max(PARAMETERS.mining.cut_density_ratio * share)
+                        * total_count as f64
                 && differs_from_share(highest_share)
                 && !is_sampling_gap
-                && rank > best_rank.max(1.2 * earlier_rank)
+                && rank > best_rank.max(PARAMETERS.mining.later_field_ratio * earlier_rank)
                 && !is_counter
             {
                 (best, best_rank) = (Some((dimension, bounds)), rank);
@@ -350,7 +366,7 @@ pub(super) fn exclude_services(shape: &Match, flood: &Headers, legitimate: &Head
         let max_leak = if part.is_in_margin() {
             1.0
         } else {
-            NEGLIGIBLE_SHARE
+            PARAMETERS.mining.negligible_share
         };
         part.shapes.retain(|(_, share)| {
             let leaks = *share <= leak_budget.min(max_leak);

@@ -13,10 +13,7 @@ use super::essential::{
     exclude_essential_traffic, exclude_padded_message, exclude_service_ports,
 };
 use super::exclusion::exclude_services;
-use super::shape::{
-    MAX_LISTED_VALUE_COUNT, Margin, add_ranges, list_flag_groups, list_partitions,
-    restrict_initial_ttl,
-};
+use super::shape::{Margin, add_ranges, list_flag_groups, list_partitions, restrict_initial_ttl};
 use crate::candidate::Selector;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
@@ -27,12 +24,6 @@ use crate::vectors::remove_popular_ports;
 use crate::volume::PPM;
 
 const MAX_NAMED_SOURCE_COUNT: usize = 512;
-/// The target for the rules of one vector and destination prefix, unless they name sources.
-const MAX_SIMPLE_RULE_COUNT: usize = 3;
-/// Up to this many rules are better than a list of sources that is still incomplete.
-const MAX_CUT_RULE_COUNT: usize = 8;
-/// Another rule is worthwhile if it spares more than this many legitimate samples.
-const RULE_COST_SAMPLES: u64 = 2;
 
 /// One set of rules for a vector, and what they match.
 #[derive(Clone)]
@@ -47,11 +38,11 @@ struct Draft {
 
 impl Draft {
     const fn is_simple(&self) -> bool {
-        self.is_separating && self.shapes.len() <= MAX_SIMPLE_RULE_COUNT
+        self.is_separating && self.shapes.len() <= PARAMETERS.mining.max_simple_rule_count
     }
 
     const fn get_cost(&self) -> u64 {
-        self.collateral_count + RULE_COST_SAMPLES * self.shapes.len() as u64
+        self.collateral_count + PARAMETERS.mining.rule_cost_samples * self.shapes.len() as u64
     }
 }
 
@@ -88,7 +79,8 @@ impl Fitter<'_> {
             others = remove_popular_ports(&others, &self.at_victim);
         }
         let mut shape = add_ranges(signature, self.flood, &others, &self.fields, Margin::Wide);
-        let is_ordinary = count_headers(&others, |header| shape.may_match(header)) * 200
+        let is_ordinary = count_headers(&others, |header| shape.may_match(header))
+            * PARAMETERS.mining.ordinary_shape_divisor
             > (self.elsewhere.len() + self.at_victim.len()) as u64;
         shape.dst_addr = selector.destinations.get_covering_prefix();
         // Services differ from random ports by their ports, so no other field needs to exclude them.
@@ -100,7 +92,7 @@ impl Fitter<'_> {
             (selector.sources, draft) = (sources, named);
         }
         // The site refuses the whole shape, and its alert then says that the flood is inseparable.
-        if draft.flood_percent < 50 {
+        if draft.flood_percent < PARAMETERS.majority_percent {
             draft.shapes = vec![self.add_ranges(shape, self.flood, Margin::Tight)];
         }
         if self.has_scattered_ports && selector.sources.is_empty() {
@@ -110,7 +102,7 @@ impl Fitter<'_> {
         }
         if !self.has_scattered_ports
             && selector.sources.is_empty()
-            && draft.shapes.len() < MAX_SIMPLE_RULE_COUNT
+            && draft.shapes.len() < PARAMETERS.mining.max_simple_rule_count
         {
             if let [shape] = &mut draft.shapes[..] {
                 *shape = restrict_initial_ttl(shape.clone(), self.flood);
@@ -146,7 +138,8 @@ impl Fitter<'_> {
         Draft {
             flood_percent,
             collateral_count: count_headers(&self.at_victim, matches),
-            is_separating: flood_percent >= 96 && count_headers(conflicts, matches) <= 1,
+            is_separating: flood_percent >= PARAMETERS.mining.separating_percent
+                && count_headers(conflicts, matches) <= 1,
             shapes,
         }
     }
@@ -160,7 +153,11 @@ impl Fitter<'_> {
     fn cut_clients(&self, shape: &Match) -> Option<Draft> {
         let (conflicts, family) = (self.select_conflicts(shape), self.flood[0].family());
         let clients = count_values(Dimension::Source.iter_values(&conflicts));
-        if clients.len() >= MAX_CUT_RULE_COUNT || clients.iter().any(|(count, _)| *count < 2) {
+        if clients.len() >= PARAMETERS.mining.max_cut_rule_count
+            || clients
+                .iter()
+                .any(|(count, _)| *count < PARAMETERS.mining.min_cut_count)
+        {
             return None;
         }
         let mut shapes = vec![shape.clone()];
@@ -205,17 +202,20 @@ impl Fitter<'_> {
                 _ => self.add_ranges(shape, &headers, Margin::Tight),
             };
             let shapes = parts.into_iter().map(fit_part).collect_vec();
-            let conflicts = match shapes.len() {
-                ..=MAX_SIMPLE_RULE_COUNT => shapes
+            let conflicts = if shapes.len() <= PARAMETERS.mining.max_simple_rule_count {
+                shapes
                     .iter()
                     .flat_map(|shape| self.select_conflicts(shape))
-                    .collect(),
-                _ => cut_conflicts.clone(),
+                    .collect()
+            } else {
+                cut_conflicts.clone()
             };
             lists.push(self.measure_draft(shapes, &conflicts));
         }
-        lists.retain(|list| list.shapes.len() <= MAX_LISTED_VALUE_COUNT);
-        let complete_lists = lists.iter().filter(|list| list.flood_percent >= 99);
+        lists.retain(|list| list.shapes.len() <= PARAMETERS.mining.max_listed_value_count);
+        let complete_lists = lists
+            .iter()
+            .filter(|list| list.flood_percent >= PARAMETERS.mining.complete_list_percent);
         let simple = drafts
             .iter()
             .chain(complete_lists)
@@ -223,9 +223,10 @@ impl Fitter<'_> {
         // Later rounds complete a list, whereas many cuts only tile the gaps in a sample.
         (simple.min_by_key(|draft| draft.get_cost()))
             .or_else(|| {
-                lists
-                    .iter()
-                    .find(|list| list.collateral_count * 10 < cut_conflicts.len() as u64)
+                lists.iter().find(|list| {
+                    list.collateral_count * PARAMETERS.mining.list_collateral_divisor
+                        < cut_conflicts.len() as u64
+                })
             })
             .or_else(|| {
                 drafts
@@ -250,7 +251,9 @@ impl Fitter<'_> {
         let is_needed = if draft.is_simple() {
             is_complete && (is_ordinary || sources.len() == 1)
         } else {
-            is_complete || !draft.is_separating || draft.shapes.len() > MAX_CUT_RULE_COUNT
+            is_complete
+                || !draft.is_separating
+                || draft.shapes.len() > PARAMETERS.mining.max_cut_rule_count
         };
         let mut anywhere = shape.clone();
         anywhere.dst_addr = None;
@@ -268,7 +271,8 @@ impl Fitter<'_> {
             .map(|clients| clients.iter().map(|(count, _)| count).sum::<usize>());
         if spared == 0
             || self.may_precede_baseline && !is_complete && spared < named
-            || !names_hosts && spared_count * 10 < clients.len() * 7
+            || !names_hosts
+                && spared_count * 100 < clients.len() * PARAMETERS.mining.spared_client_percent
         {
             return None;
         }
@@ -279,8 +283,9 @@ impl Fitter<'_> {
             .retain(|header| is_named(header) || !shape.may_match(header));
         let mut named = fitter.select_draft(shape);
         // A network has legitimate hosts too. In a small sample, two headers in a cut are no leak.
-        let has_needed_cuts =
-            !names_hosts && named.flood_percent >= 85 && named.shapes.len() <= MAX_CUT_RULE_COUNT;
+        let has_needed_cuts = !names_hosts
+            && named.flood_percent >= PARAMETERS.mining.list_percent
+            && named.shapes.len() <= PARAMETERS.mining.max_cut_rule_count;
         if !named.is_simple() && !has_needed_cuts {
             named.shapes = vec![self.add_ranges(shape.clone(), self.flood, Margin::Tight)];
         }
@@ -294,11 +299,15 @@ pub(super) fn cover_sources(flood: &Headers) -> Option<PrefixSet> {
     let sources: PrefixSet =
         cover_addresses(family, flood.iter().map(|header| header.src_addr).collect())
             .into_iter()
-            .filter(|(prefix, count)| prefix.length() == family.bit_count() || *count >= 6)
+            .filter(|(prefix, count)| {
+                prefix.length() == family.bit_count()
+                    || *count >= PARAMETERS.mining.min_network_header_count
+            })
             .map(|(prefix, _)| prefix)
             .collect();
     (sources.len() <= MAX_NAMED_SOURCE_COUNT
-        && get_percent(flood, |header| sources.contains_source(header)) >= 80
+        && get_percent(flood, |header| sources.contains_source(header))
+            >= PARAMETERS.mining.named_source_percent
         && !Dimension::Source.is_drifting(flood))
     .then_some(sources)
 }
@@ -310,8 +319,6 @@ pub(super) fn remove_known_clients(
     flood: &Headers,
     legitimate: &Headers,
 ) -> PrefixSet {
-    /// A busy client that is sampled twice by chance has less than this share of a flood's headers.
-    const MAX_CLIENT_PERCENT: u64 = 5;
     let clients = legitimate
         .iter()
         .filter(|header| sources.contains_source(header));
@@ -322,7 +329,9 @@ pub(super) fn remove_known_clients(
     let client_percent = get_percent(flood, |header| {
         sources.contains_source(header) && !others.contains_source(header)
     });
-    if others.len() * 4 >= sources.len() * 3 || client_percent < MAX_CLIENT_PERCENT {
+    if others.len() * 100 >= sources.len() * PARAMETERS.mining.new_source_percent
+        || client_percent < PARAMETERS.mining.max_client_percent
+    {
         others
     } else {
         sources
@@ -333,7 +342,8 @@ pub(super) fn remove_known_clients(
 pub(super) fn has_all_sources(sources: &PrefixSet, flood: &Headers) -> bool {
     let indexes =
         (flood.iter()).map(|header| sources.find_address(header.family(), header.src_addr));
-    (count_values(indexes).iter()).all(|(count, index)| index.is_some() && *count >= 4)
+    (count_values(indexes).iter())
+        .all(|(count, index)| index.is_some() && *count >= PARAMETERS.mining.complete_source_count)
 }
 
 /// Keeps those of `headers` that `shape` matches, unless it barely overlaps their flow in `baseline`.

@@ -8,14 +8,13 @@ use itertools::Itertools;
 use super::exclusion::exclude_services;
 use super::{MAX_LENIENT_ATTEMPT_COUNT, Miner, remove_tolerated_overlap, select_counted_service};
 use crate::candidate::{Candidate, Mitigation};
+use crate::parameters::PARAMETERS;
 use crate::score::{Score, select_mix_class};
 use crate::statistics::count_headers;
 use crate::suspect::{MIN_IMPORT_SAMPLE_COUNT, Suspect};
 use crate::vectors::{Vector, get_class, split_services};
 
 const MAX_CANDIDATES_PER_KEY: usize = 4;
-/// From this many headers for each of a suspect's destinations, one with none has no flood here.
-const CONCLUSIVE_HEADER_COUNT: usize = 24;
 
 impl Miner<'_> {
     /// Returns candidates for the fewest of `suspects` that cover `headers`, which are oldest first.
@@ -39,9 +38,16 @@ impl Miner<'_> {
                         .filter(|other| suspect.covers(other))
                         .count();
                     // A long list of values fits only the few samples that it was mined from.
-                    let is_overfitted = suspect.selector.shapes.len() > 3 && !suspect.has_rule;
+                    let is_overfitted = suspect.selector.shapes.len()
+                        > PARAMETERS.mining.max_simple_rule_count
+                        && !suspect.has_rule;
                     (
-                        matched_count * if is_overfitted { 19 } else { 20 },
+                        matched_count
+                            * if is_overfitted {
+                                PARAMETERS.mining.overfitted_percent
+                            } else {
+                                100
+                            },
                         suspect.has_rule,
                         covered_count,
                         Reverse(suspect.get_encoded_size()),
@@ -101,7 +107,7 @@ impl Miner<'_> {
             .retain(|shape| shape.overlaps(&vector.service));
         // Otherwise one victim's flood would renew the rules of all the others.
         let destinations = &mut candidate.selector.destinations;
-        if headers.len() >= CONCLUSIVE_HEADER_COUNT * destinations.len() {
+        if headers.len() >= PARAMETERS.mining.conclusive_header_count * destinations.len() {
             *destinations = (headers.iter())
                 .filter_map(|header| destinations.find_address(header.family(), header.dst_addr))
                 .map(|index| destinations[index])

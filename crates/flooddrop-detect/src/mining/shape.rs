@@ -13,6 +13,7 @@ use itertools::Itertools;
 use crate::candidate::Selector;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
+use crate::protocols::HTTPS_PORT;
 use crate::statistics::{Bounds, Headers, count_headers, find_mode, get_percent};
 use crate::vectors::{Vector, is_discovery_reply};
 
@@ -25,7 +26,6 @@ pub(super) const ORDERED_FIELDS: [Field; 6] = [
     Field::Ttl,
     Field::TcpWindow,
 ];
-pub(super) const MAX_LISTED_VALUE_COUNT: usize = 16;
 
 /// Adds to `shape` the fields that are the same in `min_percent` of `headers`, and their constant flags.
 fn add_constants(mut shape: Match, headers: &Headers, min_percent: u64) -> Match {
@@ -77,14 +77,14 @@ pub(super) fn build_signature(vector: &Vector, min_percent: u64) -> Match {
         Some(Connection::Closed.into())
     };
     // QUIC's opening packets are too few to protect by sampling, and no client connects without one.
-    let is_quic = signature.get_range(Field::DstPort) == Some(ValueRange::exact(443))
+    let is_quic = signature.get_range(Field::DstPort) == Some(ValueRange::exact(HTTPS_PORT.into()))
         && signature.get_range(Field::PayloadPrefix).is_none()
         && signature.connection == Some(ConnectionSet::NOT_ESTABLISHED)
         && !vector.is_reply();
     signature.spares_opening = (is_quic
         || signature.connection == Some(ConnectionSet::UNCONNECTED))
         && headers[0].protocol == protocol::UDP
-        && get_percent(headers, PacketHeader::is_opening_packet) < 50;
+        && get_percent(headers, PacketHeader::is_opening_packet) < PARAMETERS.majority_percent;
     signature
 }
 
@@ -113,10 +113,11 @@ impl Extent {
         let dimension = Dimension::Field(field);
         let values = dimension.sort_values(flood);
         let (low, high) = estimate_hull(&values, flood.len())?;
-        let is_narrow = matches!(
-            (field, high - low),
-            (Field::Length, ..=16) | (Field::PayloadPrefix, ..=0xffff)
-        );
+        let is_narrow = match field {
+            Field::Length => high - low <= PARAMETERS.mining.narrow_length_span,
+            Field::PayloadPrefix => high - low <= PARAMETERS.mining.narrow_payload_span,
+            _ => false,
+        };
         let is_tight = is_narrow || margin == Margin::Tight;
         // A short sample cannot show that a port or a payload counts up.
         if dimension.is_drifting(flood)
@@ -124,7 +125,7 @@ impl Extent {
         {
             return None;
         }
-        let [mut included, nearby] = [8, 2].map(|divisor| {
+        let [mut included, nearby] = PARAMETERS.mining.wide_margin_divisors.map(|divisor| {
             let margin = if is_tight { 0 } else { (high - low) / divisor };
             (low.saturating_sub(margin), high + margin)
         });
@@ -133,7 +134,7 @@ impl Extent {
             let others = dimension.sort_values(legitimate);
             let start = others.partition_point(|value| *value < values[0]);
             let end = others.partition_point(|value| *value <= values[values.len() - 1]);
-            let allowance = (end - start) / 4;
+            let allowance = (end - start) / PARAMETERS.mining.tight_allowance_divisor;
             let below = start.checked_sub(allowance + 1).map(|index| others[index]);
             included.0 = below.map_or(low, |below| low.max(below + 1));
             included.1 = (others.get(end + allowance)).map_or(high, |above| high.min(above - 1));
@@ -164,8 +165,8 @@ impl Extent {
             .partition(|value| *value < low);
         // The first byte of a payload is a message type, so a sample says nothing about the next type.
         if self.dimension == Dimension::Field(Field::PayloadPrefix) {
-            below.extend(low.checked_sub(4 << 24));
-            above.push(high + (4 << 24));
+            below.extend(low.checked_sub(PARAMETERS.mining.payload_margin));
+            above.push(high + (PARAMETERS.mining.payload_margin));
         }
         let (below, above) = (below.into_iter().max(), above.into_iter().min());
         (
@@ -193,7 +194,11 @@ pub(super) fn add_ranges(
         .filter_map(|field| Extent::new(*field, flood, &matched, margin))
         .collect_vec();
     // A range that excludes only a small part is an accident of this site's sample.
-    let min_share_divisor = if margin == Margin::Tight { 5 } else { 2 };
+    let min_share_divisor = if margin == Margin::Tight {
+        PARAMETERS.mining.tight_range_divisor
+    } else {
+        PARAMETERS.mining.wide_range_divisor
+    };
     while let Some((.., index)) = (extents.iter().enumerate())
         .map(|(index, extent)| {
             (
@@ -225,7 +230,9 @@ pub(super) fn add_ranges(
 pub(super) fn restrict_length(shape: Match, flood: &Headers) -> Match {
     let bounds = match Extent::new(Field::Length, flood, &[], Margin::Wide) {
         Some(extent) if extent.is_narrow => extent.included,
-        Some(extent) if extent.nearby.0 >= 128 => (1 << extent.nearby.0.ilog2(), u128::MAX),
+        Some(extent) if extent.nearby.0 >= PARAMETERS.mining.min_length_bound => {
+            (1 << extent.nearby.0.ilog2(), u128::MAX)
+        }
         _ => return shape,
     };
     let restricted =
@@ -259,17 +266,18 @@ pub(super) fn remove_state(shape: &Match) -> Match {
 /// of its headers. There is none if a tenth of them lack a value.
 pub(super) fn estimate_hull(values: &[u128], header_count: usize) -> Option<Bounds> {
     let (first, last, count) = (*values.first()?, *values.last()?, values.len());
-    let spacing_margin = (last - first).saturating_mul(5) / count as u128;
+    let spacing_margin =
+        (last - first).saturating_mul(PARAMETERS.mining.hull_spacing_count) / count as u128;
     let get_margin = |get_distance: &dyn Fn(usize) -> u128| {
         // A value that repeats at an end of the sample is the true bound.
-        match get_distance(4.min(count - 1)) {
+        match get_distance(PARAMETERS.mining.bound_repeat_count.min(count - 1)) {
             0 => 0,
-            _ => spacing_margin.max(get_distance(2.min(count - 1))),
+            _ => spacing_margin.max(get_distance(PARAMETERS.mining.tail_rank.min(count - 1))),
         }
     };
     let low = first.saturating_sub(get_margin(&|rank| values[rank] - first));
     let high = last.saturating_add(get_margin(&|rank| last - values[count - 1 - rank]));
-    (count * 10 >= header_count * 9).then_some((low, high))
+    (count * 100 >= header_count * PARAMETERS.mining.hull_value_percent).then_some((low, high))
 }
 
 /// Returns the number from `low` to `high` with the most trailing zeros.
@@ -284,7 +292,9 @@ pub(super) fn list_partitions<'a>(
     shape: &Match,
     flood: &Headers<'a>,
 ) -> Vec<Vec<(Match, Vec<&'a PacketHeader>)>> {
-    let min_count = PARAMETERS.min_sample_count.max(flood.len() / 8);
+    let min_count = PARAMETERS
+        .min_sample_count
+        .max(flood.len() / PARAMETERS.mining.popular_value_divisor);
     // The TCP flags are no `Field`, and are `None` here.
     let divide_flood = |field: Option<Field>| {
         let get_value = |header: &&PacketHeader| match field {
@@ -298,11 +308,13 @@ pub(super) fn list_partitions<'a>(
         let listed_count: usize = groups.iter().map(Vec::len).sum();
         // Path lengths vary, so a long list of TTLs only fits one sample.
         let max_count = if field == Some(Field::Ttl) {
-            3
+            PARAMETERS.mining.max_listed_ttl_count
         } else {
-            MAX_LISTED_VALUE_COUNT
+            PARAMETERS.mining.max_listed_value_count
         };
-        if groups.len() > max_count || listed_count * 100 < flood.len() * 85 {
+        if groups.len() > max_count
+            || listed_count as u64 * 100 < flood.len() as u64 * PARAMETERS.mining.list_percent
+        {
             groups.retain(|group| group.len() >= min_count);
             let mut rest = flood.to_vec();
             rest.retain(|header| {
@@ -315,7 +327,12 @@ pub(super) fn list_partitions<'a>(
         let build_part = |group: Vec<&'a PacketHeader>| {
             let mut part = shape.clone();
             match field {
-                _ if group.len() >= min_count => return (add_constants(part, &group, 97), group),
+                _ if group.len() >= min_count => {
+                    return (
+                        add_constants(part, &group, PARAMETERS.mining.signature_percent),
+                        group,
+                    );
+                }
                 Some(field) => {
                     part.set_range(field, group[0].get_value(field).map(ValueRange::exact));
                 }
@@ -344,12 +361,12 @@ pub(super) fn list_flag_groups(shape: &Match, flood: &Headers) -> Option<Vec<Mat
     if !matches_closing || flood.iter().any(|header| get_known_flags(header).is_none()) {
         return None;
     }
-    let min_percent = PARAMETERS.flag_group_percent;
+    let min_percent = PARAMETERS.mining.flag_group_percent;
     let sorted = (flood.iter().copied())
         .sorted_by_key(|header| header.tcp_flags)
         .collect_vec();
     let groups = (sorted.chunk_by(|left, right| left.tcp_flags == right.tcp_flags))
-        .filter(|group| group.len() >= PARAMETERS.min_flag_group_count)
+        .filter(|group| group.len() >= PARAMETERS.mining.min_flag_group_count)
         .collect_vec();
     let listed_count: usize = groups.iter().map(|group| group.len()).sum();
     let parts = (groups.iter())
@@ -360,7 +377,7 @@ pub(super) fn list_flag_groups(shape: &Match, flood: &Headers) -> Option<Vec<Mat
         !parts.iter().filter_map(get_constant).all_equal()
     });
     (has_own_constants
-        && parts.len() <= MAX_LISTED_VALUE_COUNT
+        && parts.len() <= PARAMETERS.mining.max_listed_value_count
         && listed_count as u64 * 100 >= flood.len() as u64 * min_percent)
         .then_some(parts)
 }
@@ -385,7 +402,7 @@ pub(super) fn extend_to_other_ports(selector: &mut Selector, shared: &Headers) {
     }
     if count_headers(shared, |header| {
         extended.matches(header) && !selector.matches(header)
-    }) >= 4
+    }) >= PARAMETERS.mining.other_port_header_count
     {
         *selector = extended;
     }

@@ -14,8 +14,6 @@ use crate::statistics::{Headers, count_headers, count_values};
 
 /// The most source networks of one vector that are looked up in the baseline.
 const MAX_COMPARED_NETWORK_COUNT: usize = 16;
-/// The paths from one network differ by up to this many hops.
-const MAX_HOP_SPREAD: u128 = 8;
 /// A service may use all addresses that differ only in this many bits.
 const BLOCK_BIT_COUNT: u32 = 16;
 const TTL: Dimension = Dimension::Field(Field::Ttl);
@@ -32,7 +30,7 @@ fn estimate_block_count(headers: &Headers) -> u64 {
 /// Returns the lowest and the highest TTL of `headers`, without outliers, if there are enough of them.
 fn find_ttl_bounds(headers: &Headers) -> Option<(u128, u128)> {
     let values = TTL.sort_values(headers);
-    let outlier_count = values.len() / 16;
+    let outlier_count = values.len() / PARAMETERS.outlier_divisor;
     (values.len() >= PARAMETERS.min_reference_count).then(|| {
         (
             values[outlier_count],
@@ -61,7 +59,7 @@ impl VectorSample<'_> {
             .filter(|(_, count)| *count >= PARAMETERS.min_reference_count)
             .k_largest_by_key(MAX_COMPARED_NETWORK_COUNT, |(_, count)| *count);
         let counts = networks.filter_map(|(network, _)| self.count_mismatched_ttls(network));
-        (PARAMETERS.dominant_share).scale_share(counts.sum(), self.header_count())
+        (PARAMETERS.score.dominant_share).scale_share(counts.sum(), self.header_count())
     }
 
     /// Counts the headers from `network` that no change of its route explains. A new route shifts the
@@ -73,19 +71,20 @@ impl VectorSample<'_> {
         let own = self.headers.iter().copied().filter(is_inside).collect_vec();
         let (own_low, own_high) = find_ttl_bounds(&own).filter(|_| !has_ttl_per_source(&own))?;
         let usual = (self.baseline.headers.iter().copied().filter(is_inside)).collect_vec();
-        let (low, high) =
-            find_ttl_bounds(&usual).filter(|(low, high)| high - low <= MAX_HOP_SPREAD)?;
+        let (low, high) = find_ttl_bounds(&usual)
+            .filter(|(low, high)| high - low <= PARAMETERS.score.max_hop_spread)?;
         // Other hosts of a network may have any TTL, so the known hosts themselves must be among the sources.
         let hosts = Dimension::Source.sort_values(&usual);
         let sources = Dimension::Source.iter_values(&own);
         if sources
             .filter(|source| hosts.binary_search(source).is_ok())
             .count()
-            < 3 + own.len() / 40
+            < PARAMETERS.score.min_known_host_count
+                + own.len() / PARAMETERS.score.known_host_divisor
         {
             return None;
         }
-        let is_spread = own_high - own_low > high - low + MAX_HOP_SPREAD;
+        let is_spread = own_high - own_low > high - low + PARAMETERS.score.max_hop_spread;
         let bands = count_values(usual.iter().map(|header| get_ttl_band(header)));
         Some(count_headers(&own, |header| {
             let is_usual_band = bands.iter().any(|(_, band)| *band == get_ttl_band(header));
@@ -97,7 +96,7 @@ impl VectorSample<'_> {
     /// client learns so many addresses, whereas replies go to as many subscribers.
     pub(super) fn measure_unused_destinations(&self) -> u64 {
         let population = estimate_block_count(self.headers);
-        if PARAMETERS.unused_population.scale_value(population) == 0 {
+        if PARAMETERS.score.unused_population.scale_value(population) == 0 {
             return 0;
         }
         // The service's own packets divide a flooded prefix into vectors, each the sibling of a prefix
@@ -120,9 +119,11 @@ impl VectorSample<'_> {
         // The clients of a service that moves next to its old prefix return, or are in its usual networks.
         let get_network = |header: &PacketHeader| header.src_addr >> 120;
         let known: HashSet<_> = (self.reference.service.iter().copied().map(get_network)).collect();
-        let is_random = self.measure_unique_sources() > 50
-            && self.measure_dominance(|header| !known.contains(&get_network(header))) > 50
-            && PARAMETERS.spoofed_population.scale_value(population) > 50;
+        let is_random = self.measure_unique_sources() > PARAMETERS.majority_percent
+            && self.measure_dominance(|header| !known.contains(&get_network(header)))
+                > PARAMETERS.majority_percent
+            && PARAMETERS.score.spoofed_population.scale_value(population)
+                > PARAMETERS.majority_percent;
         let networks = if is_divided || is_random {
             parents
         } else {
@@ -131,12 +132,12 @@ impl VectorSample<'_> {
         let usual =
             &self.select_at_destinations(&networks, |header| self.vector.shares_service(header));
         let has_few_addresses = usual.len() >= PARAMETERS.min_reference_count
-            && estimate_block_count(usual) * 20 < population;
+            && estimate_block_count(usual) * PARAMETERS.score.population_ratio < population;
         let is_request = self.first.has_field(Field::DstPort)
             && !self.vector.is_reply()
             && !self.vector.has_scattered_ports();
         multiply_strengths([
-            PARAMETERS.unused_population.scale_value(population),
+            PARAMETERS.score.unused_population.scale_value(population),
             100 - self.measure_conversation().max(self.established),
         ]) * u64::from(is_request && has_few_addresses)
     }

@@ -9,11 +9,6 @@ use crate::protocols::{self, PacketKind};
 use crate::randomness::{has_random_lengths, have_same_distribution};
 use crate::statistics::{count_headers, find_mode, get_percent};
 
-/// The longest TCP header that common stacks send.
-const MAX_TCP_HEADER_LENGTH: u16 = 44;
-/// Embedded stacks accept at least two small segments.
-const MIN_SYN_WINDOW: u16 = 1072;
-
 impl VectorSample<'_> {
     /// The headers hold both the opening or closing of connections, and their data.
     pub(super) fn measure_handshakes(&self) -> u64 {
@@ -30,12 +25,12 @@ impl VectorSample<'_> {
                     || protocols::is_stream_data(header))
         };
         let data_share = if self.is_tcp() {
-            PARAMETERS.segment_share
+            PARAMETERS.score.segment_share
         } else {
-            PARAMETERS.dominant_share
+            PARAMETERS.score.dominant_share
         };
         multiply_strengths([
-            PARAMETERS.sampled_handshake_share.scale_share(
+            PARAMETERS.score.sampled_handshake_share.scale_share(
                 10 * count_headers(self.headers, is_handshake),
                 self.header_count(),
             ),
@@ -49,12 +44,14 @@ impl VectorSample<'_> {
         let count_segments = |kind, has_data| {
             count_headers(self.headers, |header| {
                 PacketKind::from_header(header) == kind
-                    && (protocols::get_transport_length(header) > MAX_TCP_HEADER_LENGTH) == has_data
+                    && (protocols::get_transport_length(header) > protocols::MAX_TCP_HEADER_LENGTH)
+                        == has_data
             })
         };
         let is_frequent = |kind, has_data| {
-            count_segments(kind, has_data) * 10
-                > self.header_count() + 30 * count_segments(kind, !has_data)
+            count_segments(kind, has_data) * PARAMETERS.score.min_segment_kind_divisor
+                > self.header_count()
+                    + PARAMETERS.score.mismatched_segment_ratio * count_segments(kind, !has_data)
         };
         // Proxies that download send few requests.
         let has_requests = is_frequent(PacketKind::Push, true)
@@ -74,6 +71,17 @@ impl VectorSample<'_> {
     /// clients', and SYNs have the lengths of the segments instead of a stack's. Such a mix is no
     /// conversation, so its parts do not excuse each other.
     pub(super) fn measure_random_flags(&self) -> u64 {
+        // Unusual kinds of packets are shared more often, so the shared headers have the true
+        // proportions only at a service where all are equally new.
+        if !self.is_tcp()
+            || self.baseline.is_starting_up
+            || self
+                .select_at_victim(|header| self.vector.shares_service(header))
+                .len()
+                >= PARAMETERS.min_reference_count
+        {
+            return 0;
+        }
         let all = [self.headers, &self.siblings].concat();
         let select_kind = |is_selected: fn(PacketKind) -> bool| {
             let headers = all.iter().copied();
@@ -92,7 +100,7 @@ impl VectorSample<'_> {
                 .all(|field| have_same_distribution(field, headers, &syns))
         };
         if syns.len().min(segments.len()) < PARAMETERS.min_sample_count
-            || get_percent(&syns, has_stack_length) > 50
+            || get_percent(&syns, has_stack_length) > PARAMETERS.majority_percent
             || !resembles_syns(&segments)
             || !resembles_syns(self.headers)
         {
@@ -100,12 +108,32 @@ impl VectorSample<'_> {
         }
         let is_control = |header: &PacketHeader| PacketKind::from_header(header) < PacketKind::Ack;
         let usual_percent = get_percent(self.reference.get_clients(), is_control)
-            .max(PARAMETERS.min_usual_control_percent);
+            .max(PARAMETERS.score.min_usual_control_percent);
         multiply_strengths([
-            (PARAMETERS.control_surplus_share)
-                .scale_value(get_percent(&all, is_control).saturating_sub(2 * usual_percent)),
+            (PARAMETERS.score.control_surplus_share).scale_value(
+                get_percent(&all, is_control)
+                    .saturating_sub(PARAMETERS.score.surplus_ratio * usual_percent),
+            ),
+            self.measure_unknown_senders(),
             100 - self.established,
         ])
+    }
+
+    /// The flags are those of whole connections, but no SYN has options and no segment has data.
+    pub(super) fn measure_empty_conversation(&self) -> u64 {
+        let is_empty = |header: &PacketHeader| {
+            protocols::get_transport_length(header) <= protocols::MIN_TCP_HEADER_LENGTH
+        };
+        let has_kind = |kind| {
+            get_percent(self.headers, |header| {
+                PacketKind::from_header(header) == kind
+            }) >= PARAMETERS.score.min_kind_percent
+        };
+        let is_generated = self.is_tcp()
+            && get_percent(self.headers, is_empty) >= PARAMETERS.constant_percent as u64
+            && has_kind(PacketKind::Syn)
+            && (has_kind(PacketKind::Ack) || has_kind(PacketKind::Push));
+        100 * u64::from(is_generated)
     }
 
     /// Each segment is a whole message outside TLS, and all have one length and one window. A transfer
@@ -119,7 +147,7 @@ impl VectorSample<'_> {
                     && !protocols::has_tls_data(header)
                     && shape.is_some_and(|(_, shape)| get_shape(header) == shape)
             }),
-            (PARAMETERS.source_pair_count).scale_value(self.senders.source_pair_count),
+            (PARAMETERS.score.source_pair_count).scale_value(self.senders.source_pair_count),
         ])
     }
 
@@ -138,7 +166,8 @@ impl VectorSample<'_> {
             .map(|header| (protocols::get_transport_length(header), header.tcp_window))
             .all_equal_value();
         let has_one_stack = common_syn.is_ok_and(|(length, window)| {
-            protocols::STACK_SYN_LENGTHS.contains(&length) && window >= MIN_SYN_WINDOW
+            protocols::STACK_SYN_LENGTHS.contains(&length)
+                && window >= PARAMETERS.score.min_syn_window
         }) && self
             .senders
             .find_common_ttl_band()
@@ -148,6 +177,7 @@ impl VectorSample<'_> {
         });
         // Unusual packets are shared far more often than the others.
         PARAMETERS
+            .score
             .repeated_source_share
             .scale_value(segment_percent)
             * u64::from(has_one_stack)
@@ -187,20 +217,26 @@ impl VectorSample<'_> {
         let opening = self.measure_dominance(|header| {
             PacketKind::from_header(header) == PacketKind::Syn
                 || protocols::is_padded_opening_packet(header)
-        }) / 3;
+        }) / PARAMETERS.score.opening_divisor;
         let service = &self.reference.service;
         let has_only_segments = service
             .iter()
             .all(|header| PacketKind::from_header(header).is_segment());
-        let usual = PARAMETERS.header_count.scale_value(service.len() as u64)
+        let usual = PARAMETERS
+            .score
+            .header_count
+            .scale_value(service.len() as u64)
             * u64::from(has_only_segments);
         // Long connections have few handshakes too, and known clients have had theirs.
         let segments = multiply_strengths([
-            50,
+            PARAMETERS.score.segment_strength,
             self.measure_dominance(|header| PacketKind::from_header(header).is_segment()),
             100 - self.measure_conversation(),
-            PARAMETERS.header_count.scale_value(2 * self.header_count()),
-            100 - self.stream_data / 2,
+            PARAMETERS
+                .score
+                .header_count
+                .scale_value(PARAMETERS.score.segment_sample_ratio * self.header_count()),
+            100 - multiply_strengths([self.stream_data, PARAMETERS.score.stream_discount_percent]),
             self.measure_unknown_senders(),
             100 - usual,
         ]) * u64::from(!self.has_download_windows());

@@ -5,25 +5,16 @@ use itertools::Itertools;
 
 use super::Signal;
 use super::sample::{Senders, VectorSample, multiply_strengths};
-use super::senders::FIRST_EPHEMERAL_PORT;
 use crate::contrast::label_new_headers;
 use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
-use crate::protocols::{self, PacketKind};
+use crate::protocols::{
+    self, DNS_PORT, FIRST_EPHEMERAL_PORT, FIRST_UNPRIVILEGED_PORT, HTTPS_PORT, PacketKind,
+};
 use crate::randomness::{has_random_lengths, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
 
-/// The points of one constant or random field, of evenly spread lengths from the least to the
-/// greatest, and the most that all fields get together.
-const FIELD_POINTS: u64 = 5;
-const ALL_LENGTHS_POINTS: u64 = 11;
-const MAX_GENERATED_POINTS: u64 = Signal::GeneratedFields.get_weight().points as u64;
-/// A keepalive is up to this many bytes shorter than the shortest usual datagrams of its service.
-const MAX_KEEPALIVE_DEFICIT: u128 = 20;
-/// Stacks scale their windows to stay below this, whereas random ones fill the field.
-const MAX_SCALED_WINDOW: u128 = 25_000;
-/// Requests that hundreds of clients repeat are shorter.
-const MIN_LARGE_LENGTH: u16 = 300;
+const MAX_GENERATED_POINTS: u64 = Signal::GeneratedFields.get_weight().points.unsigned_abs() as u64;
 
 /// Returns the strength with which `value_count` values of `field` make up `headers`, and not `usual`.
 pub(super) fn measure_constancy(
@@ -41,11 +32,12 @@ pub(super) fn measure_constancy(
         dimension
             .get_value(header)
             .is_some_and(|value| values.contains(&value))
-    }) >= 20;
-    if is_usual || headers.len() < 4 * value_count {
+    }) >= PARAMETERS.score.usual_value_percent;
+    if is_usual || headers.len() < PARAMETERS.score.min_constant_count * value_count {
         return 0;
     }
     PARAMETERS
+        .score
         .dominant_share
         .scale_share(counts.iter().sum::<usize>() as u64, headers.len() as u64)
 }
@@ -54,8 +46,10 @@ pub(super) fn measure_constancy(
 pub(super) fn has_narrow_tunnel_lengths(headers: &Headers) -> bool {
     headers.iter().all(|header| {
         header.protocol == protocol::GRE
-            && (MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&header.length)
-            && header.length.abs_diff(headers[0].length) <= headers[0].length / 16
+            && (PARAMETERS.score.min_large_length..protocols::MIN_FULL_LENGTH)
+                .contains(&header.length)
+            && header.length.abs_diff(headers[0].length)
+                <= headers[0].length / PARAMETERS.score.tunnel_length_divisor
     })
 }
 
@@ -72,9 +66,10 @@ impl VectorSample<'_> {
             return false;
         }
         let windows = Dimension::Field(Field::TcpWindow).sort_values(self.headers);
-        let margin = windows.len() / 16;
-        matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * 3 / 2..low * 4).contains(&high) && high <= MAX_SCALED_WINDOW)
-            && 2 * windows.iter().dedup().count() > windows.len().min(200)
+        let margin = windows.len() / PARAMETERS.outlier_divisor;
+        matches!(windows[margin..windows.len() - margin], [low, .., high] if (low * PARAMETERS.score.min_window_spread_percent / 100..low * PARAMETERS.score.max_window_spread_percent / 100).contains(&high) && high <= PARAMETERS.score.max_scaled_window)
+            && windows.iter().dedup().count()
+                > (windows.len() / 2).min(PARAMETERS.score.distinct_window_count)
     }
 
     /// Returns whether the victim has had the service, or now receives more there than bare ACKs.
@@ -94,11 +89,11 @@ impl VectorSample<'_> {
         if self.has_download_windows() {
             dimensions.retain(|dimension| *dimension != Dimension::Field(Field::TcpWindow));
         }
-        if self.measure_client_requests() > 50 {
+        if self.measure_client_requests() > PARAMETERS.majority_percent {
             dimensions.retain(|dimension| *dimension != Dimension::Field(Field::PayloadPrefix));
         }
         let labels = label_new_headers(
-            &thin_evenly(self.headers, 400),
+            &thin_evenly(self.headers, PARAMETERS.score.max_shape_header_count),
             &self.reference.service,
             &dimensions,
         );
@@ -112,6 +107,7 @@ impl VectorSample<'_> {
         // A few legitimate senders can have new values by chance.
         multiply_strengths([
             PARAMETERS
+                .score
                 .packet_share
                 .scale_share(new_count as u64, labels.len() as u64),
             100 - client_syns,
@@ -123,19 +119,22 @@ impl VectorSample<'_> {
     /// of the victim's clients send, but too short for a transfer.
     fn measure_oversized_messages(&self) -> u64 {
         if self.crowd == 100
-            || self.senders.sources.len() < 4
+            || self.senders.sources.len() < PARAMETERS.min_host_count
             || self.first.protocol != protocol::UDP
             || self.vector.is_reply()
-            || !(MIN_LARGE_LENGTH..protocols::MIN_FULL_LENGTH).contains(&self.first.length)
+            || !(PARAMETERS.score.min_large_length..protocols::MIN_FULL_LENGTH)
+                .contains(&self.first.length)
         {
             return 0;
         }
         let usual = self.select_at_victim(|header| self.vector.shares_service(header));
-        let is_oversized = usual.len() >= 4 * PARAMETERS.min_reference_count
-            && get_percent(&usual, |header| header.length > self.first.length / 2) == 0;
+        let is_oversized = usual.len() >= PARAMETERS.large_reference_count
+            && get_percent(&usual, |header| {
+                header.length > self.first.length / PARAMETERS.score.oversized_ratio
+            }) == 0;
         multiply_strengths([
             measure_constancy(Field::Length, 1, self.headers, &usual),
-            (PARAMETERS.large_population)
+            (PARAMETERS.score.large_population)
                 .scale_value(Senders::new(&usual, self.baseline).population),
             100 - self.established.max(self.stream_data),
         ]) * u64::from(is_oversized)
@@ -152,10 +151,10 @@ impl VectorSample<'_> {
         let ranges = [Field::Length, Field::PayloadPrefix].map(|field| {
             let values = Dimension::Field(field).sort_values(&usual);
             // The ends may be the vector's own first packets.
-            let margin = values.len() / 25;
+            let margin = values.len() / PARAMETERS.score.range_outlier_divisor;
             (values.len() >= PARAMETERS.min_reference_count).then(|| {
-                let tolerance =
-                    MAX_KEEPALIVE_DEFICIT * u128::from(field == Field::Length && may_be_keepalives);
+                let tolerance = PARAMETERS.score.max_keepalive_deficit
+                    * u128::from(field == Field::Length && may_be_keepalives);
                 (
                     Dimension::Field(field),
                     values[margin].saturating_sub(tolerance)..=values[values.len() - 1 - margin],
@@ -186,8 +185,11 @@ impl VectorSample<'_> {
         if lengths.len() < PARAMETERS.min_reference_count {
             return 0;
         }
-        let max_length = lengths[lengths.len() - 1 - lengths.len() / 25];
-        self.measure_dominance(|header| u128::from(header.length) > max_length * 3 / 2)
+        let max_length =
+            lengths[lengths.len() - 1 - lengths.len() / PARAMETERS.score.range_outlier_divisor];
+        self.measure_dominance(|header| {
+            u128::from(header.length) > max_length * PARAMETERS.score.long_query_percent / 100
+        })
     }
 
     /// Fields are constant or random where those of real senders are not.
@@ -199,13 +201,14 @@ impl VectorSample<'_> {
         });
         let length = self.rate_lengths(&usual);
         let content = multiply_strengths([
-            length + self.rate_payloads(&usual, length >= 100 * FIELD_POINTS),
+            length + self.rate_payloads(&usual, length >= 100 * PARAMETERS.score.field_points),
             100 - self.stream_data,
         ]);
         let stack = multiply_strengths([
-            FIELD_POINTS
+            PARAMETERS.score.field_points
                 * (self.measure_windows(kind, &usual) + self.measure_constant_port(&usual)),
             PARAMETERS
+                .score
                 .deployment_population
                 .scale_value(self.senders.population),
         ]);
@@ -217,14 +220,15 @@ impl VectorSample<'_> {
             100 - repeated_request,
         ])
         .max(self.measure_shared_port(&usual))
+        .max(self.measure_empty_conversation())
     }
 
     /// Returns whether the port explains one length. It does not if that length goes to other ports too.
     fn is_fixed_length_service(&self) -> bool {
         let has_fixed_length = |header: &PacketHeader| {
             let may_be_quic_transfer = self.may_be_steady
-                && (header.protocol, header.dst_port) == (protocol::UDP, 443)
-                && header.length > 1200;
+                && (header.protocol, header.dst_port) == (protocol::UDP, HTTPS_PORT)
+                && header.length > protocols::MIN_FULL_LENGTH;
             protocols::has_fixed_length_port(header) || may_be_quic_transfer
         };
         let get_key = |header: &PacketHeader| (header.dst_addr, header.protocol, header.length);
@@ -240,18 +244,22 @@ impl VectorSample<'_> {
     /// Returns whether a few large lengths make up a vector that no reference could divide by length.
     fn has_few_large_lengths(&self) -> bool {
         let lengths = (self.headers.iter().map(|header| header.length))
-            .filter(|length| *length >= MIN_LARGE_LENGTH);
+            .filter(|length| *length >= PARAMETERS.score.min_large_length);
         let counts = count_values(lengths).into_iter().map(|(count, _)| count);
         // The full datagrams of a transfer differ by their path MTUs and headers.
-        let may_be_transfer = self.first.dst_port >= 1024
+        let may_be_transfer = self.first.dst_port >= FIRST_UNPRIVILEGED_PORT
             && self.measure_dominance(|header| header.length >= protocols::MIN_FULL_LENGTH) == 100
-            && get_percent(self.headers, protocols::has_filler) <= 50
-            && self.measure_unique_sources() <= 50;
+            && get_percent(self.headers, protocols::has_filler) <= PARAMETERS.majority_percent
+            && self.measure_unique_sources() <= PARAMETERS.majority_percent;
         self.reference.service.is_empty()
             && !may_be_transfer
             && self.senders.find_common_ttl_band().is_some()
             && !self.baseline.is_starting_up
-            && counts.k_largest(3).sum::<usize>() * 100 >= self.headers.len() * 98
+            && counts
+                .k_largest(PARAMETERS.score.max_large_length_count)
+                .sum::<usize>()
+                * 100
+                >= self.headers.len() * PARAMETERS.constant_percent
     }
 
     /// Returns the points of the lengths, in hundredths.
@@ -262,18 +270,18 @@ impl VectorSample<'_> {
             self.baseline.is_starting_up,
         );
         if protocols::has_fixed_length(first)
-            || get_percent(headers, protocols::has_fixed_length) > 50
+            || get_percent(headers, protocols::has_fixed_length) > PARAMETERS.majority_percent
             || self.is_fixed_length_service()
         {
             return 0;
         }
-        if get_percent(headers, protocols::is_long_syn) >= 95
-            && get_percent(usual, protocols::is_long_syn) < 10
+        if get_percent(headers, protocols::is_long_syn) >= PARAMETERS.nearly_all_percent
+            && get_percent(usual, protocols::is_long_syn) < PARAMETERS.score.rare_percent
         {
-            return 100 * ALL_LENGTHS_POINTS;
+            return 100 * PARAMETERS.score.all_lengths_points;
         }
         if usual.is_empty() && !is_starting_up && has_narrow_tunnel_lengths(headers) {
-            return self.crowd * FIELD_POINTS;
+            return self.crowd * PARAMETERS.score.field_points;
         }
         if has_random_lengths(headers) {
             // Segments, tunnels and answers have any length, and only a baseline shows that a UDP service's do not.
@@ -281,19 +289,23 @@ impl VectorSample<'_> {
                 && !(is_starting_up
                     || protocols::has_ordinary_replies(first.src_port)
                     || has_random_lengths(usual));
-            let spans_all_lengths = headers.iter().any(|header| header.length < 150)
-                && headers.iter().any(|header| header.length > 1400);
+            let spans_all_lengths = headers
+                .iter()
+                .any(|header| header.length < PARAMETERS.score.max_least_length)
+                && headers
+                    .iter()
+                    .any(|header| header.length > PARAMETERS.score.min_greatest_length);
             return self.crowd
                 * u64::from(is_unusual)
                 * if spans_all_lengths {
-                    ALL_LENGTHS_POINTS
+                    PARAMETERS.score.all_lengths_points
                 } else {
-                    FIELD_POINTS
+                    PARAMETERS.score.field_points
                 };
         }
         // Hundreds of clients may send the same short request, but not the same large datagram.
         let is_large = is_udp
-            && first.length >= MIN_LARGE_LENGTH
+            && first.length >= PARAMETERS.score.min_large_length
             && first.fragment() == Fragment::None
             && !first.is_opening_packet();
         let constancy = if is_large && self.has_few_large_lengths() {
@@ -303,8 +315,9 @@ impl VectorSample<'_> {
         };
         // Known clients may all repeat one message, but it is no smaller than their usual ones.
         let is_message = constancy > 0
-            && get_percent(usual, |header| header.length <= first.length) > 4
-            && (is_udp || self.senders.long_flows > 50);
+            && get_percent(usual, |header| header.length <= first.length)
+                > PARAMETERS.score.min_shorter_percent
+            && (is_udp || self.senders.long_flows > PARAMETERS.majority_percent);
         let known_clients = if is_message {
             self.compare_with_clients()
                 .0
@@ -312,10 +325,10 @@ impl VectorSample<'_> {
         } else {
             0
         };
-        multiply_strengths([constancy, 100 - known_clients]) * FIELD_POINTS
+        multiply_strengths([constancy, 100 - known_clients]) * PARAMETERS.score.field_points
             + multiply_strengths([constancy, self.large_crowd, 100 - self.established])
                 * u64::from(is_large)
-                * (MAX_GENERATED_POINTS - FIELD_POINTS)
+                * (MAX_GENERATED_POINTS - PARAMETERS.score.field_points)
     }
 
     /// Returns the points of the payloads, in hundredths.
@@ -326,17 +339,18 @@ impl VectorSample<'_> {
         // Most protocols begin with a constant, but the large packets of a transfer do not.
         let is_replayed = has_generated_length
             && self.first.protocol == protocol::UDP
-            && self.first.length >= 500
-            && self.senders.sources.len() >= 4;
-        let points = if get_percent(self.headers, has_payload) <= 50
-            || get_percent(self.headers, protocols::is_fragmented_ike) > 50
-            || self.measure_client_requests() > 50
+            && self.first.length >= PARAMETERS.score.min_replayed_length
+            && self.senders.sources.len() >= PARAMETERS.min_host_count;
+        let points = if get_percent(self.headers, has_payload) <= PARAMETERS.majority_percent
+            || get_percent(self.headers, protocols::is_fragmented_ike) > PARAMETERS.majority_percent
+            || self.measure_client_requests() > PARAMETERS.majority_percent
         {
             0
-        } else if get_percent(self.headers, protocols::has_filler) > 50 {
-            MAX_GENERATED_POINTS - FIELD_POINTS
+        } else if get_percent(self.headers, protocols::has_filler) > PARAMETERS.majority_percent {
+            MAX_GENERATED_POINTS - PARAMETERS.score.field_points
         } else {
-            FIELD_POINTS * u64::from(is_replayed || !self.reference.service.is_empty())
+            PARAMETERS.score.field_points
+                * u64::from(is_replayed || !self.reference.service.is_empty())
         };
         points * measure_constancy(Field::PayloadPrefix, 1, self.headers, usual)
     }
@@ -349,17 +363,18 @@ impl VectorSample<'_> {
         measure_values(1).max(if kind == PacketKind::Syn {
             100 * u64::from(has_random_windows(self.headers) && !has_random_windows(usual))
         } else {
-            measure_values(16)
+            measure_values(PARAMETERS.score.max_window_count)
         })
     }
 
     /// Hosts in unrelated networks share one source port, at a service whose clients choose theirs at random.
     fn measure_shared_port(&self, usual: &Headers) -> u64 {
-        let has_random_ports = self.is_tcp() || matches!(self.first.dst_port, 53 | 443);
+        let has_random_ports =
+            self.is_tcp() || matches!(self.first.dst_port, DNS_PORT | HTTPS_PORT);
         if !has_random_ports
-            || self.first.src_port < 1024
-            || self.first.dst_port >= 1024
-            || self.senders.count_networks() < PARAMETERS.scattered_network_count * 3 / 4
+            || self.first.src_port < FIRST_UNPRIVILEGED_PORT
+            || self.first.dst_port >= FIRST_UNPRIVILEGED_PORT
+            || self.senders.count_networks() < PARAMETERS.score.shared_port_network_count
         {
             return 0;
         }
@@ -379,7 +394,7 @@ impl VectorSample<'_> {
                 .all_equal();
         // Some games have a fixed client port.
         let strength = if self.reference.service.is_empty() {
-            50
+            PARAMETERS.score.new_service_port_strength
         } else {
             100
         };

@@ -20,9 +20,6 @@ use crate::protocols::{self, PacketKind};
 use crate::statistics::get_percent;
 use crate::vectors::{Baseline, Vector};
 
-/// The highest strength of [`Signal::SmallSample`] that the vote of several sites makes up for: 60 headers.
-const MAX_WAIVED_STRENGTH: u64 = 70;
-
 /// Signals have tags below this.
 const TAG_COUNT: usize = 48;
 
@@ -66,7 +63,7 @@ impl Score {
         let flow_churn = sample.measure_flow_churn();
         let established = multiply_strengths([
             sample.measure_share(protocols::is_in_session),
-            100 - out_of_range / 2,
+            100 - multiply_strengths([out_of_range, PARAMETERS.score.established_discount_percent]),
             100 - multiply_strengths([flow_churn, sample.measure_repeated_message()]),
         ]);
         let random_flags = sample.measure_random_flags();
@@ -111,7 +108,13 @@ impl Score {
             // Known clients change their packets with each release.
             (
                 Signal::OutOfRange,
-                multiply_strengths([out_of_range, sample.compare_with_clients().1.max(35)]),
+                multiply_strengths([
+                    out_of_range,
+                    sample
+                        .compare_with_clients()
+                        .1
+                        .max(PARAMETERS.score.min_out_of_range_strength),
+                ]),
             ),
             (
                 Signal::SeparateSenders,
@@ -150,7 +153,8 @@ impl Score {
     /// Returns whether any signal is one that no steady service has. Any service may have unusual
     /// senders, or one constant field.
     fn has_evidence_without_baseline(&self, sample: &VectorSample) -> bool {
-        let has_generated_field = self.get_centipoints(Signal::GeneratedFields) >= 400;
+        let has_generated_field = self.get_centipoints(Signal::GeneratedFields)
+            >= PARAMETERS.score.generated_field_centipoints;
         let has_spoofed_sources =
             self.has_any(&[Signal::UnrepeatedSources, Signal::UnroutableSources]);
         // Subscribers, and the small services of many addresses, receive packets at all ports too.
@@ -194,7 +198,9 @@ impl Score {
     }
 
     pub(crate) fn has_any(&self, signals: &[Signal]) -> bool {
-        signals.iter().any(|signal| self.get_strength(*signal) > 50)
+        signals
+            .iter()
+            .any(|signal| self.get_strength(*signal) > PARAMETERS.majority_percent)
     }
 
     pub(crate) fn get_strength(&self, signal: Signal) -> u64 {
@@ -234,7 +240,7 @@ impl Score {
     }
 
     /// Returns a key that sorts the likeliest floods first.
-    pub(crate) fn get_rank(&self) -> (bool, i32) {
+    pub fn get_rank(&self) -> (bool, i32) {
         (self.veto.is_some(), -self.sum_signals())
     }
 
@@ -262,7 +268,9 @@ impl Score {
     /// Removes the penalty for a small sample if another site `has_rule`, or if the sample suffices for a
     /// vote. Either way, a rule rests on the samples of other sites too.
     pub(crate) fn waive_sample_size(&mut self, has_rule: bool) {
-        if has_rule || self.get_strength(Signal::SmallSample) <= MAX_WAIVED_STRENGTH {
+        if has_rule
+            || self.get_strength(Signal::SmallSample) <= PARAMETERS.score.max_waived_strength
+        {
             self.set_strength(Signal::SmallSample, 0);
         }
     }
@@ -311,7 +319,7 @@ impl Score {
         let absent = ABSENT_EVIDENCE.iter().filter(|(signals, _)| {
             signals
                 .iter()
-                .all(|signal| self.get_centipoints(*signal) < 200)
+                .all(|signal| self.get_centipoints(*signal) < PARAMETERS.score.absent_centipoints)
         });
         std::iter::once(total)
             .chain(absent.map(|(_, text)| (*text).to_owned()))
@@ -335,9 +343,9 @@ pub(crate) fn select_mix_class(headers: &[&PacketHeader]) -> MixClass {
         kind => kind.is_segment() && header.length >= protocols::MIN_FULL_LENGTH,
     };
     let is_control = |header: &PacketHeader| PacketKind::from_header(header) < PacketKind::Fin;
-    if get_percent(headers, is_bulk) > 50 {
+    if get_percent(headers, is_bulk) > PARAMETERS.majority_percent {
         MixClass::Bulk
-    } else if get_percent(headers, is_control) > 50 {
+    } else if get_percent(headers, is_control) > PARAMETERS.majority_percent {
         MixClass::Control
     } else {
         MixClass::Other

@@ -10,24 +10,11 @@ use super::fields::{has_narrow_tunnel_lengths, measure_constancy};
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
-use crate::protocols::{self, PacketKind, find_defect, is_in_session};
+use crate::protocols::{
+    self, DNS_PORT, FIRST_UNPRIVILEGED_PORT, HTTPS_PORT, PacketKind, find_defect, is_in_session,
+};
 use crate::randomness::{has_random_lengths, has_random_payloads, has_random_windows};
 use crate::statistics::{Headers, count_headers, count_values, get_percent};
-
-/// An amplifier's replies are mostly longer than this, and the requests to a service shorter.
-const MIN_AMPLIFIED_LENGTH: u16 = 480;
-
-/// Acknowledgements and the inputs of players are at most this long.
-const MAX_SHORT_LENGTH: u16 = 160;
-
-/// A range of servers has fewer ports than the 16,384 ephemeral ones of Windows.
-const MAX_SERVICE_PORT_SPAN: u128 = 10_000;
-
-/// The middle 80% of Linux's ephemeral ports span about 22,600.
-const MIN_EPHEMERAL_PORT_SPAN: u128 = 19_000;
-
-/// A datagram of 9 kB has this many fragments after its first.
-const MAX_LATER_FRAGMENT_COUNT: usize = 6;
 
 impl VectorSample<'_> {
     /// UDP packets neither have nor open a session, at a service whose packets normally have one.
@@ -45,22 +32,24 @@ impl VectorSample<'_> {
             (ports.first()..=ports.last()).contains(&Some(&header.dst_port.into()))
         });
         // A service on a few ports says nothing about a stream to the range around them.
-        let is_other_service = self.stream_data > 50
-            && count_values(service.iter().map(|header| header.dst_port)).len() * 4
+        let is_other_service = self.stream_data > PARAMETERS.majority_percent
+            && count_values(service.iter().map(|header| header.dst_port)).len()
+                * PARAMETERS.score.port_range_ratio
                 < ports.iter().dedup().count().min(service.len())
             && self.vector.has_scattered_ports()
-            && self.measure_unique_sources() <= 50
+            && self.measure_unique_sources() <= PARAMETERS.majority_percent
             && self.measure_port_scatter() == 0;
         let has_reference = service.len() >= PARAMETERS.min_reference_count && !is_other_service;
         // A service may have sessions for one type of message and none for another.
         let has_same_type =
             |header: &PacketHeader| header.payload_prefix == self.first.payload_prefix;
         if self.measure_dominance(has_same_type) == 100
-            && count_headers(&service, has_same_type) >= PARAMETERS.min_reference_count as u64 / 3
+            && count_headers(&service, has_same_type) >= PARAMETERS.score.min_message_type_count
         {
             service.retain(|header| has_same_type(header));
         }
-        let has_sessions = has_reference && get_percent(&service, is_in_session) >= 75;
+        let has_sessions = has_reference
+            && get_percent(&service, is_in_session) >= PARAMETERS.score.min_session_percent;
         self.measure_share(|header| {
             has_sessions
                 && header.protocol == protocol::UDP
@@ -75,7 +64,7 @@ impl VectorSample<'_> {
             .iter()
             .all(|header| header.payload_prefix == self.first.payload_prefix);
         let contradiction = if is_replayed
-            && self.senders.sources.len() >= 4
+            && self.senders.sources.len() >= PARAMETERS.min_host_count
             && protocols::has_varying_prefix(self.first)
             || self.has_clustered_sequence_numbers()
         {
@@ -104,13 +93,13 @@ impl VectorSample<'_> {
         self.vector.has_scattered_ports()
             && !self.baseline.is_starting_up
             && (self.headers.iter().map(|header| header.dst_port))
-                .filter(|port| *port < 1024)
+                .filter(|port| *port < FIRST_UNPRIVILEGED_PORT)
                 .unique()
                 .count()
-                >= 2
+                >= PARAMETERS.score.min_reserved_port_count
             && get_percent(self.headers, |header| {
                 get_shape(header) == get_shape(self.first)
-            }) >= 98
+            }) >= PARAMETERS.constant_percent as u64
     }
 
     /// Returns whether dozens of senders have almost the same RTP sequence number. Each real one starts
@@ -123,13 +112,15 @@ impl VectorSample<'_> {
         let numbers = numbers.sorted_unstable().collect_vec();
         numbers.len() >= PARAMETERS.min_sample_count
             && 2 * numbers.len() > self.senders.sources.len()
-            && numbers[numbers.len() * 9 / 10] < u16::MAX / 16
+            && numbers[numbers.len() * PARAMETERS.score.clustered_sequence_percent / 100]
+                < PARAMETERS.score.max_low_sequence_number
     }
 
     pub(super) fn measure_malformed(&self) -> u64 {
         let defects = self.measure_halves(|half| {
             // A third of all random lengths are valid by chance.
-            (self.get_defective_percent(half) * 5 / 4).max(self.get_invalid_payload_percent(half))
+            (self.get_defective_percent(half) * PARAMETERS.score.defect_scale_percent / 100)
+                .max(self.get_invalid_payload_percent(half))
         });
         if self.is_tcp() {
             // A speed test uploads zeros.
@@ -159,11 +150,12 @@ impl VectorSample<'_> {
         let usual = self.select_at_victim(|header| self.vector.shares_service(header));
         let first_bytes = count_values(usual.iter().map(|header| header.payload_prefix >> 24));
         let has_format = usual.len() >= PARAMETERS.min_reference_count
-            && first_bytes.len() <= usual.len().min(256) / 3;
+            && first_bytes.len() <= usual.len().min(256) / PARAMETERS.score.format_divisor;
         let may_be_clients = self.first.protocol == protocol::UDP;
         // A few tunnels have few values, however random each of them is.
         let values = count_values(self.headers.iter().map(|header| header.payload_prefix));
-        let is_random = 10 * values.len() >= 9 * self.headers.len();
+        let is_random =
+            100 * values.len() >= PARAMETERS.score.distinct_payload_percent * self.headers.len();
         (100 - self.crowd * u64::from(may_be_clients)) * u64::from(has_format && is_random)
     }
 
@@ -172,7 +164,7 @@ impl VectorSample<'_> {
     fn measure_fragmented_quic(&self) -> u64 {
         let is_fragment = |header: &PacketHeader| header.fragment() == Fragment::First;
         let is_unusual = is_fragment(self.first)
-            && (self.first.protocol, self.first.dst_port) == (protocol::UDP, 443)
+            && (self.first.protocol, self.first.dst_port) == (protocol::UDP, HTTPS_PORT)
             && !self.baseline.is_starting_up
             && self.select_at_victim(is_fragment).is_empty();
         multiply_strengths([
@@ -200,7 +192,8 @@ impl VectorSample<'_> {
             count_headers(&self.reference.service, has_data),
             count_headers(&self.reference.service, is_filler),
         ];
-        let is_unusual = data_count >= PARAMETERS.min_reference_count as u64 + 10 * filler_count;
+        let is_unusual = data_count
+            >= PARAMETERS.min_reference_count as u64 + PARAMETERS.score.filler_ratio * filler_count;
         multiply_strengths([self.measure_share(is_filler), self.crowd]) * u64::from(is_unusual)
     }
 
@@ -213,8 +206,8 @@ impl VectorSample<'_> {
             && count_headers(service, protocols::is_reflected) == 0;
         self.measure_share(|header| {
             has_only_requests
-                && header.length > 228
-                && header.dst_port != 5060
+                && header.length > PARAMETERS.score.min_foreign_reply_length
+                && header.dst_port != protocols::SIP_PORT
                 && protocols::is_reflected(header)
                 && !is_in_session(header)
         })
@@ -223,7 +216,7 @@ impl VectorSample<'_> {
     /// Many senders use one DNS transaction ID.
     fn measure_replayed_query(&self) -> u64 {
         let service = &self.reference.service;
-        if self.first.dst_port != 53 || service.is_empty() {
+        if self.first.dst_port != DNS_PORT || service.is_empty() {
             return 0;
         }
         multiply_strengths([
@@ -259,8 +252,9 @@ impl VectorSample<'_> {
                 }
                 .clone();
                 similar.retain(|header| PacketKind::from_header(header) == *kind);
-                similar.len() < 3
-                    || get_percent(&similar, |header| find_defect(header) == Some(*defect)) < 10
+                similar.len() < PARAMETERS.score.min_similar_count
+                    || get_percent(&similar, |header| find_defect(header) == Some(*defect))
+                        < PARAMETERS.score.rare_percent
             });
         (unusual.map(|(count, _)| count).sum::<usize>() * 100 / headers.len().max(1)) as u64
     }
@@ -274,11 +268,11 @@ impl VectorSample<'_> {
         // payloads may also be valid by chance.
         let is_uncertain = self.baseline.is_starting_up
             && (protocols::is_single_exchange(self.first)
-                || self.reference.service.len() < 3 * PARAMETERS.min_reference_count);
+                || self.reference.service.len() < PARAMETERS.score.min_start_up_format_count);
         if self.first.protocol != protocol::UDP
             || is_uncertain
             || self.vector.has_scattered_ports()
-            || get_percent(&self.reference.service, is_valid) < 90
+            || get_percent(&self.reference.service, is_valid) < PARAMETERS.score.min_valid_percent
         {
             return 0;
         }
@@ -300,28 +294,37 @@ impl VectorSample<'_> {
         {
             0
         } else if !self.vector.is_reply() {
-            multiply_strengths([85, self.measure_replies_to_one_port()])
+            multiply_strengths([
+                PARAMETERS.score.unlisted_reflection_strength,
+                self.measure_replies_to_one_port(),
+            ])
         } else if self.is_tcp() {
-            let is_new_server = self.first.src_port < 1024 && !self.baseline.is_starting_up;
-            multiply_strengths([85, 100 - self.measure_conversation(), self.large_crowd])
-                * u64::from(is_new_server)
+            let is_new_server =
+                self.first.src_port < FIRST_UNPRIVILEGED_PORT && !self.baseline.is_starting_up;
+            multiply_strengths([
+                PARAMETERS.score.unlisted_reflection_strength,
+                100 - self.measure_conversation(),
+                self.large_crowd,
+            ]) * u64::from(is_new_server)
         } else if protocols::has_ordinary_replies(self.first.src_port) || self.has_tunneled_data() {
-            multiply_strengths([25, self.crowd])
+            multiply_strengths([PARAMETERS.score.ordinary_reply_strength, self.crowd])
         } else {
-            multiply_strengths([85, self.crowd]) * u64::from(!self.has_peer_senders())
+            multiply_strengths([PARAMETERS.score.unlisted_reflection_strength, self.crowd])
+                * u64::from(!self.has_peer_senders())
         };
         let reflectors = if listed + unlisted == 0 || self.is_tcp() {
             100
         } else if protocols::is_from_amplifier(self.first) {
             // The servers of one network may be the victim's own.
-            if self.senders.count_networks() > 2 {
+            if self.senders.count_networks() > PARAMETERS.score.max_operator_network_count {
                 100
             } else {
-                95
+                PARAMETERS.score.one_operator_strength
             }
         } else {
             multiply_strengths([
                 PARAMETERS
+                    .score
                     .reflector_population
                     .scale_value(self.senders.population),
                 100 - self.compare_with_clients().0,
@@ -331,7 +334,9 @@ impl VectorSample<'_> {
     }
 
     fn has_short_packets(&self) -> bool {
-        get_percent(self.headers, |header| header.length <= MAX_SHORT_LENGTH) >= 2
+        get_percent(self.headers, |header| {
+            header.length <= PARAMETERS.score.max_short_length
+        }) >= PARAMETERS.score.min_present_percent
     }
 
     /// Returns whether `IPsec` gateways send both short and full packets, as a tunnel carries them.
@@ -341,7 +346,7 @@ impl VectorSample<'_> {
             && self.has_short_packets()
             && get_percent(self.headers, |header| {
                 header.length >= protocols::MIN_FULL_LENGTH
-            }) >= 2
+            }) >= PARAMETERS.score.min_present_percent
     }
 
     /// Hundreds of hosts send large datagrams from one port to another. Clients with a fixed port send
@@ -350,22 +355,23 @@ impl VectorSample<'_> {
         let is_amplified = |header: &PacketHeader| {
             header.protocol == protocol::UDP
                 && header.src_port != header.dst_port
-                && header.length >= MIN_AMPLIFIED_LENGTH
+                && header.length >= PARAMETERS.score.min_amplified_length
                 && header.connection() != Connection::Established
                 && !protocols::is_single_exchange(header)
         };
         multiply_strengths([
             measure_constancy(Field::SrcPort, 1, &self.senders.sources, &[]),
-            (PARAMETERS.deployment_population).scale_value(self.senders.population),
+            (PARAMETERS.score.deployment_population).scale_value(self.senders.population),
             100 - self.stream_data,
-        ]) * u64::from(get_percent(self.headers, is_amplified) > 50)
+        ]) * u64::from(get_percent(self.headers, is_amplified) > PARAMETERS.majority_percent)
     }
 
     /// Returns whether the packets are replies of a known amplifier, or go to ports that no client uses.
     pub(super) fn has_unrequested_replies(&self) -> bool {
         self.measure_share(|header| {
-            protocols::is_reflected(header) || (self.vector.is_reply() && header.dst_port < 1024)
-        }) > 50
+            protocols::is_reflected(header)
+                || (self.vector.is_reply() && header.dst_port < FIRST_UNPRIVILEGED_PORT)
+        }) > PARAMETERS.majority_percent
     }
 
     /// ICMP carries no service, and a tunnel has few endpoints.
@@ -380,11 +386,13 @@ impl VectorSample<'_> {
             self.baseline,
         );
         let usual_crowd = PARAMETERS
+            .score
             .deployment_population
             .scale_value(usual.population)
             * u64::from(
-                usual.population * 20 > self.senders.population
-                    || usual.repeated_source_count * 8 < usual.sources.len() as u64,
+                usual.population * PARAMETERS.score.population_ratio > self.senders.population
+                    || usual.repeated_source_count * PARAMETERS.score.repeated_source_divisor
+                        < usual.sources.len() as u64,
             );
         multiply_strengths([
             strength,
@@ -406,12 +414,13 @@ impl VectorSample<'_> {
                 && destinations.contains_destination(header)
         });
         // A few requested replies do not explain a flood of fragments.
-        if requested.len() * MAX_LATER_FRAGMENT_COUNT >= self.headers.len() {
+        if requested.len() * PARAMETERS.score.max_later_fragment_count >= self.headers.len() {
             replies.extend(requested);
         }
         let servers = Senders::new(&replies, self.baseline);
         let known_count = count_headers(self.headers, |header| servers.has_source(header));
         100 - PARAMETERS
+            .score
             .repeated_source_share
             .scale_share(known_count, self.header_count())
     }
@@ -425,17 +434,19 @@ impl VectorSample<'_> {
             }
             protocol::ICMP | protocol::ICMPV6 => 100,
             // A VPN has many clients, but each keeps its security parameter index.
-            protocol::ESP => {
-                multiply_strengths([45, self.large_crowd, 100 - self.senders.long_flows])
-            }
+            protocol::ESP => multiply_strengths([
+                PARAMETERS.score.esp_strength,
+                self.large_crowd,
+                100 - self.senders.long_flows,
+            ]),
             _ => {
                 // The vector may be only the quietest endpoints of a service.
                 let population =
                     Senders::new(&[self.headers, &self.siblings].concat(), self.baseline)
                         .population;
                 let [hundreds, dozens] = [
-                    PARAMETERS.large_population,
-                    PARAMETERS.deployment_population,
+                    PARAMETERS.score.large_population,
+                    PARAMETERS.score.deployment_population,
                 ]
                 .map(|ramp| ramp.scale_value(population));
                 // Dozens of new tunnels do not all carry packets of one medium length.
@@ -446,12 +457,18 @@ impl VectorSample<'_> {
                         .all(|header| has_narrow_tunnel_lengths(&[self.first, header]))
                     && !self.baseline.is_starting_up;
                 let generated = multiply_strengths([
-                    PARAMETERS.deployment_population.scale_value(3 * population),
+                    PARAMETERS
+                        .score
+                        .deployment_population
+                        .scale_value(PARAMETERS.score.narrow_tunnel_ratio * population),
                     self.measure_unknown_senders(),
                 ]) * u64::from(is_generated);
                 multiply_strengths([
                     hundreds.midpoint(dozens).max(generated),
-                    PARAMETERS.header_count.scale_value(4 * self.header_count()),
+                    PARAMETERS
+                        .score
+                        .header_count
+                        .scale_value(PARAMETERS.score.tunnel_sample_ratio * self.header_count()),
                 ])
             }
         }
@@ -462,7 +479,8 @@ impl VectorSample<'_> {
     /// they must also keep their ports, or send a stream or short packets.
     fn has_shared_ports(&self) -> bool {
         let sources = &self.senders.sources;
-        let ports = (sources.iter().map(|header| header.dst_port)).filter(|port| *port > 1024);
+        let ports = (sources.iter().map(|header| header.dst_port))
+            .filter(|port| *port > FIRST_UNPRIVILEGED_PORT);
         let counts = count_values(ports);
         if counts.len() < PARAMETERS.min_sample_count
             || self.senders.find_common_ttl_band().is_some()
@@ -472,10 +490,12 @@ impl VectorSample<'_> {
         let mut repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
         if self.keeps_destination_ports() {
             repeat_count += self.count_other_source_ports();
-        } else if self.stream_data <= 50 && !self.has_short_packets() {
+        } else if self.stream_data <= PARAMETERS.majority_percent && !self.has_short_packets() {
             return false;
         }
-        repeat_count >= 3 + sources.len() / 16
+        repeat_count
+            >= PARAMETERS.score.min_shared_port_count
+                + sources.len() / PARAMETERS.score.shared_port_divisor
     }
 
     /// Returns whether a fifth of the repeats of a source go to the same port, or there are too few.
@@ -484,7 +504,8 @@ impl VectorSample<'_> {
         let flows = (self.headers.iter()).map(|header| (header.src_addr, header.dst_port));
         let source_count = self.senders.sources.len();
         let flow_count = count_values(flows).len();
-        flow_count - source_count <= 4 * (self.headers.len() - flow_count + 1)
+        flow_count - source_count
+            <= PARAMETERS.score.port_change_ratio * (self.headers.len() - flow_count + 1)
     }
 
     /// Counts the source ports from which hosts outside the vector send to its destination sockets,
@@ -506,13 +527,16 @@ impl VectorSample<'_> {
     /// Returns whether hosts with one source port are players or peers.
     fn has_peer_senders(&self) -> bool {
         let are_players = self.has_short_packets()
-            && self.first.src_port >= 1024
+            && self.first.src_port >= FIRST_UNPRIVILEGED_PORT
             && self.keeps_destination_ports()
             && count_values(self.headers.iter().map(|header| header.dst_port)).len()
                 >= PARAMETERS.min_reference_count
-            && get_percent(self.headers, protocols::is_reflected) < 5
-            && self.measure_dominance(|header| header.length < MIN_AMPLIFIED_LENGTH) == 100
-            && self.has_port_range(Field::DstPort, MAX_SERVICE_PORT_SPAN);
+            && get_percent(self.headers, protocols::is_reflected)
+                < PARAMETERS.score.max_player_reply_percent
+            && self
+                .measure_dominance(|header| header.length < PARAMETERS.score.min_amplified_length)
+                == 100
+            && self.has_port_range(Field::DstPort, PARAMETERS.score.max_service_port_span);
         are_players || self.has_shared_ports()
     }
 
@@ -524,8 +548,9 @@ impl VectorSample<'_> {
             && !self.baseline.is_starting_up
             && senders.find_common_ttl_band().is_some();
         multiply_strengths([
-            60,
+            PARAMETERS.score.changing_port_strength,
             PARAMETERS
+                .score
                 .diverse_source_count
                 .scale_value(senders.repeated_source_count),
             100 - senders
@@ -540,29 +565,44 @@ impl VectorSample<'_> {
         let ports = port.sort_values(self.headers);
         // A server at an unlisted port may answer many ephemeral ports with stream data, but no reserved ones.
         let is_false_reply = self.vector.is_reply()
-            && self.first.src_port >= 1024
-            && (self.stream_data == 0 || ports.get(1).is_some_and(|port| *port < 1024))
+            && self.first.src_port >= FIRST_UNPRIVILEGED_PORT
+            && (self.stream_data == 0
+                || ports
+                    .get(1)
+                    .is_some_and(|port| *port < FIRST_UNPRIVILEGED_PORT.into()))
             && self.measure_conversation() == 0
-            && !(self.has_tunneled_data() && ports.first().is_some_and(|port| *port >= 1024));
+            && !(self.has_tunneled_data()
+                && ports
+                    .first()
+                    .is_some_and(|port| *port >= FIRST_UNPRIVILEGED_PORT.into()));
         match ports.chunk_by(PartialEq::eq).count() {
             _ if !self.vector.has_scattered_ports() && !is_false_reply => 0,
-            3.. if port.is_drifting(self.headers) => 100,
-            16.. if !self.has_shared_ports() => {
+            count if count >= PARAMETERS.min_swept_port_count && port.is_drifting(self.headers) => {
+                100
+            }
+            count
+                if count >= PARAMETERS.score.min_scattered_port_count
+                    && !self.has_shared_ports() =>
+            {
                 // Several services' port ranges span as much, but not evenly.
                 let quantiles = [1, 3, 5, 7, 9].map(|tenths| ports[ports.len() * tenths / 10]);
                 let [low, .., high] = quantiles;
                 let span = quantiles
                     .windows(2)
-                    .map(|pair| 6 * (pair[1] - pair[0]))
+                    .map(|pair| PARAMETERS.score.quantile_span_ratio * (pair[1] - pair[0]))
                     .fold(high - low, u128::min);
-                let ephemeral = if span >= MIN_EPHEMERAL_PORT_SPAN {
+                let ephemeral = if span >= PARAMETERS.score.min_ephemeral_port_span {
                     self.measure_changing_ports()
                 } else {
                     0
                 };
-                ephemeral.max(PARAMETERS.port_span_share.scale_share(
+                ephemeral.max(PARAMETERS.score.port_span_share.scale_share(
                     span.try_into().unwrap_or(0),
-                    if high <= 1024 { 1024 } else { 1 << 16 },
+                    if high <= FIRST_UNPRIVILEGED_PORT.into() {
+                        FIRST_UNPRIVILEGED_PORT.into()
+                    } else {
+                        1 << 16
+                    },
                 ))
             }
             _ => 0,

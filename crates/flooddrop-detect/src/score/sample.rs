@@ -8,19 +8,10 @@ use itertools::Itertools;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_host_prefix};
-use crate::protocols::{self, PacketKind};
+use crate::protocols::{self, FIRST_UNPRIVILEGED_PORT, PacketKind};
 use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
 use crate::vectors::{Baseline, Reference, Vector};
 use crate::volume::scale_count;
-
-/// Two packets of one source with random ephemeral ports share a flow once in about 16,000 pairs.
-const PAIRS_PER_RANDOM_COLLISION: u64 = 12_000;
-/// The servers of one application answer from ports that are at most this far apart.
-const MAX_SERVER_PORT_SPAN: u128 = 1024;
-/// This many headers repeat a flow about six times if there are 30,000 sessions.
-const MIN_SESSION_HEADER_COUNT: usize = 600;
-/// A uniform sample of 16 subnets exceeds this once in about 100 times.
-const MAX_UNIFORM_CHI_SQUARED: usize = 30;
 
 /// Multiplies strengths in percent.
 pub(super) fn multiply_strengths<const N: usize>(strengths: [u64; N]) -> u64 {
@@ -85,9 +76,9 @@ impl<'a> Senders<'a> {
         }
         senders.population = (headers.len().pow(2) as u64 / 2 / (senders.source_pair_count + 1))
             .max(senders.sources.len() as u64);
-        senders.long_flows = PARAMETERS.flow_repetition_share.scale_share(
+        senders.long_flows = PARAMETERS.score.flow_repetition_share.scale_share(
             flow_pair_count,
-            senders.source_pair_count / PAIRS_PER_RANDOM_COLLISION + 1,
+            senders.source_pair_count / PARAMETERS.score.pairs_per_random_collision + 1,
         );
         senders
     }
@@ -112,12 +103,13 @@ impl<'a> Senders<'a> {
     }
 
     pub(super) fn is_scattered(&self) -> bool {
-        self.count_networks() >= PARAMETERS.scattered_network_count
+        self.count_networks() >= PARAMETERS.score.scattered_network_count
     }
 
     /// Returns whether the sources may be a carrier's NAT addresses, each with many open connections.
     pub(super) fn is_address_pool(&self) -> bool {
-        self.sources.len() >= PARAMETERS.scattered_network_count && self.count_networks() <= 2
+        self.sources.len() >= PARAMETERS.score.scattered_network_count
+            && self.count_networks() <= PARAMETERS.score.max_operator_network_count
     }
 
     /// Returns the TTL band that nearly all sources share.
@@ -127,7 +119,8 @@ impl<'a> Senders<'a> {
                 .iter()
                 .map(|header| protocols::get_ttl_band(header)),
         )?;
-        (count * 100 >= self.sources.len() * 95).then_some(band)
+        (count as u64 * 100 >= self.sources.len() as u64 * PARAMETERS.nearly_all_percent)
+            .then_some(band)
     }
 }
 
@@ -184,11 +177,16 @@ impl<'a> VectorSample<'a> {
             baseline,
             reference: baseline.select_reference(vector),
             crowd: PARAMETERS
+                .score
                 .crowd_source_count
                 .scale_value(senders.population),
-            large_crowd: PARAMETERS.large_population.scale_value(senders.population),
+            large_crowd: PARAMETERS
+                .score
+                .large_population
+                .scale_value(senders.population),
             known_count: count_headers(headers, |header| baseline.has_source(header)),
             established: PARAMETERS
+                .score
                 .packet_share
                 .scale_value(get_percent(headers, protocols::is_in_session)),
             stream_data: 0,
@@ -209,12 +207,16 @@ impl<'a> VectorSample<'a> {
 
     /// Returns the strength with which there are enough headers to show what is absent.
     pub(super) fn measure_size(&self) -> u64 {
-        PARAMETERS.header_count.scale_value(self.header_count())
+        PARAMETERS
+            .score
+            .header_count
+            .scale_value(self.header_count())
     }
 
     /// Returns the strength with which `predicate` holds for nearly all headers.
     pub(super) fn measure_dominance(&self, predicate: impl Fn(&PacketHeader) -> bool) -> u64 {
         PARAMETERS
+            .score
             .dominant_share
             .scale_value(get_percent(self.headers, predicate))
     }
@@ -223,6 +225,7 @@ impl<'a> VectorSample<'a> {
     pub(super) fn measure_halves(&self, get_percent: impl Fn(&Headers) -> u64) -> u64 {
         let (older, newer) = self.headers.split_at(self.headers.len() / 2);
         PARAMETERS
+            .score
             .packet_share
             .scale_value(get_percent(older).min(get_percent(newer)))
     }
@@ -240,19 +243,22 @@ impl<'a> VectorSample<'a> {
             (service.len() - clients.sources.len()) as u64 + clients.repeated_source_count;
         let expected_count = scale_count(
             header_count,
-            returning_count.saturating_sub(2),
+            returning_count.saturating_sub(PARAMETERS.score.chance_return_count),
             service.len() as u64,
         );
         let count = count_headers(self.headers, |header| clients.has_source(header));
-        let known = PARAMETERS.known_client_share.scale_share(
+        let known = PARAMETERS.score.known_client_share.scale_share(
             count.saturating_sub(1),
-            expected_count.max(header_count / 20),
+            expected_count.max(header_count / PARAMETERS.score.min_known_client_divisor),
         );
         (
             known,
             multiply_strengths([
                 100 - known,
-                PARAMETERS.diverse_source_count.scale_value(expected_count),
+                PARAMETERS
+                    .score
+                    .diverse_source_count
+                    .scale_value(expected_count),
             ]),
         )
     }
@@ -260,6 +266,7 @@ impl<'a> VectorSample<'a> {
     /// Returns the strength with which no sender is a known client of the site.
     pub(super) fn measure_unknown_senders(&self) -> u64 {
         100 - PARAMETERS
+            .score
             .repeated_source_share
             .scale_share(self.known_count, self.header_count())
     }
@@ -292,7 +299,8 @@ impl<'a> VectorSample<'a> {
         self.vector.cover_destinations().iter().any(|prefix| {
             let is_inside =
                 |header: &PacketHeader| prefix.contains(header.family(), header.dst_addr);
-            let bit_count = (prefix.family().bit_count() - prefix.length()).min(4);
+            let bit_count = (prefix.family().bit_count() - prefix.length())
+                .min(PARAMETERS.score.uniform_subnet_bit_count);
             let subnets = (self.headers.iter().filter(|header| is_inside(header)))
                 .map(|header| get_host_prefix(header).truncate(prefix.length() + bit_count));
             let counts = count_values(subnets).into_iter().map(|(count, _)| count);
@@ -300,8 +308,9 @@ impl<'a> VectorSample<'a> {
                 (sums.0 + count, sums.1 + count * count)
             });
             // Pearson's statistic is `(squares << bit_count) / total - total`.
-            self.measure_dominance(is_inside) > 50
-                && squares << bit_count <= total * (total + MAX_UNIFORM_CHI_SQUARED)
+            self.measure_dominance(is_inside) > PARAMETERS.majority_percent
+                && squares << bit_count
+                    <= total * (total + PARAMETERS.score.max_uniform_chi_squared)
         })
     }
 
@@ -318,16 +327,17 @@ impl<'a> VectorSample<'a> {
         self.first.protocol == protocol::UDP
             && self.vector.has_scattered_ports()
             && self.crowd == 100
-            && (self.senders.long_flows > 0 || self.headers.len() < MIN_SESSION_HEADER_COUNT)
-            && self.has_port_range(Field::SrcPort, MAX_SERVER_PORT_SPAN)
+            && (self.senders.long_flows > 0
+                || self.headers.len() < PARAMETERS.score.min_session_header_count)
+            && self.has_port_range(Field::SrcPort, PARAMETERS.score.max_server_port_span)
     }
 
     /// Returns whether the ports in `field`, without outliers, are unreserved and at most `max_span` apart.
     pub(super) fn has_port_range(&self, field: Field, max_span: u128) -> bool {
         let dimension = Dimension::Field(field);
         let ports = dimension.sort_values(self.headers);
-        let outlier_count = ports.len() / 50;
-        matches!(ports[outlier_count..ports.len() - outlier_count], [low, .., high] if low >= 1024 && high - low <= max_span)
+        let outlier_count = ports.len() / PARAMETERS.port_outlier_divisor;
+        matches!(ports[outlier_count..ports.len() - outlier_count], [low, .., high] if low >= FIRST_UNPRIVILEGED_PORT.into() && high - low <= max_span)
             && !dimension.is_drifting(self.headers)
     }
 

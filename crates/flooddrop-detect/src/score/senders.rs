@@ -5,11 +5,12 @@ use flooddrop_core::{Field, PacketHeader, protocol};
 use super::fields::measure_constancy;
 use super::sample::{Senders, VectorSample, multiply_strengths};
 use crate::parameters::PARAMETERS;
-use crate::protocols::{self, HIGHEST_TTL_BAND, get_ttl_band};
+use crate::protocols::{
+    self, DNS_PORT, FIRST_EPHEMERAL_PORT, FIRST_UNPRIVILEGED_PORT, HIGHEST_TTL_BAND, HTTPS_PORT,
+    get_ttl_band,
+};
 use crate::randomness::has_random_lengths;
 use crate::statistics::{Headers, count_headers, get_percent};
-
-pub(super) const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 impl VectorSample<'_> {
     /// Returns the percentage of sources with `predicate`, less twice that of the `usual` headers.
@@ -23,7 +24,7 @@ impl VectorSample<'_> {
         let usual_percent =
             ((usual_count + usual_count.isqrt()) * 100).checked_div(usual.len() as u64);
         get_percent(&self.senders.sources, &predicate)
-            .saturating_sub(2 * usual_percent.unwrap_or(100))
+            .saturating_sub(PARAMETERS.score.surplus_ratio * usual_percent.unwrap_or(100))
     }
 
     /// Returns whether the packets are RTP, at the ports of media or where the victim has received it before.
@@ -33,10 +34,10 @@ impl VectorSample<'_> {
         // A quarter of all random payloads have the form of RTP.
         self.measure_dominance(is_rtp) == 100
             && (self.baseline.is_starting_up
-                || self.measure_dominance(|header| header.dst_port >= 1024) == 100
+                || self.measure_dominance(|header| header.dst_port >= FIRST_UNPRIVILEGED_PORT) == 100
                 // Media servers use port 443 to pass firewalls.
-                || (self.first.dst_port == 443 && !has_random_lengths(self.headers))
-                || get_percent(&self.select_at_victim(is_service), is_rtp) > 40)
+                || (self.first.dst_port == HTTPS_PORT && !has_random_lengths(self.headers))
+                || get_percent(&self.select_at_victim(is_service), is_rtp) > PARAMETERS.score.min_rtp_percent)
     }
 
     /// A few new sources use a new port for every packet, and complete no handshake.
@@ -57,6 +58,7 @@ impl VectorSample<'_> {
         };
         multiply_strengths([
             PARAMETERS
+                .score
                 .dominant_share
                 .scale_share(self.senders.repeated_new_count, self.header_count()),
             100 - self.large_crowd,
@@ -74,7 +76,7 @@ impl VectorSample<'_> {
     /// Many new sources return, but never in the same flow, and without a handshake in between.
     pub(super) fn measure_random_ports(&self) -> u64 {
         let measure_persistence = |senders: &Senders| {
-            PARAMETERS.persistent_source_share.scale_share(
+            PARAMETERS.score.persistent_source_share.scale_share(
                 senders.persistent_source_count,
                 senders.repeated_source_count,
             )
@@ -89,6 +91,7 @@ impl VectorSample<'_> {
         };
         let strength = multiply_strengths([
             PARAMETERS
+                .score
                 .diverse_source_count
                 .scale_value(self.senders.repeated_source_count),
             100 - measure_persistence(&self.senders)
@@ -106,7 +109,8 @@ impl VectorSample<'_> {
             usual.max(if self.first.protocol == protocol::UDP {
                 0
             } else {
-                40 - self.stream_data * 2 / 5
+                (PARAMETERS.score.min_tcp_persistence_strength * (100 - self.stream_data))
+                    .div_ceil(100)
             }),
         ])
     }
@@ -122,23 +126,25 @@ impl VectorSample<'_> {
     /// A million real clients do not repeat either, but they have several stacks.
     pub(super) fn measure_unrepeated_sources(&self) -> u64 {
         // The clients of an update all have one stack, and then also its range of ports.
-        let is_windows = get_percent(self.headers, protocols::has_windows_stack) >= 95;
-        self.measure_unique_sources()
-            * if self.has_one_stack(self.reference.get_clients()) && !is_windows {
-                3
-            } else {
-                2
-            }
-            / 3
+        let is_windows = get_percent(self.headers, protocols::has_windows_stack)
+            >= PARAMETERS.nearly_all_percent;
+        let strength = self.measure_unique_sources();
+        if self.has_one_stack(self.reference.get_clients()) && !is_windows {
+            strength
+        } else {
+            strength - strength.div_ceil(PARAMETERS.score.varied_stack_divisor)
+        }
     }
 
     pub(super) fn measure_unique_sources(&self) -> u64 {
         let repeated_count = self.senders.repeated_new_count + self.known_count;
         multiply_strengths([
             100 - PARAMETERS
+                .score
                 .repeated_source_share
                 .scale_share(repeated_count, self.header_count()),
             PARAMETERS
+                .score
                 .spoofed_population
                 .scale_value(self.senders.population),
             100 - self.measure_conversation(),
@@ -150,18 +156,22 @@ impl VectorSample<'_> {
         let percent = self.get_surplus_percent(clients, protocols::has_unroutable_source);
         let reserved_percent = self.get_surplus_percent(clients, protocols::has_reserved_source);
         // A private network may have many clients, but not so many that none returns.
-        let impossible =
-            (PARAMETERS.dominant_share.scale_value(reserved_percent)).max(multiply_strengths([
-                PARAMETERS.dominant_share.scale_value(percent),
-                self.measure_unique_sources(),
-            ]));
+        let impossible = (PARAMETERS
+            .score
+            .dominant_share
+            .scale_value(reserved_percent))
+        .max(multiply_strengths([
+            PARAMETERS.score.dominant_share.scale_value(percent),
+            self.measure_unique_sources(),
+        ]));
         multiply_strengths([
             // An eighth of all addresses are unroutable, and such sources also count as unrepeated.
-            (PARAMETERS.unroutable_share.scale_value(percent)
-                + PARAMETERS.packet_share.scale_value(percent)
+            (PARAMETERS.score.unroutable_share.scale_value(percent)
+                + PARAMETERS.score.packet_share.scale_value(percent)
                 + 2 * impossible)
                 / 4,
             PARAMETERS
+                .score
                 .header_count
                 .scale_value(self.senders.sources.len().min(self.reference.site.len()) as u64),
         ])
@@ -171,22 +181,23 @@ impl VectorSample<'_> {
         let (sources, clients) = (&self.senders.sources[..], self.reference.get_clients());
         let is_impossible = |header: &PacketHeader| get_ttl_band(header).is_multiple_of(2);
         let impossible_percent = get_percent(sources, is_impossible)
-            .saturating_sub(2 * get_percent(clients, is_impossible));
+            .saturating_sub(PARAMETERS.score.surplus_ratio * get_percent(clients, is_impossible));
         let impossible = PARAMETERS
+            .score
             .impossible_ttl_share
             .scale_value(impossible_percent);
         let highest_percent =
             self.get_surplus_percent(clients, |header| get_ttl_band(header) == HIGHEST_TTL_BAND);
         // Paths from many networks differ in length.
-        let is_constant =
-            self.senders.is_scattered() && measure_constancy(Field::Ttl, 1, sources, clients) > 50;
+        let is_constant = self.senders.is_scattered()
+            && measure_constancy(Field::Ttl, 1, sources, clients) > PARAMETERS.majority_percent;
         let improbable = if is_constant {
-            70
+            PARAMETERS.score.constant_ttl_strength
         } else {
             // Routers start from 255 too.
             multiply_strengths([
-                50,
-                PARAMETERS.packet_share.scale_value(highest_percent),
+                PARAMETERS.score.highest_ttl_strength,
+                PARAMETERS.score.packet_share.scale_value(highest_percent),
                 100 - self.measure_long_flows(),
             ])
         };
@@ -211,18 +222,21 @@ impl VectorSample<'_> {
     /// Returns whether the senders have one initial TTL, and those of `usual` do not.
     fn has_one_stack(&self, usual: &Headers) -> bool {
         let band = self.senders.find_common_ttl_band();
-        band.is_some_and(|band| get_percent(usual, |header| get_ttl_band(header) != band) >= 15)
+        band.is_some_and(|band| {
+            get_percent(usual, |header| get_ttl_band(header) != band)
+                >= PARAMETERS.score.min_other_stack_percent
+        })
     }
 
     fn measure_low_ports(&self, usual: &Headers) -> u64 {
         // Resolvers use the whole port range.
         let has_ephemeral_ports = self.has_client_ports()
-            && self.first.dst_port != 53
+            && self.first.dst_port != DNS_PORT
             && measure_constancy(Field::SrcPort, 1, &self.senders.sources, &[]) == 0;
         let percent = self.get_surplus_percent(usual, |header| {
             header.src_port < FIRST_EPHEMERAL_PORT && header.src_port != header.dst_port
         });
-        PARAMETERS.low_port_share.scale_value(percent) * u64::from(has_ephemeral_ports)
+        PARAMETERS.score.low_port_share.scale_value(percent) * u64::from(has_ephemeral_ports)
     }
 
     /// The service's other new packets have other senders: they differ in both TTL and ports, or
@@ -233,10 +247,14 @@ impl VectorSample<'_> {
             2 * self.senders.repeated_source_count * siblings.len() as u64 / self.header_count();
         let count = count_headers(siblings, |header| self.senders.has_source(header));
         let by_source = multiply_strengths([
-            PARAMETERS.missing_header_count.scale_value(expected_count),
+            PARAMETERS
+                .score
+                .missing_header_count
+                .scale_value(expected_count),
             100 - PARAMETERS
+                .score
                 .known_client_share
-                .scale_share(3 * count, expected_count),
+                .scale_share(PARAMETERS.score.shared_source_ratio * count, expected_count),
             // The busiest few clients of a crowd are a vector of their own, but TCP clients keep their ports.
             self.large_crowd
                 .max((100 - self.senders.long_flows) * u64::from(self.is_tcp())),
@@ -266,14 +284,18 @@ impl VectorSample<'_> {
         let clients = self.reference.get_clients();
         let unroutable_percent =
             self.get_surplus_percent(clients, protocols::has_unroutable_source);
-        let spoofed = (PARAMETERS.unroutable_share.scale_value(unroutable_percent))
-            .max(self.measure_impossible_ttl())
-            .max(self.measure_low_ports(clients));
+        let spoofed = (PARAMETERS
+            .score
+            .unroutable_share
+            .scale_value(unroutable_percent))
+        .max(self.measure_impossible_ttl())
+        .max(self.measure_low_ports(clients));
         multiply_strengths([requests, 100 - spoofed])
     }
 
     fn measure_diversity(&self) -> u64 {
         PARAMETERS
+            .score
             .diverse_source_count
             .scale_value(self.senders.sources.len() as u64)
     }

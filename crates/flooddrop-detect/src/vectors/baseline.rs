@@ -39,7 +39,7 @@ pub(crate) struct Reference<'a> {
 impl<'a> Reference<'a> {
     /// Returns the best sample of the senders that the vector should resemble.
     pub(crate) fn get_clients(&self) -> &Vec<&'a PacketHeader> {
-        if self.service.len() >= 4 * PARAMETERS.min_reference_count {
+        if self.service.len() >= PARAMETERS.large_reference_count {
             &self.service
         } else {
             &self.site

@@ -3,7 +3,7 @@
 use flooddrop_core::{Connection, Field};
 use itertools::Itertools;
 
-use super::{CountedCandidate, MIN_PLATEAU_MS};
+use super::CountedCandidate;
 use crate::candidate::Mitigation;
 use crate::history::SEGMENT_COUNT;
 use crate::parameters::PARAMETERS;
@@ -12,11 +12,6 @@ use crate::query::MAX_COUNTEREXAMPLE_COUNT;
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
 use crate::score::Signal;
 use crate::volume::{PPM, scale_count};
-
-/// Sampling cannot protect a slower flow in any case.
-const MAX_PRECURSOR_PPS: u64 = 2000;
-/// A steady flow has this many samples in two adjacent segments, and none in the others, about once in 1,000 times.
-const MIN_BURST_SAMPLE_COUNT: u64 = 6;
 
 impl CountedCandidate<'_> {
     pub(crate) fn get_collateral_ppm(&self) -> u32 {
@@ -35,7 +30,7 @@ impl CountedCandidate<'_> {
     }
 
     pub(super) const fn is_often_refused(&self) -> bool {
-        self.candidate.attempt_count >= 8
+        self.candidate.attempt_count >= PARAMETERS.verdict.often_refused_count
     }
 
     /// Returns whether the candidate matches SYNs, and none with the window of a common stack.
@@ -72,7 +67,9 @@ impl CountedCandidate<'_> {
         // A service is steady. A burst of packets that are evidence by themselves was an earlier flood.
         let is_burst = |(count, total): &(u64, u64)| {
             self.candidate.score.has_direct_evidence()
-                && *count > scale_count(4 * total, median_ppm, PPM).saturating_add(3)
+                && *count
+                    > scale_count(PARAMETERS.verdict.jump_ratio * total, median_ppm, PPM)
+                        .saturating_add(PARAMETERS.verdict.history_tolerance_count)
         };
         counts
             .filter(|segment| !is_burst(segment))
@@ -102,16 +99,20 @@ impl CountedCandidate<'_> {
     fn count_precursor_samples(&self) -> u64 {
         let (candidate, examples) = (self.candidate, &self.candidate.example_headers);
         let is_unwanted = candidate.score.has_invalid_packets()
-            || candidate.score.get_strength(Signal::PortScatter) > 50
+            || candidate.score.get_strength(Signal::PortScatter) > PARAMETERS.majority_percent
             || !examples.is_empty() && examples.iter().all(is_unrequested_reply);
         let max_pps = if self.matches_only_closed_ports() {
             u64::MAX
         } else {
-            MAX_PRECURSOR_PPS
+            PARAMETERS.verdict.max_precursor_pps
         };
-        let pps = max_pps.min(self.get_excess(SECOND_WINDOW).packets / 100);
+        let pps = max_pps
+            .min(self.get_excess(SECOND_WINDOW).packets / PARAMETERS.verdict.precursor_divisor);
         scale_count(self.sum_baseline(self.site_baseline), pps, self.site_pps)
-            * u64::from(is_unwanted && candidate.attempt_count >= 2)
+            * u64::from(
+                is_unwanted
+                    && candidate.attempt_count >= PARAMETERS.verdict.inseparable_attempt_count,
+            )
     }
 
     /// Returns whether the match, together with the victim's other rules, exceeds a collateral limit.
@@ -131,7 +132,7 @@ impl CountedCandidate<'_> {
         let matched = &self.counts.matched_baseline;
         let total = matched.sum_segments(0..SEGMENT_COUNT);
         // A burst can straddle two segments. The last segment is the present.
-        total >= MIN_BURST_SAMPLE_COUNT
+        total >= PARAMETERS.verdict.min_burst_sample_count
             && (2..SEGMENT_COUNT).any(|end| matched.sum_segments(end - 2..end) == total)
             && self.counts.matched.0[RETAINED_WINDOW].packets == 0
     }
@@ -152,7 +153,7 @@ impl CountedCandidate<'_> {
     /// Returns whether mining has seen the baseline samples that match, which may be a small service.
     pub(super) fn is_refined(&self) -> bool {
         // A service that began less than 3 s ago is still among the shared headers.
-        let end = if self.get_onset_age_ms() < MIN_PLATEAU_MS {
+        let end = if self.get_onset_age_ms() < PARAMETERS.verdict.min_plateau_ms {
             self.baseline_end
         } else {
             SEGMENT_COUNT

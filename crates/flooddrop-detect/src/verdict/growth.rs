@@ -12,9 +12,6 @@ use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW, WINDOWS_MS, WindowRates};
 use crate::score::{MixClass, Score, Signal, Veto};
 use crate::volume::scale_count;
 
-/// A vector with few samples waits at most this long for more.
-const MAX_COUNTING_DELAY_MS: u64 = 200;
-
 impl CountedCandidate<'_> {
     /// Returns the shortest window that holds all matching samples, if the vector has just begun.
     fn find_onset_window(&self) -> Option<usize> {
@@ -42,7 +39,7 @@ impl CountedCandidate<'_> {
             && keys.iter().all(|key| !key.confirmation.has_site_rule)
             && self.candidate.mitigation != Mitigation::Challenge;
         let max_jitter_pps = if is_vote {
-            deviation_pps.saturating_mul(2)
+            deviation_pps.saturating_mul(PARAMETERS.verdict.vote_jitter_deviations)
         } else {
             u64::MAX
         };
@@ -62,7 +59,9 @@ impl CountedCandidate<'_> {
             // The normal rate takes minutes to follow a shift of the whole site's traffic.
             let change = get_change(self.get_normal_pps(baseline, onset.min(self.baseline_end)));
             // A crowd makes most of its change after its first count, and that shift precedes it.
-            let shifted_pps = first_pps.filter(|pps| current.packets.abs_diff(*pps) < change / 2);
+            let shifted_pps = first_pps.filter(|pps| {
+                current.packets.abs_diff(*pps) < change / PARAMETERS.verdict.rise_ratio
+            });
             return shifted_pps.map_or(change, |pps| change.min(get_change(pps)));
         };
         // A crowd that arrived a second earlier has not changed together with the vector.
@@ -85,7 +84,7 @@ impl CountedCandidate<'_> {
             .get_excess(self.find_onset_window().unwrap_or(SECOND_WINDOW))
             .packets;
         let first_rates = self.get_rates_before_growth();
-        let service = PARAMETERS.mix_change_shares[class as usize].scale_share(
+        let service = PARAMETERS.score.mix_change_shares[class as usize].scale_share(
             self.measure_change(
                 &counts.service,
                 &counts.service_baseline,
@@ -97,7 +96,7 @@ impl CountedCandidate<'_> {
         let is_measurable = class != MixClass::Control
             && !self.query.is_starting_up
             && self.get_normal_pps(&counts.handshake_baseline, self.baseline_end)
-                < excess_pps / 200;
+                < excess_pps / PARAMETERS.verdict.measurable_handshake_divisor;
         let handshake_pps = self.measure_change(
             &counts.handshakes,
             &counts.handshake_baseline,
@@ -105,6 +104,7 @@ impl CountedCandidate<'_> {
         ) * u64::from(is_measurable);
         service.max(
             PARAMETERS
+                .score
                 .handshake_share
                 .scale_share(handshake_pps, excess_pps / 100),
         )
@@ -123,7 +123,7 @@ impl CountedCandidate<'_> {
         // Without a baseline, the victim's other connections need not belong to bare segments.
         let is_uncertain = self.query.is_starting_up
             && self.candidate.mix_class == MixClass::Other
-            && score.get_strength(Signal::OneSided) > 50;
+            && score.get_strength(Signal::OneSided) > PARAMETERS.majority_percent;
         score.set_strength(
             Signal::MixChange,
             (self.measure_mix_change() >> u8::from(is_uncertain))
@@ -140,8 +140,9 @@ impl CountedCandidate<'_> {
             score.weaken_signal(Signal::NoConnection, score.get_strength(Signal::MixChange));
         }
         // The first few samples cannot show that the rest of the conversation is missing.
-        if self.counts.max_age_ms < MAX_COUNTING_DELAY_MS {
+        if self.counts.max_age_ms < PARAMETERS.verdict.max_counting_delay_ms {
             let certainty = PARAMETERS
+                .score
                 .counted_sample_count
                 .scale_value(self.counts.matched.0[SECOND_WINDOW].sample_count);
             for signal in [
@@ -159,12 +160,18 @@ impl CountedCandidate<'_> {
             && self.candidate.signature.get_range(Field::SrcPort).is_some()
             && !score.has_invalid_packets()
         {
-            let percent = score.get_strength(Signal::SmallSample).saturating_sub(50) * 2;
+            let percent = PARAMETERS
+                .verdict
+                .small_reply_sample
+                .scale_value(score.get_strength(Signal::SmallSample));
             score.weaken_signal(Signal::Reflection, percent);
             score.weaken_signal(Signal::NewShape, percent);
         }
         // A vector that began after the site's other traffic has an onset, even without a baseline.
-        if self.counts.max_age_ms < self.counts.span_ms.min(MIN_BASELINE_MS) * 7 / 8 {
+        if self.counts.max_age_ms
+            < self.counts.span_ms.min(MIN_BASELINE_MS) * PARAMETERS.verdict.onset_age_permille
+                / 1000
+        {
             score.veto = None;
         }
         if self.has_moved_between_servers() {
@@ -177,14 +184,22 @@ impl CountedCandidate<'_> {
             .signature
             .get_range(Field::IcmpType)
             .is_some()
-            && matched_count > self.sum_baseline(&self.counts.service_baseline) + 2
+            && matched_count
+                > self.sum_baseline(&self.counts.service_baseline)
+                    + PARAMETERS.verdict.usual_icmp_surplus_count
         {
-            score.weaken_signal(Signal::Portless, 45);
-            score.weaken_signal(Signal::Reflection, 55);
+            score.weaken_signal(
+                Signal::Portless,
+                PARAMETERS.verdict.usual_icmp_portless_percent,
+            );
+            score.weaken_signal(
+                Signal::Reflection,
+                PARAMETERS.verdict.usual_icmp_reflection_percent,
+            );
         }
         // The same port at another customer may be another application.
         if !self.has_service_history() {
-            score.weaken_signal(Signal::NewShape, 50);
+            score.weaken_signal(Signal::NewShape, PARAMETERS.verdict.foreign_shape_percent);
             score.set_strength(Signal::OutOfRange, 0);
         }
         score

@@ -20,9 +20,6 @@ use crate::summary::Summary;
 use crate::thresholds::Thresholds;
 use crate::volume::{Volume, scale_count};
 
-/// Traffic that was steady for this long, and then rose fourfold at once, is not one ramp.
-const MIN_PLATEAU_MS: u64 = 3000;
-
 /// What the site decides about one vector.
 #[derive(Debug)]
 pub(crate) enum Verdict {
@@ -93,9 +90,14 @@ fn find_onset(counts: &SegmentCounts, totals: &SegmentCounts) -> Option<usize> {
                 totals.sum_segments(segment..end),
                 earlier_total,
             );
-            counts.sum_segments(segment..end) > expected.saturating_mul(2).saturating_add(tolerance)
+            counts.sum_segments(segment..end)
+                > expected
+                    .saturating_mul(PARAMETERS.verdict.rise_ratio)
+                    .saturating_add(tolerance)
         };
-        earlier_total > 0 && has_risen(segment + 1, 2) && has_risen(SEGMENT_COUNT, 3)
+        earlier_total > 0
+            && has_risen(segment + 1, PARAMETERS.verdict.segment_tolerance_count)
+            && has_risen(SEGMENT_COUNT, PARAMETERS.verdict.history_tolerance_count)
     })
 }
 
@@ -121,15 +123,22 @@ impl CountedCandidate<'_> {
         let [current, retained] =
             [1, RETAINED_WINDOW].map(|window| self.counts.matched.0[window].packets);
         if ages[onset] > PARAMETERS.max_ramp_ms
-            || (ages[onset] >= MIN_PLATEAU_MS && current / 4 > earlier_pps.max(retained))
+            || (ages[onset] >= PARAMETERS.verdict.min_plateau_ms
+                && current / PARAMETERS.verdict.jump_ratio > earlier_pps.max(retained))
         {
             return SEGMENT_COUNT;
         }
         // A ramp begins before it is significant.
         let has_samples = |segment: &usize| self.site_baseline.0[*segment] > 0;
-        let end = (2..onset).rfind(has_samples).unwrap_or(onset);
+        let end = (PARAMETERS.verdict.min_baseline_segment_count..onset)
+            .rfind(has_samples)
+            .unwrap_or(onset);
         // Repeated attempts would find an early onset by chance, so they keep the oldest quarter.
-        end.max(if self.is_often_refused() { 4 } else { 0 })
+        end.max(if self.is_often_refused() {
+            PARAMETERS.verdict.refused_baseline_segment_count
+        } else {
+            0
+        })
     }
 
     /// Returns whether the vector is a flood that should leave the history. Without a baseline, a small
@@ -140,9 +149,9 @@ impl CountedCandidate<'_> {
                 if score.get_strength(Signal::Reflection) == 100
                     && self.candidate.example_headers.iter().all(is_from_amplifier) =>
             {
-                PARAMETERS.no_rule_load_percent / 10
+                PARAMETERS.verdict.forget_amplified_percent
             }
-            score if score.has_invalid_packets() => PARAMETERS.no_rule_load_percent / 2,
+            score if score.has_invalid_packets() => PARAMETERS.verdict.forget_invalid_percent,
             _ => PARAMETERS.rule_load_percent,
         };
         let is_large = |window| {
@@ -171,8 +180,8 @@ impl CountedCandidate<'_> {
             self.sum_baseline(self.site_baseline),
         );
         self.counts.matched.0.iter().any(|rate| {
-            rate.packets / 3 > normal_pps
-                && rate.sample_count >= PARAMETERS.min_sample_count as u64 / 3
+            rate.packets / PARAMETERS.verdict.growth_ratio > normal_pps
+                && rate.sample_count >= PARAMETERS.verdict.min_own_sample_count
         })
     }
 
@@ -213,8 +222,9 @@ impl CountedCandidate<'_> {
             sources: PrefixSet::default(),
             shapes: vec![shape],
         };
-        let is_one_sided =
-            |counted: &Self| counted.complete_score().get_strength(Signal::MixChange) < 50;
+        let is_one_sided = |counted: &Self| {
+            counted.complete_score().get_strength(Signal::MixChange) < PARAMETERS.majority_percent
+        };
         // One flood may go to several of its victim's ports.
         let is_related = |other: &&Self| {
             matches!(
@@ -293,9 +303,12 @@ impl CountedCandidate<'_> {
                     .resolve_destination(&candidate.get_victim())
                     .threshold_pps;
                 let pps = normal_pps
-                    .saturating_mul(2)
-                    .max(threshold_pps / 256)
-                    .max(self.get_excess(SECOND_WINDOW).packets / 512)
+                    .saturating_mul(PARAMETERS.verdict.limit_headroom_ratio)
+                    .max(threshold_pps / PARAMETERS.verdict.limit_threshold_divisor)
+                    .max(
+                        self.get_excess(SECOND_WINDOW).packets
+                            / PARAMETERS.verdict.limit_excess_divisor,
+                    )
                     .div_ceil(self.server_count);
                 mitigate(Action::RateLimit {
                     pps: pps.checked_next_power_of_two().unwrap_or(pps),
@@ -310,7 +323,9 @@ impl CountedCandidate<'_> {
             (Mitigation::DropOrChallenge, Verdict::NoEvidence) => {
                 score.get_strength(Signal::SmallSample) == 0 || self.query.is_starting_up
             }
-            (Mitigation::DropOrChallenge, Verdict::Collateral) => candidate.attempt_count >= 2,
+            (Mitigation::DropOrChallenge, Verdict::Collateral) => {
+                candidate.attempt_count >= PARAMETERS.verdict.inseparable_attempt_count
+            }
             _ => false,
         };
         is_challenged

@@ -11,9 +11,6 @@ use crate::score::MixClass;
 use crate::thresholds::Thresholds;
 use crate::volume::{PPM, scale_count};
 
-/// A vector needs this many samples of its own, however large the rest of its attack is.
-const MIN_OWN_SAMPLE_COUNT: u64 = PARAMETERS.min_sample_count as u64 / 3;
-
 /// Returns whether the traffic of `window` has stopped: a shorter window that should have samples has none.
 fn has_ended(WindowRates(rates): &WindowRates, window: usize) -> bool {
     (SECOND_WINDOW..window).any(|shorter| {
@@ -21,7 +18,7 @@ fn has_ended(WindowRates(rates): &WindowRates, window: usize) -> bool {
             rates[window].sample_count,
             WINDOWS_MS[shorter],
             WINDOWS_MS[window],
-        ) >= 6
+        ) >= PARAMETERS.verdict.ended_sample_count
             && rates[shorter].sample_count == 0
     })
 }
@@ -40,11 +37,11 @@ impl CountedCandidate<'_> {
         });
         !is_counted_twice
             && (own.selector.destinations == other.selector.destinations
-                || own
-                    .selector
-                    .destinations
-                    .iter()
-                    .any(|prefix| prefix.covers(&victim) && victim.length() - prefix.length() <= 2))
+                || own.selector.destinations.iter().any(|prefix| {
+                    prefix.covers(&victim)
+                        && victim.length() - prefix.length()
+                            <= PARAMETERS.verdict.max_victim_length_difference
+                }))
     }
 
     /// Returns whether the vector is far below the threshold, and only joins an attack that has rules.
@@ -60,7 +57,12 @@ impl CountedCandidate<'_> {
         // No flow limit protects the service inside those margins, so a count that is high by chance must not suffice.
         let has_service_in_margin =
             self.candidate.service.is_none() && self.count_certain_matches() > 1;
-        let max_ppm = PARAMETERS.min_remainder_ppm * if has_service_in_margin { 3 } else { 1 };
+        let max_ppm = PARAMETERS.min_remainder_ppm
+            * if has_service_in_margin {
+                PARAMETERS.verdict.service_remainder_ratio
+            } else {
+                1
+            };
         (1..=SECOND_WINDOW + 1).all(|window| {
             let (own, dropped) = (
                 self.get_excess(window),
@@ -70,7 +72,7 @@ impl CountedCandidate<'_> {
                 own.sample_count - own.sample_count.isqrt(),
                 own.sample_count,
             );
-            own.sample_count < MIN_OWN_SAMPLE_COUNT
+            own.sample_count < PARAMETERS.verdict.min_own_sample_count
                 || certain.packets < scale_count(dropped.packets, max_ppm, PPM)
         })
     }
@@ -84,10 +86,11 @@ impl CountedCandidate<'_> {
         let max_count = matched_count + matched_count.isqrt() + 1;
         let normal_pps = self.get_normal_pps(&self.counts.service_baseline, self.baseline_end);
         service_count >= PARAMETERS.min_reference_count as u64
-            && self.counts.service.0[1].packets / 2 > normal_pps
+            && self.counts.service.0[1].packets / PARAMETERS.verdict.rise_ratio > normal_pps
             && std::iter::zip(self.counts.matched.0, self.counts.service.0).all(|(own, service)| {
-                own.sample_count < MIN_OWN_SAMPLE_COUNT
-                    || own.packets / 3 <= scale_count(service.packets, max_count, service_count)
+                own.sample_count < PARAMETERS.verdict.min_own_sample_count
+                    || own.packets / PARAMETERS.verdict.growth_ratio
+                        <= scale_count(service.packets, max_count, service_count)
             })
     }
 
@@ -105,7 +108,9 @@ impl CountedCandidate<'_> {
             || self.candidate.mix_class == MixClass::Control;
         (0..WINDOWS_MS.len()).find_map(|window| {
             let (own, dropped) = (self.get_excess(window), &self.counts.dropped);
-            if has_ended(&self.counts.matched, window) || own.sample_count < MIN_OWN_SAMPLE_COUNT {
+            if has_ended(&self.counts.matched, window)
+                || own.sample_count < PARAMETERS.verdict.min_own_sample_count
+            {
                 return None;
             }
             let dropped = (action == Action::Drop && !has_ended(dropped, window))

@@ -5,8 +5,9 @@ use flooddrop_core::Field;
 use crate::history::shared::is_missing_from_histories;
 use crate::history::vectors::{CountedRates, has_unwanted_packets};
 use crate::history::{SEGMENT_COUNT, list_segment_ages};
+use crate::parameters::PARAMETERS;
 use crate::recent::SECOND_WINDOW;
-use crate::verdict::{CountedCandidate, MIN_PLATEAU_MS, find_onset};
+use crate::verdict::{CountedCandidate, find_onset};
 use crate::volume::{Volume, scale_count};
 
 impl CountedCandidate<'_> {
@@ -18,8 +19,9 @@ impl CountedCandidate<'_> {
 
     /// Returns whether the matching traffic began longer ago than a sudden flood takes to get a rule.
     pub(crate) fn has_early_onset(&self) -> bool {
-        find_onset(&self.counts.matched_baseline, self.site_baseline)
-            .is_some_and(|onset| list_segment_ages(self.query.span_ms)[onset] >= MIN_PLATEAU_MS)
+        find_onset(&self.counts.matched_baseline, self.site_baseline).is_some_and(|onset| {
+            list_segment_ages(self.query.span_ms)[onset] >= PARAMETERS.verdict.min_plateau_ms
+        })
     }
 
     /// Returns whether most of the matching traffic is as old as the site's shared history, although
@@ -28,7 +30,7 @@ impl CountedCandidate<'_> {
         let shared_pps = self.counts.shared_normal_pps;
         let normal_pps = self.get_normal_pps(&self.counts.matched_baseline, self.baseline_end);
         is_missing_from_histories(shared_pps, normal_pps)
-            && self.get_rates().matched_pps / 3 <= shared_pps
+            && self.get_rates().matched_pps / PARAMETERS.verdict.growth_ratio <= shared_pps
     }
 
     pub(crate) const fn get_rates(&self) -> CountedRates {
@@ -42,14 +44,15 @@ impl CountedCandidate<'_> {
     /// Returns the rates from when the vector was first counted, if it has quadrupled since.
     pub(in crate::verdict) fn get_rates_before_growth(&self) -> Option<CountedRates> {
         let first_rates = self.counts.past?.first_rates?;
-        (first_rates.matched_pps < self.get_rates().matched_pps / 4).then_some(first_rates)
+        (first_rates.matched_pps < self.get_rates().matched_pps / PARAMETERS.verdict.jump_ratio)
+            .then_some(first_rates)
     }
 
     /// Returns the matching rate in the newest part of the baseline that is seconds old.
     pub(crate) fn get_latest_baseline_pps(&self) -> u64 {
         let ages = list_segment_ages(self.query.span_ms);
-        let end = ages.partition_point(|age_ms| *age_ms >= MIN_PLATEAU_MS);
-        let latest = end.saturating_sub(2)..end;
+        let end = ages.partition_point(|age_ms| *age_ms >= PARAMETERS.verdict.min_plateau_ms);
+        let latest = end.saturating_sub(PARAMETERS.verdict.latest_segment_count)..end;
         scale_count(
             self.site_pps,
             self.counts.matched_baseline.sum_segments(latest.clone()),
@@ -77,7 +80,9 @@ impl CountedCandidate<'_> {
         let own = self.get_excess(window);
         let steady_pps = self.get_steady_pps();
         let current_pps = self.counts.matched.0[SECOND_WINDOW].packets;
-        if current_pps / 3 >= steady_pps || own.packets > attack.packets / 4 {
+        if current_pps / PARAMETERS.verdict.growth_ratio >= steady_pps
+            || own.packets > attack.packets / PARAMETERS.verdict.small_vector_divisor
+        {
             return attack;
         }
         if self.candidate.signature.get_range(Field::SrcPort).is_some() {
