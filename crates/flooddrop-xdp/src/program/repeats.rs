@@ -15,6 +15,8 @@ use crate::fast_path::repeats::{BATCH_LENGTH, MARK_COUNT, RefusalBatch, RepeatMa
 use crate::layout::{Budget, ConnectionHeader, FingerprintSet, MapIndex, Statistics, TICK_SHIFT};
 
 const MAX_BUDGET: u32 = 10_000;
+/// 2^64 divided by the golden ratio. It spreads a port over all bits of a hash.
+const PORT_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Points `register` to the map of `budget`, and returns its balance.
 pub(super) fn locate_balance(code: &mut Code, budget: Budget, register: Register) -> Memory<u64> {
@@ -62,6 +64,14 @@ pub(super) fn pass_if_repeated(
             code.jump_if(is_repeated.is_zero(), is_refused);
             code.jump(is_passed);
         });
+        if matches!(budget, Budget::RetransmittedSyn) {
+            // A challenge's hash lacks the source port. Without it, 1% of a flood with random sources
+            // and one sequence number would repeat by chance, and overwrite the clients' marks.
+            code.add(
+                at!(packet.flow_hash),
+                at!(packet.header.src_port) * PORT_MULTIPLIER,
+            );
+        }
         code.add(scratch, (at!(packet.flow_hash) & (MARK_COUNT - 1)) << 2);
         let mark = (scratch.dereference::<[u32; 32]>())
             .cast_at::<u32>(std::mem::offset_of!(RepeatMap, marks));

@@ -447,7 +447,7 @@ fn challenge_returns_at_most_the_options_of_its_syn() {
 }
 
 /// Returns a data plane with a hot rule that refuses segments with `tcp_flags`, and a flood of those.
-fn start_flood(tcp_flags: u8, rng: &mut SmallRng) -> (XdpDataPlane, TraceRunner) {
+fn start_flood(tcp_flags: u8) -> (XdpDataPlane, TraceRunner) {
     let data_plane = create_sampling_data_plane();
     match tcp_flags {
         SYN => start_hot_rule(&data_plane, Action::Challenge, "tcp_flags=S"),
@@ -457,7 +457,15 @@ fn start_flood(tcp_flags: u8, rng: &mut SmallRng) -> (XdpDataPlane, TraceRunner)
             "tcp_flags=A connection=new+closed",
         ),
     }
-    let frames = generate_frames(rng, tcp_flags, 1024).into_iter();
+    // Each source address occurs with many ports, and every SYN has the same sequence number.
+    let server = SocketAddr::new(SERVER_ADDRESSES[0].parse().unwrap(), 80);
+    let frames = (1024..2048).map(|port| {
+        build_frame(&build_segment(
+            ([1, 1, 1, 1], port).into(),
+            server,
+            tcp_flags,
+        ))
+    });
     let trace = FrameTrace::create(frames, 64, Some(SOURCE_ADDRESS_OFFSET)).unwrap();
     let flood = trace.load_ingress(&data_plane).unwrap();
     (data_plane, flood)
@@ -492,7 +500,7 @@ fn check_third_transmission(run_length: u32, run_count: u32) {
         SmallRng::seed_from_u64(1),
     );
     for tcp_flags in [ACK, SYN] {
-        let (data_plane, flood) = start_flood(tcp_flags, &mut rng);
+        let (data_plane, flood) = start_flood(tcp_flags);
         let mut clients = generate_frames(&mut rng, tcp_flags, 100);
         start_refusal_log(&data_plane, 14 * u64::from(run_length * run_count));
         // The last runs earn the budget for 100 packets.
@@ -524,7 +532,7 @@ fn full_rate_flood_reaches_the_fast_path_by_itself() {
         TcpListener::bind("0.0.0.0:80").unwrap(),
         SmallRng::seed_from_u64(1),
     );
-    let (data_plane, flood) = start_flood(ACK, &mut rng);
+    let (data_plane, flood) = start_flood(ACK);
     // The new version of the rule is not hot.
     apply_changes(
         &data_plane,
