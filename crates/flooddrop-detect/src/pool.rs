@@ -7,6 +7,7 @@ use flooddrop_core::{Match, MonotonicTime, PacketHeader, Prefix, tcp_flags};
 
 use crate::candidate::{Candidate, Selector};
 use crate::header_sample::{Interest, SampledHeader};
+use crate::prefix_set::PrefixSet;
 use crate::protocols::PacketKind;
 use crate::query::{Counterexample, MAX_ORDINARY_RANK};
 use crate::volume::Volume;
@@ -46,7 +47,7 @@ impl<T, const CAPACITY: usize, const RETENTION_MS: u64> TimedQueue<T, CAPACITY, 
         &self,
         now: MonotonicTime,
         window: Duration,
-    ) -> impl Iterator<Item = &T> {
+    ) -> impl DoubleEndedIterator<Item = &T> + Clone {
         let window = window.min(Duration::from_millis(RETENTION_MS));
         self.0
             .range(self.0.partition_point(|(time, _)| now - *time >= window)..)
@@ -63,6 +64,8 @@ pub(crate) struct PooledHeader {
     pub(crate) header: PacketHeader,
     /// The number of packets that the header stands for.
     weight: u64,
+    /// About when it was sampled.
+    pub(crate) time: MonotonicTime,
     pub(crate) interest: Interest,
     /// Whether a drop rule matches it by now.
     pub(crate) is_covered: bool,
@@ -74,6 +77,14 @@ impl PooledHeader {
     }
 }
 
+/// A candidate that has got drop rules.
+#[derive(Debug)]
+pub(crate) struct MitigatedVector {
+    pub(crate) signature: Match,
+    pub(crate) destinations: PrefixSet,
+    pub(crate) time: MonotonicTime,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct HeaderPool {
     /// The headers that are mined. A flood of a few samples per second needs the long retention.
@@ -83,20 +94,23 @@ pub(crate) struct HeaderPool {
     pub(crate) counterexamples: TimedQueue<Counterexample, 768, 20_000>,
     /// The signature and victim of each candidate that was refused for its collateral.
     pub(crate) refusals: TimedQueue<(Match, Prefix), 128, 3000>,
-    /// The same for those that got drop rules.
-    pub(crate) mitigations: TimedQueue<(Match, Prefix), 32, 30_000>,
+    /// The candidates that have just been counted, and got no drop rule.
+    pub(crate) counted: TimedQueue<Selector, 256, 1000>,
+    pub(crate) mitigations: TimedQueue<MitigatedVector, 512, 30_000>,
 }
 
 impl HeaderPool {
     pub(crate) fn add_header(
         &mut self,
         now: MonotonicTime,
+        age: Duration,
         entry: &SampledHeader,
         is_covered: bool,
     ) {
         let pooled = PooledHeader {
             header: entry.header,
             weight: entry.weight,
+            time: now - age,
             interest: entry.interest,
             is_covered,
         };
@@ -154,9 +168,17 @@ impl HeaderPool {
             .push(now, (candidate.signature.clone(), candidate.get_victim()));
     }
 
+    pub(crate) fn record_count(&mut self, now: MonotonicTime, candidate: &Candidate) {
+        self.counted.push(now, candidate.selector.clone());
+    }
+
     pub(crate) fn record_mitigation(&mut self, now: MonotonicTime, candidate: &Candidate) {
-        self.mitigations
-            .push(now, (candidate.signature.clone(), candidate.get_victim()));
+        let vector = MitigatedVector {
+            signature: candidate.signature.clone(),
+            destinations: candidate.selector.destinations.clone(),
+            time: now,
+        };
+        self.mitigations.push(now, vector);
     }
 
     /// Forgets the counterexamples that turned out to be a flood's own.

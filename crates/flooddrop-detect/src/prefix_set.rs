@@ -12,6 +12,15 @@ pub(crate) fn get_host_prefix(header: &PacketHeader) -> Prefix {
     Prefix::new(header.family(), header.dst_addr, u8::MAX)
 }
 
+/// Returns the /24 or /48 of `host`. That is the smallest routed network, and so often one customer.
+#[inline]
+pub(crate) fn get_block(host: Prefix) -> Prefix {
+    host.truncate(match host.family() {
+        Family::V4 => 24,
+        Family::V6 => 48,
+    })
+}
+
 /// Returns the longest prefix that covers both, in the family of `left`.
 pub(crate) fn join_prefixes(left: Prefix, right: Prefix) -> Prefix {
     let common_length = (left.bits() ^ right.bits()).leading_zeros().to_le_bytes()[0];
@@ -86,6 +95,11 @@ impl PrefixSet {
             .iter()
             .take_while(move |own| own.overlaps(&prefix));
         overlapping.map(move |own| if own.covers(&prefix) { prefix } else { *own })
+    }
+
+    /// Returns whether the sets share an address.
+    pub(crate) fn overlaps_set(&self, other: &Self) -> bool {
+        (other.iter()).any(|prefix| self.intersect_prefix(*prefix).next().is_some())
     }
 
     /// Returns the longest prefix that covers a set of one family.

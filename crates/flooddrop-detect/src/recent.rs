@@ -102,6 +102,8 @@ pub(crate) struct RecentSample {
     pub(crate) header: PacketHeader,
     pub(crate) outcome: SampleOutcome,
     pub(crate) time: MonotonicTime,
+    /// Whether it is of a kind that the server would share before ordinary ones.
+    pub(crate) is_unusual: bool,
     weight: u32,
 }
 
@@ -139,14 +141,22 @@ impl RecentSamples {
             outcome,
             weight,
             time: now,
+            is_unusual: false,
         });
+    }
+
+    /// Marks the latest sample as unusual.
+    pub(crate) fn mark_unusual(&mut self) {
+        if let Some(sample) = self.samples.back_mut() {
+            sample.is_unusual = true;
+        }
     }
 
     pub(crate) fn iter_window(
         &self,
         now: MonotonicTime,
         window_ms: u64,
-    ) -> impl Iterator<Item = &RecentSample> {
+    ) -> impl DoubleEndedIterator<Item = &RecentSample> + Clone {
         let window = Duration::from_millis(window_ms);
         self.samples.range(
             self.samples

@@ -8,6 +8,9 @@ use itertools::Itertools;
 /// The lowest and the highest value of an inclusive range.
 pub(crate) type Bounds = (u128, u128);
 
+/// One round shares enough headers to mine the vectors of this many victims.
+const MAX_MAIN_DESTINATION_COUNT: usize = 8;
+
 /// A sample of headers, oldest first where their order is known.
 pub(crate) type Headers<'a> = [&'a PacketHeader];
 
@@ -32,6 +35,13 @@ pub(crate) fn count_values<T: Ord>(values: impl IntoIterator<Item = T>) -> Vec<(
 /// Returns the count of the most frequent value, and the value.
 pub(crate) fn find_mode<T: Ord>(values: impl IntoIterator<Item = T>) -> Option<(usize, T)> {
     count_values(values).into_iter().max()
+}
+
+/// Returns whether one destination has an eighth of `headers`. Otherwise they are those of many victims.
+pub(crate) fn has_main_destination<'a>(headers: impl Iterator<Item = &'a PacketHeader>) -> bool {
+    let counts = count_values(headers.map(|header| header.dst_addr));
+    let total: usize = counts.iter().map(|(count, _)| count).sum();
+    (counts.iter()).any(|(count, _)| count * MAX_MAIN_DESTINATION_COUNT >= total)
 }
 
 /// Returns at most `limit` evenly spaced items.

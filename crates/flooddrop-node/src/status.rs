@@ -67,6 +67,11 @@ pub enum NodeWarning {
         "this site reaches no aggregator, so it finds no flood below its own threshold; allow TCP to the peer ports of other sites' agents"
     )]
     NoAggregator,
+    /// The site has recently had more floods than it could judge within a second.
+    #[error(
+        "the detector is behind: floods at many victims have waited over 1 s for a verdict in the last 30 s, so some may have passed for longer than 3 s"
+    )]
+    DetectorBehind,
 }
 
 /// A site, as of one round.

@@ -58,6 +58,7 @@ define_alert_codes! {
     UplinkFull = "uplink_full",
     RouteRefused = "route_refused",
     BgpFailing = "bgp_failing",
+    DetectorBehind = "detector_behind",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

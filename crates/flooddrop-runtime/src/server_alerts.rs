@@ -57,6 +57,7 @@ pub fn list_alerts(
             NodeWarning::SmallMtu => AlertCode::SmallMtu,
             NodeWarning::MixedVersions => AlertCode::MixedVersions,
             NodeWarning::NoAggregator => AlertCode::NoAggregator,
+            NodeWarning::DetectorBehind => AlertCode::DetectorBehind,
         };
         add_alert(code, &warning.to_string());
     }

@@ -31,8 +31,11 @@ pub(super) const fn lacks_answers(id: QueryId, round: u64, merged: &Summary) -> 
 impl Detector {
     /// Removes the urgent signature query from the proposals, if it encodes to at most `max_bytes`.
     pub fn take_direct_query(&mut self, round: u64, max_bytes: usize) -> Option<DirectQuery> {
+        // Each server counts one direct query per round, so several miners cannot send theirs.
+        let is_only_miner = (self.unmerged_proposal.iter()).all(|own| own.shard.is_whole());
         let index = self.proposals.iter().position(|(kind, query)| {
             self.is_site_upgraded
+                && is_only_miner
                 && *kind == QueryKind::Signature
                 && query.is_urgent
                 && postcard::serialized_size(query).is_ok_and(|size| size <= max_bytes)

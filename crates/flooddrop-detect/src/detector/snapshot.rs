@@ -3,20 +3,23 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use flooddrop_core::{Family, Match, MonotonicTime};
+use flooddrop_core::{Family, Match, MonotonicTime, PacketHeader, convert_to_millis};
 use itertools::Itertools;
 
 use crate::attacks::AttackTable;
+use crate::backlog::Shard;
 use crate::candidate::{Candidate, Mitigation};
 use crate::history::{ANOMALY_TRAINING_AGE_MS, HistoryEntry};
+use crate::memory::VectorMemory;
 use crate::mining::Miner;
 use crate::parameters::PARAMETERS;
 use crate::pool::{HeaderPool, PooledHeader, is_handshake_reset};
-use crate::prefix_set::cover_addresses;
+use crate::prefix_set::{cover_addresses, get_block, get_host_prefix};
+use crate::protocols::has_flood_evidence;
 use crate::query::Query;
-use crate::recent::WINDOWS_MS;
+use crate::recent::{SampleOutcome, WINDOWS_MS};
 use crate::samples::LocalSamples;
-use crate::statistics::Headers;
+use crate::statistics::{Headers, find_mode, get_percent, has_main_destination};
 use crate::thresholds::Thresholds;
 use crate::vectors::{Baseline, Vector};
 use crate::volume::Volume;
@@ -37,14 +40,45 @@ const THINNED_VICTIM_COUNT: usize = 2048;
 /// It keeps one in this many recent samples of other destinations. Without a crowd they show nothing new.
 const RECENT_THINNING: usize = 8;
 
+/// The most of its own samples that a miner adds to the shared headers: a second's worth, or 40 for
+/// each of 100 attacks.
+const MAX_OWN_HEADER_COUNT: usize = 4000;
+
+/// A site that counts this many candidates a second without a result has many small floods.
+const MANY_FLOODS_COUNT: usize = 24;
+/// So has one at which this share of the unusual headers is evidence of a flood by itself.
+const MIN_EVIDENCE_PERCENT: u64 = 25;
+
+/// In this time, each of 100 floods gives the miner enough headers for a vector. If so many headers
+/// are older and have no rule, there are too many floods for that.
+const MAX_WAIT: Duration = Duration::from_millis(600);
+const OVERDUE_HEADER_COUNT: usize = 600;
+
+/// The role rotates, and at the slowest pace this many servers add their own samples within 2 s.
+const MAX_SAMPLING_MINER_COUNT: usize = 5;
+
+/// One round's headers suffice for a carpet over this many bits of blocks.
+const NETWORK_BLOCK_BITS: u8 = 8;
+
+/// A header that is mined.
+#[derive(Clone, Copy)]
+struct MinedHeader<'a> {
+    header: &'a PacketHeader,
+    time: MonotonicTime,
+    is_covered: bool,
+    is_shared: bool,
+}
+
 /// All that mining reads. Equal snapshots give equal queries.
 #[derive(Clone, Copy)]
 pub(super) struct MiningSnapshot<'a> {
     pub(super) now: MonotonicTime,
     pub(super) samples: &'a LocalSamples,
     pub(super) pool: &'a HeaderPool,
+    pub(super) memory: &'a VectorMemory,
     pub(super) thresholds: &'a Thresholds,
     pub(super) attacks: &'a AttackTable,
+    pub(super) server_count: usize,
     /// Whether a flood has probably just begun or changed.
     pub(super) is_active: bool,
     pub(super) allows_urgent_query: bool,
@@ -138,25 +172,7 @@ impl<'a> MiningSnapshot<'a> {
                     .iter()
                     .any(|own| own.header.src_addr == header.src_addr && own.header == **header)
             });
-        let mitigations = self
-            .pool
-            .mitigations
-            .iter_retained(now)
-            .map(|(signature, victim)| {
-                let mut latest = self
-                    .samples
-                    .recent
-                    .iter_window(now, WINDOWS_MS[1])
-                    .map(|sample| &sample.header);
-                (
-                    signature,
-                    *victim,
-                    latest.any(|header| {
-                        victim.contains(header.family(), header.dst_addr)
-                            && signature.matches(header)
-                    }),
-                )
-            });
+        let latest = self.samples.recent.iter_window(now, WINDOWS_MS[1]);
         Miner {
             baseline,
             protected: &self.thresholds.protected,
@@ -167,7 +183,14 @@ impl<'a> MiningSnapshot<'a> {
                 .iter_retained(now)
                 .map(|(signature, victim)| (signature, *victim))
                 .collect(),
-            mitigations: mitigations.collect(),
+            counted: self.pool.counted.iter_retained(now).collect(),
+            mitigations: self.pool.mitigations.iter_retained(now).collect(),
+            memory: self.memory,
+            latest_headers: latest.map(|sample| &sample.header).collect(),
+            now,
+            headers_per_s: f64::INFINITY,
+            shard: Shard::default(),
+            is_overdue: false,
         }
     }
 
@@ -183,8 +206,8 @@ impl<'a> MiningSnapshot<'a> {
             .get_highest_load_percent(matched.map(PooledHeader::get_volume).sum::<Volume>())
     }
 
-    /// Returns the protected headers of the last `window` that are mined.
-    fn select_mined_headers(self, mut window: Duration) -> Vec<&'a PooledHeader> {
+    /// Returns the protected headers that the site shared in the last `window`.
+    fn select_shared_headers(self, mut window: Duration) -> Vec<&'a PooledHeader> {
         let iter_window = |window| self.pool.unusual.iter_window(self.now, window);
         // False alarms accumulate too, so older headers are mined only if they amount to a flood.
         let passing = iter_window(window).filter(|pooled| !pooled.is_covered);
@@ -203,25 +226,134 @@ impl<'a> MiningSnapshot<'a> {
             .collect()
     }
 
-    /// Mines the headers that the site shared in the last `window`. If `is_thinned`, the time is bounded
-    /// whatever the history's size. The count still checks the result on every server's whole history.
-    pub(super) fn mine_signatures(self, window: Duration, is_thinned: bool) -> Query {
-        let now = self.now;
-        let span_ms = self.samples.history.get_span_ms(now);
-        let shared = self.select_mined_headers(window);
+    /// Returns this server's latest passing, unusual samples of the last `window` that are not `shared`.
+    fn select_own_headers(self, window: Duration, shared: &[MinedHeader]) -> Vec<MinedHeader<'a>> {
+        let known = (shared.iter().map(|mined| mined.header).sorted_unstable()).collect_vec();
+        let window_ms = convert_to_millis(window.min(MINING_WINDOW));
+        let samples = self.samples.recent.iter_window(self.now, window_ms).rev();
+        let mut own = samples
+            .filter(|sample| sample.is_unusual && sample.outcome == SampleOutcome::Passed)
+            .filter(|sample| known.binary_search(&&sample.header).is_err())
+            .take(MAX_OWN_HEADER_COUNT)
+            .map(|sample| MinedHeader {
+                header: &sample.header,
+                time: sample.time,
+                is_covered: false,
+                is_shared: false,
+            })
+            .collect_vec();
+        own.reverse();
+        own
+    }
+
+    /// Returns the headers of the last `window` that are mined, oldest first. One round shares about 170,
+    /// which is too few for many victims, so the miner then adds its own samples.
+    fn collect_mined_headers(self, window: Duration, may_add_own: bool) -> Vec<MinedHeader<'a>> {
+        let shared = (self.select_shared_headers(window).into_iter())
+            .map(|pooled| MinedHeader {
+                header: &pooled.header,
+                time: pooled.time,
+                is_covered: pooled.is_covered,
+                is_shared: true,
+            })
+            .collect_vec();
+        let passing = shared.iter().filter(|mined| !mined.is_covered);
+        if !may_add_own || has_main_destination(passing.map(|mined| mined.header)) {
+            return shared;
+        }
+        // Each new rule restarts the window, but the floods that have yet to get theirs are older.
+        let mut mitigations = self.pool.mitigations.iter_window(self.now, MINING_WINDOW);
+        let window = mitigations.next().map_or(window, |_| MINING_WINDOW);
+        let own = self.select_own_headers(window, &shared);
+        (own.into_iter())
+            .merge_by(shared, |left, right| left.time <= right.time)
+            .collect()
+    }
+
+    /// Returns how many passing headers the site's miners get per second, from the newer half of `collected`.
+    fn measure_header_rate(self, collected: &[MinedHeader]) -> f64 {
+        let passing = (collected.iter().filter(|mined| !mined.is_covered)).collect_vec();
+        let newer = &passing[passing.len() / 2..];
+        let miner_count = self.server_count.min(MAX_SAMPLING_MINER_COUNT);
+        let get_count = |mined: &&MinedHeader| if mined.is_shared { 1 } else { miner_count };
+        let elapsed = newer
+            .first()
+            .map_or(Duration::ZERO, |oldest| self.now - oldest.time);
+        newer.iter().map(get_count).sum::<usize>() as f64 / elapsed.as_secs_f64()
+    }
+
+    /// Returns whether nearly all shared headers of the last `window` go to one /16 or /40. That is
+    /// probably one carpet, whose first rule should not wait for the mining of further headers.
+    fn is_one_network(self, window: Duration) -> bool {
+        let shared = self.select_shared_headers(window);
         let passing = shared.iter().filter(|pooled| !pooled.is_covered);
-        let passing = passing.map(|pooled| &pooled.header).sorted().collect_vec();
+        let networks = passing.clone().map(|pooled| {
+            let block = get_block(get_host_prefix(&pooled.header));
+            block.truncate(block.length() - NETWORK_BLOCK_BITS)
+        });
+        find_mode(networks).is_some_and(|(count, _)| count * 10 >= passing.count() * 9)
+    }
+
+    /// Returns whether the unusual headers probably belong to floods. For a lasting crowd, the miner's
+    /// own samples would only cost CPU time.
+    fn expects_floods(self) -> bool {
+        let shared = self.pool.unusual.iter_window(self.now, MINING_WINDOW);
+        let passing = shared.filter(|pooled| !pooled.is_covered);
+        let headers = passing.map(|pooled| &pooled.header).collect_vec();
+        self.is_active
+            || self.pool.counted.iter_retained(self.now).count() >= MANY_FLOODS_COUNT
+            || get_percent(&headers, has_flood_evidence) >= MIN_EVIDENCE_PERCENT
+    }
+
+    /// Returns the headers that would be mined now, and that no drop rule matches.
+    pub(super) fn list_passing_headers(self) -> Vec<&'a PacketHeader> {
+        let mined = self.collect_mined_headers(MINING_WINDOW, true).into_iter();
+        (mined.filter(|mined| !mined.is_covered))
+            .map(|mined| mined.header)
+            .collect()
+    }
+
+    /// Returns the candidates of `shard` in the headers of the last `window`, the remembered vectors first.
+    fn mine_candidates(self, window: Duration, is_thinned: bool, shard: Shard) -> Vec<Candidate> {
+        let (now, expects_floods) = (self.now, self.expects_floods());
+        let may_add_own = expects_floods && !(is_thinned && self.is_one_network(window));
+        let collected = self.collect_mined_headers(window, may_add_own);
+        let uncovered = collected.iter().filter(|mined| !mined.is_covered);
+        let mut passing = uncovered.clone().map(|mined| mined.header).collect_vec();
         tracing::trace!(
             time_ms = now.as_millis(),
             passing_count = passing.len(),
             "mining"
         );
+        let may_recall = !self.samples.is_starting_up && self.memory.iter().next().is_some();
         if passing.len() < MIN_PASSING_HEADER_COUNT
-            || shared.len() < PARAMETERS.min_sample_count
-            || span_ms < MIN_START_UP_SPAN_MS
+            || collected.len() < PARAMETERS.min_sample_count && !may_recall
+            || self.samples.history.get_span_ms(now) < MIN_START_UP_SPAN_MS
         {
-            return Query::new(span_ms, false, []);
+            return Vec::new();
         }
+        let mut headers = collected.iter().map(|mined| mined.header).collect_vec();
+        let baseline = if is_thinned && !self.samples.is_starting_up {
+            self.build_thinned_baseline(&headers)
+        } else {
+            self.build_baseline()
+        };
+        let waiting = uncovered.filter(|mined| now - mined.time >= MAX_WAIT);
+        let miner = Miner {
+            headers_per_s: self.measure_header_rate(&collected),
+            shard,
+            is_overdue: expects_floods && waiting.count() >= OVERDUE_HEADER_COUNT,
+            ..self.build_miner(&baseline)
+        };
+        let mut candidates = Vec::new();
+        if may_recall {
+            candidates = miner.recall_vectors(&headers, &mut passing);
+            headers.retain(|header| {
+                !(candidates.iter()).any(|candidate| candidate.selector.matches(header))
+            });
+            candidates.retain(|candidate| shard.contains_key(&candidate.signature));
+        }
+        passing.sort_unstable();
         let is_passing = |vector: &Vector| {
             let headers = vector.headers.iter();
             headers
@@ -229,15 +361,18 @@ impl<'a> MiningSnapshot<'a> {
                 .count()
                 >= MIN_PASSING_HEADER_COUNT
         };
-        let headers = shared.iter().map(|pooled| &pooled.header).collect_vec();
-        let baseline = if is_thinned && !self.samples.is_starting_up {
-            self.build_thinned_baseline(&headers)
-        } else {
-            self.build_baseline()
-        };
-        let miner = self.build_miner(&baseline);
-        let mut candidates = miner.mine_candidates(&headers, is_passing);
+        if passing.len() >= MIN_PASSING_HEADER_COUNT {
+            candidates.extend(miner.mine_candidates(&headers, is_passing));
+        }
+        candidates
+    }
 
+    /// Mines the headers that the site shared in the last `window`. If `is_thinned`, the time is bounded
+    /// whatever the history's size. The count still checks the result on every server's whole history.
+    pub(super) fn mine_signatures(self, window: Duration, is_thinned: bool, shard: Shard) -> Query {
+        let now = self.now;
+        let span_ms = self.samples.history.get_span_ms(now);
+        let mut candidates = self.mine_candidates(window, is_thinned, shard);
         let is_large = |candidate: &Candidate| {
             self.estimate_load_percent(candidate) >= MIN_URGENT_LOAD_PERCENT
         };
@@ -274,9 +409,12 @@ impl<'a> MiningSnapshot<'a> {
             .collect_victims(|attack| !attack.matches.is_empty());
         // The leak of a vector is compared with that vector alone, or a larger one would hide it.
         let joins_attack = |candidate: &Candidate| {
-            let own = (candidate.signature.clone(), candidate.get_victim());
-            victims.iter().any(|victim| victim.covers(&own.1))
-                && !self.pool.mitigations.iter_retained(now).contains(&own)
+            let own = candidate.get_victim();
+            victims.iter().any(|victim| victim.covers(&own))
+                && !(self.pool.mitigations.iter_retained(now)).any(|other| {
+                    other.signature == candidate.signature
+                        && other.destinations.get_covering_prefix() == Some(own)
+                })
         };
         let candidates = candidates.into_iter().map(|candidate| Candidate {
             joins_attack: joins_attack(&candidate),

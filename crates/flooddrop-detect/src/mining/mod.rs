@@ -1,41 +1,44 @@
 //! Turns shared headers into candidates: a score and a match for each vector.
 
 mod consolidation;
+mod destinations;
 mod essential;
 mod exclusion;
 mod fitting;
 mod import;
+mod prediction;
+mod recall;
 mod shape;
 
 use flooddrop_core::{
-    Connection, Family, Field, Fragment, Match, OPENING_PACKETS, PacketHeader, Prefix, Rule,
+    Connection, Field, Fragment, Match, MonotonicTime, OPENING_PACKETS, PacketHeader, Prefix, Rule,
     ValueRange, protocol,
 };
 use itertools::Itertools;
 
 pub(crate) use self::consolidation::consolidate_rules;
+use self::destinations::fills_prefix;
 use self::exclusion::exclude_services;
 use self::fitting::{
     Fitter, cover_sources, has_all_sources, remove_known_clients, remove_tolerated_overlap,
 };
+pub(crate) use self::recall::MIN_RECALLED_HEADER_COUNT;
 use self::shape::{ORDERED_FIELDS, build_signature, remove_state, restrict_length};
-use crate::candidate::{
-    CHALLENGED_FLAGS, Candidate, MAX_RULES_PER_CANDIDATE, Mitigation, Selector,
-};
+use crate::backlog::Shard;
+use crate::candidate::{CHALLENGED_FLAGS, Candidate, Mitigation, Selector};
 use crate::client_syns::{is_syn, remove_flood_syns, select_client_syns};
-use crate::dimension::Dimension;
+use crate::memory::VectorMemory;
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
+use crate::pool::MitigatedVector;
+use crate::prefix_set::{PrefixSet, get_block, get_host_prefix};
 use crate::protocols::{PacketKind, has_unroutable_source, is_client_syn, is_in_session, is_reply};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
-use crate::statistics::{Headers, count_headers, count_values, get_percent, thin_evenly};
-use crate::vectors::{Baseline, Vector, find_vectors, is_discovery_reply};
+use crate::statistics::{Headers, count_headers, find_mode, get_percent, thin_evenly};
+use crate::vectors::{Baseline, Vector, group_services, is_discovery_reply};
 use crate::volume::PPM;
 
-const MAX_MINED_VECTOR_COUNT: usize = 16;
-/// The most protected prefixes that get rules at once. A site's table holds 8,192 active rules.
-const MAX_SPREAD_PREFIX_COUNT: usize = 8000;
-const MIN_SWEPT_ADDRESS_COUNT: usize = 4;
+/// About as many candidates as fit in a query.
+pub(crate) const MAX_MINED_VECTOR_COUNT: usize = 16;
 /// After this many refusals, a vector's match is no longer widened, and tolerates no collateral.
 const MAX_LENIENT_ATTEMPT_COUNT: u8 = 3;
 
@@ -47,26 +50,76 @@ pub(crate) struct Miner<'a> {
     pub(crate) counterexamples: Vec<&'a PacketHeader>,
     /// The signature and victim of each recently refused candidate.
     pub(crate) refusals: Vec<(&'a Match, Prefix)>,
-    /// The same for recent rules, and whether their flood still arrives.
-    pub(crate) mitigations: Vec<(&'a Match, Prefix, bool)>,
+    /// The candidates that have just been counted without a result. Other vectors come first.
+    pub(crate) counted: Vec<&'a Selector>,
+    pub(crate) mitigations: Vec<&'a MitigatedVector>,
+    pub(crate) memory: &'a VectorMemory,
+    /// This server's last few samples, dropped or not.
+    pub(crate) latest_headers: Vec<&'a PacketHeader>,
+    pub(crate) now: MonotonicTime,
+    /// The rate at which the site's miners get passing headers.
+    pub(crate) headers_per_s: f64,
+    pub(crate) shard: Shard,
+    /// Whether floods have waited so long for enough headers of their own that they get common rules.
+    pub(crate) is_overdue: bool,
 }
 
 impl Miner<'_> {
+    /// Returns whether `group` is in this miner's shard. The vectors at one victim share theirs, because
+    /// they are summed and spare each other.
+    fn owns_group(&self, group: &Vector) -> bool {
+        let blocks = (group.headers.iter()).map(|header| get_block(get_host_prefix(header)));
+        match find_mode(blocks) {
+            Some((count, block)) if 2 * count > group.headers.len() => {
+                self.shard.contains_key(&block)
+            }
+            _ => self.shard.contains_key(&group.service),
+        }
+    }
+
+    /// Scores the vectors of `headers` that `is_passing`, until it has enough floods for a query. The
+    /// largest come first, and those that the site has just counted last.
+    fn score_vectors<'a>(
+        &self,
+        headers: &Headers<'a>,
+        is_passing: impl Fn(&Vector) -> bool,
+    ) -> Vec<(Score, Vector<'a>)> {
+        let mut groups = group_services(headers, self.baseline, self.is_overdue);
+        groups.retain(|group| is_passing(group) && self.owns_group(group));
+        if groups.len() > MAX_MINED_VECTOR_COUNT {
+            groups.sort_by_cached_key(|group| {
+                let newest = group.headers[group.headers.len() - 1];
+                let last_count =
+                    (self.counted.iter()).rposition(|selector| selector.matches(newest));
+                (last_count, std::cmp::Reverse(group.headers.len()))
+            });
+        }
+        let (mut scored, mut flood_count) = (Vec::new(), 0);
+        for group in groups {
+            if flood_count >= MAX_MINED_VECTOR_COUNT {
+                break;
+            }
+            for vector in group
+                .split_causes(self.baseline)
+                .into_iter()
+                .filter(&is_passing)
+            {
+                let score = Score::measure_vector(&vector, headers, self.baseline);
+                flood_count += usize::from(score.may_become_flood());
+                scored.push((score, vector));
+            }
+        }
+        scored
+    }
+
     /// Returns a candidate for each vector of `headers` that `is_passing`, highest score first.
     pub(crate) fn mine_candidates(
         &self,
         headers: &Headers,
         is_passing: impl Fn(&Vector) -> bool,
     ) -> Vec<Candidate> {
-        let scored = (find_vectors(headers, self.baseline).into_iter())
-            .filter(is_passing)
-            .map(|vector| {
-                (
-                    Score::measure_vector(&vector, headers, self.baseline),
-                    vector,
-                )
-            })
-            .sorted_by_key(|(score, _)| -score.sum_centipoints())
+        let scored = (self.score_vectors(headers, is_passing).into_iter())
+            .sorted_by_key(|(score, _)| score.get_rank())
             .collect_vec();
         let (floods, others): (Vec<_>, Vec<_>) =
             (scored.iter()).partition(|(score, _)| score.may_become_flood());
@@ -116,12 +169,9 @@ impl Miner<'_> {
         if is_lenient && fills_prefix(&destinations, victim) {
             destinations = vec![victim].into();
         }
-        if is_lenient && let Some(prefix) = self.predict_destinations(vector, &signature, victim) {
-            destinations = vec![prefix].into();
-        }
-        let destinations = destinations
-            .iter()
-            .flat_map(|prefix| self.protected.intersect_prefix(*prefix));
+        let predicted = is_lenient.then(|| self.predict_destinations(flood, &signature, victim));
+        let destinations =
+            (predicted.flatten()).or_else(|| self.confine_cover(&destinations, flood))?;
         let counted_service =
             select_counted_service(vector).filter(|_| !self.is_foreign_reply(vector));
         let mut candidate = Candidate {
@@ -134,8 +184,8 @@ impl Miner<'_> {
             continues_flood: self
                 .mitigations
                 .iter()
-                .any(|(other, ..)| **other == signature),
-            ..Candidate::new(limit_destinations(destinations.collect(), flood), signature)
+                .any(|other| other.signature == signature),
+            ..Candidate::new(destinations, signature)
         };
         candidate.selector.destinations.first()?;
         if score.may_become_flood() {
@@ -153,63 +203,6 @@ impl Miner<'_> {
             && !self.baseline.headers.iter().any(is_usual)
     }
 
-    /// Returns a wider prefix for a flood that moves from one destination to the next.
-    fn predict_destinations(
-        &self,
-        vector: &Vector,
-        signature: &Match,
-        victim: Prefix,
-    ) -> Option<Prefix> {
-        let former = self
-            .mitigations
-            .iter()
-            .filter(|(other, prefix, is_active)| {
-                *other == signature && !is_active && !prefix.covers(&victim)
-            });
-        // Any new service may match a signature without a constant source port, length or payload.
-        let is_specific = [Field::SrcPort, Field::Length, Field::PayloadPrefix]
-            .into_iter()
-            .any(|field| signature.get_range(field).is_some_and(ValueRange::is_exact));
-        let widest = victim.truncate(match victim.family() {
-            _ if is_specific => 0,
-            Family::V4 => 22,
-            Family::V6 => 44,
-        });
-        let former = former
-            .map(|(_, prefix, _)| *prefix)
-            .filter(|prefix| widest.covers(prefix))
-            .collect_vec();
-        // A second victim moves the destinations once. A sweep moves them in every part of the sample.
-        let (older, newer) = vector.headers.split_at(vector.headers.len() / 2);
-        let destinations = vector.headers.iter().map(|header| header.dst_addr);
-        let is_swept = count_values(destinations).len() >= MIN_SWEPT_ADDRESS_COUNT
-            && [older, newer]
-                .iter()
-                .all(|half| Dimension::Destination.is_drifting(half));
-        (former.len() >= 2 || is_swept).then(|| {
-            let common = former.into_iter().fold(victim, join_prefixes);
-            common.truncate(if is_swept {
-                common.length().saturating_sub(10)
-            } else {
-                common.length().saturating_sub(4).max(widest.length())
-            })
-        })
-    }
-
-    /// Returns a field that is constant now, but had other values in two recent floods. The second
-    /// may have ended too recently to show it.
-    fn find_changing_field(&self, signature: &Match, victim: Prefix) -> Option<Field> {
-        ORDERED_FIELDS.into_iter().find(|field| {
-            let mut former = self.mitigations.iter().filter(|(other, prefix, _)| {
-                let mut changed = (*other).clone();
-                changed.set_range(*field, signature.get_range(*field));
-                prefix.overlaps(&victim) && *other != signature && changed == *signature
-            });
-            !former.clone().map(|(other, ..)| other).all_equal()
-                && former.any(|(.., is_active)| !is_active)
-        })
-    }
-
     /// Narrows `candidate`, whose only shape is its signature, until it spares the legitimate traffic.
     fn fit_candidate(
         &self,
@@ -220,11 +213,11 @@ impl Miner<'_> {
     ) {
         let (flood, mut signature) = (&vector.headers[..], candidate.signature.clone());
         let mut fields = ORDERED_FIELDS.to_vec();
-        if is_lenient
-            && let Some(field) = self.find_changing_field(&signature, candidate.get_victim())
-        {
-            signature.set_range(field, None);
-            fields.retain(|other| *other != field);
+        if is_lenient {
+            for field in self.list_changing_fields(&signature, &candidate.selector.destinations) {
+                signature.set_range(field, None);
+                fields.retain(|other| *other != field);
+            }
         }
         let selector = &mut candidate.selector;
         let is_to_victim =
@@ -458,37 +451,6 @@ fn select_counted_service(vector: &Vector) -> Option<Match> {
         .then_some(service)
 }
 
-/// Keeps only the sampled `destinations`, if there are too many or the sample has seen nearly all of them.
-/// If a candidate cannot list them, it gets shorter prefixes, whose unprotected parts get no rules.
-fn limit_destinations(destinations: Vec<Prefix>, flood: &Headers) -> PrefixSet {
-    let find_prefix = |header: &&PacketHeader| {
-        let end = destinations.partition_point(|prefix| prefix.bits() <= header.dst_addr);
-        destinations[..end]
-            .last()
-            .copied()
-            .filter(|prefix| prefix.contains(header.family(), header.dst_addr))
-    };
-    let sampled = count_values(flood.iter().filter_map(find_prefix));
-    let single_count = sampled.iter().filter(|(count, _)| *count == 1).count();
-    if single_count * 3 > flood.len() && destinations.len() <= MAX_SPREAD_PREFIX_COUNT {
-        let mut prefixes = PrefixSet::from(destinations);
-        while prefixes.len() > MAX_RULES_PER_CANDIDATE {
-            let length = prefixes.iter().map(Prefix::length).max().unwrap_or(1) - 1;
-            prefixes = prefixes
-                .iter()
-                .map(|prefix| prefix.truncate(length))
-                .collect();
-        }
-        return prefixes;
-    }
-    sampled
-        .into_iter()
-        .map(|(_, prefix)| prefix)
-        .take(MAX_RULES_PER_CANDIDATE)
-        .collect_vec()
-        .into()
-}
-
 /// Removes the hosts whose headers in `flood` all lie outside the shapes, and so are unrelated to it.
 fn remove_unmatched_destinations(selector: &mut Selector, flood: &Headers) {
     let matched: PrefixSet = (flood.iter())
@@ -509,12 +471,4 @@ fn remove_unmatched_destinations(selector: &mut Selector, flood: &Headers) {
     if !flooded.is_empty() {
         selector.destinations = flooded;
     }
-}
-
-/// Returns whether several networks make up half of `prefix`, so that its gaps are only unsampled.
-fn fills_prefix(parts: &PrefixSet, prefix: Prefix) -> bool {
-    let get_share = |part: &Prefix| 0.5_f64.powi((part.length() - prefix.length()).into());
-    parts.len() >= 4
-        && (parts.iter()).all(|part| part.length() < prefix.family().bit_count())
-        && parts.iter().map(get_share).sum::<f64>() >= 0.5
 }

@@ -12,7 +12,7 @@ pub(crate) const BUCKET_COUNT: usize = 64;
 pub(crate) const MAX_KEY_COUNT: usize = 256;
 /// The most headers in a tally, and the most keys that they belong to.
 pub(crate) const MAX_HEADER_COUNT: usize = 160;
-const MAX_HEADER_KEY_COUNT: usize = 4;
+pub(crate) const MAX_HEADER_KEY_COUNT: usize = 4;
 
 /// Why sites may drop a key's suspects below their own thresholds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod baseline;
 mod destination_groups;
+mod mixtures;
 mod port_ranges;
 
 use flooddrop_core::{Connection, Field, Fragment, Match, PacketHeader, ValueRange, protocol};
@@ -11,6 +12,7 @@ pub use self::baseline::Baseline;
 use self::baseline::MAX_REFERENCE_COUNT;
 pub(crate) use self::baseline::Reference;
 use self::destination_groups::{group_destinations, is_unrelated_destination};
+use self::mixtures::split_mixture;
 use self::port_ranges::{add_port_range, extract_port_runs};
 use crate::client_syns::is_syn;
 use crate::contrast::label_new_headers;
@@ -18,8 +20,8 @@ use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{
-    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_dns_query, is_reflected, is_reply,
-    is_unrequested_reply,
+    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, has_flood_evidence, is_dns_query,
+    is_reflected, is_reply, is_unrequested_reply,
 };
 use crate::randomness::has_random_lengths;
 use crate::statistics::{Headers, count_values, find_mode, get_percent, thin_evenly};
@@ -104,12 +106,31 @@ impl<'a> Vector<'a> {
         self.headers.len() >= PARAMETERS.min_sample_count
     }
 
+    /// Returns whether no popular port or protocol has selected the packets.
+    fn is_remainder(&self) -> bool {
+        self.has_scattered_ports() || self.service == Match::default()
+    }
+
+    /// Separates the floods that differ from one victim to the next.
+    fn split_victims(self) -> Vec<Self> {
+        let parts = split_mixture(&self.headers);
+        if matches!(&parts[..], [part] if part.len() == self.headers.len()) {
+            return vec![self];
+        }
+        let build_vectors = |headers: Vec<_>| {
+            if self.is_remainder() {
+                return split_services(&headers);
+            }
+            let service = self.service.clone();
+            vec![Self { service, headers }]
+        };
+        parts.into_iter().flat_map(build_vectors).collect()
+    }
+
     /// Divides the packets that no popular port or protocol selected. Together, the small services
     /// of different addresses would have scattered ports, and the sum of their rates.
     fn split_unrelated_services(self) -> Vec<Self> {
-        let is_remainder = self.is_large_enough()
-            && (self.has_scattered_ports() || self.service == Match::default());
-        if !is_remainder {
+        if !self.is_large_enough() || !self.is_remainder() {
             return vec![self];
         }
         match &group_destinations(&self.headers)[..] {
@@ -141,6 +162,24 @@ impl<'a> Vector<'a> {
                 })
                 .collect()
         })
+    }
+
+    /// Divides a result of [`group_services`] by its senders and shapes.
+    pub(crate) fn split_causes(self, baseline: &Baseline) -> Vec<Self> {
+        (add_port_range(self, baseline)
+            .split_heavy_sources(baseline)
+            .into_iter())
+        .flat_map(|vector| vector.split_new_shapes(&baseline.recent_headers))
+        .flat_map(|vector| {
+            if baseline.is_starting_up {
+                let reference = baseline.select_reference(&vector);
+                vector.split_new_shapes(&reference.service)
+            } else {
+                vector.split_new_shapes(&baseline.headers)
+            }
+        })
+        .flat_map(|vector| vector.split_packet_kinds(baseline.is_starting_up))
+        .collect()
     }
 
     /// Separates the sources that repeat and are not in the baseline.
@@ -326,43 +365,68 @@ pub(crate) fn get_class(header: &PacketHeader) -> u16 {
 
 /// Returns the vectors of `headers`, which are oldest first.
 pub fn find_vectors<'a>(headers: &[&'a PacketHeader], baseline: &Baseline) -> Vec<Vector<'a>> {
-    let sorted = headers
-        .iter()
-        .copied()
+    (group_services(headers, baseline, false).into_iter())
+        .flat_map(|group| group.split_causes(baseline))
+        .collect()
+}
+
+/// Divides `headers` by service and victim, which is the quick first step of [`find_vectors`]. With
+/// `joins_small_groups`, the floods that have too few headers each become one vector.
+pub(crate) fn group_services<'a>(
+    headers: &Headers<'a>,
+    baseline: &Baseline,
+    joins_small_groups: bool,
+) -> Vec<Vector<'a>> {
+    let sorted = (headers.iter().copied())
         .sorted_by_key(|header| get_class(header))
         .collect_vec();
+    let group_class = |class: &Headers<'a>| {
+        let mut rest = class.to_vec();
+        let mut services = extract_port_runs(&mut rest, baseline);
+        if !rest.is_empty() {
+            services.extend(split_services(&rest));
+        }
+        let mut groups = (services.into_iter())
+            .flat_map(Vector::split_victims)
+            .flat_map(Vector::split_unrelated_services)
+            .filter(Vector::is_large_enough)
+            .collect_vec();
+        if joins_small_groups {
+            groups.extend(join_small_groups(class, &groups));
+        }
+        groups
+    };
     sorted
         .chunk_by(|left, right| get_class(left) == get_class(right))
-        .flat_map(|class| {
-            let mut rest = class.to_vec();
-            let mut vectors = extract_port_runs(&mut rest, baseline);
-            if !rest.is_empty() {
-                vectors.extend(split_services(&rest));
-            }
-            vectors
-        })
-        .flat_map(Vector::split_unrelated_services)
-        .filter(Vector::is_large_enough)
-        .flat_map(|vector| {
+        .flat_map(group_class)
+        .flat_map(|group| {
             if baseline.is_starting_up {
-                vec![vector]
+                vec![group]
             } else {
-                vector.split_destinations(baseline)
+                group.split_destinations(baseline)
             }
         })
-        .map(|vector| add_port_range(vector, baseline))
-        .flat_map(|vector| vector.split_heavy_sources(baseline))
-        .flat_map(|vector| vector.split_new_shapes(&baseline.recent_headers))
-        .flat_map(|vector| {
-            if baseline.is_starting_up {
-                let reference = baseline.select_reference(&vector);
-                vector.split_new_shapes(&reference.service)
-            } else {
-                vector.split_new_shapes(&baseline.headers)
-            }
-        })
-        .flat_map(|vector| vector.split_packet_kinds(baseline.is_starting_up))
         .collect()
+}
+
+/// Returns the services of the headers of `class` that are in none of `groups`. Those without a popular
+/// port must each be evidence, because the small services of many addresses would look like a flood.
+fn join_small_groups<'a>(class: &Headers<'a>, groups: &[Vector<'a>]) -> Vec<Vector<'a>> {
+    let grouped = groups.iter().flat_map(|group| &group.headers);
+    let grouped = grouped.sorted_unstable().collect_vec();
+    let mut rest = class.to_vec();
+    rest.retain(|header| grouped.binary_search(&header).is_err());
+    if rest.is_empty() {
+        return Vec::new();
+    }
+    let mut joined = split_services(&rest);
+    for vector in &mut joined {
+        if vector.is_large_enough() && vector.is_remainder() {
+            vector.headers.retain(|header| has_flood_evidence(header));
+        }
+    }
+    joined.retain(Vector::is_large_enough);
+    joined
 }
 
 /// Divides headers of one class by their popular ports, ICMP types or protocols. The last vector has the rest.

@@ -9,6 +9,7 @@ mod floods;
 mod guard;
 mod imports;
 mod lifecycle;
+mod many_victims;
 mod new_services;
 mod recordings;
 mod scope;

@@ -5,7 +5,7 @@ use flooddrop_detect::AttackStatus;
 
 use crate::site::{RANDOM_UDP, TestSite, WEB, override_fields};
 
-fn build_ntp_flood(destination: &str) -> String {
+pub(crate) fn build_ntp_flood(destination: &str) -> String {
     override_fields(
         RANDOM_UDP,
         &format!("src_port = 123; length = 468; dst_addr = {destination}"),
@@ -13,7 +13,7 @@ fn build_ntp_flood(destination: &str) -> String {
 }
 
 /// Protects `count` prefixes of /24, `stride` apart, from 100.64.0.0 on.
-fn protect_customers(site: &mut TestSite, count: u32, stride: u32) -> Vec<Prefix> {
+pub(crate) fn protect_customers(site: &mut TestSite, count: u32, stride: u32) -> Vec<Prefix> {
     let build_prefix = |index: u32| {
         Prefix::new(
             Family::V4,
@@ -32,7 +32,10 @@ fn protect_customers(site: &mut TestSite, count: u32, stride: u32) -> Vec<Prefix
 }
 
 /// Runs a flood whose headers depend on the time, and returns the site and the share that passed after 3 s.
-fn run_changing_flood(fields: &str, modify: fn(&mut PacketHeader, u32)) -> (TestSite, f64) {
+pub(crate) fn run_changing_flood(
+    fields: &str,
+    modify: fn(&mut PacketHeader, u32),
+) -> (TestSite, f64) {
     let mut site = TestSite::with_web_baseline(4, Policy::default());
     site.add_flow(5e6, fields).modify = modify;
     site.run_for(3000);

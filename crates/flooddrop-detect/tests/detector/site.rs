@@ -110,6 +110,7 @@ impl TestSite {
                 seed,
             });
             detector.set_policy(&policy);
+            detector.set_members((0..server_count).map(ServerId));
             detector
         };
         Self {

@@ -33,6 +33,10 @@ impl Node {
                 NodeWarning::NoAggregator,
                 self.fleet.is_enabled() && self.site_view.lacks_aggregator(),
             ),
+            (
+                NodeWarning::DetectorBehind,
+                self.detection.detector.is_behind(),
+            ),
             (NodeWarning::OtherFleet, self.site.hears_other_fleet()),
             (
                 NodeWarning::SmallMtu,

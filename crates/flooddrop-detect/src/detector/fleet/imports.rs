@@ -9,7 +9,7 @@ use crate::decision::Decision;
 use crate::detector::{Detector, Round};
 use crate::fleet::{Finding, ImportCause};
 use crate::parameters::PARAMETERS;
-use crate::query::keys::{Confirmation, KeyState};
+use crate::query::keys::{Confirmation, KeyState, MAX_HEADER_KEY_COUNT};
 use crate::query::{Query, QueryKind};
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
 use crate::rules::NewRule;
@@ -23,19 +23,59 @@ const MIN_CURRENT_SAMPLE_COUNT: usize = 3;
 /// show a crowd of senders, but they do show connections or a service that grows as a whole.
 const MIN_CENTIPOINTS_WITH_RULE: i32 = 0;
 
+/// The most keys of one query whose headers the miner supplies. More candidates would not fit in it.
+const MAX_SUPPLIED_KEY_COUNT: usize = 24;
+/// The score of more headers than this is no higher.
+const MAX_SUPPLIED_HEADER_COUNT: usize = 200;
+
+/// A key whose suspects the miner scores.
+pub(super) struct JudgedKey<'a> {
+    pub(super) victim: Prefix,
+    pub(super) is_passing: bool,
+    /// The passing headers that its suspects match, oldest first. A tally has those of four keys.
+    pub(super) headers: Vec<&'a PacketHeader>,
+}
+
 impl Detector {
-    /// Proposes candidates for `judged_keys`, each of which has the passing headers that its suspects match.
+    /// If the tally had no room for every passing key, takes their headers from those that mining has.
+    fn supply_headers<'a>(&'a self, now: MonotonicTime, judged_keys: &mut [JudgedKey<'a>]) {
+        let passing = judged_keys.iter_mut().filter(|judged| judged.is_passing);
+        let passing = passing.take(MAX_SUPPLIED_KEY_COUNT).collect_vec();
+        if passing.len() <= MAX_HEADER_KEY_COUNT {
+            return;
+        }
+        let available = self.take_snapshot(now).list_passing_headers();
+        for judged in passing {
+            let Some(key) = self.fleet.keys.get_key(judged.victim) else {
+                continue;
+            };
+            let matched = available.iter().copied().filter(|header| {
+                judged.victim.contains(header.family(), header.dst_addr)
+                    && (key.iter_suspects()).any(|suspect| suspect.selector.matches(header))
+            });
+            let matched = matched.tail(MAX_SUPPLIED_HEADER_COUNT).collect_vec();
+            if matched.len() > judged.headers.len() {
+                judged.headers = matched;
+            }
+        }
+    }
+
+    /// Proposes candidates for `judged_keys`.
     pub(super) fn propose_imports(
         &mut self,
         now: MonotonicTime,
         query: &Query,
-        judged_keys: Vec<(Prefix, Vec<&PacketHeader>)>,
+        judged_keys: Vec<JudgedKey>,
         decision: &mut Decision,
     ) {
         let baseline = std::cell::LazyCell::new(|| self.build_baseline(now));
         let (mut candidates, mut keys) = (Vec::new(), Vec::new());
-        for (victim, mut headers) in judged_keys {
-            let Some(key) = self.fleet.keys.get_key(victim) else {
+        let mut judged_keys = judged_keys;
+        self.supply_headers(now, &mut judged_keys);
+        for judged in judged_keys {
+            let (victim, mut headers) = (judged.victim, judged.headers);
+            let key = self.fleet.keys.get_key(victim);
+            let Some(key) = key.filter(|_| !judged.is_passing || !headers.is_empty()) else {
                 continue;
             };
             if headers.len() >= MIN_IMPORT_SAMPLE_COUNT {

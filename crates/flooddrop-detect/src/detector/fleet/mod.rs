@@ -5,6 +5,7 @@ mod reports;
 
 use flooddrop_core::{Action, Family, MonotonicTime, Policy, Prefix};
 
+use self::imports::JudgedKey;
 use super::{Detector, Round};
 use crate::candidate::Candidate;
 use crate::decision::Decision;
@@ -183,8 +184,13 @@ impl Detector {
             }
             // Only some of the keys with passing packets get headers.
             let headers = tally.fleet.list_headers(index);
-            if is_passing && !headers.is_empty() || !is_passing && key.has_evidence(round.now) {
-                judged_keys.push((state.victim, headers));
+            let is_due = !headers.is_empty() || key.needs_verdict(round.now);
+            if is_passing && is_due || !is_passing && key.has_evidence(round.now) {
+                judged_keys.push(JudgedKey {
+                    victim: state.victim,
+                    is_passing,
+                    headers,
+                });
             }
         }
         if round.merged.miner.server == self.config.server {
