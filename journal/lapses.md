@@ -1,0 +1,29 @@
+# Servers that stop dropping a running flood
+
+## The problem
+
+At 300 sites, release 0.3.0 had 15 lapses on hosts that were about 60% busy, and about 300 on saturated ones: a server dropped a flood, and then passed it again for 0.1 s or more.
+The scorer included them in time-to-drop, but neither counted nor explained them. It now lists each with the events of that moment (`lapses`).
+
+A run of 20 sites of 6 on an overloaded 32-core VM had 18 lapses, of 0.14 to 4.3 s. Every one began with a hold on another site's rule, or with the end of that rule's local copy, which a hold causes.
+
+## Two causes
+
+**A question was a hold.** A server checks a new foreign rule against its samples that are over 1 s old. If the rule arrives later than that, it finds the flood itself, holds the rule and asks
+the site. That question made every other server hold the rule too, and end its local copy, until the counts were in. Now a server holds only for its own history, or on the site's verdict.
+The cost is that a harmful rule is enforced for one more round on servers that have no sample of the harmed traffic.
+
+**A second count saw a mutilated history.** With the first fix, 1,800 agents on saturated hosts still had 5 lapses, all at one site. That site had cleared the rule, and held it for good 5 to 10 s later.
+Enforcing a rule removes only the last 2 s of its flood from the history. After a late verdict the flood's beginning stayed, and a server that had missed the verdict asked again.
+A site in virtual time repeats this when a round takes 0.7 s or more: the second count held the rule for most delays from 1.5 to 4.4 s. Now the verdict that clears a rule also
+removes its samples since the onset, as a mined flood's does. None of the 170 combinations of rate, round and delay then held the rule.
+
+## What was rejected
+
+- Making "cleared" final. The first count can lack the only server that has the harmed flow, and its later question must still be able to hold the rule.
+- My first guess for the second cause was that starved packet threads deliver their samples in bursts. Bursts of 250 ms did not reproduce it; slow rounds did.
+
+## What remains
+
+The 214 runs of the `fleet`, `scenarios`, `bugs`, `shared` and `regressions` case sets give the same misses, times and collateral with and without both fixes. Their rounds are never slow.
+They show two other kinds of lapse: a flood that changes its fields, and local rules that a full table evicts.
