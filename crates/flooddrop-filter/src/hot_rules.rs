@@ -49,7 +49,7 @@ impl HotRules {
             self.packets_until_refresh = REFRESH_INTERVAL;
         }
         self.rules
-            .retain(|cached| rules.find_rule(cached.slot).as_ref() == Some(&cached.rule));
+            .retain(|cached| rules.has_rule(cached.slot, &cached.rule));
     }
 
     /// Gives each packet of `search` that has no match the first cached rule that matches it. Writes

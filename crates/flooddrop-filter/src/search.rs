@@ -3,6 +3,11 @@
 //! Each step is one loop with independent iterations and almost no data-dependent branch. The loops
 //! that follow pointers only store what they find; vectorized loops over all lanes evaluate it.
 
+#![expect(
+    unsafe_code,
+    reason = "testing that each bucket and row is one of the snapshot's own costs 5% of the throughput; debug builds test it"
+)]
+
 use std::hint::{cold_path, select_unpredictable};
 use std::ops::Range;
 
@@ -15,7 +20,6 @@ use crate::chunk::{
 };
 use crate::index::{
     Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, SCAN_WORDS, Segment, Table,
-    get_scanned_entries,
 };
 use crate::simd::{Kernel, LINE_BYTES, prefetch_line};
 use crate::store::Rules;
@@ -46,6 +50,7 @@ pub(crate) struct Buffers {
 
 pub(crate) struct Search<'a, K> {
     pub(crate) kernel: K,
+    /// Every searched table must be from the same snapshot.
     pub(crate) rules: Rules<'a>,
     /// Whether the rules and tables may exceed the L2 cache.
     pub(crate) should_prefetch: bool,
@@ -225,15 +230,16 @@ impl<'a, K: Kernel> Search<'a, K> {
             prefetch_line(std::ptr::from_ref(&headers[lane]).wrapping_add(CHUNK_LENGTH));
             let digest = kernel.compute_digest(&layout, &headers[lane]);
             let segment = &segments[buffers.segment_indices[lane] as usize];
-            let (mut start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
-            let mut words = segment.get_words_from(start);
-            while start + SCAN_WORDS < end
-                && kernel.match_entries(digest, get_scanned_entries(words)) == 0
-            {
-                (start, words) = (start + SCAN_WORDS, &words[SCAN_WORDS..]);
-            }
-            let entries = get_scanned_entries(words);
-            let index = u32::from(kernel.match_entries(digest, entries)).trailing_zeros();
+            let (start, end) = (buffers.starts[lane] as usize, buffers.ends[lane] as usize);
+            // SAFETY: the bucket is from the directory of `table`.
+            let (entries, start, entry_set) = unsafe {
+                segment.scan_bucket(
+                    start..end,
+                    #[inline(always)]
+                    |entries| kernel.match_entries(digest, entries),
+                )
+            };
+            let index = u32::from(entry_set).trailing_zeros();
             let slot = entries[index as usize % SCAN_WIDTH].slot;
             (buffers.starts[lane], buffers.entry_indices[lane]) = (start as u32, index);
             buffers.candidates.slots[lane] = slot;
@@ -262,7 +268,8 @@ impl<'a, K: Kernel> Search<'a, K> {
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
         let mut remaining_tests = 0;
         for lane in buffers.selection.iter_indices() {
-            let rule = rules.get_row(buffers.candidates.slots[lane]);
+            // SAFETY: the slot is from a bucket of a table of the same snapshot.
+            let rule = unsafe { rules.get_row_unchecked(buffers.candidates.slots[lane]) };
             buffers.candidates.ranks[lane] = rule.rank;
             buffers.candidates.generations[lane] = rule.generation;
             remaining_tests |= rule.head.get_remaining_tests();
@@ -271,7 +278,9 @@ impl<'a, K: Kernel> Search<'a, K> {
         if remaining_tests != 0 {
             for lane in buffers.selection.iter_indices() {
                 let slot = buffers.candidates.slots[lane];
-                let is_match = rules.matches_remainder(slot, rules.get_row(slot), &headers[lane]);
+                // SAFETY: as above.
+                let row = unsafe { rules.get_row_unchecked(slot) };
+                let is_match = rules.matches_remainder(slot, row, &headers[lane]);
                 buffers.mismatches[lane] |= u32::from(!is_match);
             }
         }
@@ -311,13 +320,22 @@ impl<'a, K: Kernel> Search<'a, K> {
             let Range { start, end } = table.buckets.locate_bucket(hash);
             let mut first = start.max(get_start(buffers, lane));
             while first < end {
-                let entries = get_scanned_entries(segment.get_words_from(first * ENTRY_WORDS));
-                let mut entry_set = u32::from(kernel.match_entries(digest, entries));
+                // SAFETY: the bucket is from the directory of `table`.
+                let (entries, offset, entry_set) = unsafe {
+                    segment.scan_bucket(
+                        first * ENTRY_WORDS..end * ENTRY_WORDS,
+                        #[inline(always)]
+                        |entries| kernel.match_entries(digest, entries),
+                    )
+                };
+                first = offset / ENTRY_WORDS;
+                let mut entry_set = u32::from(entry_set);
                 entry_set &= !(u32::MAX << SCAN_WIDTH.min(end - first));
                 while let Some(&Entry { slot, .. }) =
                     entries.get(entry_set.trailing_zeros() as usize)
                 {
-                    let rule = rules.get_row(slot);
+                    // SAFETY: the slot is from a bucket of a table of the same snapshot.
+                    let rule = unsafe { rules.get_row_unchecked(slot) };
                     if kernel.compare_key(&rule.head, header) == 0
                         && (rule.head.get_remaining_tests() == 0
                             || rules.matches_remainder(slot, rule, header))

@@ -27,7 +27,7 @@ const fn count_spare_entries(entry_count: usize) -> usize {
     if entry_count > MAX_EDITED_SEGMENT_LENGTH {
         0
     } else {
-        entry_count / 3 + 4
+        entry_count / 4 + 3
     }
 }
 

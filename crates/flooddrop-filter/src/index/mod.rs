@@ -24,7 +24,7 @@ pub(crate) use digest::{Digest, DigestLayout};
 pub use digest::{Entry, WINDOW_COUNT, Window};
 use key::Key;
 pub use key::{KeyHasher, Mixer};
-pub(crate) use segment::{ENTRY_WORDS, SCAN_WIDTH, SCAN_WORDS, Segment, get_scanned_entries};
+pub(crate) use segment::{ENTRY_WORDS, SCAN_WIDTH, SCAN_WORDS, Segment};
 use segment::{Record, SortKey};
 
 /// An insertion resizes a table of up to this many entries. A larger one waits for a rebuild.

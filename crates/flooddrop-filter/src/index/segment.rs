@@ -147,10 +147,33 @@ impl Segment {
         }
     }
 
-    /// Returns the words from `word_offset` of the buffer on, for [`get_scanned_entries`].
+    /// Calls `test` with each [`SCAN_WIDTH`] entries of the bucket at `words`, until it returns a bit
+    /// or the bucket ends. Returns the last entries, their word offset and that result.
+    ///
+    /// # Safety
+    ///
+    /// `words` must start in a bucket that this segment's own snapshot describes.
     #[inline(always)]
-    pub(crate) fn get_words_from(&self, word_offset: usize) -> &[u32] {
-        &self.get_words()[word_offset.wrapping_sub(self.start as usize)..]
+    pub(crate) unsafe fn scan_bucket(
+        &self,
+        words: Range<usize>,
+        test: impl Fn(&[Entry; SCAN_WIDTH]) -> u8,
+    ) -> (&[Entry; SCAN_WIDTH], usize, u8) {
+        let mut offset = words.start;
+        debug_assert!(offset >= self.start as usize, "a bucket is in its segment");
+        loop {
+            assert!(
+                offset + SCAN_WORDS <= self.end as usize,
+                "sort keys or padding follow the last entry"
+            );
+            // SAFETY: these words are among those of `get_words`, and any bits are a valid entry.
+            let entries = unsafe { self.buffer.add(offset).cast().as_ref() };
+            let result = test(entries);
+            if offset + SCAN_WORDS >= words.end || result != 0 {
+                return (entries, offset, result);
+            }
+            offset += SCAN_WORDS;
+        }
     }
 
     /// Returns an address to prefetch.
@@ -204,13 +227,6 @@ impl Segment {
         let words = self.get_words();
         prefetch_elements(words.as_ptr(), words.len().min(512));
     }
-}
-
-/// Returns the entries that one scan tests, at the start of `words`.
-#[inline(always)]
-pub(crate) fn get_scanned_entries(words: &[u32]) -> &[Entry; SCAN_WIDTH] {
-    let words = words.first_chunk::<SCAN_WORDS>();
-    bytemuck::cast_ref(words.expect("sort keys or padding follow the last entry"))
 }
 
 #[inline]

@@ -3,6 +3,7 @@
 mod page;
 mod slot_allocator;
 
+use bytemuck::bytes_of;
 use flooddrop_core::{PacketHeader, Rule, RuleId};
 
 use self::page::{CellSet, PAGE_LENGTH, PageHandle};
@@ -95,6 +96,17 @@ impl<'a> Rules<'a> {
         row.expect(LIVE_INVARIANT)
     }
 
+    /// # Safety
+    ///
+    /// `slot` must be live, as it is if the index of the same snapshot has it.
+    #[inline(always)]
+    #[expect(unsafe_code, reason = "see the module `search`")]
+    pub(crate) unsafe fn get_row_unchecked(self, slot: Slot) -> &'a Row {
+        let (page_index, index) = split_slot(slot);
+        // SAFETY: the caller's condition.
+        unsafe { self.0[page_index].get_row_unchecked(index) }
+    }
+
     /// Returns whether `header` meets the conditions of `row`, which is in `slot`, that the key and
     /// the flags do not express.
     #[inline(always)]
@@ -118,6 +130,18 @@ impl<'a> Rules<'a> {
             page.prefetch_row(index, page.has_extensions());
             page.prefetch_id(index);
         }
+    }
+
+    /// Returns whether `slot` still has `rule`. Unlike [`Self::find_rule`], it copies nothing.
+    #[inline]
+    pub(crate) fn has_rule(self, slot: Slot, rule: &CompiledRule) -> bool {
+        self.find_page(slot).is_some_and(|(page, index)| {
+            let PackedPattern { head, extension } = &rule.pattern;
+            page.get_row(index).is_some_and(|row| {
+                (row.rank, row.generation) == (rule.rank, rule.generation)
+                    && bytes_of(&row.head) == bytes_of(head)
+            }) && (extension.is_none() || page.get_extension(index) == extension.as_ref())
+        })
     }
 
     pub(crate) fn find_id(self, slot: Slot) -> Option<RuleId> {

@@ -103,10 +103,17 @@ impl PageHandle {
 
     #[inline(always)]
     pub(super) fn get_row(&self, index: usize) -> Option<&Row> {
-        // SAFETY: a handle with a live cell has a page. Testing that too costs each packet a branch.
-        let page =
-            (self.is_live(index)).then(|| unsafe { self.page.as_ref().unwrap_unchecked() })?;
-        self.read_value(&page.rows, index)
+        self.read_value(&self.page.as_ref()?.rows, index)
+    }
+
+    /// # Safety
+    ///
+    /// The cell at `index` must be live.
+    #[inline(always)]
+    pub(super) unsafe fn get_row_unchecked(&self, index: usize) -> &Row {
+        debug_assert!(self.is_live(index), "cell {index} is vacant");
+        // SAFETY: a handle with a live cell has a page, and that cell is never written again.
+        unsafe { (*self.page.as_ref().unwrap_unchecked().rows.0[index].get()).assume_init_ref() }
     }
 
     #[inline(always)]
