@@ -871,7 +871,7 @@ components:
       description: If-Match is not the policy's ETag or the rule's version
       content: *error
     TooLarge:
-      description: The body is over 32 MB
+      description: The body is over 32 MB, or a feed's over 128 MB
       content: *error
     Unavailable:
       description: No answer within 10 s. A write may or may not have been saved

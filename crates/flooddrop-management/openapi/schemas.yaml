@@ -290,7 +290,7 @@ Policy:
     fleet_threshold_pps: { $ref: "#/components/schemas/OptionalRate" }
     tunnel_sources: { type: array, items: { type: string } }
     overload_pps: { $ref: "#/components/schemas/Rate" }
-    rule_limit: { type: integer, minimum: 1, maximum: 1000000, default: 100000 }
+    rule_limit: { type: integer, minimum: 1, maximum: 1200000, default: 100000 }
     rule_ttl_s: { type: number, minimum: 1, maximum: 604800, default: 60 }
     suppress_s: { type: number, minimum: 0, maximum: 604800, default: 600 }
     mode: { $ref: "#/components/schemas/Mode" }
