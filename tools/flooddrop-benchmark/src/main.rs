@@ -52,6 +52,8 @@ enum Command {
     Commands(Product),
     /// The time of `top` and `capture`, on fleets of up to 300 sites
     Top(interfaces::top::Arguments),
+    /// The import of a million rules, and an agent's memory and start with them
+    LargeFeed(interfaces::large_feed::Arguments),
     #[command(flatten)]
     Fanout(fanout::Command),
     /// Run the benchmarks, and write their tables into docs/performance.md
@@ -95,6 +97,7 @@ fn main() -> anyhow::Result<()> {
         Command::Endpoints(product) => interfaces::time_endpoints(&product.executable, report),
         Command::Commands(product) => interfaces::time_commands(&product.executable, report),
         Command::Top(arguments) => arguments.run_benchmark(report),
+        Command::LargeFeed(arguments) => arguments.run_benchmark(report),
         Command::Fanout(command) => command.execute(report),
         Command::Figures(arguments) => arguments.write_figures(),
         Command::Execute { program, arguments } => process::execute_as_child(&program, &arguments),

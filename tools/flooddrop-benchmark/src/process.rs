@@ -89,6 +89,10 @@ impl ChildProcess {
         Ok(Self { child, output })
     }
 
+    pub(crate) fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub(crate) fn send_json(&mut self, value: &impl Serialize) -> Result<()> {
         let input = self.child.stdin.as_mut().context("stdin is not piped")?;
         Ok(writeln!(input, "{}", serde_json::to_string(value)?)?)

@@ -2,6 +2,7 @@
 
 mod commands;
 mod endpoints;
+pub(crate) mod large_feed;
 pub(crate) mod top;
 
 pub(crate) use self::commands::time_commands;

@@ -9,6 +9,7 @@ mod runner;
 mod time_to_drop;
 mod usage;
 
+pub(crate) use self::usage::read_field;
 pub(crate) use agent_cost::AgentCostArguments;
 pub(crate) use chatter::ChatterArguments;
 pub(crate) use early_rounds::EarlyRoundsArguments;

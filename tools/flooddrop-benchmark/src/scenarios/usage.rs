@@ -37,7 +37,7 @@ pub(super) struct Snapshot {
 }
 
 /// Returns the first number after `key` in the file `name` of `directory`.
-fn read_field(directory: &Path, name: &str, key: &str) -> Option<f64> {
+pub(crate) fn read_field(directory: &Path, name: &str, key: &str) -> Option<f64> {
     let text = fs::read_to_string(directory.join(name)).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix(key))?;
     value.split_whitespace().next()?.parse().ok()
