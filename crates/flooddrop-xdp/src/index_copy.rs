@@ -25,8 +25,8 @@ struct TableCopy {
     /// Each has the table's descriptors, and then the spans of its segments.
     directories: [Block; 2],
     segments: Vec<Block>,
-    /// The segments that the unused directory lacks.
-    stale_segments: Vec<usize>,
+    /// The index, the descriptors and the span of each segment that the unused directory lacks.
+    stale_segments: Vec<(usize, Vec<Descriptor>, Span)>,
 }
 
 impl TableCopy {
@@ -59,30 +59,27 @@ impl TableCopy {
             self.segments = vec![Block::default(); segment_count];
             changed_segments = (0..segment_count).collect();
         }
-        let mut records = Vec::new();
-        for &index in &changed_segments {
+        let (mut records, stale_count) = (Vec::new(), self.stale_segments.len());
+        for index in changed_segments {
+            let (descriptors, entries) = table.get_segment(index);
             records.clear();
-            records.extend(table.get_segment(index).1.iter().map(|entry| EntryRecord {
+            records.extend(entries.iter().map(|entry| EntryRecord {
                 maxima: entry.maxima,
                 minima: entry.complemented_minima.map(|byte| !byte),
                 row: rows[entry.slot as usize].offset.max(EMPTY_ROW),
             }));
             arena.replace_block(&mut self.segments[index], &records)?;
+            let span = build_span(self.segments[index], entries.len());
+            self.stale_segments.push((index, descriptors, span));
         }
         let [descriptors_offset, spans_offset] = self.locate_directory(table, side);
-        for &index in changed_segments.iter().chain(&self.stale_segments) {
-            let (descriptors, entries) = table.get_segment(index);
-            let descriptors: &[u32] = bytemuck::cast_slice(descriptors.iter().as_slice());
-            let span = build_span(self.segments[index], entries.len());
-            arena.memory.write_values(
-                descriptors_offset + index * size_of_val(descriptors),
-                descriptors,
-            );
-            arena
-                .memory
-                .write_values(spans_offset + index * size_of::<Span>(), &[span]);
+        // A segment's newer version comes later, and so overwrites its stale one.
+        for (index, descriptors, span) in &self.stale_segments {
+            let offset = descriptors_offset + index * size_of_val(descriptors.as_slice());
+            arena.memory.write_values(offset, descriptors);
+            (arena.memory).write_values(spans_offset + index * size_of::<Span>(), &[*span]);
         }
-        self.stale_segments = changed_segments;
+        self.stale_segments = self.stale_segments.split_off(stale_count);
         Ok(())
     }
 }
