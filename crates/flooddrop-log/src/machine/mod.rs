@@ -11,6 +11,7 @@ mod lost_changes;
 mod operator;
 mod proposal;
 mod reply_cache;
+mod snapshot;
 mod tombstone;
 mod upload;
 
@@ -19,7 +20,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flooddrop_core::{Author, FeatureLevel, Rule, RuleId};
-use serde::{Deserialize, Serialize};
 
 pub use self::authorization::MAX_TOKENS;
 pub use self::blackholes::{Blackhole, BlackholeEndCause};
@@ -33,15 +33,15 @@ pub use self::lost_changes::{RenewalReport, RenewalSource};
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
+pub use self::snapshot::MachineSnapshot;
 use self::tombstone::Tombstones;
 use self::upload::{PartLocations, UploadedParts};
 use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::batch::bulk::{BulkItem, build_end, compact_last_entry};
-use crate::format::{decode_prefix, encode, strip_version};
 use crate::{
-    AppliedChange, Change, Command, Effect, EpochTail, FormatError, Genesis, LogState, Operation,
-    Outcome, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
+    AppliedChange, Change, Command, Effect, EpochTail, Genesis, LogState, Operation, Outcome,
+    Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
 };
 
 /// A submission is refused this long after the log time that its author had seen. Replies and
@@ -98,45 +98,6 @@ struct OpenBatch {
     part_locations: PartLocations,
 }
 
-/// A copy of a [`StateMachine`] without its indexes, to be encoded on another thread.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MachineSnapshot {
-    state: LogState,
-    last_rule_number: u64,
-    tombstones: Tombstones,
-    replies_by_request_id: reply_cache::Entries,
-    replies_by_idempotency_key: reply_cache::Entries,
-    /// Follows the other fields from feature level 3 on.
-    #[serde(skip)]
-    batch_replies: reply_cache::Entries,
-    /// Follows `batch_replies`.
-    #[serde(skip)]
-    derived_rules: DerivedRules,
-    /// Follows `derived_rules`.
-    #[serde(skip)]
-    epoch_tail: EpochTail,
-    /// Follows `epoch_tail` from feature level 4 on.
-    #[serde(skip)]
-    uploaded_parts: UploadedParts,
-}
-
-impl MachineSnapshot {
-    /// Encodes the input of [`StateMachine::decode`].
-    pub fn encode(&self) -> Bytes {
-        let (level, level_3) = (
-            self.state.feature_level(),
-            (&self.batch_replies, &self.derived_rules, &self.epoch_tail),
-        );
-        if level >= FeatureLevel::V4 {
-            encode(&(self, level_3, &self.uploaded_parts))
-        } else if level >= FeatureLevel::V3 {
-            encode(&(self, level_3))
-        } else {
-            encode(self)
-        }
-    }
-}
-
 impl StateMachine {
     /// Returns the state that subscribers see.
     pub const fn state(&self) -> &LogState {
@@ -145,61 +106,6 @@ impl StateMachine {
 
     pub(crate) fn set_attestation(&mut self, attestation: Attestation) {
         self.state.set_attestation(attestation);
-    }
-
-    /// Copies the state. Rules and cached replies are shared with the copy.
-    pub fn build_snapshot(&self) -> MachineSnapshot {
-        MachineSnapshot {
-            state: self.state.clone(),
-            last_rule_number: self.last_rule_number,
-            tombstones: self.tombstones.clone(),
-            replies_by_request_id: self.replies_by_request_id.entries().clone(),
-            replies_by_idempotency_key: self.replies_by_idempotency_key.entries().clone(),
-            batch_replies: self.batch_replies.entries().clone(),
-            derived_rules: self.derived_rules.clone(),
-            epoch_tail: self.epoch_tail.clone(),
-            uploaded_parts: self.uploaded_parts.clone(),
-        }
-    }
-
-    /// Restores a state machine from [`MachineSnapshot::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (mut snapshot, mut remainder): (MachineSnapshot, _) =
-            decode_prefix(strip_version(bytes)?)?;
-        let level = snapshot.state.feature_level();
-        if level > FeatureLevel::LATEST {
-            return Err(FormatError::UnsupportedLevel(level));
-        }
-        if level >= FeatureLevel::V3 {
-            (
-                (
-                    snapshot.batch_replies,
-                    snapshot.derived_rules,
-                    snapshot.epoch_tail,
-                ),
-                remainder,
-            ) = decode_prefix(remainder)?;
-        }
-        if level >= FeatureLevel::V4 {
-            (snapshot.uploaded_parts, remainder) = decode_prefix(remainder)?;
-        }
-        if !remainder.is_empty() {
-            return Err(FormatError::Malformed(format!(
-                "{} bytes follow the snapshot",
-                remainder.len()
-            )));
-        }
-        Ok(Self {
-            last_rule_number: snapshot.last_rule_number,
-            tombstones: snapshot.tombstones,
-            replies_by_request_id: snapshot.replies_by_request_id.into(),
-            replies_by_idempotency_key: snapshot.replies_by_idempotency_key.into(),
-            batch_replies: snapshot.batch_replies.into(),
-            derived_rules: snapshot.derived_rules,
-            epoch_tail: snapshot.epoch_tail,
-            uploaded_parts: snapshot.uploaded_parts,
-            ..Self::index_state(snapshot.state)
-        })
     }
 
     fn index_state(state: LogState) -> Self {
