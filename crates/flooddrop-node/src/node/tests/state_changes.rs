@@ -1,5 +1,6 @@
 //! Snapshots that replace a node's state, and the overrides that earlier releases stored.
 
+mod batches;
 mod cleared_overrides;
 mod rule_parts;
 
