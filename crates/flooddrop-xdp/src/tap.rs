@@ -30,6 +30,11 @@ const TAP_RING_BYTES: u32 = 1 << 22;
 pub(crate) const ATTRIBUTE_MASK: u8 =
     PacketHeader::FRAGMENT_MASK | PacketHeader::IPV6 | PacketHeader::NO_TRANSPORT;
 
+/// Further processors share a generator. It is a power of two.
+pub(crate) const RANDOM_STATE_COUNT: usize = 256;
+/// One processor's generator, in a cache line of its own.
+pub(crate) type RandomState = [u64; 8];
+
 define_records! {
     /// One tap. Its size is a power of two.
     struct TapRecord {
@@ -54,6 +59,7 @@ define_records! {
         open_mask: u64,
         padding: [u64; 7],
         taps: [TapRecord; MAX_TAP_COUNT],
+        random_states: [RandomState; RANDOM_STATE_COUNT],
     }
 
     /// Precedes the bytes of a frame in a tap's ring buffer.

@@ -14,7 +14,7 @@ use crate::assembler::{Helper, Memory, Operand, RESULT, Register, arguments, at}
 use crate::layout::{MapIndex, RuleCounter, SampleRecord, Statistics};
 
 /// Knuth's multiplier for a 64-bit linear congruential generator.
-const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
+pub(super) const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
 /// Recording a UDP packet costs a cache miss. A processor records this many in each tick, and then
 /// one in [`RECORDING_INTERVAL`], which still finds the long-lived flows.
 const RECORDED_PACKETS_PER_TICK: u32 = 256;

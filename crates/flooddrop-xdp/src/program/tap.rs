@@ -7,19 +7,24 @@ use flooddrop_filter::tap::{
     MAX_SAMPLING_EXPONENT, MAX_TAP_COUNT, MAX_TAPPED_BYTES, PACKETS_PER_DOUBLING, TAP_BURST_PACKETS,
 };
 
-use super::accounting::NO_WAKEUP;
+use super::accounting::{NO_WAKEUP, RANDOM_MULTIPLIER};
 use super::connection::{Purpose, resolve_connection};
 use super::{Code, Context, Packet, split_address};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
 use crate::layout::MapIndex;
-use crate::tap::{ATTRIBUTE_MASK, TapMap, TapRecord, TappedRecord};
+use crate::tap::{
+    ATTRIBUTE_MASK, RANDOM_STATE_COUNT, RandomState, TapMap, TapRecord, TappedRecord,
+};
 
 /// A reservation in a ring buffer has a constant size. A frame takes the first of these that it fits.
 const SIZE_CLASSES: [usize; 4] = [128, 512, 1600, MAX_TAPPED_BYTES];
 /// A selection has a byte for each tap: the sampling exponent plus 1, or 0 if the tap skips the packet.
 const SELECTION_BITS: usize = 8;
+/// This many packets that fail only the condition on the connection count as one taken packet. A
+/// flood of them therefore causes at most 160,000 lookups per second. It is a power of two.
+const LOOKUPS_PER_DEBT: u32 = 16;
 /// Replaces `is_challenged` once [`tap_challenged_syn`] has offered the packet.
 const IS_TAPPED: u8 = 2;
 
@@ -71,18 +76,56 @@ fn locate_tap(code: &mut Code, register: Register, index: impl Operand) -> Memor
     register.dereference()
 }
 
-/// Returns the selection of `packet`.
+/// Returns the selection of `packet`. Every packet runs this while a tap is open, so it calls no
+/// function: a return costs more than a match.
 fn select_taps(code: &mut Code, packet: Memory<Packet>) -> Expression {
-    let [mask, selection] = code.allocate_registers();
-    code.set(mask, get_open_mask());
+    let [selection, tap, exponent] = code.allocate_registers();
+    let cpu = code.call_helper(Helper::GetSmpProcessorId, &[]);
+    let offset = (cpu & (RANDOM_STATE_COUNT - 1)) << size_of::<RandomState>().ilog2();
+    code.set(
+        tap,
+        offset + offset_of!(TapMap, random_states) + Expression::MapValue(MapIndex::Taps as u8),
+    );
+    let (state, random) = (tap.dereference::<u64>(), RESULT);
+    code.set(
+        random,
+        state * RANDOM_MULTIPLIER + (rand::random::<u64>() | 1),
+    );
+    code.set(state, random);
+    code.set(random, random >> 32);
     code.set(selection, 0);
     for index in 0..MAX_TAP_COUNT {
-        code.run_if(mask.has_any_bit(1_usize << index), |code| {
-            code.call(select_tap, arguments![packet, index]);
-            code.set(selection, selection | RESULT << (SELECTION_BITS * index));
+        code.return_if((get_open_mask() >> index).is_zero(), selection);
+        code.run_block(|code, is_skipped| {
+            code.jump_if(!get_open_mask().has_any_bit(1_usize << index), is_skipped);
+            let tap = locate_tap(code, tap, index);
+            // The draw precedes the match, so that most packets of a matching flood cost only the draw.
+            compute_exponent(code, tap, exponent);
+            let mask = (Expression::from(1) << exponent) - 1;
+            code.jump_if(random.has_any_bit(mask), is_skipped);
+            code.jump_if(is_mismatch(at!(packet.header), tap), is_skipped);
+            code.set(
+                selection,
+                selection | (exponent + 1) << (SELECTION_BITS * index),
+            );
         });
     }
     selection.into()
+}
+
+/// Sets `exponent` as `compute_sampling_exponent` does.
+fn compute_exponent(code: &mut Code, tap: Memory<TapRecord>, exponent: Register) {
+    code.set(exponent, at!(tap.debt));
+    code.set_if(
+        exponent.is_below(TAP_BURST_PACKETS),
+        exponent,
+        TAP_BURST_PACKETS,
+    );
+    code.set(
+        exponent,
+        (exponent - TAP_BURST_PACKETS) >> PACKETS_PER_DOUBLING.ilog2(),
+    );
+    code.clamp(exponent, MAX_SAMPLING_EXPONENT);
 }
 
 fn is_address_below(left: Memory<u128>, right: Memory<u128>) -> Condition {
@@ -108,44 +151,18 @@ fn has_lower_field(left: Memory<PacketHeader>, right: Memory<PacketHeader>) -> C
     ])
 }
 
-/// Returns the byte of the selection for the tap at `index`. The random draw precedes the match,
-/// so that most packets of a matching flood cost only the draw.
-fn select_tap(code: &mut Code, packet: Memory<Packet>, index: Register) -> Expression {
-    let [tap, exponent] = code.allocate_registers();
-    let (tap, header) = (locate_tap(code, tap, index), at!(packet.header));
-    code.set(exponent, at!(tap.debt));
-    code.set_if(
-        exponent.is_below(TAP_BURST_PACKETS),
-        exponent,
-        TAP_BURST_PACKETS,
-    );
-    code.set(
-        exponent,
-        (exponent - TAP_BURST_PACKETS) >> PACKETS_PER_DOUBLING.ilog2(),
-    );
-    code.clamp(exponent, MAX_SAMPLING_EXPONENT);
-    code.run_block(|code, is_skipped| {
-        code.run_if(!exponent.is_zero(), |code| {
-            let random = code.call_helper(Helper::GetPrandomU32, &[]);
-            let mask = (Expression::from(1) << exponent) - 1;
-            code.jump_if(random.has_any_bit(mask), is_skipped);
-        });
-        let protocol_flag = at!(header.protocol) + at!(tap.protocols).get_address();
-        let attribute_flag = at!(tap.attribute_set) >> (at!(header.attributes) & ATTRIBUTE_MASK);
-        let flags = at!(header.tcp_flags) & at!(tap.max.tcp_flags);
-        code.jump_if(
-            Condition::any([
-                protocol_flag.load_integer::<u8>().is_zero(),
-                !attribute_flag.has_any_bit(1),
-                !flags.equals(at!(tap.min.tcp_flags)),
-                has_lower_field(header, at!(tap.min)),
-                has_lower_field(at!(tap.max), header),
-            ]),
-            is_skipped,
-        );
-        code.return_value(exponent + 1);
-    });
-    0.into()
+/// Returns whether `header` fails a condition of `tap`, other than that on the connection.
+fn is_mismatch(header: Memory<PacketHeader>, tap: Memory<TapRecord>) -> Condition {
+    let protocol_flag = at!(header.protocol) + at!(tap.protocols).get_address();
+    let attribute_flag = at!(tap.attribute_set) >> (at!(header.attributes) & ATTRIBUTE_MASK);
+    let flags = at!(header.tcp_flags) & at!(tap.max.tcp_flags);
+    Condition::any([
+        has_lower_field(header, at!(tap.min)),
+        has_lower_field(at!(tap.max), header),
+        protocol_flag.load_integer::<u8>().is_zero(),
+        !attribute_flag.has_any_bit(1),
+        !flags.equals(at!(tap.min.tcp_flags)),
+    ])
 }
 
 fn copy_to_taps(
@@ -178,7 +195,16 @@ fn copy_to_tap(
     let tap = locate_tap(code, address, index);
     let connection = (at!(packet.header.attributes) & PacketHeader::CONNECTION_MASK)
         >> PacketHeader::CONNECTION_MASK.trailing_zeros();
-    code.return_if(!(at!(tap.connection_set) >> connection).has_any_bit(1), 0);
+    code.run_if(
+        !(at!(tap.connection_set) >> connection).has_any_bit(1),
+        |code| {
+            let random = code.call_helper(Helper::GetPrandomU32, &[]);
+            code.run_if(!random.has_any_bit(LOOKUPS_PER_DEBT - 1), |code| {
+                code.add_atomically(at!(tap.debt), 1);
+            });
+            code.return_value(0);
+        },
+    );
     code.add_atomically(at!(tap.debt), 1);
     let byte_count = target;
     code.call_helper(Helper::XdpGetBuffLen, arguments![context]);

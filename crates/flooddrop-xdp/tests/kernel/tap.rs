@@ -147,6 +147,25 @@ fn flood_is_sampled_without_bias_and_hides_no_rare_packet() {
 
 #[test]
 #[ignore = "needs root"]
+fn flood_that_fails_only_the_connection_state_is_sampled_too() {
+    let data_plane = start_data_plane();
+    let mut tap = open_tap(&data_plane, "connection=new".parse().unwrap(), 0);
+    let _socket = std::net::UdpSocket::bind("0.0.0.0:9").unwrap();
+    let send_frames = |port, count| {
+        let frame = build_frame(&build_header(port));
+        (0..count).for_each(|_| drop(process_frame(&data_plane, &frame).unwrap()));
+    };
+    send_frames(9, 1);
+    send_frames(2, 60_000);
+    send_frames(9, 1000);
+    let packets = take_packets(&mut *tap);
+    assert!(packets.iter().all(|packet| packet.header.dst_port == 9));
+    assert_eq!(packets[0].weight, 1);
+    assert!(packets[1].weight >= 2);
+}
+
+#[test]
+#[ignore = "needs root"]
 fn full_ring_counts_the_lost_packets() {
     let data_plane = start_data_plane();
     let mut tap = open_tap(&data_plane, Match::default(), MAX_TAPPED_BYTES);
