@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{PacketHeader, Prefix, convert_to_millis};
+use flooddrop_core::{Prefix, convert_to_millis};
 use itertools::Itertools;
 
 use super::KeyTable;
+use super::suspect_index::SuspectIndex;
 use crate::counting::Counter;
 use crate::history::HistoryEntry;
 use crate::prefix_set::{PrefixSet, get_host_prefix};
@@ -65,14 +66,10 @@ impl Counter<'_> {
                     |suspect: &Suspect| suspect.is_challenged && key.has_evidence(self.now);
                 self.remove_ordinary(&mut suspects, samples, history, is_kept);
             }
-            let is_suspect = |header: &PacketHeader| {
-                suspects
-                    .iter()
-                    .any(|suspect| suspect.selector.matches(header))
-            };
+            let mut index = SuspectIndex::new(&suspects);
             let matched = samples
                 .iter()
-                .filter(|sample| is_suspect(&sample.header))
+                .filter(|sample| index.matches_header(&sample.header))
                 .collect_vec();
             let (max_age, interval_ms) = self.select_rate_window(&recent, key.count.threshold_pps);
             [counts.dropped_pps, counts.passed_pps] = [true, false].map(|has_rule| {
@@ -85,7 +82,9 @@ impl Counter<'_> {
                     interval_ms,
                 )
             });
-            let baseline = history.iter().filter(|entry| is_suspect(&entry.header));
+            let baseline = history
+                .iter()
+                .filter(|entry| index.matches_header(&entry.header));
             let baseline = baseline.copied().collect_vec();
             counts.normal_packets = self.sum_normal_samples(&baseline, query.span_ms).packets;
             if key.needs_verdict(self.now) {
@@ -155,12 +154,17 @@ impl Counter<'_> {
             .iter()
             .filter(|sample| !sample.outcome.has_drop_rule());
         let passed_count = passed.count();
+        let (mut usual_matches, mut index) =
+            (vec![(0, 0); suspects.len()], SuspectIndex::new(suspects));
+        for entry in &usual {
+            for suspect_index in index.iter_matches(&entry.header) {
+                let (count, quarters) = &mut usual_matches[suspect_index];
+                (*count, *quarters) = (*count + 1, add_quarter(*quarters, entry));
+            }
+        }
+        let mut usual_matches = usual_matches.into_iter();
         suspects.retain(|suspect| {
-            let (usual_count, quarters) = (usual.iter())
-                .filter(|entry| suspect.selector.matches(&entry.header))
-                .fold((0, 0), |(count, mask), entry| {
-                    (count + 1, add_quarter(mask, entry))
-                });
+            let (usual_count, quarters) = usual_matches.next().unwrap_or_default();
             let matched = samples
                 .iter()
                 .filter(|sample| suspect.selector.matches(&sample.header));

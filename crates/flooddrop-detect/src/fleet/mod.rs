@@ -7,6 +7,7 @@
 
 mod counting;
 mod sketch;
+mod suspect_index;
 mod table;
 
 use flooddrop_core::{Action, Match, Prefix, RuleId};
