@@ -13,6 +13,8 @@ const MAX_VECTOR_COUNT: usize = 256;
 const RETENTION: Duration = Duration::from_secs(30);
 /// For this long after the site has refused a vector at some destinations, they are mined in full.
 const REFUSAL_RETENTION: Duration = Duration::from_secs(3);
+/// A longer pause between new rules ends the spread of a vector.
+const MAX_SPREAD_PAUSE: Duration = Duration::from_secs(1);
 /// The most headers that describe one vector.
 const MAX_HEADER_COUNT: usize = 64;
 /// The most destinations that are kept for one vector. A site's table holds no more rules.
@@ -25,6 +27,8 @@ pub(crate) struct RememberedVector {
     /// A sample of its packets. It differs between servers, and so serves only their proposals.
     pub(crate) headers: Vec<PacketHeader>,
     needs_headers: bool,
+    /// Since when it has got rules for further destinations without a pause.
+    spread_start_time: MonotonicTime,
     last_rule_time: MonotonicTime,
     /// The destinations at which the site has refused it, and when that was last.
     refusal: (PrefixSet, MonotonicTime),
@@ -35,6 +39,19 @@ impl RememberedVector {
         let (own, other) = (&self.candidate.selector, &candidate.selector);
         (&own.shapes, &own.sources) == (&other.shapes, &other.sources)
             && self.candidate.get_victim().family() == candidate.get_victim().family()
+    }
+
+    pub(crate) fn is_spreading(&self, now: MonotonicTime) -> bool {
+        now - self.last_rule_time < MAX_SPREAD_PAUSE
+    }
+
+    /// Returns for how long the vector has kept reaching further destinations.
+    pub(crate) fn get_spread_duration(&self, now: MonotonicTime) -> Duration {
+        if self.is_spreading(now) {
+            now - self.spread_start_time
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Returns whether the vector's rules would match `header` if they had its destination, and the
@@ -72,6 +89,7 @@ impl VectorMemory {
                 candidate: candidate.clone(),
                 headers: Vec::new(),
                 needs_headers: true,
+                spread_start_time: now,
                 last_rule_time: now,
                 refusal: Default::default(),
             },
@@ -83,6 +101,7 @@ impl VectorMemory {
             .take(MAX_DESTINATION_COUNT)
             .collect();
         vector.needs_headers = vector.headers.len() < MAX_HEADER_COUNT;
+        vector.spread_start_time = now - vector.get_spread_duration(now);
         vector.last_rule_time = now;
         if self.vectors.len() == MAX_VECTOR_COUNT {
             self.vectors.remove(0);

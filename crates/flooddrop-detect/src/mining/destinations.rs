@@ -3,11 +3,15 @@
 //! A sample of 200 headers looks evenly spread whether the flood has 400 addresses in a /8 or all of
 //! it. Only repeated *blocks*, the networks of single customers, tell the two apart.
 
+use std::time::Duration;
+
 use flooddrop_core::Prefix;
 use itertools::Itertools;
 
 use super::Miner;
-use crate::candidate::MAX_RULES_PER_CANDIDATE;
+use crate::candidate::{Candidate, MAX_RULES_PER_CANDIDATE};
+use crate::memory::RememberedVector;
+use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, get_block, get_host_prefix, join_prefixes};
 use crate::statistics::{Headers, count_values};
 
@@ -25,8 +29,10 @@ const HEADERS_PER_DESTINATION: f64 = 4.6;
 /// The time that this may take, of the 3 s in which a flood must be dropped.
 const MAX_LISTING_DURATION_S: f64 = 2.0;
 /// A site's table holds 8,192 active rules. One flood may have half of them, or all if it needs each.
-const MAX_LISTED_COUNT: f64 = 4096.0;
+const MAX_LISTED_COUNT: usize = 4096;
 const MAX_SPREAD_PREFIX_COUNT: usize = 8000;
+/// After this long, a flood whose destinations can be listed in time repeats most of those that remain.
+const MAX_SPREAD_DURATION: Duration = Duration::from_secs(1);
 
 /// How much of a prefix a flood reaches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,10 +85,14 @@ impl Frequencies {
     }
 }
 
+fn count_blocks(prefix: Prefix) -> f64 {
+    let block_length = get_block(Prefix::new(prefix.family(), 0, u8::MAX)).length();
+    2_f64.powi(block_length.saturating_sub(prefix.length()).into())
+}
+
 /// Estimates the density of a flood inside `prefix` from its sampled `blocks`.
 fn estimate_density(prefix: Prefix, blocks: &Frequencies) -> Density {
-    let block_length = get_block(Prefix::new(prefix.family(), 0, u8::MAX)).length();
-    let block_count = 2_f64.powi(block_length.saturating_sub(prefix.length()).into());
+    let block_count = count_blocks(prefix);
     let min_header_count = CONCLUSIVE_HEADER_COUNT.min(MIN_HEADERS_PER_ROOT * block_count.sqrt());
     if block_count <= MAX_UNTESTED_BLOCK_COUNT || 2.0 * blocks.distinct_count >= block_count {
         Density::Dense
@@ -108,7 +118,7 @@ fn shorten_prefixes(parts: Vec<Prefix>) -> PrefixSet {
 
 /// Returns the sampled `hosts`, which are sorted, or their common prefix in each carpet-bombed block.
 /// The flood is known at the `known` prefixes too, which count as further samples.
-pub(super) fn cover_blocks(hosts: &[Prefix], known: &PrefixSet) -> Vec<Prefix> {
+fn cover_blocks(hosts: &[Prefix], known: &PrefixSet) -> Vec<Prefix> {
     let blocks = hosts.chunk_by(|left, right| get_block(*left) == get_block(*right));
     let blocks = blocks
         .map(|block| {
@@ -152,7 +162,7 @@ impl Miner<'_> {
     /// wider rule keeps the promise to drop the flood, which comes before all limits on collateral.
     fn can_list(&self, destination_count: f64) -> bool {
         let header_count = self.headers_per_s * MAX_LISTING_DURATION_S;
-        destination_count <= MAX_LISTED_COUNT.min(header_count / HEADERS_PER_DESTINATION)
+        destination_count <= (MAX_LISTED_COUNT as f64).min(header_count / HEADERS_PER_DESTINATION)
     }
 
     /// Returns whether `hosts` are spread too thinly over several protected `parts` to list those.
@@ -162,8 +172,48 @@ impl Miner<'_> {
         parts.len() <= MAX_SPREAD_PREFIX_COUNT && !self.can_list(population.min(parts.len() as f64))
     }
 
+    /// Returns destinations for the further `hosts` of `vector`, unless its list does not converge.
+    pub(super) fn extend_list(
+        &self,
+        vector: &RememberedVector,
+        hosts: &[Prefix],
+    ) -> Option<PrefixSet> {
+        let known = &vector.candidate.selector.destinations;
+        let is_unbounded = vector.get_spread_duration(self.now) >= MAX_SPREAD_DURATION
+            && hosts.len() >= PARAMETERS.min_sample_count
+            && hosts.iter().all_unique();
+        (!is_unbounded && known.len() < MAX_LISTED_COUNT)
+            .then(|| self.select_reached(cover_blocks(hosts, known), hosts))
+    }
+
+    /// Returns the further destinations of `flood`, if the site is listing them. The listed ones no longer
+    /// repeat in the sample, so its density would be overestimated.
+    fn continue_list(&self, flood: &Headers) -> Option<PrefixSet> {
+        let vector = self.memory.iter().find(|vector| {
+            let Candidate {
+                selector,
+                signature,
+                ..
+            } = &vector.candidate;
+            selector.destinations.len() >= PARAMETERS.min_sample_count
+                && vector.is_spreading(self.now)
+                && flood.iter().all(|header| signature.may_match(header))
+                && flood.iter().any(|header| selector.matches(header))
+        })?;
+        let mut hosts = sort_hosts(flood);
+        let known = &vector.candidate.selector.destinations;
+        hosts.retain(|host| known.intersect_prefix(*host).next().is_none());
+        (self.extend_list(vector, &hosts)).filter(|destinations| !destinations.is_empty())
+    }
+
     /// Returns the protected parts of `cover` that `flood` has reached, or `None` if that takes more headers.
     pub(super) fn confine_cover(&self, cover: &PrefixSet, flood: &Headers) -> Option<PrefixSet> {
+        let is_wide = |prefix: &Prefix| count_blocks(*prefix) > MAX_UNTESTED_BLOCK_COUNT;
+        if cover.iter().any(is_wide)
+            && let Some(destinations) = self.continue_list(flood)
+        {
+            return Some(destinations);
+        }
         let hosts = sort_hosts(flood);
         let (mut prefixes, mut scattered, mut undecided_count) = (Vec::new(), Vec::new(), 0);
         for prefix in cover.iter() {
@@ -186,6 +236,13 @@ impl Miner<'_> {
                     _ if inside.is_empty() => {}
                     Density::Sparse if self.can_list(blocks.estimate_population(0.0)) => {
                         scattered.extend(inside);
+                    }
+                    // The estimate may be too high by chance.
+                    Density::Sparse
+                        if self.can_list(blocks.estimate_population(-2.0))
+                            && blocks.header_count < 2.0 * CONCLUSIVE_HEADER_COUNT =>
+                    {
+                        undecided_count += inside.len();
                     }
                     Density::Dense | Density::Sparse => prefixes.push(*part),
                     Density::Unknown => undecided_count += inside.len(),

@@ -9,7 +9,7 @@ use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
 use super::Miner;
-use super::destinations::{cover_blocks, sort_hosts};
+use super::destinations::sort_hosts;
 use super::shape::{ORDERED_FIELDS, estimate_hull};
 use crate::candidate::Candidate;
 use crate::dimension::Dimension;
@@ -146,8 +146,7 @@ impl Miner<'_> {
         candidate.score.set_strength(Signal::SeparateSenders, 0);
         let selector = &mut candidate.selector;
         let hosts = sort_hosts(&flood);
-        let prefixes = cover_blocks(&hosts, &selector.destinations);
-        selector.destinations = self.select_reached(prefixes, &hosts);
+        selector.destinations = self.extend_list(vector, &hosts)?;
         selector.set_shapes(selector.shapes.clone());
         let victim = selector.destinations.get_covering_prefix()?;
         // A wider rule must be fitted to the services that it covers.

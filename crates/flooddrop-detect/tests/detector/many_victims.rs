@@ -173,3 +173,17 @@ fn port_and_length_that_step_together_get_one_rule_that_omits_them() {
     assert_eq!(site.table.rules.len(), 2, "{:#?}", site.list_drop_matches());
     assert!(passed_share < 0.001, "{passed_share} passed");
 }
+
+#[test]
+fn list_of_two_thousand_victims_is_completed_without_a_wide_rule() {
+    let mut site = TestSite::with_web_baseline(4, Policy::default());
+    protect_customers(&mut site, 16_384, 1);
+    let flood = build_ntp_flood("{ over = '100.64.0.0/10', count = 2000 }");
+    site.add_flow(4e8, &flood).sampling_rate = 25_000;
+    site.run_for(2000);
+    site.assert_dropped(&flood);
+    let lengths = list_destinations(&site)
+        .into_iter()
+        .map(|prefix| prefix.length());
+    assert!(lengths.min() >= Some(22));
+}
