@@ -9,7 +9,9 @@ use crate::Filter;
 pub use crate::address_set::AddressSet;
 pub use crate::hot_rules::SAMPLE_SIZE;
 use crate::hot_rules::select_hot_rules;
-pub use crate::index::{Descriptor, Entry, KeyHasher, Mixer, Table, WINDOW_COUNT, Window};
+pub use crate::index::{
+    Descriptor, Entry, KeyHasher, Mixer, SegmentChange, SegmentView, Table, WINDOW_COUNT, Window,
+};
 pub use crate::pattern::{Bounds, CLASS_PROTOCOLS, EXTENSION_CLASS, WORD_COUNT};
 pub use crate::rank::{
     ACK_PASS_INTERVAL, ALLOW_RANK, CHALLENGE_RANK, DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK,
@@ -40,9 +42,9 @@ pub struct IndexChanges {
     /// The slots whose row was added, replaced or removed. Every segment that refers to one of them
     /// has changed too.
     pub slots: Vec<Slot>,
-    /// The [`Table::get_layout_version`] and the index of changed segments. All segments of a table
+    /// The changed segments. All segments of a table
     /// with a new layout version have changed, and are not listed.
-    pub segments: Vec<(u64, usize)>,
+    pub segments: Vec<SegmentChange>,
 }
 
 /// One state of a [`Filter`]. It shares the rules' memory with the filter.
@@ -64,10 +66,12 @@ impl IndexView {
         self.snapshot
             .rules
             .replay_changes(&source.rules, |slot, _, _| changes.slots.push(slot));
+        let is_same_lineage = self.snapshot.lineage == source.lineage;
         self.snapshot
             .index
-            .replay_changes(&source.index, |version, index| {
-                changes.segments.push((version, index));
+            .replay_changes(&source.index, |mut change| {
+                change.retained_start.take_if(|_| !is_same_lineage);
+                changes.segments.push(change);
             });
         self.snapshot.copy_changes(&source);
         let hot_slots = select_hot_rules(recent_matches, source.rules.get_rules(), |slot, _| {

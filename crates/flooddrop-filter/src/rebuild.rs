@@ -53,7 +53,7 @@ impl RebuiltIndex {
                 self.index.apply_edit(&edit, &mut self.workspace);
                 change_count += 1;
             });
-        self.standby_index.replay_changes(&self.index, |_, _| {});
+        self.standby_index.replay_changes(&self.index, |_| {});
         change_count
     }
 }

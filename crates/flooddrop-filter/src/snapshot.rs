@@ -19,6 +19,8 @@ pub(crate) struct Snapshot {
     pub(crate) index: Index,
     pub(crate) observed_destinations: Arc<AddressSet>,
     pub(crate) tunnel_sources: Arc<AddressSet>,
+    /// Changes with each committed replacement, which may restore entries that were removed meanwhile.
+    pub(crate) lineage: u64,
 }
 
 impl Snapshot {
@@ -76,8 +78,9 @@ impl Snapshot {
     /// Makes `self` equal to `source`.
     pub(crate) fn copy_changes(&mut self, source: &Self) {
         self.rules.copy_changes(&source.rules);
-        self.index.replay_changes(&source.index, |_, _| {});
+        self.index.replay_changes(&source.index, |_| {});
         self.observed_destinations = Arc::clone(&source.observed_destinations);
+        self.lineage = source.lineage;
         self.tunnel_sources = Arc::clone(&source.tunnel_sources);
     }
 }

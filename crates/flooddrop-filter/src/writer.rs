@@ -11,6 +11,7 @@ use rand::RngExt;
 
 use crate::SharedState;
 use crate::address_set::AddressSet;
+use crate::cow_vec::generate_version;
 use crate::index::{Condition, Index, IndexEdit, Workspace};
 use crate::pattern::Pattern;
 use crate::publisher::Publisher;
@@ -88,6 +89,7 @@ impl Writer {
                 self.cancel_rebuild();
                 self.slots = std::mem::take(&mut replacement.writer.slots);
                 *snapshot = replacement.snapshot;
+                snapshot.lineage = generate_version();
             }
             let mut transaction = Transaction::new(self, snapshot, shared);
             transaction.apply_changes(changes);

@@ -1,6 +1,6 @@
 //! Keeps a copy of the filter's index in an arena, and switches searches to each new state atomically.
 //!
-//! Rows and segments are immutable, and both states share them. Each table has two directories:
+//! Rows are immutable, segments only grow, and both states share them. Each table has two directories:
 //! searches read one while the other is updated. No update waits for a search. Instead, a search
 //! compares the header's version afterwards, and starts again if its state may have been overwritten.
 
@@ -20,13 +20,20 @@ use crate::fast_path::prefilter::Prefilter;
 use crate::layout::{ArenaHeader, EntryRecord, Root, Span, convert_to_u32};
 use crate::records::{RowBounds, encode_row, encode_table};
 
+/// Index 0 of a segment, which only the scan of a whole segment reads.
+const UNMATCHED_ENTRY: EntryRecord = EntryRecord {
+    maxima: [0; _],
+    minima: [u8::MAX; _],
+    row: EMPTY_ROW,
+};
+
 #[derive(Default)]
 struct TableCopy {
     /// Each has the table's descriptors, and then the spans of its segments.
     directories: [Block; 2],
     segments: Vec<Block>,
-    /// The index, the descriptors and the span of each segment that the unused directory lacks.
-    stale_segments: Vec<(usize, Vec<Descriptor>, Span)>,
+    /// The segments that the unused directory lacks.
+    stale_segments: Vec<usize>,
 }
 
 impl TableCopy {
@@ -40,12 +47,14 @@ impl TableCopy {
     }
 
     /// Writes the `changed_segments`, or all of a new table, and updates the directory of `side`.
+    /// Each has the index from which its entries are retained. New ones go before those, where no
+    /// search reads yet.
     fn write_segments(
         &mut self,
         arena: &mut Arena,
         rows: &[Block],
         table: &Table,
-        mut changed_segments: Vec<usize>,
+        mut changed_segments: Vec<(usize, Option<usize>)>,
         side: usize,
     ) -> Result<(), ArenaFull> {
         if self.segments.is_empty() {
@@ -57,29 +66,46 @@ impl TableCopy {
                 arena.allocate_block(byte_count)?,
             ];
             self.segments = vec![Block::default(); segment_count];
-            changed_segments = (0..segment_count).collect();
+            changed_segments = (0..segment_count).map(|index| (index, None)).collect();
         }
-        let (mut records, stale_count) = (Vec::new(), self.stale_segments.len());
-        for index in changed_segments {
-            let (descriptors, entries) = table.get_segment(index);
+        let mut records = Vec::new();
+        for &(index, retained_start) in &changed_segments {
+            let (segment, block) = (table.get_segment(index), &mut self.segments[index]);
+            let end_index = segment.first_index + segment.entries.len();
+            if retained_start.is_none() {
+                arena.retire_block(mem::take(block));
+                *block = arena.allocate_block(end_index * size_of::<EntryRecord>())?;
+                arena
+                    .memory
+                    .write_values(block.offset as usize, &[UNMATCHED_ENTRY]);
+            }
+            let new_count = retained_start.unwrap_or(end_index) - segment.first_index;
             records.clear();
-            records.extend(entries.iter().map(|entry| EntryRecord {
-                maxima: entry.maxima,
-                minima: entry.complemented_minima.map(|byte| !byte),
-                row: rows[entry.slot as usize].offset.max(EMPTY_ROW),
+            records.extend(segment.entries[..new_count].iter().map(|entry| {
+                EntryRecord {
+                    maxima: entry.maxima,
+                    minima: entry.complemented_minima.map(|byte| !byte),
+                    // A removed entry can have a slot that this copy never saw.
+                    row: (rows.get(entry.slot as usize))
+                        .map_or(EMPTY_ROW, |row| row.offset.max(EMPTY_ROW)),
+                }
             }));
-            arena.replace_block(&mut self.segments[index], &records)?;
-            let span = build_span(self.segments[index], entries.len());
-            self.stale_segments.push((index, descriptors, span));
+            let offset = block.offset as usize + segment.first_index * size_of::<EntryRecord>();
+            arena.memory.write_values(offset, &records);
         }
+        let changed_segments: Vec<_> = changed_segments.iter().map(|change| change.0).collect();
         let [descriptors_offset, spans_offset] = self.locate_directory(table, side);
-        // A segment's newer version comes later, and so overwrites its stale one.
-        for (index, descriptors, span) in &self.stale_segments {
-            let offset = descriptors_offset + index * size_of_val(descriptors.as_slice());
-            arena.memory.write_values(offset, descriptors);
-            (arena.memory).write_values(spans_offset + index * size_of::<Span>(), &[*span]);
+        for &index in changed_segments.iter().chain(&self.stale_segments) {
+            let segment = table.get_segment(index);
+            let span = build_span(
+                self.segments[index],
+                segment.first_index + segment.entries.len(),
+            );
+            let offset = descriptors_offset + index * size_of_val(segment.descriptors);
+            arena.memory.write_values(offset, segment.descriptors);
+            (arena.memory).write_values(spans_offset + index * size_of::<Span>(), &[span]);
         }
-        self.stale_segments = self.stale_segments.split_off(stale_count);
+        self.stale_segments = changed_segments;
         Ok(())
     }
 }
@@ -305,8 +331,8 @@ impl IndexCopy {
             let indices = changes
                 .segments
                 .iter()
-                .filter(|segment| segment.0 == version)
-                .map(|segment| segment.1);
+                .filter(|change| change.layout_version == version)
+                .map(|change| (change.index, change.retained_start));
             copy.write_segments(&mut self.arena, &self.rows, table, indices.collect(), side)?;
             let [directory, segments] = copy.locate_directory(table, side);
             records.push(encode_table(table, directory, segments));

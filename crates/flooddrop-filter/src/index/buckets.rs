@@ -75,6 +75,27 @@ impl Descriptor {
     }
 }
 
+/// Some consecutive buckets of a table.
+pub struct SegmentView<'a> {
+    /// The buckets. Each is sorted by rank.
+    pub descriptors: &'a [Descriptor],
+    /// The index of the first of `entries`, as descriptors count. It is 1 if a descriptor overflows.
+    pub first_index: usize,
+    /// Unless a descriptor overflows, these include removed entries, which no descriptor covers.
+    pub entries: &'a [Entry],
+}
+
+/// A segment that differs between two states of a table.
+#[derive(Clone, Copy)]
+pub struct SegmentChange {
+    /// The table's layout version.
+    pub layout_version: u64,
+    /// The segment's index.
+    pub index: usize,
+    /// If the segment has only grown, the index from which its entries and their rows are as before.
+    pub retained_start: Option<usize>,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Statistics {
     pub(super) entry_count: usize,
@@ -199,13 +220,13 @@ impl Buckets {
         }
     }
 
-    /// Returns the segment at `index` without its free space and old buckets.
-    pub(super) fn describe_segment(&self, index: usize) -> (Vec<Descriptor>, Vec<Entry>) {
-        let mut descriptors = vec![Descriptor::default(); 1 << self.segment_shift];
-        let mut records = Vec::new();
-        self.collect_records(index, None, &mut records);
-        write_descriptors(&records, 0, &mut descriptors);
-        (descriptors, records.iter().map(|record| record.0).collect())
+    pub(super) fn describe_segment(&self, index: usize) -> SegmentView<'_> {
+        let segment = &self.get_segments()[index];
+        SegmentView {
+            descriptors: &self.directory[locate_descriptors(index, self.segment_shift)],
+            first_index: segment.get_indices().start,
+            entries: segment.get_entries(segment.get_indices()),
+        }
     }
 
     /// Returns the indices, in its segment, of the entries in the bucket of `hash`.
@@ -345,15 +366,24 @@ impl Buckets {
         );
     }
 
-    /// Makes `self` equal to `source`, which has the same layout version. Calls `on_change` with the
-    /// index of each segment that differs.
-    pub(super) fn replay_changes(&mut self, source: &Self, mut on_change: impl FnMut(usize)) {
+    /// Makes `self` equal to `source`, which has the same layout version. Calls `on_change` for each
+    /// segment that differs.
+    pub(super) fn replay_changes(
+        &mut self,
+        source: &Self,
+        mut on_change: impl FnMut(SegmentChange),
+    ) {
         self.statistics = source.statistics;
         self.segments
-            .copy_changes(&source.segments, |segment_index, _| {
+            .copy_changes(&source.segments, |segment_index, previous| {
                 let range = locate_descriptors(segment_index, source.segment_shift);
                 self.directory[range.clone()].copy_from_slice(&source.directory[range]);
-                on_change(segment_index);
+                let segment = &source.get_segments()[segment_index];
+                on_change(SegmentChange {
+                    layout_version: source.layout_version,
+                    index: segment_index,
+                    retained_start: previous.and_then(|it| segment.find_retained_start(it)),
+                });
             });
     }
 }
@@ -365,11 +395,7 @@ fn build_segment(
     descriptors: &mut [Descriptor],
 ) -> Segment {
     let segment = Segment::new(records, spare_count);
-    write_descriptors(records, segment.get_indices().start, descriptors);
-    segment
-}
-
-fn write_descriptors(records: &[Record], mut start: usize, descriptors: &mut [Descriptor]) {
+    let mut start = segment.get_indices().start;
     descriptors.fill(Descriptor::default());
     let mask = descriptors.len() - 1;
     for bucket in records.chunk_by(|left, right| (left.1.hash ^ right.1.hash) as usize & mask == 0)
@@ -377,6 +403,7 @@ fn write_descriptors(records: &[Record], mut start: usize, descriptors: &mut [De
         descriptors[bucket[0].1.hash as usize & mask] = Descriptor::new(start, bucket);
         start += bucket.len();
     }
+    segment
 }
 
 fn locate_descriptors(segment_index: usize, segment_shift: u32) -> Range<usize> {

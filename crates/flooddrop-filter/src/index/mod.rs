@@ -18,7 +18,7 @@ use crate::pattern::Region;
 use crate::rank::{ALLOW_RANK, Rank};
 use crate::store::{CompiledRule, RuleStore, Slot};
 pub(crate) use buckets::Buckets;
-pub use buckets::Descriptor;
+pub use buckets::{Descriptor, SegmentChange, SegmentView};
 use cost::TableFit;
 pub(crate) use digest::{Digest, DigestLayout};
 pub use digest::{Entry, WINDOW_COUNT, Window};
@@ -114,8 +114,8 @@ impl Table {
         self.buckets.get_segments().len()
     }
 
-    /// Returns the buckets of the segment at `index`, and their entries, sorted by bucket and rank.
-    pub fn get_segment(&self, index: usize) -> (Vec<Descriptor>, Vec<Entry>) {
+    /// Returns the buckets of the segment at `index`, and their entries.
+    pub fn get_segment(&self, index: usize) -> SegmentView<'_> {
         self.buckets.describe_segment(index)
     }
 
@@ -327,9 +327,13 @@ impl Index {
         }
     }
 
-    /// Makes `self` equal to `source`. Calls `on_change` with the layout version and the index of
+    /// Makes `self` equal to `source`. Calls `on_change` for
     /// each segment that differs in a table that both have.
-    pub(crate) fn replay_changes(&mut self, source: &Self, mut on_change: impl FnMut(u64, usize)) {
+    pub(crate) fn replay_changes(
+        &mut self,
+        source: &Self,
+        mut on_change: impl FnMut(SegmentChange),
+    ) {
         self.history = source.history;
         for (tables, source_tables) in [
             (&mut self.allowlist, &source.allowlist),
@@ -342,7 +346,7 @@ impl Index {
                     table.min_rank = source.min_rank;
                     table
                         .buckets
-                        .replay_changes(&source.buckets, |index| on_change(version, index));
+                        .replay_changes(&source.buckets, &mut on_change);
                 } else {
                     table.clone_from(source);
                 }

@@ -190,6 +190,12 @@ impl Segment {
         first..first + (word_count - padding_words) / RECORD_WORDS
     }
 
+    /// Returns the index of the first entry that `previous` has too, if this segment extends it.
+    pub(super) fn find_retained_start(&self, previous: &Self) -> Option<usize> {
+        (self.buffer == previous.buffer && self.start <= previous.start)
+            .then(|| previous.get_indices().start)
+    }
+
     pub(super) fn get_entries(&self, indices: Range<usize>) -> &[Entry] {
         let first = self.get_indices().start;
         let words = (indices.start - first) * ENTRY_WORDS..(indices.end - first) * ENTRY_WORDS;

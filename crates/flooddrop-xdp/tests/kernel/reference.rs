@@ -242,6 +242,50 @@ fn kernel_equals_the_reference_after_each_batch_of_changes() {
     );
 }
 
+/// The kernel's copy writes only the new entries of a segment. A replacement discards the changes
+/// since its preparation, and so restores entries whose rows that copy has freed.
+#[test]
+#[ignore = "needs root"]
+fn growing_segments_equal_the_filter_after_skipped_and_discarded_changes() {
+    const PORT_COUNT: u16 = 400;
+    let (data_plane, mut generator) = (create_data_plane(&build_config()), Generator::new(1));
+    let filter = flooddrop_filter::DataPlane::get_filter(&data_plane);
+    let build_rule =
+        |id: u16, port| parse_upsert(id.into(), &format!("dst_port={port}"), Action::Drop);
+    apply_changes(
+        &data_plane,
+        (0..PORT_COUNT / 2).map(|id| build_rule(id, id)),
+    );
+    let mut draw_change = || {
+        let id = generator.rng.random_range(0..PORT_COUNT / 2);
+        if generator.rng.random() {
+            FilterChange::Remove(RuleId::Global(id.into()))
+        } else {
+            build_rule(id, generator.rng.random_range(0..PORT_COUNT))
+        }
+    };
+    let headers: Vec<_> = (0..PORT_COUNT).map(build_header).collect();
+    for step in 0..60 {
+        let replacement = (step % 3 == 0).then(|| filter.prepare_changes([draw_change()]));
+        for _ in 0..3 {
+            filter.apply([draw_change()]);
+            apply_changes(&data_plane, [draw_change()]);
+        }
+        if let Some(replacement) = replacement {
+            filter.commit_replacement(replacement, [draw_change()]);
+            apply_changes(&data_plane, []);
+        }
+        for (header, verdict) in headers.iter().zip(filter.classify(&headers)) {
+            let is_expected = verdict == Verdict::Drop;
+            assert_eq!(
+                is_dropped(&data_plane, header),
+                is_expected,
+                "step {step}: {header:?}"
+            );
+        }
+    }
+}
+
 #[test]
 #[ignore = "needs root"]
 fn lowest_rate_limit_decides_among_thousands_of_rules_in_one_bucket() {
