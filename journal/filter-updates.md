@@ -71,4 +71,4 @@ Later the allocator was a third of a change's profile, so I tried the pool: each
 With batches of 300 at 100,000 rules, after reading 64 MB of other memory, a change took 4.6 us (4.0 to 6.0) without it and 4.3 us (3.0 to 4.8) with it; these are 8 alternating runs on a busy 8-core VM.
 The time moved to the first write of the reused memory, which is just as cold. The pool was not kept.
 
-Updating rows in place was not built. It needs `unsafe` code for memory that workers read with vector loads, or a lock that stalls them for a batch, or a second copy of 19 MB.
+Rows and buckets were later changed in place: see [rule-store.md](rule-store.md).
