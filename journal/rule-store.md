@@ -30,7 +30,7 @@ Some runs of both builds reported a write that the harness did not send, because
 | Agent; the importing one; a replica, MB | 302; 455; 143 | 169; 172; 128 | 166; 182; 269 |
 | Start from a snapshot; from the import's records, s | 2.2; 2.2 | 1.4; 1.6 | 1.5; 1.8 |
 
-A second run of the feed, beside more load, took 21 s, delayed a write by 7.5 s, started in 4 to 5.7 s, and left the importing agent at 324 MB. These are IPv4 addresses. An IPv6 rule has a second cache line: about 245 MB for a million (computed).
+A second run of the feed, beside more load, took 21 s, delayed a write by 7.5 s, started in 4 to 5.7 s, and left the importing agent at 324 MB. These are IPv4 addresses. An IPv6 rule has a second cache line: a million took 249 MB, and 1.8 s to start.
 
 ## The filter, in place
 
