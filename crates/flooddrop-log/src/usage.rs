@@ -4,6 +4,8 @@ use crate::request::Priority;
 use crate::{Refusal, RefusalKind};
 
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The longest list's parts, with their headers. The leader holds only the send window.
+const MAX_PENDING_LIST_BYTES: usize = 48 << 20;
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -24,9 +26,11 @@ impl Usage {
             Priority::Automatic => 8192,
             Priority::Routine | Priority::Upload => 32_768,
         };
-        if self.request_count >= max_request_count
-            || self.byte_count + byte_count > MAX_PENDING_BYTES
-        {
+        let max_bytes = match priority {
+            Priority::Upload => MAX_PENDING_LIST_BYTES,
+            _ => MAX_PENDING_BYTES,
+        };
+        if self.request_count >= max_request_count || self.byte_count + byte_count > max_bytes {
             return Err(RefusalKind::Overloaded.with_message(format!(
                 "{location} is overloaded: {} requests of this priority ({} bytes) are pending; retry later",
                 self.request_count, self.byte_count

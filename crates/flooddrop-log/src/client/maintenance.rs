@@ -1,4 +1,4 @@
-//! When a client next checks its upstreams.
+//! When a client next checks its upstreams, and how late those checks run.
 
 use std::time::Duration;
 
@@ -6,10 +6,23 @@ use flooddrop_core::MonotonicTime;
 
 use crate::timing::{HOLD_DOWN_DURATION, RETRY_DELAY, TICK_INTERVAL, TIMER_RESOLUTION};
 
+/// A batch waits for the scheduler at up to four servers, and busy ones wait longer than this one.
+const EXTENSION_PER_DELAY: u32 = 10;
+/// With the longest timeout, it stays below the 20 s after which an upstream closes a connection.
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(10);
+/// The extension outlasts the shortage, because catching up is a burst of work too.
+const EXTENSION_HALF_LIFE: Duration = Duration::from_secs(1);
+/// These runs take 0.5 to 2.5 s, besides their delays.
+const DELAY_SAMPLE_COUNT: usize = 10;
+
 pub(super) struct MaintenanceTimer {
     next_run_at: MonotonicTime,
     /// Set after a stall of this process, while it reads its sockets before judging any upstream.
     is_deferred: bool,
+    /// How late the last runs were, the latest first.
+    delays: [Duration; DELAY_SAMPLE_COUNT],
+    /// The timeout extension, and the time from which it decays.
+    extension: (Duration, MonotonicTime),
 }
 
 impl MaintenanceTimer {
@@ -17,6 +30,31 @@ impl MaintenanceTimer {
         Self {
             next_run_at: first_run_at,
             is_deferred: false,
+            delays: [Duration::ZERO; DELAY_SAMPLE_COUNT],
+            extension: (Duration::ZERO, first_run_at),
+        }
+    }
+
+    /// Returns what to add to the timeouts of upstreams. A process that lacks CPU time would take its
+    /// own delay for their failure, and the handshakes and repeated requests would need more of it.
+    pub(super) fn get_timeout_extension(&self, now: MonotonicTime) -> Duration {
+        let (extension, since) = self.extension;
+        extension.mul_f64((-(now - since).div_duration_f64(EXTENSION_HALF_LIFE)).exp2())
+    }
+
+    /// One late run is a pause, after which this server is as fast as before. A shortage is two in a
+    /// row, or three among the samples.
+    fn record_delay(&mut self, now: MonotonicTime, delay: Duration) {
+        self.delays.rotate_right(1);
+        self.delays[0] = delay;
+        let mut sorted = self.delays;
+        sorted.sort_unstable();
+        let repeated_delay = delay.min(self.delays[1].max(sorted[DELAY_SAMPLE_COUNT - 3]));
+        if let Some(excess) = repeated_delay.checked_sub(TIMER_RESOLUTION) {
+            // A time in which this process did not run shows no improvement.
+            let extension =
+                (self.get_timeout_extension(now - delay)).max(excess * EXTENSION_PER_DELAY);
+            self.extension = (extension.min(MAX_TIMEOUT_EXTENSION), now);
         }
     }
 
@@ -40,6 +78,7 @@ impl MaintenanceTimer {
         if now < deadline {
             return false;
         }
+        self.record_delay(now, now - self.next_run_at);
         self.is_deferred = !self.is_deferred && now - deadline > TIMER_RESOLUTION;
         let is_tick_late = tick_age >= TICK_INTERVAL + TIMER_RESOLUTION;
         self.next_run_at = now

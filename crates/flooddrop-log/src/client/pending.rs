@@ -8,14 +8,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{Author, FeatureLevel, MonotonicTime, PeerIdentity, Revision, StreamVerifier};
+use flooddrop_core::{
+    Author, ConnectionId, FeatureLevel, MonotonicTime, PeerIdentity, Revision, StreamVerifier,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::request::PendingRequest;
 pub use self::request::{Request, RequestId};
 use self::upload::Upload;
 use super::send_window::SendWindow;
-use super::upstream_set::UpstreamSet;
+use super::upstream_set::{Route, UpstreamSet};
 use crate::preconditions::hash_idempotency_key;
 use crate::quota::Quota;
 use crate::request::Priority;
@@ -26,16 +28,15 @@ use crate::{
 
 /// Every request is answered within this time.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(9);
-/// A proposal is not sent after this time. The log refuses old ones too, but its time stands still
-/// while the replicas are down. It spans one change of leader at a 300 ms round trip.
-const MAX_PROPOSAL_DELAY: Duration = Duration::from_millis(3500);
-/// The longest encoded operation. An import takes about 15 bytes for each IPv4 address.
+/// A longer backlog waits for the change of route, which has a send window.
+const MAX_HEDGED_PROPOSALS: usize = 16;
+/// The longest encoded operation that is sent whole. An import takes about 15 bytes for each IPv4 address.
 pub const MAX_OPERATION_BYTES: usize = 24 << 20;
 
-fn check_operation_bytes(byte_count: usize) -> Result<(), Refusal> {
-    if byte_count > MAX_OPERATION_BYTES {
+fn check_operation_bytes(byte_count: usize, max_bytes: usize) -> Result<(), Refusal> {
+    if byte_count > max_bytes {
         return Err(RefusalKind::Invalid.with_message(format!(
-            "the request encodes to {byte_count} bytes, but the limit is {MAX_OPERATION_BYTES}"
+            "the request encodes to {byte_count} bytes, but the limit is {max_bytes}"
         )));
     }
     Ok(())
@@ -57,6 +58,8 @@ pub(super) struct PendingRequests {
     flood_quota: Quota<()>,
     /// The time of the last [`Self::send_requests`], which precedes each reply.
     last_polled_at: MonotonicTime,
+    /// The last request that each connection has had a copy of, if it needed one.
+    last_hedged_ids: BTreeMap<ConnectionId, RequestId>,
     /// When coalesced requests were last sent, and whether more are waiting.
     last_flush_at: MonotonicTime,
     needs_flush: bool,
@@ -83,6 +86,7 @@ impl PendingRequests {
             last_polled_at: MonotonicTime::ZERO,
             last_flush_at: MonotonicTime::ZERO,
             needs_flush: false,
+            last_hedged_ids: BTreeMap::new(),
         }
     }
 
@@ -135,7 +139,7 @@ impl PendingRequests {
         submission.idempotency_key = idempotency_key.as_deref().map(hash_idempotency_key);
         preconditions.secret_hash = named_token.map(|token| token.spec.verifier.secret_hash);
         let byte_count = submission.estimate_encoded_bytes();
-        check_operation_bytes(byte_count)?;
+        check_operation_bytes(byte_count, MAX_OPERATION_BYTES)?;
         let priority = match operation {
             // It must not overtake its parts.
             Operation::CommitUpload { .. } => Priority::Upload,
@@ -209,7 +213,7 @@ impl PendingRequests {
                         && request.route != Some(route)
                 };
                 let unsent = self.requests.iter().filter(|(_, it)| is_unsent(it));
-                window.restart(unsent.map(|(id, it)| (it.needs_current_position, *id)));
+                window.restart(now, unsent.map(|(id, it)| (it.needs_current_position, *id)));
             }
             if window.usage.request_count() > 0
                 && let Some(upstream) = upstreams.get_mut(route.0)
@@ -228,9 +232,7 @@ impl PendingRequests {
                 && let Some(request) = self.requests.get_mut(&id)
             {
                 request.is_retransmitted |= request.route.replace(route).is_some();
-                if request.priority == Priority::Automatic
-                    && request.deadline - now + MAX_PROPOSAL_DELAY < REQUEST_TIMEOUT
-                {
+                if request.is_late_proposal(now) {
                     continue;
                 }
                 if let Some(state) = current_state
@@ -253,7 +255,30 @@ impl PendingRequests {
                         continue;
                     }
                 }
-                upstreams.send_request(route.0, request.build_message());
+                upstreams.send_request(now, route.0, request.build_message());
+            }
+        }
+        self.hedge_proposals(now, upstreams, route);
+    }
+
+    /// Sends each unanswered proposal once to each of [`UpstreamSet::list_hedge_connections`].
+    fn hedge_proposals(&mut self, now: MonotonicTime, upstreams: &mut UpstreamSet, route: Route) {
+        if self.requests.is_empty() {
+            self.last_hedged_ids.clear();
+            return;
+        }
+        for connection in upstreams.list_hedge_connections(route) {
+            let last_id = self.last_hedged_ids.insert(connection, self.last_id);
+            let first_id = RequestId(last_id.unwrap_or_default().0 + 1);
+            let requests = self.requests.range(first_id..).map(|(_, request)| request);
+            let proposals = requests.filter(|request| {
+                request.priority == Priority::Automatic
+                    && request.route.is_some()
+                    && request.held_reply.is_none()
+                    && !request.is_late_proposal(now)
+            });
+            for request in proposals.take(MAX_HEDGED_PROPOSALS) {
+                upstreams.send_request(now, connection, request.build_message());
             }
         }
     }

@@ -11,6 +11,10 @@ use crate::timing::PROGRESS_TIMEOUT;
 
 /// A probe queues behind the requests before it, which may take this long for each byte: 2 MB/s.
 const TIMEOUT_PER_QUEUED_BYTE: Duration = Duration::from_nanos(500);
+/// The least time between probes. One that follows a request costs neither end a packet, since its
+/// answer carries the request's TCP acknowledgement. So one that would travel alone waits longer.
+const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const SOLE_PROBE_INTERVAL: Duration = Duration::from_millis(450);
 
 #[derive(Default)]
 pub(super) struct DeliveryProbe {
@@ -29,7 +33,7 @@ impl DeliveryProbe {
         self.has_failed
     }
 
-    /// Makes the next maintenance send a probe, behind `byte_count` more bytes.
+    /// Makes a probe due, behind `byte_count` more bytes.
     pub(super) fn request_probe(&mut self, byte_count: usize) {
         *self.queued_byte_count.get_or_insert(0) += byte_count;
     }
@@ -48,9 +52,15 @@ impl DeliveryProbe {
     }
 
     /// Returns whether to send a probe now.
-    pub(super) fn poll_send(&mut self, now: MonotonicTime) -> bool {
-        let is_due =
-            self.deadline.is_none() && (self.queued_byte_count.is_some() || self.has_failed);
+    pub(super) fn poll_send(&mut self, now: MonotonicTime, shares_packet: bool) -> bool {
+        let interval = if shares_packet {
+            SHARED_PROBE_INTERVAL
+        } else {
+            SOLE_PROBE_INTERVAL
+        };
+        let is_due = self.deadline.is_none()
+            && (self.queued_byte_count.is_some() || self.has_failed)
+            && now - self.sent_at >= interval;
         if is_due {
             self.sent_at = now;
             let byte_count = self.queued_byte_count.take().unwrap_or(0);

@@ -19,6 +19,10 @@ const INITIAL_CREDIT: usize = 4096;
 const INITIAL_PROPOSAL_CREDIT: usize = 64;
 /// The same for the parts of a list: 256 KiB, or 100 ms on a 20 Mbit/s link.
 const INITIAL_PART_CREDIT: usize = 32;
+/// The third new route within this time starts with this credit. The leader is then more probably
+/// slow than dead, and the repetitions of 300 sites are what keeps it so.
+const UNSTABLE_ROUTE_PERIOD: Duration = Duration::from_secs(5);
+const UNSTABLE_ROUTE_CREDIT: usize = 16;
 /// A proposal that has waited this long goes first, or a steady flow of new ones would starve it.
 const MAX_ROTATION_AGE: Duration = Duration::from_millis(700);
 /// The window grows by this factor in each round trip.
@@ -44,6 +48,8 @@ pub(super) struct SendWindow {
     pub(super) unsent: BTreeSet<UnsentKey>,
     /// How many more may be sent.
     credit: usize,
+    /// When the last two changes of route repeated requests, the earlier first.
+    repetition_times: [Option<MonotonicTime>; 2],
     /// The most unanswered requests, and when that limit ends.
     throttle: Option<(f64, MonotonicTime)>,
     /// The replies other than overload, with exponential decay, and the time of that count.
@@ -58,6 +64,7 @@ impl SendWindow {
             route: None,
             unsent: BTreeSet::new(),
             credit: 0,
+            repetition_times: [None; 2],
             throttle: None,
             recent_replies: (0.0, MonotonicTime::ZERO),
         };
@@ -66,9 +73,16 @@ impl SendWindow {
     }
 
     /// Starts on a new route, which has yet to be sent `unsent`.
-    pub(super) fn restart(&mut self, unsent: impl Iterator<Item = UnsentKey>) {
+    pub(super) fn restart(&mut self, now: MonotonicTime, unsent: impl Iterator<Item = UnsentKey>) {
         self.unsent = unsent.collect();
         self.reset_credit();
+        if !self.unsent.is_empty() {
+            let [earlier_time, last_time] = self.repetition_times;
+            self.repetition_times = [last_time, Some(now)];
+            if earlier_time.is_some_and(|time| now - time < UNSTABLE_ROUTE_PERIOD) {
+                self.credit = UNSTABLE_ROUTE_CREDIT;
+            }
+        }
     }
 
     const fn reset_credit(&mut self) {

@@ -91,8 +91,8 @@ fn failed_relays_delay_a_rule_briefly() {
         (Fault::Kill, 20, 1060),
         (Fault::Pause, 1, 800),
         (Fault::Pause, 2, 900),
-        (Fault::LoseWan, 1, 920),
-        (Fault::LoseWan, 2, 970),
+        (Fault::LoseWan, 1, 800),
+        (Fault::LoseWan, 2, 900),
         (Fault::LoseWan, 4, 1800),
         (Fault::Pause, 4, 1450),
     ] {
@@ -390,6 +390,31 @@ fn the_death_of_the_leader_repeats_a_request_once() {
         fleet.replicas[1].get_statistics().duplicate_request_count,
         0
     );
+}
+
+/// Each change of route repeats the pending requests, which a slow leader must then read too.
+#[test]
+fn routes_that_keep_changing_repeat_few_requests() {
+    const REQUEST_COUNT: u32 = 1000;
+    let mut fleet = Fleet::start(1, 1);
+    fleet.commit_latency = Duration::from_secs(1);
+    fleet.network.wan_egress.clear();
+    let ids: Vec<_> = (0..REQUEST_COUNT)
+        .map(|number| fleet.submit_operation(0, build_create(number)))
+        .collect();
+    for index in 1..=10 {
+        fleet.run_for(Duration::from_millis(400));
+        fleet.elect_leader(index % REPLICA_COUNT);
+    }
+    let (frame_count, _) = fleet.network.wan_egress[&get_agent_id(0)];
+    assert!(
+        frame_count < 4 * REQUEST_COUNT as usize,
+        "{frame_count} frames"
+    );
+    fleet.commit_latency = Duration::from_millis(200);
+    for id in ids {
+        fleet.wait_for_reply(0, id).unwrap();
+    }
 }
 
 #[test]

@@ -13,6 +13,10 @@ use crate::request::Priority;
 use crate::token::sign_message;
 use crate::{LogState, Operation, Outcome, Preconditions, Refusal, RefusalKind, Reply, Submission};
 
+/// A proposal is not sent after this time. The log refuses old ones too, but its time stands still
+/// while the replicas are down. It spans one change of leader at a 300 ms round trip.
+const MAX_PROPOSAL_DELAY: Duration = Duration::from_millis(3500);
+
 /// An operation, and what the API client sent with it.
 #[derive(Clone)]
 pub struct Request {
@@ -86,6 +90,11 @@ pub(super) struct PendingRequest {
 }
 
 impl PendingRequest {
+    pub(super) fn is_late_proposal(&self, now: MonotonicTime) -> bool {
+        self.priority == Priority::Automatic
+            && self.deadline - now + MAX_PROPOSAL_DELAY < REQUEST_TIMEOUT
+    }
+
     /// Attaches the preconditions, or checks them against `state` if the log cannot.
     pub(super) fn resolve_preconditions(&mut self, state: &LogState) -> Result<(), Refusal> {
         self.has_variable_encoding &= state.feature_level() < FeatureLevel::V3;

@@ -19,6 +19,8 @@ use crate::{LogState, Operation, Refusal, RefusalKind, Reply, find_token};
 
 /// About 2,000 addresses. A shorter list delays others less than its parts would delay the list.
 const MIN_UPLOAD_BYTES: usize = 32 << 10;
+/// A million IPv6 addresses with a TTL take 32 MB.
+const MAX_UPLOAD_BYTES: usize = 40 << 20;
 
 /// A commit that is unsent this long before the timeout waits for its parts' replies. The upload
 /// will then probably time out, and the caller can be told that no rule has changed.
@@ -90,7 +92,7 @@ impl PendingRequests {
         let Some(encoded) = encoded.filter(|encoded| encoded.len() >= MIN_UPLOAD_BYTES) else {
             return self.queue_request(now, state, id, request, deadline);
         };
-        super::check_operation_bytes(encoded.len())?;
+        super::check_operation_bytes(encoded.len(), MAX_UPLOAD_BYTES)?;
         let Some((kind, mut lists)) = UploadKind::split_operation(&mut request.operation) else {
             return self.queue_request(now, state, id, request, deadline);
         };

@@ -119,6 +119,7 @@ impl UpstreamSet {
         let connection = ConnectionId::Outbound(self.opened_connection_count);
         let mut upstream = Upstream::new(now, connection, endpoint, self.site);
         upstream.dial_timeout = timeout;
+        upstream.timeout_extension = self.monitor.timeout_extension;
         self.upstreams.push(upstream);
         self.commands
             .push_back(LinkCommand::Connect(connection, endpoint));
@@ -128,7 +129,7 @@ impl UpstreamSet {
     fn has_relay(&self) -> bool {
         self.get_selected().is_some_and(|peer| {
             let status = self.find_peer_status(peer);
-            status.is_some_and(|status| status.is_relay || !peer.is_upgraded)
+            status.is_some_and(|it| it.is_relay && !it.is_source_silent || !peer.is_upgraded)
                 && peer.get_access() > LogReachability::None
                 && !peer.probe.has_failed()
         })

@@ -45,6 +45,7 @@ pub(super) struct StreamMonitor {
     byte_count: usize,
     chunk_count: u32,
     pub(super) jitter_factor: f64,
+    pub(super) timeout_extension: Duration,
     change_count: u32,
     last_change_at: MonotonicTime,
 }
@@ -61,6 +62,7 @@ impl StreamMonitor {
             byte_count: 0,
             chunk_count: 0,
             jitter_factor: jitter.draw_factor(),
+            timeout_extension: Duration::ZERO,
             change_count: 0,
             last_change_at: now,
         }
@@ -97,7 +99,7 @@ impl StreamMonitor {
         } else {
             Duration::ZERO
         };
-        if self.drift >= max_drift {
+        if self.drift >= max_drift + self.timeout_extension {
             (self.drift, self.drifted_at) = (Duration::ZERO, Some(now));
         }
     }
@@ -109,14 +111,15 @@ impl StreamMonitor {
             .is_some_and(|time| now - time < STALL_TIMEOUT)
     }
 
-    /// Returns for how long another source has been ahead of this server.
+    /// Returns for how long another source has been ahead, beyond the timeout extension.
     pub(super) fn get_lag(&self, now: MonotonicTime) -> Duration {
+        let now = now - self.timeout_extension;
         self.target.map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
     /// Returns for how much of [`Self::get_lag`] nothing has arrived.
     pub(super) fn get_starvation(&self, now: MonotonicTime) -> Duration {
-        self.get_lag(now).min(now - self.last_data_at)
+        (self.get_lag(now)).min(now - self.timeout_extension - self.last_data_at)
     }
 
     pub(super) const fn record_chunk(&mut self, byte_count: usize) {
@@ -162,13 +165,17 @@ impl StreamMonitor {
         } else {
             now - source.last_heard_at
         };
-        stall_duration >= timeout && now - source.last_progress_at >= timeout.max(least_timeout)
+        let idle_duration = now - self.timeout_extension - source.last_progress_at;
+        stall_duration >= timeout && idle_duration >= timeout.max(least_timeout)
     }
 
     /// Ends a measurement if one is due, and returns whether it shows that `source` is too slow.
     pub(super) fn poll_slow(&mut self, now: MonotonicTime, source: &Upstream) -> bool {
         let elapsed = now - self.measurement_start;
-        if elapsed < self.get_timeout(now, MAX_SLOW_EXPONENT) * TIMEOUTS_PER_MEASUREMENT {
+        if elapsed
+            < self.get_timeout(now, MAX_SLOW_EXPONENT) * TIMEOUTS_PER_MEASUREMENT
+                + self.timeout_extension
+        {
             return false;
         }
         let is_slow = (self.byte_count as f64) < MIN_BYTES_PER_S * elapsed.as_secs_f64();

@@ -31,11 +31,17 @@ const CLAIM_RESOLUTION: Duration = RETRY_DELAY;
 pub(super) struct RelayRole {
     /// Set while this server is the relay.
     pub(super) held_since: Option<MonotonicTime>,
-    /// Since when this server has had a reason to take the role.
-    claimed_since: Option<MonotonicTime>,
+    /// Since when this server has had a reason to take the role, and when it will.
+    claim: Option<(MonotonicTime, MonotonicTime)>,
     was_lost: bool,
     /// The last relay that this server left because it fell behind, and when.
     last_rejection: Option<(ConnectionId, MonotonicTime)>,
+}
+
+impl RelayRole {
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.claim.map_or(MonotonicTime::MAX, |(_, time)| time)
+    }
 }
 
 impl UpstreamSet {
@@ -47,9 +53,14 @@ impl UpstreamSet {
         let has_hub = |hub: &Upstream| {
             hub.is_hub() && hub.is_live() && (hub.advertisement.is_current || hub.is_transferring())
         };
+        let has_source =
+            self.get_direct_access() > LogReachability::None || self.upstreams.iter().any(has_hub);
+        let is_supplier = |peer: &Upstream| {
+            peer.is_peer() && peer.is_live() && peer.relay_status.is_some_and(|it| it.has_source)
+        };
         RelayStatus {
-            has_source: self.get_direct_access() > LogReachability::None
-                || self.upstreams.iter().any(has_hub),
+            has_source,
+            has_site_source: has_source || self.upstreams.iter().any(is_supplier),
             is_relay: self.is_relay(),
             is_source_silent: self
                 .get_selected()
@@ -129,9 +140,9 @@ impl UpstreamSet {
             }
         };
         let has_claim = is_first && (is_current || !has_relay);
-        let claimed_since = self.role.claimed_since.unwrap_or(now);
-        self.role.claimed_since = has_claim.then_some(claimed_since);
-        if has_claim && now - claimed_since >= delay {
+        let claimed_since = self.role.claim.map_or(now, |(since, _)| since);
+        self.role.claim = has_claim.then_some((claimed_since, claimed_since + delay));
+        if self.role.claim.take_if(|(_, time)| now >= *time).is_some() {
             self.role.held_since = Some(now);
             return None;
         }

@@ -86,30 +86,48 @@ impl UpstreamSet {
             .map(|(_, upstream)| (upstream.connection, upstream.advertisement.route_generation))
     }
 
-    /// Returns the route for the parts of a list: through a standby's connection to the leader, if
-    /// there is one. The site's other requests take `route`, and would wait behind the parts.
-    pub(crate) fn find_bulk_route(&self, route: Route) -> Route {
-        let is_idle = |upstream: &&Upstream| {
+    /// Returns the routes to the leader that take a standby's connection, and not the relay's.
+    fn iter_standby_routes(&self, route: Route) -> impl Iterator<Item = (&Upstream, Route)> {
+        let is_idle = move |upstream: &&Upstream| {
             upstream.connection != route.0
                 && upstream.get_access() == LogReachability::Leader
                 && !upstream.probe.has_failed()
                 && upstream.relay_status.is_some_and(|status| !status.is_relay)
         };
         let upstreams = self.upstreams.iter().filter(is_idle);
-        upstreams
-            .max_by_key(|upstream| (upstream.leader_since, Reverse(upstream.connection)))
-            .map_or(route, |it| {
-                (it.connection, it.advertisement.route_generation)
-            })
+        upstreams.map(|it| (it, (it.connection, it.advertisement.route_generation)))
     }
 
-    pub(crate) fn send_request(&mut self, connection: ConnectionId, request: RequestMessage) {
-        if let Some(upstream) = self.get_mut(connection) {
-            upstream
-                .probe
-                .request_probe(request.submission.estimate_encoded_bytes());
-        }
+    /// Returns the route for the parts of a list. The site's other requests take `route`, and would
+    /// wait behind them.
+    pub(crate) fn find_bulk_route(&self, route: Route) -> Route {
+        self.iter_standby_routes(route)
+            .max_by_key(|(upstream, _)| (upstream.leader_since, Reverse(upstream.connection)))
+            .map_or(route, |(_, route)| route)
+    }
+
+    /// Returns the connections that get a copy of each proposal. There are some while the relay's
+    /// source is silent: it may have lost the WAN, and needs another round trip to know.
+    pub(crate) fn list_hedge_connections(&self, route: Route) -> Vec<ConnectionId> {
+        let routes = self
+            .source_silent_since
+            .map(|_| self.iter_standby_routes(route));
+        routes.into_iter().flatten().map(|(_, it)| it.0).collect()
+    }
+
+    pub(crate) fn send_request(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        request: RequestMessage,
+    ) {
+        let byte_count = request.submission.estimate_encoded_bytes();
         self.send_message(connection, &SubscriberMessage::Request(request));
+        if let Some(upstream) = self.get_mut(connection) {
+            upstream.probe.request_probe(byte_count);
+            let probe = upstream.poll_probe(now, true);
+            self.commands.extend(probe);
+        }
     }
 
     /// Leaves the followers unused until they can know whether the leader has died.

@@ -173,6 +173,7 @@ impl UpstreamSet {
             now - tick_age,
             self.monitor.last_data_at.max(self.selected_at),
         ];
+        let timeout = timeout + self.monitor.timeout_extension;
         let times = stall_starts.into_iter().map(|time| time + timeout);
         times
             .chain(self.source_silent_since)
@@ -302,7 +303,10 @@ impl UpstreamSet {
         let has_failed = if source.diverged_from.is_some() {
             source.is_hub()
         } else {
-            is_slow || self.monitor.is_stalled(now, source)
+            let has_ended = source.is_isolated_hub()
+                && !source.is_transferring()
+                && !self.is_ahead(source, state);
+            is_slow || has_ended || self.monitor.is_stalled(now, source)
         };
         let replacement = self.find_source(now, preference, |other| {
             other.connection != source.connection
@@ -321,8 +325,32 @@ impl UpstreamSet {
             self.abandon_source(now, connection, endpoint);
             return Some(replacement);
         }
-        let better = self.find_better_source(now, state, source, preference, demand);
+        let better = (self.find_substitute_hub(now, state, source, preference))
+            .or_else(|| self.find_better_source(now, state, source, preference, demand));
         Some(better.unwrap_or(connection))
+    }
+
+    /// Returns the hub to try while the hub `source` is silent. Asking for its position first would
+    /// cost a round trip, and the subscription asks the same. The old connection stays open, so a
+    /// mistake costs no handshake, and the stream is doubled for one round trip in each tenure.
+    fn find_substitute_hub(
+        &self,
+        now: MonotonicTime,
+        state: &LogState,
+        source: &Upstream,
+        preference: Preference,
+    ) -> Option<ConnectionId> {
+        if !source.is_hub() || source.is_live() || source.is_transferring() {
+            return None;
+        }
+        let has_tenure = now - self.selected_at >= MIN_SOURCE_TENURE;
+        let has_answered = source.last_heard_at > self.selected_at;
+        let hub = self.find_source(now, preference, |other| {
+            let is_candidate = has_tenure && other.advertisement.is_current
+                || !has_answered && self.is_ahead(other, state);
+            other.is_hub() && Self::offers_stream(other) && is_candidate
+        });
+        hub.map(|hub| hub.connection)
     }
 
     /// Closing is the only way to discard what the source has queued.

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use flooddrop_core::SiteId;
 use flooddrop_log::{LogState, Operation};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use super::{Fault, count_sent_snapshots, count_streams, inject_fault};
 use crate::fixture::*;
@@ -93,14 +95,14 @@ fn a_site_streams_from_the_hub_of_its_region() {
 fn no_particular_hub_is_needed() {
     for (fault, site_count, timeout_ms) in [
         (Fault::Kill, 1, 550),
-        (Fault::Pause, 1, 920),
-        (Fault::LoseWan, 1, 920),
+        (Fault::Pause, 1, 600),
+        (Fault::LoseWan, 1, 600),
         (Fault::Kill, HUB_COUNT - 1, 1200),
         (Fault::Pause, HUB_COUNT - 1, 2000),
         (Fault::Kill, HUB_COUNT, 1200),
         (Fault::Pause, HUB_COUNT, 2500),
         (Fault::Kill, 2 * HUB_COUNT, 1200),
-        (Fault::Pause, 2 * HUB_COUNT, 3600),
+        (Fault::Pause, 2 * HUB_COUNT, 3000),
     ] {
         let mut fleet = start_fleet(Network::default());
         fail_sites(&mut fleet, fault, 0..site_count);
@@ -163,8 +165,7 @@ fn an_election_does_not_restart_the_wait_for_a_hub() {
 }
 
 #[test]
-#[should_panic(expected = "the condition does not hold after 5s")]
-fn known_bug_an_old_snapshot_restarts_the_wait_for_a_hub() {
+fn an_old_snapshot_does_not_restart_the_wait_for_a_hub() {
     let mut fleet = start_fleet(Network::default());
     for index in 0..REPLICA_COUNT {
         let replica = build_replica_endpoint(index).identity.server;
@@ -178,10 +179,11 @@ fn known_bug_an_old_snapshot_restarts_the_wait_for_a_hub() {
     for index in leaves.clone() {
         fleet.restart_agent(index, LogState::default());
     }
-    fleet.wait_until(Duration::from_secs(5), |fleet| {
+    let delay = fleet.wait_until(Duration::from_secs(5), |fleet| {
         let mut agents = fleet.agents[leaves.clone()].iter();
         agents.all(|agent| agent.client.state().rules().len() == 1)
     });
+    println!("current {delay:?} after the restart");
 }
 
 #[test]
@@ -202,6 +204,49 @@ fn an_election_moves_no_site_and_opens_no_connection() {
         fleet.run_for(Duration::from_secs(5));
         assert_eq!(list_sources(&fleet), sources);
         assert_eq!(fleet.network.wan_handshake_count, handshake_count);
+    }
+}
+
+/// Runs each agent only once in up to `max_delay_ms`, for 12 s, while every site writes.
+fn starve_agents(fleet: &mut Fleet, max_delay_ms: u64) {
+    const TIME_SLICE: Duration = Duration::from_millis(4);
+    let mut random = SmallRng::seed_from_u64(max_delay_ms);
+    let mut wake_times = vec![fleet.now; LAST_AGENT + 1];
+    for number in 0..3000 {
+        for (index, wake_time) in wake_times.iter_mut().enumerate() {
+            if fleet.now < *wake_time {
+                fleet.network.paused_servers.insert(get_agent_id(index));
+                continue;
+            }
+            fleet.network.paused_servers.remove(&get_agent_id(index));
+            *wake_time +=
+                Duration::from_millis(random.random_range(max_delay_ms / 4..max_delay_ms));
+            if index % SERVERS_PER_SITE == 0 {
+                fleet.submit_operation(index, build_create(number));
+            }
+        }
+        fleet.run_for(TIME_SLICE);
+    }
+    fleet.network.paused_servers.clear();
+}
+
+/// On a host that is short of CPU time, any further work would prolong the shortage.
+#[test]
+fn agents_that_lack_cpu_time_add_no_load() {
+    for max_delay_ms in [200, 500, 1500, 3000] {
+        let mut fleet = start_fleet(Network::default());
+        fleet.network.wan_handshake_count = 0;
+        starve_agents(&mut fleet, max_delay_ms);
+        let statistics = fleet.replicas[0].get_statistics();
+        let (handshake_count, stream_count) =
+            (fleet.network.wan_handshake_count, count_streams(&fleet));
+        println!(
+            "{max_delay_ms} ms: {handshake_count} handshakes, {stream_count} streams, {} duplicates of {} writes",
+            statistics.duplicate_request_count, statistics.saved_request_count
+        );
+        assert!(handshake_count <= SITE_COUNT && stream_count == HUB_COUNT);
+        assert!(statistics.duplicate_request_count <= statistics.saved_request_count / 10);
+        fleet.wait_until_current(Duration::from_secs(2));
     }
 }
 
