@@ -18,6 +18,8 @@ const FLUSH_INTERVAL_BYTES: usize = 256 << 10;
 /// The stream pauses with this many flushes outstanding: 4 MiB, or 20 MB/s over a 200 ms path.
 const MAX_PENDING_FLUSHES: usize = 16;
 const MAX_BARRIERS: usize = 1024;
+/// More replies fill a packet by themselves.
+const MAX_HELD_REPLIES: usize = 8;
 
 pub(super) struct Subscription {
     /// The subscriber's position once it has applied `transfer`.
@@ -76,6 +78,8 @@ pub(super) struct Downstream {
     pub(super) has_reported_divergence: bool,
     pub(super) last_heard_at: MonotonicTime,
     pub(super) last_sent_at: MonotonicTime,
+    /// Replies that wait for another frame in either direction, and when each was due.
+    held_replies: Vec<(MonotonicTime, Bytes)>,
     bytes_since_flush: usize,
     pending_flush_count: usize,
 }
@@ -99,6 +103,7 @@ impl Downstream {
             has_reported_divergence: false,
             last_heard_at: now,
             last_sent_at: now,
+            held_replies: Vec::new(),
             bytes_since_flush: 0,
             pending_flush_count: 0,
         }
@@ -140,12 +145,39 @@ impl Downstream {
         self.pending_flush_count = self.pending_flush_count.saturating_sub(1);
     }
 
+    pub(super) fn hold_reply(
+        &mut self,
+        now: MonotonicTime,
+        frame: Bytes,
+        commands: &mut VecDeque<LinkCommand>,
+    ) {
+        self.held_replies.push((now, frame));
+        if self.held_replies.len() > MAX_HELD_REPLIES {
+            self.send_held_replies(now, now, commands);
+        }
+    }
+
+    /// Sends all held replies, if one was due by `due_time`.
+    pub(super) fn send_held_replies(
+        &mut self,
+        now: MonotonicTime,
+        due_time: MonotonicTime,
+        commands: &mut VecDeque<LinkCommand>,
+    ) {
+        if (self.held_replies.first()).is_some_and(|(time, _)| *time <= due_time) {
+            for (_, frame) in std::mem::take(&mut self.held_replies) {
+                self.send_frame(now, frame, commands);
+            }
+        }
+    }
+
     pub(super) fn send_frame(
         &mut self,
         now: MonotonicTime,
         frame: Bytes,
         commands: &mut VecDeque<LinkCommand>,
     ) {
+        self.send_held_replies(now, now, commands);
         self.last_sent_at = now;
         self.bytes_since_flush += frame.len();
         commands.push_back(LinkCommand::Send(self.connection, frame));
