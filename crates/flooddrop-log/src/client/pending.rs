@@ -225,6 +225,9 @@ impl PendingRequests {
                 self.needs_flush |= !window.unsent.is_empty();
                 continue;
             }
+            if !window.poll_flush(now) {
+                continue;
+            }
             while let Some((needs_current_position, id)) =
                 window.take_unsent(current_state.is_some(), self.wire_id_offset, |id| {
                     now + REQUEST_TIMEOUT - self.requests[&id].deadline
@@ -293,6 +296,7 @@ impl PendingRequests {
         deadline
             .into_iter()
             .chain(flush_time.filter(|_| deadline.is_some()))
+            .chain((self.windows.values()).filter_map(|it| it.get_flush_time(self.last_polled_at)))
             .min()
             .unwrap_or(MonotonicTime::MAX)
     }

@@ -8,6 +8,7 @@ use flooddrop_core::MonotonicTime;
 use super::upstream_set::Route;
 use super::{REQUEST_TIMEOUT, RequestId};
 use crate::request::Priority;
+use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL};
 use crate::usage::Usage;
 use crate::{Refusal, RefusalKind};
 
@@ -37,6 +38,11 @@ const MIN_THROTTLED_REQUESTS: f64 = 4.0;
 /// Longer than a round trip, and no longer than a request may wait at the leader.
 const THROUGHPUT_PERIOD: Duration = Duration::from_millis(750);
 
+/// This many short requests fill a packet.
+const MIN_FULL_FLUSH_REQUESTS: usize = 16;
+/// A steady flow of routine requests waits at most this share of a reply's latency for its packet.
+const FLUSH_LATENCY_DIVISOR: u32 = 4;
+
 /// Whether a request must wait until this server is current, and its ID.
 pub(super) type UnsentKey = (bool, RequestId);
 
@@ -48,6 +54,10 @@ pub(super) struct SendWindow {
     pub(super) unsent: BTreeSet<UnsentKey>,
     /// How many more may be sent.
     credit: usize,
+    /// When routine requests were last sent together, and the least time until the next ones are.
+    flush: (MonotonicTime, Duration),
+    /// The least time from a request to its reply on this route.
+    min_latency: Option<Duration>,
     /// When the last two changes of route repeated requests, the earlier first.
     repetition_times: [Option<MonotonicTime>; 2],
     /// The most unanswered requests, and when that limit ends.
@@ -65,6 +75,8 @@ impl SendWindow {
             unsent: BTreeSet::new(),
             credit: 0,
             repetition_times: [None; 2],
+            flush: (MonotonicTime::ZERO, Duration::ZERO),
+            min_latency: None,
             throttle: None,
             recent_replies: (0.0, MonotonicTime::ZERO),
         };
@@ -74,7 +86,8 @@ impl SendWindow {
 
     /// Starts on a new route, which has yet to be sent `unsent`.
     pub(super) fn restart(&mut self, now: MonotonicTime, unsent: impl Iterator<Item = UnsentKey>) {
-        self.unsent = unsent.collect();
+        (self.unsent, self.min_latency) = (unsent.collect(), None);
+        self.flush.1 = Duration::ZERO;
         self.reset_credit();
         if !self.unsent.is_empty() {
             let [earlier_time, last_time] = self.repetition_times;
@@ -116,6 +129,35 @@ impl SendWindow {
     fn count_recent_replies(&self, now: MonotonicTime) -> f64 {
         let (count, counted_at) = self.recent_replies;
         count * (-(now - counted_at).div_duration_f64(THROUGHPUT_PERIOD)).exp()
+    }
+
+    pub(super) fn record_latency(&mut self, latency: Duration) {
+        self.min_latency = Some(latency.min(self.min_latency.unwrap_or(Duration::MAX)));
+    }
+
+    /// Returns whether to send the unsent requests now. Like Nagle's algorithm, it gathers a steady
+    /// flow of routine ones while many are pending. Otherwise the leader's TCP acknowledgements of
+    /// 300 sites, which no budget limits, would fill a slow link.
+    pub(super) fn poll_flush(&mut self, now: MonotonicTime) -> bool {
+        let (flushed_at, interval) = self.flush;
+        let is_busy = self.usage.request_count() >= MIN_COALESCED_REQUESTS
+            || self.throttle.is_some_and(|(_, end)| now < end);
+        let is_short = self.unsent.len() < MIN_FULL_FLUSH_REQUESTS;
+        if self.priority != Priority::Routine || !is_busy || !is_short {
+            self.flush = (now, Duration::ZERO);
+        } else if now < flushed_at + interval {
+            return false;
+        } else if !self.unsent.is_empty() && now > flushed_at {
+            let max_interval = self.min_latency.unwrap_or_default() / FLUSH_LATENCY_DIVISOR;
+            self.flush = (now, (interval * 2).max(SEND_INTERVAL).min(max_interval));
+        }
+        true
+    }
+
+    /// Returns when [`Self::poll_flush`] releases requests that it has held at `polled_at`.
+    pub(super) fn get_flush_time(&self, polled_at: MonotonicTime) -> Option<MonotonicTime> {
+        Some(self.flush.0 + self.flush.1)
+            .filter(|time| *time > polled_at && !self.unsent.is_empty())
     }
 
     /// Returns whether the leader would probably refuse one more request.

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
-use crate::network::WAN_DELAY;
+use crate::network::{Network, WAN_DELAY};
 
 const SITE_COUNT: usize = 16;
 /// The last site has no load, and sends only urgent writes.
@@ -192,6 +192,47 @@ fn a_fast_link_takes_a_tenfold_burst_without_a_refusal() {
         report.refused_count == 0 && report.saved_count > 70_000,
         "{report:?}"
     );
+}
+
+#[test]
+fn a_write_of_a_large_fleet_costs_the_leader_little_more_than_one_packet() {
+    const LARGE_SITE_COUNT: usize = 100;
+    let mut fleet = Fleet::start_with_hubs(LARGE_SITE_COUNT, 2, 4, Network::default());
+    let mut writes = Vec::new();
+    // Each site writes ten times a second.
+    for number in 0..3000 {
+        fleet.network.counts_packets = number >= 1000;
+        let index = number as usize % LARGE_SITE_COUNT * 2;
+        writes.push((index, fleet.submit_operation(index, build_create(number))));
+        fleet.run_for(Duration::from_millis(u64::from(number % 2) * 2));
+    }
+    let (packets, leader) = (&fleet.network.replica_packets, build_replica_endpoint(0));
+    let leader_packets = packets
+        .iter()
+        .filter(|((sender, _), _)| *sender == leader.identity);
+    let packets_per_write = leader_packets.count() as f64 / 2000.0;
+    assert!(packets_per_write < 1.3, "{packets_per_write}");
+    // The last replies have no request to wait for.
+    fleet.run_for(MAX_URGENT_LATENCY);
+    for (index, id) in writes {
+        assert!(fleet.agents[index].replies[&id].is_ok());
+    }
+}
+
+#[test]
+fn a_steady_overload_of_one_site_shares_its_packets() {
+    let mut fleet = Fleet::start(1, 1);
+    let mut ids = Vec::new();
+    // 100 writes a second, of which those of 3 s are counted.
+    for number in 0..400 {
+        fleet.network.counts_packets = number >= 100;
+        ids.push(fleet.submit_operation(0, build_create(number)));
+        fleet.run_for(Duration::from_millis(10));
+    }
+    let packet_count = fleet.network.replica_packets.len();
+    assert!(packet_count < 120, "{packet_count}");
+    fleet.run_for(MAX_URGENT_LATENCY);
+    assert!(ids.iter().all(|id| fleet.agents[0].replies[id].is_ok()));
 }
 
 #[test]

@@ -16,7 +16,7 @@ const SITE_DELAY: Duration = Duration::from_millis(1);
 const FRAME_OVERHEAD_BYTES: usize = 80;
 
 /// One end of a connection.
-type Socket = (PeerIdentity, ConnectionId);
+pub(crate) type Socket = (PeerIdentity, ConnectionId);
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -47,6 +47,9 @@ pub(crate) struct Network {
     pub(crate) regions: BTreeMap<SiteId, usize>,
     pub(crate) corrupt_frame: Option<Box<dyn FnMut(Bytes) -> Bytes>>,
     pub(crate) wan_handshake_count: usize,
+    /// When a replica sent a frame on a socket, or acknowledged one. What coincides is one packet.
+    pub(crate) replica_packets: BTreeSet<(Socket, MonotonicTime)>,
+    pub(crate) counts_packets: bool,
     /// The rate of each replica's egress link, which has one unbounded FIFO queue.
     pub(crate) egress_bytes_per_s: Option<f64>,
     egress_idle_times: BTreeMap<ServerId, MonotonicTime>,
@@ -153,6 +156,9 @@ impl Network {
                     frame = corrupt_frame(frame);
                 }
                 if let Some(&remote) = self.remote_sockets.get(&(sender, connection)) {
+                    if self.counts_packets && sender.role == Role::Replica {
+                        self.replica_packets.insert(((sender, connection), now));
+                    }
                     let sent_at = self.reserve_egress(now, sender, frame.len());
                     self.push_event(sent_at, sender, remote, LinkEvent::Frame(remote.1, frame));
                 }
@@ -274,6 +280,9 @@ impl Network {
                 match &event {
                     _ if sender.site == receiver.site => {}
                     LinkEvent::Frame(_, frame) => {
+                        if self.counts_packets && receiver.role == Role::Replica {
+                            self.replica_packets.insert((*socket, now));
+                        }
                         self.wan_byte_count += frame.len();
                         let (frame_count, byte_count) =
                             self.wan_egress.entry(sender.server).or_default();

@@ -58,6 +58,9 @@ impl PendingRequests {
         );
         let is_overloaded =
             matches!(&message.reply, Err(refusal) if refusal.kind == RefusalKind::Overloaded);
+        if !is_overloaded {
+            window.record_latency(self.last_polled_at + REQUEST_TIMEOUT - request.deadline);
+        }
         window.update_throttle(self.last_polled_at, is_overloaded);
         // An earlier route may answer a request that waits for its retransmission.
         if !window.unsent.remove(&(request.needs_current_position, id)) && !is_redundant {
