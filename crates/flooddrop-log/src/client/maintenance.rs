@@ -20,17 +20,17 @@ pub(super) struct MaintenanceTimer {
     /// Set after a stall of this process, while it reads its sockets before judging any upstream.
     is_deferred: bool,
     /// How late the last runs were, the latest first.
-    delays: [Duration; DELAY_SAMPLE_COUNT],
+    delays: Vec<Duration>,
     /// The timeout extension, and the time from which it decays.
     extension: (Duration, MonotonicTime),
 }
 
 impl MaintenanceTimer {
-    pub(super) const fn new(first_run_at: MonotonicTime) -> Self {
+    pub(super) fn new(first_run_at: MonotonicTime) -> Self {
         Self {
             next_run_at: first_run_at,
             is_deferred: false,
-            delays: [Duration::ZERO; DELAY_SAMPLE_COUNT],
+            delays: vec![Duration::ZERO; DELAY_SAMPLE_COUNT],
             extension: (Duration::ZERO, first_run_at),
         }
     }
@@ -47,7 +47,10 @@ impl MaintenanceTimer {
     fn record_delay(&mut self, now: MonotonicTime, delay: Duration) {
         self.delays.rotate_right(1);
         self.delays[0] = delay;
-        let mut sorted = self.delays;
+        if delay <= TIMER_RESOLUTION {
+            return;
+        }
+        let mut sorted = self.delays.clone();
         sorted.sort_unstable();
         let repeated_delay = delay.min(self.delays[1].max(sorted[DELAY_SAMPLE_COUNT - 3]));
         if let Some(excess) = repeated_delay.checked_sub(TIMER_RESOLUTION) {

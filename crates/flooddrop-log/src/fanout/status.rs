@@ -59,6 +59,7 @@ impl Fanout {
         // Other sites send a hub no requests.
         let concerns_other_sites = self.local_site.is_none()
             || advertisement.is_current != self.advertisement.is_current
+            || relay_status.is_overloaded != self.relay_status.is_overloaded
             || relay_status.has_site_source != self.relay_status.has_site_source;
         (self.advertisement, self.relay_status) = (advertisement, relay_status);
         self.send_statuses(now, state, |it| concerns_other_sites || !it.is_remote);

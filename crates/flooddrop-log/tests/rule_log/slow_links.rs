@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flooddrop_core::{Action, ServerId};
-use flooddrop_log::{Operation, Request, RuleSpec};
+use flooddrop_log::{LogState, Operation, Request, RuleSpec};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -30,28 +30,71 @@ pub(crate) fn count_compressed_bytes(fleet: &Fleet) -> usize {
         .len()
 }
 
-/// Starts an import while the first `slow_replica_count` replicas share one slow link to the site.
-/// Returns the time that one copy of it takes on that link.
-fn start_import(fleet: &mut Fleet, slow_replica_count: usize, bytes_per_ms: usize) -> Duration {
-    let slow_replicas = (0..slow_replica_count).map(build_replica_endpoint);
-    fleet.network.slow_senders = slow_replicas.map(|it| it.identity.server).collect();
+/// What crosses the slow link.
+#[derive(Clone, Copy, Debug)]
+enum Transfer {
+    /// An import at feature level 3, which is one long record.
+    Batch,
+    /// Another site's import at level 4, which is many short ones.
+    Parts,
+    /// The state at level 4, after the site has restarted with empty disks.
+    Snapshot,
+}
+
+const TRANSFERS: [Transfer; 3] = [Transfer::Batch, Transfer::Parts, Transfer::Snapshot];
+
+/// Starts `transfer` to site 0, which its source or, with `are_all_slow`, every replica reaches over
+/// one slow link. Returns the time that one copy takes on that link.
+fn start_transfer(
+    transfer: Transfer,
+    server_count: usize,
+    are_all_slow: bool,
+    bytes_per_ms: usize,
+) -> (Fleet, Duration) {
+    println!("{transfer:?} to {server_count} servers at {bytes_per_ms} kB/s");
+    let import = build_random_import(20_000);
+    let mut fleet = match transfer {
+        Transfer::Batch => Fleet::start_at_level_3(1, server_count),
+        // The leader paces the parts by its median subscriber.
+        Transfer::Parts => Fleet::start(3, server_count),
+        Transfer::Snapshot => Fleet::start(1, server_count),
+    };
+    fleet.submit_operation(fleet.agents.len() - 1, import);
+    let has_rules = |fleet: &Fleet| !fleet.leader_state().rules().is_empty();
+    if let Transfer::Snapshot = transfer {
+        fleet.wait_until(Duration::from_secs(2), has_rules);
+        (0..server_count).for_each(|index| fleet.restart_agent(index, LogState::default()));
+    }
+    let relay_index = fleet.rank_agents(0)[0];
+    let get_source = |fleet: &Fleet| {
+        fleet.agents[relay_index]
+            .client
+            .get_status(fleet.now)
+            .upstream
+    };
+    fleet.wait_until(Duration::from_secs(2), |fleet| get_source(fleet).is_some());
+    fleet.network.slow_senders = list_replica_ids();
+    let source = get_source(&fleet).unwrap().server;
+    (fleet.network.slow_senders).retain(|server| are_all_slow || *server == source);
+    fleet.network.slow_receivers = fleet.get_site_agents(0).map(get_agent_id).collect();
     fleet.network.slow_bytes_per_ms = bytes_per_ms;
-    fleet.submit_operation(0, build_random_import(20_000));
-    fleet.wait_until(Duration::from_secs(2), |fleet| {
-        !fleet.leader_state().rules().is_empty()
-    });
-    let byte_count = count_compressed_bytes(fleet);
-    Duration::from_millis((byte_count / bytes_per_ms) as u64)
+    fleet.wait_until(Duration::from_secs(2), has_rules);
+    let byte_count = count_compressed_bytes(&fleet);
+    let copy_duration = Duration::from_millis((byte_count / bytes_per_ms) as u64);
+    (fleet, copy_duration)
 }
 
 #[test]
 fn a_site_behind_a_slow_link_downloads_a_change_once() {
-    for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
-        let mut fleet = Fleet::start_at_level_3(1, server_count);
-        let copy_duration = start_import(&mut fleet, REPLICA_COUNT, bytes_per_ms);
-        // The relay tries other replicas at first.
-        let delay = Duration::from_secs(2);
-        fleet.wait_until_current(copy_duration * 5 / 4 + delay);
+    for transfer in TRANSFERS {
+        for (server_count, bytes_per_ms) in [(1, 20), (1, 125), (8, 125), (12, 60)] {
+            let (mut fleet, copy_duration) =
+                start_transfer(transfer, server_count, true, bytes_per_ms);
+            // The relay tries other replicas at first.
+            let delay = Duration::from_secs(2);
+            let duration = fleet.wait_until_current(copy_duration * 5 / 4 + delay);
+            println!("{duration:?} for a copy of {copy_duration:?}");
+        }
     }
 }
 
@@ -128,29 +171,36 @@ fn a_site_whose_link_is_overloaded_changes_its_relay_rarely() {
 
 #[test]
 fn a_transfer_continues_after_pauses() {
-    let mut fleet = Fleet::start_at_level_3(1, 1);
-    let copy_duration = start_import(&mut fleet, REPLICA_COUNT, 50);
-    let start = fleet.now;
-    while fleet.agents[0].client.state().rules().is_empty() {
-        assert!(fleet.now - start < copy_duration * 3);
-        fleet.run_for(Duration::from_secs(2));
-        fleet.network.servers_without_wan = fleet.network.slow_senders.clone();
-        fleet.run_for(Duration::from_millis(1200));
-        fleet.network.servers_without_wan.clear();
+    for transfer in TRANSFERS {
+        let (mut fleet, copy_duration) = start_transfer(transfer, 1, true, 50);
+        let start = fleet.now;
+        while fleet.agents[0].client.state().rules().is_empty() {
+            assert!(fleet.now - start < copy_duration * 3);
+            fleet.run_for(Duration::from_secs(2));
+            fleet.network.servers_without_wan = fleet.network.slow_senders.clone();
+            fleet.run_for(Duration::from_millis(1200));
+            fleet.network.servers_without_wan.clear();
+        }
     }
 }
 
 #[test]
-fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_record() {
-    for has_failed in [false, true] {
-        let mut fleet = Fleet::start_at_level_3(1, 6);
-        let copy_duration = start_import(&mut fleet, 1, 20);
-        assert!(copy_duration > Duration::from_secs(10));
-        fleet.run_for(Duration::from_millis(500));
-        if has_failed {
-            fleet.network.servers_without_wan = fleet.network.slow_senders.clone();
+fn a_slow_or_failed_replica_is_left_in_the_middle_of_a_transfer() {
+    for transfer in TRANSFERS {
+        for has_failed in [false, true] {
+            let (mut fleet, copy_duration) = start_transfer(transfer, 6, false, 20);
+            assert!(copy_duration > Duration::from_secs(10));
+            fleet.run_for(Duration::from_millis(500));
+            assert!(fleet.agents[0].client.state().rules().is_empty());
+            if has_failed {
+                let site = fleet.network.slow_receivers.iter();
+                let source = *fleet.network.slow_senders.first().unwrap();
+                let cuts = site.flat_map(|agent| [(source, *agent), (*agent, source)]);
+                fleet.network.one_way_cuts = cuts.collect();
+                fleet.network.slow_bytes_per_ms = 0;
+            }
+            fleet.wait_until_current(Duration::from_millis(4500));
         }
-        fleet.wait_until_current(Duration::from_millis(4500));
     }
 }
 
@@ -185,7 +235,7 @@ fn a_snapshot_leaves_room_on_the_link_of_its_source() {
     let copy_duration =
         Duration::from_secs_f64(count_compressed_bytes(&fleet) as f64 / bytes_per_s);
     fleet.network.egress_bytes_per_s = Some(bytes_per_s);
-    fleet.restart_agent(0, flooddrop_log::LogState::default());
+    fleet.restart_agent(0, LogState::default());
     fleet.wait_until_current(copy_duration + Duration::from_millis(1500));
     let delay = fleet.network.max_egress_delay;
     assert!(delay < copy_duration / 4, "{delay:?} of {copy_duration:?}");

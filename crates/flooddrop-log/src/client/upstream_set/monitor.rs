@@ -9,7 +9,7 @@ use flooddrop_core::MonotonicTime;
 
 use crate::client::backoff::Jitter;
 use crate::client::upstream::Upstream;
-use crate::timing::{HOLD_DOWN_DURATION, PROGRESS_TIMEOUT, STALL_TIMEOUT};
+use crate::timing::{HOLD_DOWN_DURATION, PROGRESS_TIMEOUT, STALL_TIMEOUT, TICK_INTERVAL};
 
 /// A source may deliver nothing for two thirds of this to all of it, while another is ahead. The
 /// least value spans a retransmission, and the detour through a distant hub.
@@ -24,6 +24,10 @@ const MIN_BYTES_PER_S: f64 = 200e3;
 /// Another source starts a record again, and may be as slow. So a record is only abandoned while
 /// the rest would take this many times as long as it has taken.
 const MIN_REMAINING_TIME_FACTOR: u32 = 3;
+/// The batches of an import have about this many chunks.
+const MAX_SHORT_CHUNK_COUNT: usize = 8;
+/// A shortage of CPU time shows only now and then, so it counts for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// The timeouts return to their initial values after this time without a change.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
 /// One pause adds at most this much to the drift, since an election or a long record may cause it.
@@ -46,6 +50,8 @@ pub(super) struct StreamMonitor {
     chunk_count: u32,
     pub(super) jitter_factor: f64,
     pub(super) timeout_extension: Duration,
+    /// When this process last ran late repeatedly, if that was within [`OVERLOAD_MEMORY`].
+    overloaded_at: Option<MonotonicTime>,
     change_count: u32,
     last_change_at: MonotonicTime,
 }
@@ -63,6 +69,7 @@ impl StreamMonitor {
             chunk_count: 0,
             jitter_factor: jitter.draw_factor(),
             timeout_extension: Duration::ZERO,
+            overloaded_at: None,
             change_count: 0,
             last_change_at: now,
         }
@@ -109,6 +116,18 @@ impl StreamMonitor {
     pub(super) fn is_drifting(&self, now: MonotonicTime) -> bool {
         self.drifted_at
             .is_some_and(|time| now - time < STALL_TIMEOUT)
+    }
+
+    pub(super) fn set_timeout_extension(&mut self, now: MonotonicTime, extension: Duration) {
+        self.timeout_extension = extension;
+        self.overloaded_at = (extension >= TICK_INTERVAL)
+            .then_some(now)
+            .or_else(|| (self.overloaded_at).filter(|time| now - *time < OVERLOAD_MEMORY));
+    }
+
+    /// Returns whether this process has recently lacked CPU time.
+    pub(super) const fn is_overloaded(&self) -> bool {
+        self.overloaded_at.is_some()
     }
 
     /// Returns for how long another source has been ahead, beyond the timeout extension.
@@ -182,9 +201,12 @@ impl StreamMonitor {
         let is_early = source.partial_record.as_ref().is_none_or(|record| {
             let spent_time = elapsed.max(now - record.started_at);
             let remaining_s = elapsed.as_secs_f64() * record.remaining_count as f64;
-            remaining_s
-                > (spent_time * MIN_REMAINING_TIME_FACTOR).as_secs_f64()
-                    * f64::from(self.chunk_count)
+            // One attempt loses little of a short record, and many more may be queued behind it.
+            let is_short = record.remaining_count + record.frames.len() <= MAX_SHORT_CHUNK_COUNT;
+            is_short && self.count_recent_changes(now) == 0
+                || remaining_s
+                    > (spent_time * MIN_REMAINING_TIME_FACTOR).as_secs_f64()
+                        * f64::from(self.chunk_count)
         });
         self.start_measurement(now);
         is_slow && is_early

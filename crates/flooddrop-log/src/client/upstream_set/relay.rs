@@ -62,6 +62,10 @@ impl UpstreamSet {
             has_source,
             has_site_source: has_source || self.upstreams.iter().any(is_supplier),
             is_relay: self.is_relay(),
+            is_overloaded: self.monitor.is_overloaded()
+                || (self.get_selected().filter(|it| it.is_peer()))
+                    .and_then(|peer| peer.relay_status)
+                    .is_some_and(|status| status.is_relay && status.is_overloaded),
             is_source_silent: self
                 .get_selected()
                 .is_some_and(|it| !it.is_peer() && !it.is_live()),

@@ -46,9 +46,10 @@ enum Preference {
     AnyReplica,
 }
 
-/// The lowest is preferred: whether it is held down, whether it is not of the preferred kind, and
-/// its rank among the hubs or the replicas.
+/// The lowest is preferred: whether it is held down, whether it is not of the preferred kind,
+/// whether it would delay the stream for lack of CPU time, and its rank among the hubs or the replicas.
 type SourceOrder = (
+    bool,
     bool,
     bool,
     Option<HubRank>,
@@ -226,6 +227,9 @@ impl UpstreamSet {
             return (
                 rank.is_none(),
                 preference != Preference::Hub,
+                source
+                    .relay_status
+                    .is_some_and(|status| status.is_overloaded),
                 rank,
                 Reverse((None, 0)),
             );
@@ -248,6 +252,7 @@ impl UpstreamSet {
         (
             is_held_down,
             !is_preferred,
+            false,
             None,
             Reverse((leader_since, score)),
         )
@@ -371,8 +376,9 @@ impl UpstreamSet {
         preference: Preference,
         demand: StreamDemand,
     ) -> Option<ConnectionId> {
-        let is_settled =
-            demand.tick_age < SILENCE_TIMEOUT && now - self.selected_at >= MIN_SOURCE_TENURE;
+        let is_settled = demand.tick_age < SILENCE_TIMEOUT
+            && now - self.selected_at >= MIN_SOURCE_TENURE
+            && !self.monitor.is_overloaded();
         let best = self.find_source(now, preference, |other| match preference {
             Preference::Leader => other.get_access() == LogReachability::Leader,
             // Only a standing subscription is taken, which costs no round trip.

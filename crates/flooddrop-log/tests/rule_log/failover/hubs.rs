@@ -207,11 +207,13 @@ fn an_election_moves_no_site_and_opens_no_connection() {
     }
 }
 
-/// Runs each agent only once in up to `max_delay_ms`, for 12 s, while every site writes.
-fn starve_agents(fleet: &mut Fleet, max_delay_ms: u64) {
+/// Runs each agent of `sites` only once in up to `max_delay_ms`, for 12 s, while those sites write.
+/// Returns the most log time that an agent of another site lacked in the last 8 s.
+fn starve_agents(fleet: &mut Fleet, sites: Range<usize>, max_delay_ms: u64) -> u64 {
     const TIME_SLICE: Duration = Duration::from_millis(4);
     let mut random = SmallRng::seed_from_u64(max_delay_ms);
-    let mut wake_times = vec![fleet.now; LAST_AGENT + 1];
+    let mut wake_times = vec![fleet.now; list_agents(sites).end];
+    let mut max_lag_ms = 0;
     for number in 0..3000 {
         for (index, wake_time) in wake_times.iter_mut().enumerate() {
             if fleet.now < *wake_time {
@@ -226,8 +228,24 @@ fn starve_agents(fleet: &mut Fleet, max_delay_ms: u64) {
             }
         }
         fleet.run_for(TIME_SLICE);
+        for agent in fleet.agents[wake_times.len()..]
+            .iter()
+            .filter(|_| number >= 1000)
+        {
+            let lag_ms = fleet.leader_state().time_ms() - agent.client.state().time_ms();
+            max_lag_ms = max_lag_ms.max(lag_ms);
+        }
     }
     fleet.network.paused_servers.clear();
+    max_lag_ms
+}
+
+#[test]
+fn a_hub_that_lacks_cpu_time_is_left() {
+    let mut fleet = start_fleet(Network::default());
+    let max_lag_ms = starve_agents(&mut fleet, 0..1, 200);
+    // Two WAN hops, and the interval between ticks.
+    assert!(max_lag_ms <= 300, "{max_lag_ms} ms");
 }
 
 /// On a host that is short of CPU time, any further work would prolong the shortage.
@@ -236,7 +254,7 @@ fn agents_that_lack_cpu_time_add_no_load() {
     for max_delay_ms in [200, 500, 1500, 3000] {
         let mut fleet = start_fleet(Network::default());
         fleet.network.wan_handshake_count = 0;
-        starve_agents(&mut fleet, max_delay_ms);
+        starve_agents(&mut fleet, 0..SITE_COUNT, max_delay_ms);
         let statistics = fleet.replicas[0].get_statistics();
         let (handshake_count, stream_count) =
             (fleet.network.wan_handshake_count, count_streams(&fleet));
@@ -244,7 +262,7 @@ fn agents_that_lack_cpu_time_add_no_load() {
             "{max_delay_ms} ms: {handshake_count} handshakes, {stream_count} streams, {} duplicates of {} writes",
             statistics.duplicate_request_count, statistics.saved_request_count
         );
-        assert!(handshake_count <= SITE_COUNT && stream_count == HUB_COUNT);
+        assert!(handshake_count <= SITE_COUNT && stream_count <= HUB_COUNT + 1);
         assert!(statistics.duplicate_request_count <= statistics.saved_request_count / 10);
         fleet.wait_until_current(Duration::from_secs(2));
     }
