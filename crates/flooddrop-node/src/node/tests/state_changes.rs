@@ -79,7 +79,7 @@ fn new_log_keeps_the_overrides_of_a_rebooted_server() {
 #[test]
 fn server_without_state_keeps_no_override_of_another_fleet() {
     let foreign = restore_node(SiteId(0), 1, Some(encode_released_override(true, 7)));
-    let mut nodes = [start_node(SiteId(0), 0, StoredState::default()), foreign];
+    let mut nodes = vec![start_node(SiteId(0), 0, StoredState::default()), foreign];
     apply_snapshot(&mut nodes[0], create_machine(1).state());
     repair_node(&mut nodes, 0, 1, || true);
     assert_eq!(nodes[0].iter_overrides().count(), 1);
