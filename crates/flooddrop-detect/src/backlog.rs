@@ -18,6 +18,11 @@ const MAX_SHARD_COUNT: usize = 4;
 const MIN_VICTIM_COUNT: usize = 4;
 /// The backlog ends if no such query is counted for this long: two rounds at the slowest pace.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(450);
+/// After this many queries of a backlog, half of the datagram burst is spent. A small query then shows
+/// that the miners lack samples, and the next ones wait this long for more.
+const MAX_UNPACED_QUERY_COUNT: u32 = 8;
+const MIN_LARGE_QUERY_SIZE: usize = 8;
+const SAMPLING_PAUSE: Duration = Duration::from_millis(60);
 /// A backlog of this age takes a third of the time in which a flood must be dropped.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// The site reports that for this long, so that a monitor that polls sees it.
@@ -57,6 +62,8 @@ impl Shard {
 pub(crate) struct Backlog {
     /// When the first and the last of the consecutive queries for many victims were counted.
     interval: Option<(MonotonicTime, MonotonicTime)>,
+    query_count: u32,
+    pause_end_time: MonotonicTime,
     report_end_time: MonotonicTime,
     members: Vec<ServerId>,
 }
@@ -69,6 +76,13 @@ impl Backlog {
 
     /// Takes note of a counted signature `query`. It `is_pending` work if it has led anywhere, or is full.
     pub(crate) fn record_query(&mut self, now: MonotonicTime, query: &Query, is_pending: bool) {
+        let is_continued = self.get_start_time(now).is_some();
+        self.query_count = self.query_count.saturating_add(1) * u32::from(is_continued);
+        if self.query_count >= MAX_UNPACED_QUERY_COUNT
+            && query.candidates.len() < MIN_LARGE_QUERY_SIZE
+        {
+            self.pause_end_time = now + SAMPLING_PAUSE;
+        }
         if !is_pending || !has_many_victims(query) {
             return;
         }
@@ -82,6 +96,11 @@ impl Backlog {
     fn get_start_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         let (start_time, last_time) = self.interval?;
         (now - last_time < BACKLOG_TIMEOUT).then_some(start_time)
+    }
+
+    /// Returns whether mining should wait for more samples.
+    pub(crate) fn is_paused(&self, now: MonotonicTime) -> bool {
+        now < self.pause_end_time
     }
 
     /// Returns whether floods have recently waited for over [`MAX_BACKLOG_AGE`].
@@ -140,6 +159,18 @@ mod tests {
                 let owners = shards.iter().filter(|shard| shard.contains_key(&key));
                 assert_eq!(owners.count(), 1);
             }
+        }
+    }
+
+    #[test]
+    fn small_query_pauses_only_a_long_backlog() {
+        for (query_count, victim_count, expected) in [(4, 4, false), (9, 4, true), (9, 8, false)] {
+            let (mut backlog, now) = (Backlog::default(), MonotonicTime::ZERO);
+            for _ in 0..query_count {
+                backlog.record_query(now, &build_query(victim_count), true);
+            }
+            assert_eq!(backlog.is_paused(now), expected);
+            assert!(!backlog.is_paused(now + SAMPLING_PAUSE));
         }
     }
 
