@@ -55,6 +55,8 @@ const ASSIGNED_PROTOCOLS: [u8; 11] = [ICMP, 4, TCP, UDP, 41, GRE, ESP, 51, ICMPV
 pub(crate) const CLIENT_SYN_WINDOWS: [u16; 10] = [
     8192, 14600, 28800, 29200, 42340, 62727, 64240, 64800, 65495, 65535,
 ];
+/// That of Linux and Windows on Ethernet.
+pub(crate) const COMMON_SYN_WINDOW: u16 = 64240;
 /// The lengths of their SYNs, without the IP header.
 pub(crate) const CLIENT_SYN_LENGTHS: RangeInclusive<u16> = 28..=44;
 /// Those of any stack, which sends at least the maximum segment size.

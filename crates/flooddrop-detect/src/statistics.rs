@@ -5,6 +5,8 @@ use std::ops::Range;
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
+use crate::parameters::PARAMETERS;
+
 /// The lowest and the highest value of an inclusive range.
 pub(crate) type Bounds = (u128, u128);
 
@@ -72,7 +74,8 @@ pub(crate) fn find_heaviest_run(weights: impl Iterator<Item = f64>) -> Range<usi
 /// a power of two of at least `grid`.
 pub(crate) fn add_margin((low, high): Bounds, sample_count: usize, grid: u128) -> Bounds {
     let width = high - low;
-    let margin = (width / 8).max((width / sample_count as u128).saturating_mul(4));
+    let margin = (width / PARAMETERS.mining.margin_divisor)
+        .max((width / sample_count as u128).saturating_mul(PARAMETERS.mining.margin_spacing_count));
     let grid_mask = grid
         .checked_next_power_of_two()
         .map_or(u128::MAX, |grid| grid - 1);

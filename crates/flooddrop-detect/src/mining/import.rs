@@ -6,7 +6,7 @@ use flooddrop_core::{Match, PacketHeader};
 use itertools::Itertools;
 
 use super::exclusion::exclude_services;
-use super::{MAX_LENIENT_ATTEMPT_COUNT, Miner, remove_tolerated_overlap, select_counted_service};
+use super::{Miner, remove_tolerated_overlap, select_counted_service};
 use crate::candidate::{Candidate, Mitigation};
 use crate::parameters::PARAMETERS;
 use crate::score::{Score, select_mix_class};
@@ -152,7 +152,7 @@ impl Miner<'_> {
             let mut matched = legitimate
                 .filter(|header| is_to_victim(header) && shape.may_match(header))
                 .collect_vec();
-            if candidate.attempt_count < MAX_LENIENT_ATTEMPT_COUNT {
+            if candidate.attempt_count < PARAMETERS.mining.max_lenient_attempt_count {
                 remove_tolerated_overlap(&mut matched, &shape, own.iter().copied());
             }
             exclude_services(&shape, &vector.headers, &matched)

@@ -31,7 +31,10 @@ use crate::memory::VectorMemory;
 use crate::parameters::PARAMETERS;
 use crate::pool::MitigatedVector;
 use crate::prefix_set::{PrefixSet, get_block, get_host_prefix};
-use crate::protocols::{PacketKind, has_unroutable_source, is_client_syn, is_in_session, is_reply};
+use crate::protocols::{
+    COMMON_SYN_WINDOW, HTTPS_PORT, PacketKind, has_unroutable_source, is_client_syn, is_in_session,
+    is_reply,
+};
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, find_mode, get_percent, thin_evenly};
 use crate::vectors::{Baseline, Vector, group_services, is_discovery_reply};
@@ -39,8 +42,6 @@ use crate::volume::PPM;
 
 /// About as many candidates as fit in a query.
 pub(crate) const MAX_MINED_VECTOR_COUNT: usize = 16;
-/// After this many refusals, a vector's match is no longer widened, and tolerates no collateral.
-const MAX_LENIENT_ATTEMPT_COUNT: u8 = 3;
 
 /// What mining knows besides the shared headers.
 pub(crate) struct Miner<'a> {
@@ -157,7 +158,14 @@ impl Miner<'_> {
     ) -> Option<Candidate> {
         let flood = &vector.headers[..];
         // Without a baseline, a vector may hold legitimate packets, which only a constant excludes.
-        let signature = build_signature(vector, if self.baseline.is_starting_up { 60 } else { 97 });
+        let signature = build_signature(
+            vector,
+            if self.baseline.is_starting_up {
+                PARAMETERS.mining.start_up_signature_percent
+            } else {
+                PARAMETERS.mining.signature_percent
+            },
+        );
         let mut destinations = vector.cover_destinations();
         let victim = destinations.get_covering_prefix()?;
         let refusals = self
@@ -165,7 +173,7 @@ impl Miner<'_> {
             .iter()
             .filter(|(other, prefix)| **other == signature && prefix.overlaps(&victim));
         let attempt_count = u8::try_from(refusals.count()).unwrap_or(u8::MAX);
-        let is_lenient = attempt_count < MAX_LENIENT_ATTEMPT_COUNT;
+        let is_lenient = attempt_count < PARAMETERS.mining.max_lenient_attempt_count;
         if is_lenient && fills_prefix(&destinations, victim) {
             destinations = vec![victim].into();
         }
@@ -199,7 +207,7 @@ impl Miner<'_> {
     /// which no crowd explains.
     fn is_foreign_reply(&self, vector: &Vector) -> bool {
         let is_usual = |header: &&_| is_discovery_reply(header) && vector.shares_service(header);
-        get_percent(&vector.headers, is_discovery_reply) >= 90
+        get_percent(&vector.headers, is_discovery_reply) >= PARAMETERS.mining.single_kind_percent
             && !self.baseline.headers.iter().any(is_usual)
     }
 
@@ -225,7 +233,9 @@ impl Miner<'_> {
         let mut opening_packets = self.redirect_client_syns(flood, &selector.destinations);
         let served = self.build_served_syns(vector, candidate.score, &selector.destinations);
         opening_packets.extend(served.into_iter().flatten());
-        if vector.has_scattered_ports() && candidate.score.get_strength(Signal::NoSession) > 50 {
+        if vector.has_scattered_ports()
+            && candidate.score.get_strength(Signal::NoSession) > PARAMETERS.majority_percent
+        {
             // New sessions go to the ports of the open ones, which are then cut out.
             let sessions = (self.baseline.headers.iter().copied()).filter(|header| {
                 is_to_victim(header) && is_in_session(header) && !is_reply(header)
@@ -236,7 +246,8 @@ impl Miner<'_> {
             }));
         }
         // Such sources are no clients elsewhere on the site, so those samples are the flood's own beginning.
-        let has_unroutable_sources = candidate.score.get_strength(Signal::UnroutableSources) >= 50;
+        let has_unroutable_sources =
+            candidate.score.get_strength(Signal::UnroutableSources) >= PARAMETERS.majority_percent;
         let is_legitimate = |header: &&PacketHeader| {
             !(has_unroutable_sources
                 && has_unroutable_source(header)
@@ -257,14 +268,14 @@ impl Miner<'_> {
         // Without a baseline, the victim of an older SYN flood would be cut out as a service.
         if self.baseline.is_starting_up
             && selector.destinations.len() > 1
-            && get_percent(flood, is_syn) >= 90
+            && get_percent(flood, is_syn) >= PARAMETERS.mining.single_kind_percent
         {
             remove_flood_syns(&mut at_victim);
         }
         let mut packet_score = candidate.score;
         packet_score.set_strength(Signal::FlowChurn, 0);
         // Such a verdict is about these senders, and says nothing about others with the same packets.
-        if candidate.score.get_strength(Signal::FlowChurn) > 50
+        if candidate.score.get_strength(Signal::FlowChurn) > PARAMETERS.majority_percent
             && !packet_score.has_direct_evidence()
             && selector.destinations.len() == 1
             && let Some(sources) = cover_sources(flood)
@@ -275,14 +286,15 @@ impl Miner<'_> {
             return;
         }
         if fields.contains(&Field::Length)
-            && (self.baseline.is_starting_up || get_percent(flood, is_syn) >= 90)
+            && (self.baseline.is_starting_up
+                || get_percent(flood, is_syn) >= PARAMETERS.mining.single_kind_percent)
         {
             signature = restrict_length(signature, flood);
         }
         let fitter = Fitter {
             flood,
             has_scattered_ports: vector.has_scattered_ports(),
-            lacks_client_syns: get_percent(flood, is_syn) >= 90
+            lacks_client_syns: get_percent(flood, is_syn) >= PARAMETERS.mining.single_kind_percent
                 && self.select_usual_syns(&selector.destinations).is_none(),
             is_first_attempt: candidate.attempt_count == 0 && !candidate.continues_flood,
             // The count checks this against the vector's onset, unless the site is starting up.
@@ -304,7 +316,7 @@ impl Miner<'_> {
     /// Returns the SYNs to other addresses than `victims`, readdressed like those of a SYN `flood`.
     /// Clients open every connection alike, and most victims have too few samples to show how.
     fn redirect_client_syns(&self, flood: &Headers, victims: &PrefixSet) -> Vec<PacketHeader> {
-        if get_percent(flood, is_syn) < 90 {
+        if get_percent(flood, is_syn) < PARAMETERS.mining.single_kind_percent {
             return Vec::new();
         }
         let mut syns = select_client_syns(&self.baseline.headers);
@@ -330,7 +342,7 @@ impl Miner<'_> {
         if !vector.has_scattered_ports()
             || !score.has_any(&[Signal::PortScatter])
             || self.baseline.is_starting_up
-            || get_percent(&vector.headers, is_syn) < 90
+            || get_percent(&vector.headers, is_syn) < PARAMETERS.mining.single_kind_percent
             || self.select_usual_syns(victims).is_some()
         {
             return None;
@@ -361,51 +373,54 @@ impl Miner<'_> {
         usual.retain(|header| {
             !(self.baseline.is_starting_up && victims.contains_destination(header))
         });
-        (usual.len() >= 2 * PARAMETERS.min_reference_count).then_some(usual)
+        (usual.len() >= PARAMETERS.mining.min_client_syn_count).then_some(usual)
     }
 
     /// Chooses a milder action than `Drop` for packets that new clients send too.
     fn select_mitigation(&self, candidate: &mut Candidate, vector: &Vector) {
         let (flood, selector) = (&vector.headers[..], &mut candidate.selector);
-        if get_percent(flood, is_syn) >= 90 {
+        if get_percent(flood, is_syn) >= PARAMETERS.mining.single_kind_percent {
             let served = self.build_served_syns(vector, candidate.score, &selector.destinations);
             let usual = (served.as_ref().map(|syns| syns.iter().collect()))
                 .or_else(|| self.select_usual_syns(&selector.destinations));
             let resembles_clients = if let Some(usual) = usual {
                 count_headers(&usual, |header| selector.matches_shape(header)) * PPM
-                    > (usual.len() as u64 + 30) * PARAMETERS.flow_collateral_ppm
+                    > (usual.len() as u64 + PARAMETERS.mining.unsampled_syn_count)
+                        * PARAMETERS.flow_collateral_ppm
             } else {
                 let matches_client = |header: &PacketHeader| {
                     let similar = PacketHeader {
-                        tcp_window: 64240,
+                        tcp_window: COMMON_SYN_WINDOW,
                         ..*header
                     };
                     header.connection() != Connection::Closed
                         && (is_client_syn(header)
                             || (is_client_syn(&similar) && selector.matches_shape(&similar)))
                 };
-                selector.sources.is_empty() && get_percent(flood, matches_client) > 20
+                selector.sources.is_empty()
+                    && get_percent(flood, matches_client) > PARAMETERS.mining.min_copy_percent
             };
             candidate.mitigation = Mitigation::DropOrChallenge;
             if resembles_clients
                 || !candidate.score.may_become_flood()
-                || get_percent(flood, |header| selector.matches_shape(header)) < 80
+                || get_percent(flood, |header| selector.matches_shape(header))
+                    < PARAMETERS.mining.min_syn_coverage_percent
             {
                 let mut shape = vector.service.clone();
                 shape.tcp_flags = Some(CHALLENGED_FLAGS);
                 (selector.sources, selector.shapes, candidate.mitigation) =
                     (PrefixSet::default(), vec![shape], Mitigation::Challenge);
             }
-        } else if candidate.score.get_strength(Signal::NoSession) > 50 {
+        } else if candidate.score.get_strength(Signal::NoSession) > PARAMETERS.majority_percent {
             let usual = self.baseline.select_reference(vector).service;
             let stateless = selector.shapes.iter().map(remove_state).collect_vec();
             let rests_on_state = selector.sources.is_empty()
-                && candidate.score.get_strength(Signal::NewShape) <= 50
+                && candidate.score.get_strength(Signal::NewShape) <= PARAMETERS.majority_percent
                 && get_percent(&usual, |header| {
                     is_in_session(header) && stateless.iter().any(|shape| shape.may_match(header))
-                }) > 50;
+                }) > PARAMETERS.majority_percent;
             let port = flood[0].dst_port;
-            let has_known_opening = port == 443
+            let has_known_opening = port == HTTPS_PORT
                 || OPENING_PACKETS
                     .iter()
                     .any(|opening| opening.dst_port == Some(port))

@@ -9,20 +9,14 @@ use super::Miner;
 use super::destinations::sort_hosts;
 use super::shape::ORDERED_FIELDS;
 use crate::dimension::Dimension;
+use crate::parameters::PARAMETERS;
 use crate::pool::MitigatedVector;
 use crate::prefix_set::{PrefixSet, join_prefixes};
 use crate::statistics::{Headers, count_values};
 
-const MIN_SWEPT_ADDRESS_COUNT: usize = 4;
-/// The rule for a sweep has this many more address bits than the sweep had in the sample.
-const SWEEP_MARGIN_BITS: u8 = 10;
-/// The same for the victims of a flood that hops.
-const HOP_MARGIN_BITS: u8 = 4;
 /// A flood must be dropped within this time. One that visits every quarter of a prefix that fast
 /// could not be, with a rule for each victim.
 const FAST_HOP_DURATION: Duration = Duration::from_secs(3);
-/// A constant that changes by no more than this is a counter, and not another protocol's value.
-const MAX_STEP: u32 = 32;
 
 /// Returns the lengths of the shortest prefixes for a flood that hops, and for one that does so fast.
 const fn get_min_hop_lengths(family: Family) -> (u8, u8) {
@@ -42,7 +36,8 @@ fn is_specific(signature: &Match) -> bool {
 /// Returns whether the destinations move in every part of `flood`. A second victim moves them once.
 fn is_swept(flood: &Headers) -> bool {
     let (older, newer) = flood.split_at(flood.len() / 2);
-    count_values(flood.iter().map(|header| header.dst_addr)).len() >= MIN_SWEPT_ADDRESS_COUNT
+    count_values(flood.iter().map(|header| header.dst_addr)).len()
+        >= PARAMETERS.mining.min_swept_address_count
         && [older, newer]
             .iter()
             .all(|half| Dimension::Destination.is_drifting(half))
@@ -71,7 +66,9 @@ fn has_small_steps(former: &Match, signature: &Match, fields: &[Field]) -> bool 
     fields.iter().all(|field| {
         let ranges = former.get_range(*field).zip(signature.get_range(*field));
         ranges.is_some_and(|(old, new)| {
-            old.is_exact() && new.is_exact() && old.min.abs_diff(new.min) <= MAX_STEP
+            old.is_exact()
+                && new.is_exact()
+                && old.min.abs_diff(new.min) <= PARAMETERS.mining.max_step
         })
     })
 }
@@ -113,11 +110,20 @@ impl Miner<'_> {
             .map(|length| Prefix::new(victim.family(), hosts[0].bits(), length))
             .find(|prefix| prefix.covers(&victim) && has_victim_in_each_quarter(*prefix, &visited));
         let prefix = if is_swept(flood) {
-            common.truncate(common.length().saturating_sub(SWEEP_MARGIN_BITS))
+            common.truncate(
+                common
+                    .length()
+                    .saturating_sub(PARAMETERS.mining.sweep_margin_bits),
+            )
         } else if let Some(prefix) = fast_hop {
             prefix
         } else if nearby.len() >= 2 {
-            common.truncate((common.length().saturating_sub(HOP_MARGIN_BITS)).max(min_length))
+            common.truncate(
+                (common
+                    .length()
+                    .saturating_sub(PARAMETERS.mining.hop_margin_bits))
+                .max(min_length),
+            )
         } else {
             return None;
         };

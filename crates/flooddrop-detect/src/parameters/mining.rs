@@ -97,6 +97,10 @@ define_parameters! {
         cut_density_ratio: f64 = 2.0,
         /// A cut in a later field must be this many times as good.
         later_field_ratio: f64 = 1.2,
+        /// The margin around a service is at least this part of its width.
+        margin_divisor: u128 = 8,
+        /// It is at least this many mean spacings of its samples.
+        margin_spacing_count: u128 = 4,
 
         // Drafts and named sources.
         /// The target for the rules of one vector and destination prefix, unless they name sources.
@@ -133,5 +137,27 @@ define_parameters! {
         conclusive_header_count: usize = 24,
         /// The weight of a suspect with more shapes than that.
         overfitted_percent: u64 = 95,
+
+        // Actions.
+        /// After this many refusals, a vector's match is no longer widened, and tolerates no collateral.
+        max_lenient_attempt_count: u8 = 3,
+        /// Without a baseline, a match keeps a value that this share of a vector has.
+        start_up_signature_percent: u64 = 60,
+        /// The clients' SYNs that a flood can be compared with.
+        min_client_syn_count: usize = 24,
+        /// Is added to their number, so that one matching sample is not the whole limit.
+        unsampled_syn_count: u64 = 30,
+        /// A SYN flood is only challenged if its match covers less of it.
+        min_syn_coverage_percent: u64 = 80,
+
+        // Floods that move.
+        /// The distinct destinations that show a sweep.
+        min_swept_address_count: usize = 4,
+        /// The rule for a sweep has this many more address bits than the sweep had in the sample.
+        sweep_margin_bits: u8 = 10,
+        /// The same for the victims of a flood that hops.
+        hop_margin_bits: u8 = 4,
+        /// A constant that changes by no more than this is a counter, and not another protocol's value.
+        max_step: u32 = 32,
     }
 }

@@ -240,7 +240,7 @@ impl Score {
     }
 
     /// Returns a key that sorts the likeliest floods first.
-    pub fn get_rank(&self) -> (bool, i32) {
+    pub(crate) fn get_rank(&self) -> (bool, i32) {
         (self.veto.is_some(), -self.sum_signals())
     }
 

@@ -10,11 +10,6 @@ use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::statistics::{Headers, compute_surprise, get_percent};
 
-/// Two ports at most this far apart may be one service's. Random ports are so close once in 1,000 pairs.
-const MAX_SERVICE_PORT_DISTANCE: u16 = 32;
-/// A header is compared with this many headers of the next destinations, since a service may have several ports.
-const NEIGHBOR_COUNT: usize = 3;
-
 const SERVICE_FIELDS: [Field; 4] = [
     Field::DstPort,
     Field::SrcPort,
@@ -64,7 +59,7 @@ pub(super) fn is_unrelated_destination(
     let bounds = length.iter_values(&larger).minmax().into_option();
     let is_outside =
         |header: &PacketHeader| bounds.is_some_and(|bounds| !length.is_within(header, bounds));
-    get_percent(&smaller, is_outside) > 50
+    get_percent(&smaller, is_outside) > PARAMETERS.majority_percent
         || baseline.steady_destinations.contains(&prefix)
         || (baseline.recent_headers.iter())
             .any(|header| is_inside(header) && vector.shares_service(header))
@@ -73,12 +68,14 @@ pub(super) fn is_unrelated_destination(
 /// Returns whether many of `sorted`, which is ordered by destination, have almost the destination port
 /// of a neighbor. A few dozen headers show this, whereas their ranks need hundreds.
 fn has_clustered_ports(sorted: &Headers) -> bool {
-    let is_near = |left: u16, right: u16| left.abs_diff(right) <= MAX_SERVICE_PORT_DISTANCE;
+    let is_near = |left: u16, right: u16| {
+        left.abs_diff(right) <= PARAMETERS.vectors.max_service_port_distance
+    };
     // A bot may keep one destination and port, but shares them with no other.
     let shares_service = |left: &PacketHeader, right: &PacketHeader| {
         is_near(left.dst_port, right.dst_port) && left.src_addr != right.src_addr
     };
-    let neighborhoods = sorted.windows(NEIGHBOR_COUNT + 1);
+    let neighborhoods = sorted.windows(PARAMETERS.vectors.neighbor_count + 1);
     let total = neighborhoods.len();
     let count = neighborhoods
         .filter(|headers| {
@@ -93,7 +90,8 @@ fn has_clustered_ports(sorted: &Headers) -> bool {
     let pair_count: usize = (ascending.iter().enumerate())
         .map(|(index, port)| ascending[index + 1..].partition_point(|next| is_near(*next, *port)))
         .sum();
-    let expected_share = (2 * NEIGHBOR_COUNT * pair_count) as f64 / ascending.len().pow(2) as f64;
+    let expected_share =
+        (2 * PARAMETERS.vectors.neighbor_count * pair_count) as f64 / ascending.len().pow(2) as f64;
     count as f64 > total as f64 * (expected_share + PARAMETERS.min_service_correlation)
         && compute_surprise(count, total, expected_share) > PARAMETERS.min_contrast_nats / 2.0
 }

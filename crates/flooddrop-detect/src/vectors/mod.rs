@@ -20,8 +20,8 @@ use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{
-    HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, has_flood_evidence, is_dns_query,
-    is_reflected, is_reply, is_unrequested_reply,
+    FIRST_UNPRIVILEGED_PORT, HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band,
+    has_flood_evidence, is_dns_query, is_reflected, is_reply, is_unrequested_reply,
 };
 use crate::randomness::has_random_lengths;
 use crate::statistics::{Headers, count_values, find_mode, get_percent, thin_evenly};
@@ -62,7 +62,7 @@ impl<'a> Vector<'a> {
         let addresses = self.headers.iter().map(|header| header.dst_addr).collect();
         let mut cover = cover_addresses(self.headers[0].family(), addresses);
         let highest_count = cover.iter().map(|(_, count)| *count).max().unwrap_or(0);
-        cover.retain(|(_, count)| count * 12 >= highest_count);
+        cover.retain(|(_, count)| count * PARAMETERS.vectors.destination_divisor >= highest_count);
         cover
             .into_iter()
             .map(|(prefix, _)| prefix)
@@ -143,9 +143,13 @@ impl<'a> Vector<'a> {
     /// for one. Unrelated packets are separated however few they are, or they would share a flood's rate.
     fn split_destinations(self, baseline: &Baseline) -> Vec<Self> {
         let destinations = self.cover_destinations();
-        let few = destinations
-            .iter()
-            .take(if destinations.len() <= 8 { 8 } else { 0 });
+        let few = destinations.iter().take(
+            if destinations.len() <= PARAMETERS.vectors.max_split_destination_count {
+                PARAMETERS.vectors.max_split_destination_count
+            } else {
+                0
+            },
+        );
         few.fold(vec![self], |parts, prefix| {
             let is_inside =
                 |header: &PacketHeader| prefix.contains(header.family(), header.dst_addr);
@@ -158,7 +162,10 @@ impl<'a> Vector<'a> {
                     }
                     let min_percent =
                         (100 * PARAMETERS.min_sample_count).div_ceil(part.headers.len());
-                    part.split_by(min_percent.max(20), is_inside)
+                    part.split_by(
+                        min_percent.max(PARAMETERS.vectors.min_part_percent),
+                        is_inside,
+                    )
                 })
                 .collect()
         })
@@ -195,17 +202,22 @@ impl<'a> Vector<'a> {
         };
         let counts = self.headers.iter().map(get_count).collect_vec();
         // The smaller their share, the more often they must repeat to differ from a crowd's busiest clients.
-        let splits = [(2, 90), (3, 60), (12, 25)]
-            .into_iter()
-            .find(|(min_count, min_percent)| {
-                counts.iter().filter(|count| *count >= min_count).count() * 100
-                    >= counts.len() * min_percent
-            });
+        let splits =
+            PARAMETERS
+                .vectors
+                .heavy_source_splits
+                .into_iter()
+                .find(|(min_count, min_percent)| {
+                    counts.iter().filter(|count| *count >= min_count).count() * 100
+                        >= counts.len() * min_percent
+                });
         let mut min_count = splits.map_or(usize::MAX, |(min_count, _)| min_count);
         // Without a baseline, one steady resolver among far busier sources would hide their onset.
         if baseline.is_starting_up && is_dns_query(self.headers[0]) {
             let median_count = counts.iter().sorted_unstable().nth(counts.len() / 2);
-            min_count = min_count.max(median_count.map_or(0, |count| count / 2));
+            min_count = min_count.max(
+                median_count.map_or(0, |count| count / PARAMETERS.vectors.steady_source_divisor),
+            );
         }
         self.split_by_labels(
             &counts.iter().map(|count| *count >= min_count).collect_vec(),
@@ -224,7 +236,8 @@ impl<'a> Vector<'a> {
         // Ports alone tell a service on one port from a vector with scattered ports.
         if self.has_scattered_ports() {
             reference = remove_popular_ports(&reference, &reference);
-            reference.retain(|header| header.src_port.min(header.dst_port) >= 1024);
+            reference
+                .retain(|header| header.src_port.min(header.dst_port) >= FIRST_UNPRIVILEGED_PORT);
         }
         let reference = thin_evenly(&reference, MAX_REFERENCE_COUNT);
         let dimensions = [
@@ -255,7 +268,10 @@ impl<'a> Vector<'a> {
         let known = payload.sort_values(reference);
         let is_known = |value| known.binary_search(&value).is_ok();
         match find_mode(payload.iter_values(&self.headers)) {
-            Some((count, value)) if count * 4 >= self.headers.len() * 3 && !is_known(value) => {
+            Some((count, value))
+                if count * 100 >= self.headers.len() * PARAMETERS.vectors.new_payload_percent
+                    && !is_known(value) =>
+            {
                 self.split_by(1, |header| payload.get_value(header).is_some_and(is_known))
             }
             _ => vec![self],
@@ -279,8 +295,11 @@ impl<'a> Vector<'a> {
             // Without a baseline, only their lengths tell a flood from the service that it imitates.
             return match (is_starting_up, has_random_lengths(&self.headers)) {
                 (false, _) if self.is_reply() => vec![self],
-                (false, _) => self.split_by(50, is_discovery_reply),
-                (true, false) => self.split_by(20, is_reflected),
+                (false, _) => self.split_by(
+                    PARAMETERS.vectors.discovery_split_percent,
+                    is_discovery_reply,
+                ),
+                (true, false) => self.split_by(PARAMETERS.vectors.min_part_percent, is_reflected),
                 (true, true) => {
                     let popular = find_popular_value(&self.headers, Field::Length, |_| true);
                     self.split_by(0, |header| header.get_value(Field::Length) == popular)
@@ -298,7 +317,9 @@ impl<'a> Vector<'a> {
             .into_iter()
             .fold(self.split_shared_client_port(), |parts, kind| {
                 let split_part = |part: Self| {
-                    part.split_by(25, |header| PacketKind::from_header(header) == kind)
+                    part.split_by(PARAMETERS.vectors.control_split_percent, |header| {
+                        PacketKind::from_header(header) == kind
+                    })
                 };
                 parts.into_iter().flat_map(split_part).collect()
             });
@@ -311,8 +332,13 @@ impl<'a> Vector<'a> {
                         && (find_defect(header).is_some()
                             || get_ttl_band(header) == HIGHEST_TTL_BAND)
                 };
-                let has_no_clients = get_percent(&part.headers, is_foreign_syn) >= 95;
-                let min_percent = if has_no_clients { 20 } else { 70 };
+                let has_no_clients =
+                    get_percent(&part.headers, is_foreign_syn) >= PARAMETERS.nearly_all_percent;
+                let min_percent = if has_no_clients {
+                    PARAMETERS.vectors.min_part_percent
+                } else {
+                    PARAMETERS.vectors.defect_split_percent
+                };
                 part.split_by(min_percent, |header| find_defect(header).is_some())
             })
             .collect()
@@ -443,8 +469,8 @@ pub(crate) fn split_services<'a>(headers: &Headers<'a>) -> Vec<Vector<'a>> {
             (Field::SrcPort, |header| {
                 is_reply(header)
                     || (header.protocol == protocol::UDP
-                        && header.dst_port < 1024
-                        && header.src_port >= 1024)
+                        && header.dst_port < FIRST_UNPRIVILEGED_PORT
+                        && header.src_port >= FIRST_UNPRIVILEGED_PORT)
             }),
             (Field::DstPort, |_| true),
             (Field::SrcPort, |_| true),
@@ -476,7 +502,7 @@ pub(crate) fn remove_popular_ports<'a>(
     };
     let ports = thin_evenly(services, 2048).into_iter().flat_map(list_ports);
     let mut popular = count_values(ports);
-    popular.retain(|(count, _)| *count > 2);
+    popular.retain(|(count, _)| *count > PARAMETERS.vectors.max_rare_port_count);
     let is_rare = |port| {
         popular
             .binary_search_by_key(&port, |entry| entry.1)
@@ -514,7 +540,7 @@ fn find_popular_value(
             .map(|header| header.src_addr),
     )
     .len()
-        >= 4;
+        >= PARAMETERS.min_host_count;
     let is_listed = field == Field::SrcPort
         && headers
             .iter()
@@ -526,9 +552,14 @@ fn find_popular_value(
         && headers
             .iter()
             .filter(has_value)
-            .all(|header| !is_reply(header) && header.dst_port < 1024);
-    let stands_out = (count * 8 >= headers.len() && !is_client_port)
-        || (has_many_sources && (is_listed || count >= 4 * median_count + 2));
+            .all(|header| !is_reply(header) && header.dst_port < FIRST_UNPRIVILEGED_PORT);
+    let stands_out = (count * PARAMETERS.vectors.popular_port_divisor >= headers.len()
+        && !is_client_port)
+        || (has_many_sources
+            && (is_listed
+                || count
+                    >= PARAMETERS.vectors.popular_ratio * median_count
+                        + PARAMETERS.vectors.popular_tolerance_count));
     // The ports of a sweep are each popular for a moment.
     let neighbors = headers
         .iter()
@@ -536,12 +567,13 @@ fn find_popular_value(
         .filter(|header| {
             header
                 .get_value(field)
-                .is_some_and(|other| other.abs_diff(value) < 16)
+                .is_some_and(|other| other.abs_diff(value) < PARAMETERS.vectors.sweep_distance)
         })
         .collect_vec();
-    let is_swept = count_values(neighbors.iter().map(|header| header.get_value(field))).len() >= 3
+    let is_swept = count_values(neighbors.iter().map(|header| header.get_value(field))).len()
+        >= PARAMETERS.min_swept_port_count
         && Dimension::Field(field).is_drifting(&neighbors);
-    (count >= 4 && stands_out && !is_swept).then_some(value)
+    (count >= PARAMETERS.vectors.min_popular_count && stands_out && !is_swept).then_some(value)
 }
 
 #[cfg(test)]
