@@ -10,8 +10,6 @@ define_parameters! {
         small_reply_sample: Ramp = Ramp(50, 100),
         /// A vector with few samples waits at most this long for more.
         max_counting_delay_ms: u64 = 200,
-        /// In a vote of the sites, a service's jitter is at most this many standard deviations.
-        vote_jitter_deviations: u64 = 2,
         /// A change in handshakes is measurable if their normal rate is less than this part of the excess.
         measurable_handshake_divisor: u64 = 200,
         /// Without a baseline, a vector has an onset if it is younger than this share of the site's samples.
@@ -26,7 +24,7 @@ define_parameters! {
         foreign_shape_percent: u64 = 50,
 
         // Onset and excess.
-        /// Traffic that was steady for this long, and then rose at once, is not one ramp.
+        /// Traffic of this age is no longer sudden.
         min_plateau_ms: u64 = 3000,
         /// A share or rate has risen at this multiple of its earlier value.
         rise_ratio: u64 = 2,

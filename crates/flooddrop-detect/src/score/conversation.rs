@@ -53,14 +53,7 @@ impl VectorSample<'_> {
                 > self.header_count()
                     + PARAMETERS.score.mismatched_segment_ratio * count_segments(kind, !has_data)
         };
-        // Proxies that download send few requests.
-        let has_requests = is_frequent(PacketKind::Push, true)
-            || (self.senders.is_address_pool()
-                && self
-                    .headers
-                    .iter()
-                    .any(|header| protocols::is_stream_data(header)));
-        if is_frequent(PacketKind::Ack, false) && has_requests {
+        if is_frequent(PacketKind::Ack, false) && is_frequent(PacketKind::Push, true) {
             100
         } else {
             self.measure_handshakes()

@@ -159,9 +159,7 @@ impl Score {
             self.has_any(&[Signal::UnrepeatedSources, Signal::UnroutableSources]);
         // Subscribers, and the small services of many addresses, receive packets at all ports too.
         let has_flooded_ports = self.has_any(&[Signal::PortScatter])
-            && (has_generated_field
-                || self.has_any(&[Signal::UnroutableSources, Signal::ImpossibleTtl])
-                || sample.has_uniform_destinations());
+            && (has_generated_field || sample.has_uniform_destinations());
         if self.has_any(&[
             Signal::NoConnection,
             Signal::Malformed,

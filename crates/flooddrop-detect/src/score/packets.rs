@@ -1,7 +1,5 @@
 //! The signals of connection state and protocol.
 
-use std::collections::HashMap;
-
 use flooddrop_core::{Connection, Field, Fragment, PacketHeader, protocol};
 
 use itertools::Itertools;
@@ -487,10 +485,11 @@ impl VectorSample<'_> {
         {
             return false;
         }
-        let mut repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
-        if self.keeps_destination_ports() {
-            repeat_count += self.count_other_source_ports();
-        } else if self.stream_data <= PARAMETERS.majority_percent && !self.has_short_packets() {
+        let repeat_count: usize = counts.iter().map(|(count, _)| count - 1).sum();
+        if !self.keeps_destination_ports()
+            && self.stream_data <= PARAMETERS.majority_percent
+            && !self.has_short_packets()
+        {
             return false;
         }
         repeat_count
@@ -506,22 +505,6 @@ impl VectorSample<'_> {
         let flow_count = count_values(flows).len();
         flow_count - source_count
             <= PARAMETERS.score.port_change_ratio * (self.headers.len() - flow_count + 1)
-    }
-
-    /// Counts the source ports from which hosts outside the vector send to its destination sockets,
-    /// at most one for each socket.
-    fn count_other_source_ports(&self) -> usize {
-        let get_socket =
-            |header: &PacketHeader| (header.dst_addr, header.protocol, header.dst_port);
-        let others: HashMap<_, _> = (self.shared.iter())
-            .filter(|header| !self.senders.has_source(header) && !protocols::is_reply(header))
-            .filter(|header| !(self.vector.is_reply() && self.vector.shares_service(header)))
-            .map(|header| (get_socket(header), header.src_port))
-            .collect();
-        (self.senders.sources.iter())
-            .filter_map(|header| others.get(&get_socket(header)))
-            .unique()
-            .count()
     }
 
     /// Returns whether hosts with one source port are players or peers.

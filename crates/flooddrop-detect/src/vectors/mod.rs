@@ -246,15 +246,6 @@ impl<'a> Vector<'a> {
         ]
         .concat();
         let labels = label_new_headers(&self.headers, &reference, &dimensions);
-        // A service has a range of ports. Packets on all ports are the flood, even where they resemble it.
-        let known = std::iter::zip(&self.headers, &labels).filter(|(_, is_new)| !**is_new);
-        let ports = (known.map(|(header, _)| header.dst_port).sorted()).collect_vec();
-        let middle = &ports[ports.len() / 8..ports.len() - ports.len() / 8];
-        if self.has_scattered_ports()
-            && matches!(middle, [first, .., last] if last - first > 32_768)
-        {
-            return vec![self];
-        }
         self.split_by_labels(&labels, 1)
             .into_iter()
             .flat_map(|part| part.split_known_payloads(&reference))
@@ -274,16 +265,6 @@ impl<'a> Vector<'a> {
             {
                 self.split_by(1, |header| payload.get_value(header).is_some_and(is_known))
             }
-            _ => vec![self],
-        }
-    }
-
-    /// Separates a source port that many hosts share. Floods together could pass for a conversation.
-    fn split_shared_client_port(self) -> Vec<Self> {
-        let flows =
-            count_values((self.headers.iter()).map(|header| (header.src_port, header.src_addr)));
-        match find_mode(flows.into_iter().map(|(_, (port, _))| port)) {
-            Some((64.., port)) => self.split_by(20, |header| header.src_port == port),
             _ => vec![self],
         }
     }
@@ -313,16 +294,14 @@ impl<'a> Vector<'a> {
             PacketKind::Reset,
             PacketKind::Fin,
         ];
-        let parts = kinds
-            .into_iter()
-            .fold(self.split_shared_client_port(), |parts, kind| {
-                let split_part = |part: Self| {
-                    part.split_by(PARAMETERS.vectors.control_split_percent, |header| {
-                        PacketKind::from_header(header) == kind
-                    })
-                };
-                parts.into_iter().flat_map(split_part).collect()
-            });
+        let parts = kinds.into_iter().fold(vec![self], |parts, kind| {
+            let split_part = |part: Self| {
+                part.split_by(PARAMETERS.vectors.control_split_percent, |header| {
+                    PacketKind::from_header(header) == kind
+                })
+            };
+            parts.into_iter().flat_map(split_part).collect()
+        });
         parts
             .into_iter()
             .flat_map(|part| {

@@ -5,7 +5,6 @@ mod past;
 use flooddrop_core::Field;
 
 use super::{CountedCandidate, find_onset};
-use crate::candidate::Mitigation;
 use crate::history::{MIN_BASELINE_MS, SEGMENT_COUNT, SegmentCounts};
 use crate::parameters::PARAMETERS;
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW, WINDOWS_MS, WindowRates};
@@ -32,27 +31,12 @@ impl CountedCandidate<'_> {
         let current = service[onset_window.unwrap_or(SECOND_WINDOW)];
         let sample_count = current.sample_count;
         let deviation_pps = scale_count(current.packets, sample_count.isqrt(), sample_count);
-        // A worldwide surge may be far smaller than a service's jitter at each site. In a vote of the
-        // sites, jitter only costs the votes of some.
-        let keys = &self.query.keys;
-        let is_vote = !keys.is_empty()
-            && keys.iter().all(|key| !key.confirmation.has_site_rule)
-            && self.candidate.mitigation != Mitigation::Challenge;
-        let max_jitter_pps = if is_vote {
-            deviation_pps.saturating_mul(PARAMETERS.verdict.vote_jitter_deviations)
-        } else {
-            u64::MAX
-        };
         let get_change = |earlier_pps: u64| {
             let jitter_pps = scale_count(earlier_pps, PARAMETERS.jitter_percent, 100);
-            let has_risen = current.packets > earlier_pps;
+
             (current.packets.abs_diff(earlier_pps))
                 .saturating_sub(deviation_pps)
-                .saturating_sub(if has_risen {
-                    jitter_pps.min(max_jitter_pps)
-                } else {
-                    jitter_pps
-                })
+                .saturating_sub(jitter_pps)
         };
         let Some(window) = onset_window else {
             let onset = find_onset(baseline, self.site_baseline).unwrap_or(SEGMENT_COUNT);
@@ -120,13 +104,9 @@ impl CountedCandidate<'_> {
     pub(crate) fn complete_score(&self) -> Score {
         let mut score = self.candidate.score;
 
-        // Without a baseline, the victim's other connections need not belong to bare segments.
-        let is_uncertain = self.query.is_starting_up
-            && self.candidate.mix_class == MixClass::Other
-            && score.get_strength(Signal::OneSided) > PARAMETERS.majority_percent;
         score.set_strength(
             Signal::MixChange,
-            (self.measure_mix_change() >> u8::from(is_uncertain))
+            self.measure_mix_change()
                 .max(score.get_strength(Signal::MixChange)),
         );
         score.weaken_signal(

@@ -13,7 +13,7 @@ use crate::parameters::PARAMETERS;
 use crate::prefix_set::PrefixSet;
 use crate::protocols::is_from_amplifier;
 use crate::query::{CandidateTally, Query, Tally};
-use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW};
+use crate::recent::SECOND_WINDOW;
 use crate::rules::NewRule;
 use crate::score::Signal;
 use crate::summary::Summary;
@@ -114,18 +114,7 @@ impl CountedCandidate<'_> {
         let Some(onset) = find_onset(matched, self.site_baseline) else {
             return SEGMENT_COUNT;
         };
-        let since_onset = onset..SEGMENT_COUNT;
-        let earlier_pps = scale_count(
-            self.site_pps,
-            matched.sum_segments(since_onset.clone()),
-            self.site_baseline.sum_segments(since_onset),
-        );
-        let [current, retained] =
-            [1, RETAINED_WINDOW].map(|window| self.counts.matched.0[window].packets);
-        if ages[onset] > PARAMETERS.max_ramp_ms
-            || (ages[onset] >= PARAMETERS.verdict.min_plateau_ms
-                && current / PARAMETERS.verdict.jump_ratio > earlier_pps.max(retained))
-        {
+        if ages[onset] > PARAMETERS.max_ramp_ms {
             return SEGMENT_COUNT;
         }
         // A ramp begins before it is significant.
@@ -154,14 +143,10 @@ impl CountedCandidate<'_> {
             score if score.has_invalid_packets() => PARAMETERS.verdict.forget_invalid_percent,
             _ => PARAMETERS.rule_load_percent,
         };
-        let is_large = |window| {
-            thresholds.get_load_percent(self.get_excess(window), &self.candidate.get_victim())
-                >= min_load_percent
-        };
-        // A burst may have ended before the first mining.
-        let was_large = self.candidate.score.has_direct_evidence() && is_large(RETAINED_WINDOW);
+        let load_percent = thresholds
+            .get_load_percent(self.get_excess(SECOND_WINDOW), &self.candidate.get_victim());
         self.complete_score().is_flood()
-            && (!self.query.is_starting_up || is_large(SECOND_WINDOW) || was_large)
+            && (!self.query.is_starting_up || load_percent >= min_load_percent)
     }
 
     /// Returns how long ago the vector began, or 0 if the history does not show it.
@@ -276,8 +261,6 @@ impl CountedCandidate<'_> {
                 && self.shares_attack(other)
                 && other.candidate.mitigation != Mitigation::Challenge
                 && (other.complete_score().is_flood() || self.has_later_fragments_in(other))
-                // A vector that matches the baseline may be a crowd, so it lends its rate only to plain floods.
-                && (!other.exceeds_budget() || candidate.score.has_direct_evidence())
         };
         let mitigate = |action| {
             let related: Vec<_> = all.iter().filter(is_related).collect();
