@@ -74,9 +74,12 @@ impl Match {
     /// Returns the conditions on numeric fields, in the order of [`Field::ALL`].
     #[inline]
     pub fn iter_ranges(&self) -> impl Iterator<Item = (Field, ValueRange)> {
-        Field::ALL
-            .into_iter()
-            .filter_map(|field| Some((field, self.get_range(field)?)))
+        let mut remaining_mask = self.field_mask;
+        std::iter::from_fn(move || {
+            let index = remaining_mask.trailing_zeros() as usize;
+            remaining_mask &= remaining_mask.wrapping_sub(1);
+            Some((*Field::ALL.get(index)?, self.ranges[index]))
+        })
     }
 
     /// Returns the exact conditions on the destination and the source.

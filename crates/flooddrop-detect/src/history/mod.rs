@@ -202,8 +202,11 @@ impl History {
     }
 
     fn retain_entries(&mut self, is_kept: impl FnMut(&HistoryEntry) -> bool) {
+        let previous_count = self.entries.len();
         self.entries.retain(is_kept);
-        (self.ages_ms, self.normal_total) = Default::default();
+        if self.entries.len() < previous_count {
+            (self.ages_ms, self.normal_total) = Default::default();
+        }
     }
 
     /// Merges in place from the end, because a stable sort would allocate another megabyte.
