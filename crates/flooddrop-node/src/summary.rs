@@ -155,6 +155,10 @@ pub(crate) struct SiteSummary {
 }
 
 impl MergeableSummary for SiteSummary {
+    fn get_first_recipient(&self) -> Option<ServerId> {
+        self.traffic.get_first_recipient()
+    }
+
     fn merge(&mut self, other: &Self) {
         self.traffic.merge(&other.traffic);
         if let Some(upstream) = &other.upstream {

@@ -153,6 +153,10 @@ impl Transport {
         self.send_message(recipient, &Message::Membership(message));
     }
 
+    pub(crate) fn count_transmits(&self) -> usize {
+        self.transmits.len()
+    }
+
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
         self.transmits.pop_front()
     }

@@ -34,6 +34,8 @@ pub(crate) struct Merge {
     pub(crate) contributors: Vec<ServerId>,
     pub(crate) schedule: Schedule,
     pub(crate) encoded_summary: Vec<u8>,
+    /// See [`MergeableSummary::get_first_recipient`]. Only the server that has merged knows it.
+    pub(crate) first_recipient: Option<ServerId>,
 }
 
 impl<S: MergeableSummary> Context<S> {
@@ -157,6 +159,7 @@ impl<S: MergeableSummary> Context<S> {
                 .compute_schedule(self.count_round_datagrams(&encoded_summary)),
             contributors,
             encoded_summary,
+            first_recipient: merged.get_first_recipient(),
         })
     }
 

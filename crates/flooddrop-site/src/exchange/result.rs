@@ -42,6 +42,7 @@ impl RoundResult {
             schedule,
             contributors: contributors.to_vec(),
             encoded_summary: summary.to_vec(),
+            first_recipient: None,
         })
     }
 

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::rank_servers;
-use flooddrop_site::ExchangeKind;
+use flooddrop_site::{ExchangeKind, RoundTrigger};
 use rand::RngExt;
 
 use crate::simulation::{ATTACK_SIZES, Simulation, get_server_id};
@@ -144,5 +144,30 @@ fn site_recovers_from_random_faults() {
         }
         simulation.run_for(2000);
         assert_site_size(&simulation.servers, 10);
+    }
+}
+
+#[test]
+fn only_an_onset_round_postpones_the_next_onset_round() {
+    for (trigger, expected) in [(RoundTrigger::Onset, true), (RoundTrigger::Query, false)] {
+        let mut simulation = Simulation::start(ExchangeKind::Combiner, 6, 1);
+        while simulation.servers[0].deliveries.is_empty() || simulation.now.as_millis() < 1100 {
+            simulation.run_for(1);
+        }
+        simulation.run_for(5);
+        for server in &mut simulation.servers {
+            server.postpones_rounds = true;
+        }
+        let now = simulation.now;
+        let site = simulation.servers[0].site.as_mut().unwrap();
+        assert!(site.request_round(now, trigger));
+        simulation.wake_server(0);
+        simulation.run_for(10);
+        for server in simulation.running_servers() {
+            let time = server.site.as_ref().unwrap().get_earliest_onset_time();
+            let end_time = server.deliveries[0].time;
+            assert_eq!(time > end_time, expected, "{trigger:?}");
+            assert!(time <= end_time + Duration::from_millis(36));
+        }
     }
 }
