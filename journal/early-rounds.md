@@ -46,6 +46,35 @@ Every median is above that of the shorter runs, and 300x is slower than 50x. Nei
   first, and the query is counted again. The combiner's 3 ms wait is also shorter than a round of full samples.
 - `forget_flood` scans the history before the rule is applied (about 0.5 ms), and each server counts for about as long.
 
+### Waiting for the miner
+
+The debug logs of each round showed what that inference had missed: **mining takes 15 ms on real agents, and up to 90**, against the 12 ms that peers waited for it. Their next onset round
+then lacked the miner, a second server mined, and the count was repeated. Peers now wait eight durations of the onset round, up to 36 ms.
+
+The same site on an idle 32-core VM, with 15 floods of each size per run, three runs of each version, alternately. A cell is the median of the runs' medians, in ms, as before / after.
+The second version was a prototype with a fixed 36 ms, and one of its runs shared no headers in the counting round. It also sent each result to the miner first, sent an announcement before
+counting, selected headers without sorting, and searched only the victim's samples in `forget_flood`, which is not in the product. Those are each about 1 ms (estimated), and were not measured alone.
+
+| stage | 5x | 50x | 300x | floor, computed |
+| --- | --- | --- | --- | --- |
+| Until the round whose headers are mined opens | 9.9 / 18.5 | 2.0 / 4.5 | 1.3 / 2.7 | 9, 0.9 and 0.2 |
+| That round, until the miner starts | 3.9 / 3.8 | 5.3 / 4.8 | 6.1 / 4.7 | 0.8 |
+| Mining, until the miner's next round | 13.9 / 15.8 | 12.5 / 14.5 | 15.7 / 14.4 | 2 |
+| Until the verdict, with any further attempts | 21.0 / 7.2 | 10.9 / 5.5 | 24.8 / 8.8 | 2 with the next row |
+| Until the slowest server drops | 2.3 / 3.4 | 2.1 / 1.8 | 2.6 / 2.6 | |
+| **In all** | **56 / 50** | **47 / 34** | **53 / 33** | **14, 6 and 5** |
+| Range of the runs' medians, before; after | 51-58; 48-52 | 37-57; 29-37 | 51-61; 31-37 | |
+| Rounds | 4 / 3 | 3 / 3 | 4 / 2 | 2 |
+
+A control thread waited 0.13 to 0.16 ms for a core per wake-up, in both. The prototype also waited after periodic rounds, which delayed floods behind the mining of false alarms; the product does not.
+In 6 of the 9 series before and 4 of 9 after, a flood of 300 ms was never dropped. Those that were printed had random UDP ports at 5x, each behind repeated minings of 85 ms, or DNS replies at 300x. Neither was traced.
+
+**Mining is what stands in the way.** The pool holds 250 to 1,200 headers, of which a round adds about 190. The others are legitimate packets to earlier victims, which are the site's busiest addresses here.
+They form up to seven vectors, each with its own decision tree and fitted match. They also count as a lasting anomaly, which turns off dense samples and the thinned baseline.
+
+**Mining only the last 40 ms of a burst failed** ([patch](latest-window.patch)). In virtual time most floods were then mined in 2 to 16 ms of CPU. On real agents most minings still had 300 to 600 headers, the
+medians were 47-51, 41-43 and 30-39 ms against 42, 43 and 41 without it, and the case sets had four more runs with a miss.
+
 ## In virtual time
 
 Computing takes no time there, and packets came every 1 ms. Median (worst) ms of 20 floods of the benchmark's vectors, or 40 pulses, from builds during tuning.
