@@ -53,7 +53,7 @@ then lacked the miner, a second server mined, and the count was repeated. Peers 
 
 The same site on an idle 32-core VM, with 15 floods of each size per run, three runs of each version, alternately. A cell is the median of the runs' medians, in ms, as before / after.
 The second version was a prototype with a fixed 36 ms, and one of its runs shared no headers in the counting round. It also sent each result to the miner first, sent an announcement before
-counting, selected headers without sorting, and searched only the victim's samples in `forget_flood`, which is not in the product. Those are each about 1 ms (estimated), and were not measured alone.
+counting, selected headers without sorting, and searched only the victim's samples in `forget_flood`. Those are each about 1 ms (estimated), and were not measured alone.
 
 | stage | 5x | 50x | 300x | floor, computed |
 | --- | --- | --- | --- | --- |

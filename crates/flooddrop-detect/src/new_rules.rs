@@ -52,6 +52,10 @@ impl NewRuleIndex {
         self.prefix_lengths = self.rules.keys().map(Prefix::length).collect();
     }
 
+    pub(crate) fn list_destinations(&self) -> Vec<Prefix> {
+        self.rules.keys().copied().collect()
+    }
+
     #[inline]
     pub(crate) fn matches(&self, header: &PacketHeader) -> bool {
         let prefixes = self

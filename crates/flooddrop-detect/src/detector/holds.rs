@@ -154,8 +154,12 @@ impl Detector {
             // rest would count as collateral once a server that missed this verdict asks again.
             if !is_held && let onset_age_ms @ 1.. = counted.get_onset_age_ms() {
                 let selector = &counted.candidate.selector;
-                (self.samples)
-                    .forget_flood(round.now, onset_age_ms, |header| selector.matches(header));
+                (self.samples).forget_flood(
+                    round.now,
+                    onset_age_ms,
+                    &selector.destinations,
+                    |header| selector.matches(header),
+                );
             }
             let Some(rule) = round.rules.get_rule(id) else {
                 continue;

@@ -334,6 +334,29 @@ impl History {
         self.pending.retain(|entry| !is_flood(entry));
     }
 
+    /// Like [`Self::remove_samples`], if `is_flood` holds only at `destinations`. A new flood has no
+    /// indexed sample yet, so this then reads a small part of the history.
+    pub(crate) fn remove_samples_at(
+        &mut self,
+        destinations: &[Prefix],
+        is_flood: impl Fn(&HistoryEntry) -> bool,
+    ) {
+        let mut ranges: Vec<_> = (destinations.iter())
+            .map(|prefix| self.find_destination(prefix))
+            .filter(|range| self.entries[range.clone()].iter().any(&is_flood))
+            .collect();
+        ranges.sort_unstable_by_key(|range| std::cmp::Reverse(range.start));
+        if !ranges.is_empty() {
+            let mut indexes = 0..;
+            self.retain_entries(|entry| {
+                let index = indexes.next().unwrap_or(usize::MAX);
+                while ranges.pop_if(|range| range.end <= index).is_some() {}
+                !(ranges.last().is_some_and(|range| range.contains(&index)) && is_flood(entry))
+            });
+        }
+        self.pending.retain(|entry| !is_flood(entry));
+    }
+
     /// Encodes a subset of the normal samples, and `site_rate`.
     pub(crate) fn export_samples(&self, now: MonotonicTime, site_rate: SiteRate) -> Vec<u8> {
         let samples = (self.entries.iter())
@@ -411,6 +434,40 @@ mod tests {
 
     use super::*;
     use crate::fixtures::draw_headers;
+
+    #[test]
+    fn removal_at_nested_destinations_equals_a_full_scan() {
+        let destinations: [Prefix; 4] = [
+            "198.18.1.128/25",
+            "198.18.3.0/26",
+            "198.18.1.0/24",
+            "192.0.2.1",
+        ]
+        .map(|prefix| prefix.parse().unwrap());
+        let is_flood = |entry: &HistoryEntry| {
+            let header = &entry.header;
+            header.src_port.is_multiple_of(2)
+                && (destinations.iter()).any(|it| it.contains(header.family(), header.dst_addr))
+        };
+        let headers = draw_headers(1000, "protocol = 'udp'; dst_addr = '198.18.0.0/22'");
+        let [partial, full] = [true, false].map(|is_partial| {
+            let (mut history, now) = (History::default(), MonotonicTime::from_millis(1000));
+            for (index, header) in headers.iter().enumerate() {
+                history.add_sample(now, header, 1, false);
+                if index == 800 {
+                    history.update_index(now, &mut SmallRng::seed_from_u64(1));
+                }
+            }
+            if is_partial {
+                history.remove_samples_at(&destinations, is_flood);
+            } else {
+                history.remove_samples(is_flood);
+            }
+            let entries = history.entries.iter().chain(&history.pending);
+            entries.map(|entry| entry.header).collect::<Vec<_>>()
+        });
+        assert!(partial == full && (800..900).contains(&full.len()));
+    }
 
     #[test]
     fn history_is_bounded_indexed_and_uniform_in_time() {

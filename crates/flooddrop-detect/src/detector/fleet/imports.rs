@@ -206,8 +206,12 @@ impl Detector {
             }
         }
         let matches = |header: &_| candidate.selector.matches(header);
-        self.samples
-            .forget_flood(now, counted.get_onset_age_ms(), matches);
+        self.samples.forget_flood(
+            now,
+            counted.get_onset_age_ms(),
+            &candidate.selector.destinations,
+            matches,
+        );
         self.pool.remove_counterexamples(matches);
         Some(action)
     }
