@@ -60,6 +60,9 @@ Not built:
 - **Rounds of 100 ms once every attack is mitigated.** That should halve the cost of a lasting attack. It is safe only from 2.5 s after a rule, when alarms cover that service again,
   and the benchmark starts a flood every 3 s.
 
+`scenarios/scale/test-fleet-2gpps.toml` still failed 3 of 3 runs on a 32-core VM that ran nothing else, with late revisions in all, late floods in one and failed writes in two.
+Each run used about 2,000 s of CPU, and the VM's cores waited 24 to 190 s for the host's.
+
 ## Group commit
 
 A batch that only renews or expires drop rules waits until 450 ms after the last commit. Any other step ends the wait. The order of sync, mark and filter is unchanged, so the reboot rule is too.
