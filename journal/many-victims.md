@@ -54,8 +54,8 @@ No run exceeded a collateral limit.
 | 1,000 customers | 0.9 to 1.5%, 496; 1,000 rules, once 1,448 | Worst 550 to 1,057 ms; 1,000 rules |
 | 400 addresses in a /8 | 0.3%, 60 | 164 ms |
 | 78 victims of 12 vectors | 0.4 to 0.8%, 131 | 103 ms |
-| 42 floods below every site's threshold | 11 to 13%, 2,170 | Worst 2,453 ms; **3,215** and **3,737** with all cores busy |
-| A vector that hops every 100 ms | 4.5 to 5.6% | 5.3%; **10.8** and **12.7%** with busy cores |
+| 42 floods below every site's threshold | 11 to 13%, 2,170 | Worst 2,453, **3,215**, **3,737** and **3,790** ms; the last had idle cores, and was not traced |
+| A vector that hops every 100 ms | 4.5 to 5.6% | 5.3 and 5.9%; **10.8** and **12.7%** with busy cores |
 | Stepping fields | 0.2%, 345: the first step is at 333 ms | 376 ms |
 
 The two late runs of 100 attacks had every core busy for over half of the time, and the first for 17%. No idle machine was available.
