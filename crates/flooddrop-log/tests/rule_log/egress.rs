@@ -160,6 +160,15 @@ fn overload_of_creations_delays_no_urgent_write_and_ends_with_its_cause() {
 }
 
 #[test]
+fn an_overload_does_not_start_with_the_budget_of_an_earlier_faster_link() {
+    let mut loaded = LoadedFleet::start(1000.0);
+    (loaded.fleet.execute_operation(0, build_import(100_000))).unwrap();
+    loaded.fleet.network.egress_bytes_per_s = Some(20.0 * 125_000.0);
+    loaded.fleet.run_for(Duration::from_secs(8));
+    check_overload(loaded, build_create);
+}
+
+#[test]
 fn a_congested_stream_is_noticed_although_raft_has_priority() {
     let mut loaded = LoadedFleet::start(20.0);
     loaded.fleet.has_raft_priority = true;
