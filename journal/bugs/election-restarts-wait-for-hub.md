@@ -8,5 +8,6 @@
 
 **Test.** `an_election_does_not_restart_the_wait_for_a_hub`.
 
-**Still open.** If all hubs and reserve sites have lost the log but still answer, a restarted site takes their old changes, and those restart the wait too: up to 5.5 s in virtual time
-(`known_bug_an_old_snapshot_restarts_the_wait_for_a_hub`). Ignoring data from a hub that is not current fixed most of it, but sent further streams to an overloaded leader.
+**A second case.** If all hubs and reserve sites had lost the log but still answered, a restarted site took their old changes, and those restarted the wait too: up to 5.5 s in virtual time.
+Ignoring data from a hub that is not current fixed most of it, but sent further streams to an overloaded leader. A hub now says whether its site reaches any source, and only then does its data
+end the wait: 4.1 s (`an_old_snapshot_does_not_restart_the_wait_for_a_hub`).
