@@ -78,3 +78,5 @@ Storing port ranges in the index would have helped only ports, and stayed linear
 - **Damping growth by the slower of two samples.** It gained 50 ms in one of four runs, and any jitter would stop growth.
 - **A cap on changes per second.** It would hide the benchmark's shortage of cores, and lower the throughput of real fleets.
 - **A shorter lease.** Not tried. It needs ten minutes of full load without an election.
+
+[rule-path-feedback.md](rule-path-feedback.md) has the later changes to the growth, the floor and the packets.

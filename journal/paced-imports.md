@@ -49,3 +49,5 @@ of the 9 s that a request has. At 20 Mbit/s, 141 of the 305 parts of 100,000 arr
 The commit is short on the wire, but not in CPU time. For 100,000 rules a replica took 70 ms for an import, 115 ms for a new feed, 220 ms to remove it and 310 ms to move every expiry,
 on a busy 32-core VM and before the hash map. Each relay on the way then applies the batch before it passes it on. An urgent change that falls into that time waits.
 Passing a verified batch on first would make those waits overlap. Building rules and indexes as the parts arrive would shorten the replica's share.
+
+[rule-path-feedback.md](rule-path-feedback.md#imports) has the later changes to the upload's speed.
