@@ -64,4 +64,41 @@ The rest is the budget's start: a larger first burst would delay urgent writes o
 | A silent hub is replaced by subscribing to the next, without asking first | 902 to 552 ms in virtual time |
 | A slow source is left in a short record | Found by running the slow-link tests at level 4: a site stayed on 20 kB/s for a whole import |
 
-RESULTS
+## Measured
+
+`benchmarks/run rule-log-overload` on an otherwise idle 32-core VM, with faults of 4 to 10 s. Each figure is one run, in ms, and the runs are from three successive versions of this work.
+A star marks a run in whose group of trials the VM waited about 400 core-s for its host; the others waited 0 to 35.
+
+| Trial | Target | Before, d4681d0 | After |
+| --- | --: | --- | --- |
+| Steady, p99 | 700 | | 633* |
+| The leader is killed, worst | 2,600 | 2,640; 1.7% of routine writes refused | 1,601; none |
+| Half of a site, worst | 1,200 | 1,244 | 1,132 |
+| All hubs, worst | 5,000 | 2,967 | 2,832 |
+| A region without the leader, on the map, worst | 2,500 | | 619 |
+| 1,000 sites, p99 | 700 | | **737**; none refused |
+| Empty disks | 4,000 | | 3,992 |
+| Tenfold overload, p99 | 700 | | **764, 770, 795**; normal after at most 953 |
+| The same on 20 Mbit/s and 10,000 packets/s, p99; normal after | 700; 5,000 | 10,138; never, with two elections | **2,055**; 4,319. **2,396; not within 7 s*** |
+| Import of 100,000, p99 | 700 | 6,683 | **3,704, 7,411, 6,847*** |
+| Two cores for 7 s: normal after; routine writes that got 503 | 5,000 | 4,511; 13% | 2,175; 1% |
+| Reconnection | 3,000 | | **5,730*** |
+
+## Where the time goes
+
+The median new flood in `steady`. The limit is 400 ms, or 500 through a hub.
+
+| Phase | Ends at, ms | What the machines do |
+| --- | --: | --- |
+| The first hub has the rule | 418 | Four emulated delays, and 18 ms for a batch, fsync and processing |
+| Half of the servers | 533 | A fifth delay, and two relays |
+| 90%; the last | 542; 549 | Verify and apply it on shared cores |
+
+The sites use 8 of the 32 cores, the leader 0.65, and its link is 3% busy.
+
+## What stands in the way
+
+- **The import's commit.** All 1,200 subscribers expand 100,000 rules at once on 32 cores, which took 3 to 7 s. During the upload, urgent writes take at most 1.0 s.
+  With 24 subscribers on a busy VM the whole import's p99 was 934 ms. Each relay still applies a batch before it passes it on.
+- **Tenfold overload** is slow only while the sites use 16 to 20 cores. The budget takes that for noise, and it aims at 40 ms of delay where the target leaves 60.
+- **The first two seconds of an overload on 20 Mbit/s.** Sites gather their requests only once 32 are pending, and until then the acknowledgements overflow the link.
