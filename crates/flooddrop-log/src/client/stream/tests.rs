@@ -208,13 +208,15 @@ fn a_relay_cannot_report_a_withdrawal_as_saved() {
         ..Operation::Withdraw(RuleId::Global(1)).into()
     };
     subscriber.client.submit(subscriber.now, request);
-    let command = std::iter::from_fn(|| subscriber.client.poll_link_command()).last();
-    let Some(LinkCommand::Send(_, frame)) = command else {
-        panic!("expected a frame")
+    let find_request = |command| match command {
+        LinkCommand::Send(_, frame) => match decode(&frame) {
+            Ok(SubscriberMessage::Request(request)) => Some(request),
+            _ => None,
+        },
+        _ => None,
     };
-    let Ok(SubscriberMessage::Request(request)) = decode(&frame) else {
-        panic!("expected a request")
-    };
+    let mut commands = std::iter::from_fn(|| subscriber.client.poll_link_command());
+    let request = commands.find_map(find_request).expect("expected a request");
     let cursor = subscriber.client.state().cursor();
     for (token, expected) in [("other token", REFUSED), ("token", Ok(()))] {
         let mut message = ReplyMessage {
