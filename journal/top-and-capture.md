@@ -57,7 +57,7 @@ With a matching flood, five estimates of 8.4 million packets were within 1.1%, f
   An idle capture now writes an empty block every 2 s.
 - A server first sent at most 10 MB/s, less than its tap takes of full-size frames. A capture of 100,000 lost 26,540 more to its own buffer.
 - An exporter's samples count when they arrive. With batches every 1 s, 7 measurements of 1 s were within 0.2%; with batches every 0.7 s they were 30% low or 40% high.
-  The detector's pacer would smooth that, but it does not carry the bytes.
+  The detector's pacer would smooth that, but it does not carry the bytes. [Each exporter now has its own duration](bugs/top-rate-skewed-by-batches.md).
 
 ## Open
 

@@ -8,7 +8,8 @@ use domain::base::{Message, name};
 use flooddrop_core::{PacketHeader, protocol};
 use serde::{Deserialize, Serialize};
 
-const DNS_PORT: u16 = 53;
+/// The port of DNS over UDP and TCP.
+pub const DNS_PORT: u16 = 53;
 /// Over TCP, its length precedes each message (RFC 1035, 4.2.2).
 const TCP_LENGTH_BYTES: usize = 2;
 

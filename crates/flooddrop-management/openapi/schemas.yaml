@@ -691,7 +691,7 @@ TopRequest:
       maxItems: 6
       uniqueItems: true
       default: [dst_addr, protocol, dst_port]
-      description: dns_name needs an operator's token without prefixes
+      description: dns_name and payload_prefix need an operator's token without prefixes
       items: { enum: [dst_addr, src_addr, src_prefix, protocol, src_port, dst_port, length, ttl, tcp_window, icmp_type, icmp_code, fragment, payload_prefix, tcp_flags, connection, dns_name] }
     limit: { type: [integer, "null"], minimum: 1, maximum: 200, default: 20 }
     duration_ms: { type: [integer, "null"], minimum: 100, maximum: 10000, default: 1000 }

@@ -13,6 +13,7 @@ mod control_client;
 mod counters;
 mod enforcer;
 mod error;
+mod exporter_batches;
 #[cfg(test)]
 mod fixtures;
 mod onset_monitor;
@@ -32,6 +33,7 @@ pub use control::ControlOutputs;
 pub use control_client::{ControlClient, ControlStopped};
 pub use counters::{AtomicCounter, AtomicCounters, Counters};
 pub use error::{AgentError, bind_address};
+pub use exporter_batches::{BatchSpans, ExporterId, MAX_BATCH_INTERVAL};
 pub use runtime::{AgentRuntime, build_executor};
 pub use server_alerts::list_alerts;
 pub use sources::{SourceKind, SourceRegistry, SourceStatus};

@@ -17,6 +17,7 @@ use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 
 use crate::context::AgentContext;
+use crate::exporter_batches::{ArrivalTimes, BatchSpans, ExporterId};
 
 /// For each tap. It is the size of a tap's ring buffer in the kernel.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -50,8 +51,8 @@ impl TapPurpose {
 pub(crate) enum PacketOrigin {
     Worker,
     /// An exporter on this host, which may see the same packets as the data plane.
-    LocalExporter,
-    RemoteExporter,
+    LocalExporter(ExporterId),
+    RemoteExporter(ExporterId),
 }
 
 /// What a source says about one packet.
@@ -66,6 +67,7 @@ struct QueuedPackets {
     packets: Vec<(PacketOrigin, TappedPacket)>,
     byte_count: usize,
     lost_count: u64,
+    spans: BatchSpans,
 }
 
 struct TapQueue {
@@ -109,6 +111,7 @@ fn draw_gap(exponent: u64) -> usize {
 pub(crate) struct TapRegistry {
     has_open_tap: AtomicBool,
     queues: RwLock<Vec<Arc<TapQueue>>>,
+    arrivals: Mutex<ArrivalTimes>,
 }
 
 impl TapRegistry {
@@ -139,6 +142,16 @@ impl TapRegistry {
         let mut queues = self.queues.write();
         queues.retain(|other| !Arc::ptr_eq(other, queue));
         self.has_open_tap.store(!queues.is_empty(), Relaxed);
+    }
+
+    /// Records the arrival of a datagram with samples, after any offer of them.
+    pub(crate) fn record_datagram(&self, now: Instant, exporter: ExporterId, is_offered: bool) {
+        self.arrivals.lock().record_datagram(now, exporter);
+        if is_offered {
+            for queue in self.queues.read().iter() {
+                queue.queued.lock().spans.record_datagram(now, exporter);
+            }
+        }
     }
 
     /// Offers the packets at the indices below `packet_count`. It asks only for those that it draws.
@@ -185,6 +198,8 @@ pub struct ServerTap {
     drained_at: Instant,
     /// Those of the data plane's packets. A local exporter's packets to them are duplicates.
     destinations: HashSet<u128>,
+    /// As of the latest [`Self::drain_packets`].
+    spans: BatchSpans,
 }
 
 impl ServerTap {
@@ -200,11 +215,21 @@ impl ServerTap {
             kernel_tap: None,
             drained_at: Instant::now(),
             destinations: HashSet::default(),
+            spans: BatchSpans::default(),
         };
         tap.kernel_tap = tap.context.data_plane.open_tap(&tap.queue.options)?;
         // Every source starts now, although the kernel's tap took some time to open.
-        *tap.queue.queued.lock() = QueuedPackets::default();
+        let spans = BatchSpans::new(Instant::now(), &tap.context.taps.arrivals.lock());
+        *tap.queue.queued.lock() = QueuedPackets {
+            spans,
+            ..QueuedPackets::default()
+        };
         Ok(tap)
+    }
+
+    /// Returns the times that the exporters' drained packets stand for.
+    pub const fn get_spans(&self) -> &BatchSpans {
+        &self.spans
     }
 
     fn record_destination(&mut self, packet: &TappedPacket) {
@@ -212,28 +237,38 @@ impl ServerTap {
             self.destinations.insert(packet.header.dst_addr);
         }
     }
-}
 
-impl Tap for ServerTap {
-    fn drain_packets(&mut self, packets: &mut Vec<TappedPacket>) -> u64 {
+    /// As [`Tap::drain_packets`], with the exporter of each packet that is not from a data plane.
+    pub fn drain_packets(&mut self, packets: &mut Vec<(Option<ExporterId>, TappedPacket)>) -> u64 {
         // Taken first, so that the kernel's copy of each of these packets is read by now.
-        let queued = std::mem::take(&mut *self.queue.queued.lock());
-        let start = packets.len();
-        let lost_count = (self.kernel_tap.as_mut()).map_or(0, |tap| tap.drain_packets(packets));
-        for packet in &packets[start..] {
-            self.record_destination(packet);
+        let queued = {
+            let mut guard = self.queue.queued.lock();
+            let queued = std::mem::take(&mut *guard);
+            guard.spans.clone_from(&queued.spans);
+            queued
+        };
+        self.spans = queued.spans;
+        let mut kernel_packets = Vec::new();
+        let lost_count =
+            (self.kernel_tap.as_mut()).map_or(0, |tap| tap.drain_packets(&mut kernel_packets));
+        for packet in kernel_packets {
+            self.record_destination(&packet);
+            packets.push((None, packet));
         }
         for (origin, packet) in queued.packets {
-            match origin {
-                PacketOrigin::Worker => self.record_destination(&packet),
-                PacketOrigin::LocalExporter
+            let exporter = match origin {
+                PacketOrigin::Worker => {
+                    self.record_destination(&packet);
+                    None
+                }
+                PacketOrigin::LocalExporter(_)
                     if self.destinations.contains(&packet.header.dst_addr) =>
                 {
                     continue;
                 }
-                _ => {}
-            }
-            packets.push(packet);
+                PacketOrigin::LocalExporter(id) | PacketOrigin::RemoteExporter(id) => Some(id),
+            };
+            packets.push((exporter, packet));
         }
         let previous_time = std::mem::replace(&mut self.drained_at, Instant::now());
         repay_debt(&self.queue.debt, self.drained_at - previous_time);

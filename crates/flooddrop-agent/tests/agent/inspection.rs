@@ -240,6 +240,64 @@ fn local_exporter_adds_only_the_traffic_that_the_data_plane_lacks() {
     }
 }
 
+/// An exporter reports each of `frames` at 1 in 1,000 to the first agent, every `period_ticks` times 10 ms.
+fn export_frames(fleet: &TestFleet, period_ticks: u32, frames: Vec<Vec<u8>>) -> mpsc::Sender<()> {
+    let (socket, mut tick) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
+    let address = fleet.configs[0].agent.sflow_address;
+    start_sender(move || {
+        if tick % period_ticks == 0 {
+            let datagram = encode_frames(address.ip(), tick / period_ticks + 1, 1000, &frames);
+            drop(socket.send_to(&datagram, address));
+        }
+        tick += 1;
+    })
+}
+
+#[test]
+fn rates_do_not_depend_on_the_intervals_of_exporters() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let _exporters = [(70, 7), (10, 1)].map(|(period_ticks, count)| {
+        let frame = build_frame(&format!("dst_port={period_ticks}"), 0);
+        export_frames(&fleet, period_ticks, vec![frame; count])
+    });
+    for duration_ms in [1000, 200] {
+        let body = json!({"by": ["dst_port"], "duration_ms": duration_ms});
+        let replies = [(); 5].map(|()| request_top(&client, &body).expect_status(200));
+        for port in [70, 10] {
+            let mut rates = replies.each_ref().map(|reply| {
+                let mut rows = reply["rows"].as_array().unwrap().iter();
+                let row = rows.find(|row| row["key"]["dst_port"] == port);
+                row.map_or(0, |row| row["pps"].as_u64().unwrap())
+            });
+            // The median ignores a measurement in which a thread was late.
+            rates.sort_unstable();
+            assert_rate(&rates[2].into(), 10_000.0);
+        }
+    }
+}
+
+#[test]
+fn names_that_an_exporter_cut_off_cause_a_warning() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let build_section =
+        |fields, message: &[u8]| [&build_frame(fields, 0)[..UDP_PAYLOAD_OFFSET], message].concat();
+    let message = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x04bank\x07example\0\0\x01\0\x01";
+    let sections = vec![
+        build_section("dst_addr=198.18.0.1 dst_port=53", &message[..20]),
+        build_section("dst_addr=198.18.0.2 dst_port=53", message),
+        build_section("dst_addr=198.18.0.2 dst_port=443", &[0xff; 20]),
+    ];
+    let _exporter = export_frames(&fleet, 1, sections);
+    for (address, row_count, has_warning) in [("198.18.0.1", 0, true), ("198.18.0.2", 1, false)] {
+        let body = json!({"match": {"dst_addr": address}, "by": ["dns_name"]});
+        let reply = request_top(&fleet.create_client(0), &body).expect_status(200);
+        assert_eq!(reply["rows"].as_array().unwrap().len(), row_count);
+        let warnings = reply["warnings"].to_string();
+        assert_eq!(warnings.contains("cut off"), has_warning, "{reply}");
+    }
+}
+
 #[test]
 fn name_inside_a_tunnel_is_read_with_the_inner_header() {
     let fleet = TestFleet::start_sites(&[1]);
@@ -281,9 +339,12 @@ fn payloads_and_names_need_an_operator_and_a_customer_sees_only_its_traffic() {
     for client in [&viewer, &customer] {
         let body = json!({"match": {"dst_addr": "198.18.0.1"}});
         request_capture(client, &body).expect_status(401);
-        let reply = request_top(client, &json!({"by": ["ttl", "dns_name"]}));
-        reply.expect_error(401, "unauthorized", "dns_name");
+        for name in ["dns_name", "payload_prefix"] {
+            let reply = request_top(client, &json!({"by": ["ttl", name]}));
+            reply.expect_error(401, "unauthorized", name);
+        }
     }
+    request_top(&operator, &json!({"by": ["payload_prefix"]})).expect_status(200);
     let reply = request_top(&viewer, &json!({})).expect_status(200);
     assert_eq!(reply["rows"].as_array().unwrap().len(), 3);
     for matcher in [json!({}), json!({"dst_addr": "198.18.0.0/15"})] {
@@ -298,6 +359,25 @@ fn payloads_and_names_need_an_operator_and_a_customer_sees_only_its_traffic() {
         assert!(reply["server_count"].is_null() && !reply.to_string().contains("-server"));
     }
     request_top(&customer, &json!({"match": {"dst_addr": "198.18.0.77"}})).expect_status(401);
+}
+
+#[test]
+fn capture_ends_when_its_token_is_revoked() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let operator = fleet.create_client(0);
+    let client = create_token(&operator, &json!({"name": "bob", "access": "operator"}));
+    let _sender = send_frames(&fleet, 0, vec![build_frame("dst_port=7", 0)]);
+    let capture =
+        std::thread::spawn(move || request_capture(&client, &json!({"duration_ms": 20_000})));
+    wait_until("the capture has started", || {
+        let history = operator.get_json("/v1/history?category=policy");
+        history.to_string().contains("started a capture")
+    });
+    let reply = operator.send_request("DELETE", "/v1/tokens/bob", "");
+    reply.expect_status(200);
+    let reply = capture.join().unwrap();
+    assert!(read_frames(&reply).len() < 1500);
+    assert!(String::from_utf8_lossy(&reply.body).contains("its token was revoked"));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! `capture`: the bytes of matching packets, as a pcapng file.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, IsTerminal, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -159,6 +159,13 @@ impl CaptureCommand {
             start_capture().inspect_err(|_| drop(is_new.then(|| fs::remove_file(path))))?;
         if file.metadata()?.is_file() {
             file.set_len(0).with_context(describe_error)?;
+            // `options` set the mode only of a new file. Some file systems have no modes.
+            if !is_new && let Err(error) = file.set_permissions(Permissions::from_mode(FILE_MODE)) {
+                eprintln!(
+                    "warning: cannot set the mode of {} to {FILE_MODE:o}: {error}",
+                    path.display()
+                );
+            }
         }
         Ok((stream, Box::new(file)))
     }

@@ -96,17 +96,18 @@ impl TopTable {
     }
 
     /// Adds a packet with its transport `payload`. If the key has a DNS name and the packet has none,
-    /// it counts only in the total.
-    pub fn add_packet(&mut self, header: &PacketHeader, payload: &[u8], rates: Rates) {
+    /// it counts only in the total, and the result is false.
+    pub fn add_packet(&mut self, header: &PacketHeader, payload: &[u8], rates: Rates) -> bool {
         self.total += rates;
         let question = (self.name_index).map(|_| DnsQuestion::from_packet(header, payload));
         if question == Some(None) {
-            return;
+            return false;
         }
         let name = question.flatten().map(|question| question.name);
         let values = self.dimensions.iter();
         let key = values.map(|dimension| dimension.read_value(header, name.as_ref()));
         self.add_row(key.collect(), rates);
+        true
     }
 
     /// Adds the result of [`Self::into_part`] of another table with the same dimensions.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
@@ -41,8 +41,15 @@ const DEFAULT_DIMENSIONS: [Dimension; 3] = [
     Dimension::Field(flooddrop_core::Field::Protocol),
     Dimension::Field(flooddrop_core::Field::DstPort),
 ];
+/// Their rows show what packets carry.
+const PAYLOAD_DIMENSIONS: [Dimension; 2] = [
+    Dimension::DnsName,
+    Dimension::Field(flooddrop_core::Field::PayloadPrefix),
+];
 const DEFAULT_CAPTURE_DURATION_MS: u64 = 30_000;
 const DEFAULT_PACKET_COUNT: usize = 10_000;
+/// A capture checks its token again after this time. A named token's check asks the control thread.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Bounds the connections that this agent's clients cause, at a few hundred for each request.
 pub(super) struct InspectionPermits {
@@ -182,11 +189,14 @@ pub(super) async fn measure_top(
     JsonBody(body): JsonBody<TopBody>,
 ) -> ApiResult<Json<TopReply>> {
     let dimensions = body.by.unwrap_or_else(|| DEFAULT_DIMENSIONS.to_vec());
-    if dimensions.contains(&Dimension::DnsName)
+    if let Some(dimension) = dimensions.iter().find(|it| PAYLOAD_DIMENSIONS.contains(it))
         && (reader.confinement.is_confined()
             || check_token(&api, &headers, Access::Operator).await.is_err())
     {
-        let message = "grouping by dns_name needs an operator's token without prefixes";
+        let message = format!(
+            "grouping by {} needs an operator's token without prefixes",
+            dimension.name()
+        );
         return Err(ErrorCode::Unauthorized.with_message(message));
     }
     if let Some(destination) = body.matcher.dst_addr
@@ -247,6 +257,10 @@ pub(super) struct CaptureBody {
 
 /// The state of a capture's reply.
 struct CaptureStream {
+    api: Arc<Api>,
+    headers: HeaderMap,
+    token_checked_at: Instant,
+    is_token_refused: bool,
     updates: mpsc::Receiver<Update>,
     encoder: PcapNgEncoder,
     coverage: Coverage,
@@ -261,6 +275,14 @@ impl CaptureStream {
         let update = receive_update(&mut self.updates).await?;
         self.coverage.add_coverage(update.coverage);
         self.has_ended = update.is_last;
+        if self.token_checked_at.elapsed() >= TOKEN_CHECK_INTERVAL {
+            self.token_checked_at = Instant::now();
+            let result = check_token(&self.api, &self.headers, Access::Operator).await;
+            if result.is_err_and(|error| error.code == ErrorCode::Unauthorized) {
+                (self.is_token_refused, self.has_ended) = (true, true);
+                return Ok(true);
+            }
+        }
         for packet in &update.packets {
             let mut comments = vec![Cow::from(
                 ["passed", "dropped"][usize::from(packet.is_dropped)],
@@ -286,6 +308,9 @@ impl CaptureStream {
             warnings.push(format!(
                 "The capture ended at its limit of {limit_mib} MiB."
             ));
+        }
+        if self.is_token_refused {
+            warnings.push("The capture ended because its token was revoked or has expired.".into());
         }
         let now = Duration::from_millis(read_system_unix_ms());
         self.encoder.add_summary(now, &warnings)
@@ -323,6 +348,7 @@ async fn record_capture(api: &Arc<Api>, note: Note, is_capturing: bool) {
 pub(super) async fn capture_packets(
     State(api): State<Arc<Api>>,
     operator: OperatorRequest,
+    headers: HeaderMap,
     JsonBody(body): JsonBody<CaptureBody>,
 ) -> ApiResult {
     let sites = select_sites(&api, body.site.as_deref(), body.all_sites).await?;
@@ -348,6 +374,10 @@ pub(super) async fn capture_packets(
     let has_own_site = (sites.iter().flatten()).any(|it| it.name == api.context.config.site_name);
     let (note, is_local) = (inspection.build_note(), sites.is_none());
     let mut capture = CaptureStream {
+        api: Arc::clone(&api),
+        headers,
+        token_checked_at: Instant::now(),
+        is_token_refused: false,
         updates: start_inspection(&api, inspection, sites),
         encoder: PcapNgEncoder::new().map_err(convert_error)?,
         coverage: Coverage::default(),

@@ -79,6 +79,12 @@ impl CoverageReport {
                 coverage.header_only_count
             ));
         }
+        if coverage.cut_off_count > 0 {
+            warnings.push(format!(
+                "{} sampled packets at the DNS port are in no row, because they were cut off before the end of a question. Raise the exporter's header size.",
+                coverage.cut_off_count
+            ));
+        }
         if coverage.lost_count > 0 {
             let count = (!is_confined).then(|| format!(": {}", coverage.lost_count));
             let count = count.unwrap_or_default();

@@ -1,15 +1,16 @@
 //! Reads this server's tap into a table, or into batches of captured packets.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use flooddrop_core::{AddressRange, Match};
-use flooddrop_filter::tap::{MAX_TAPPED_BYTES, Tap, TapOptions, TappedPacket};
+use flooddrop_core::{AddressRange, Match, protocol};
+use flooddrop_filter::tap::{MAX_TAPPED_BYTES, TapOptions, TappedPacket};
 use flooddrop_ingest::capture::get_link_type_number;
+use flooddrop_inspect::dns::DNS_PORT;
 use flooddrop_inspect::top::{Dimension, Rates, TopTable};
-use flooddrop_runtime::{ServerTap, TapPurpose};
+use flooddrop_runtime::{BatchSpans, ExporterId, MAX_BATCH_INTERVAL, ServerTap, TapPurpose};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -22,6 +23,8 @@ use crate::query::{CaptureTask, CapturedPacket, Failure, Inspection, Task, TopTa
 
 /// A tap's debt is repaid by about one doubling in this time, so its sampling probability is steady.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// How long `top` waits after its duration for the rest of an exporter's batch.
+const BATCH_END_TIMEOUT: Duration = Duration::from_millis(100);
 /// The longest DNS question fits, behind a tunnel's headers.
 const DNS_FRAME_BYTES: usize = 512;
 /// A server sends at most one batch in this time. That is 20 MB/s, above a tap's rate of full-size frames.
@@ -37,16 +40,28 @@ struct OpenTap {
     tap: Option<ServerTap>,
     opened_at: Instant,
     closes_at: Instant,
+    /// Until then, the tap stays open past its duration while an exporter's batch is pending.
+    batch_deadline: Instant,
+    /// As of the latest poll.
+    spans: BatchSpans,
 }
+
+type TappedPackets = Vec<(Option<ExporterId>, TappedPacket)>;
 
 impl OpenTap {
     /// Returns the next packets, or `None` after the tap's duration. `update` counts the lost ones.
-    async fn poll_packets(&mut self, update: &mut Update) -> Option<Vec<TappedPacket>> {
+    async fn poll_packets(&mut self, update: &mut Update) -> Option<TappedPackets> {
         let tap = self.tap.as_mut()?;
         sleep_until(self.closes_at.min(Instant::now() + POLL_INTERVAL)).await;
         let (now, mut packets) = (Instant::now(), Vec::new());
         update.coverage.lost_count += tap.drain_packets(&mut packets);
-        if now >= self.closes_at {
+        self.spans.clone_from(tap.get_spans());
+        if now < self.closes_at {
+            return Some(packets);
+        }
+        if now < self.batch_deadline && self.spans.has_pending_batch(now.into_std()) {
+            self.closes_at = now + POLL_INTERVAL;
+        } else {
             self.closes_at = now;
             self.close_tap();
         }
@@ -88,6 +103,15 @@ fn narrow_match(mut matcher: Match, confinement: &Confinement) -> Match {
         matcher.set_address_ranges([narrowed.or(destination), source]);
     }
     matcher
+}
+
+/// Returns whether `packet` is a UDP datagram at the DNS port, of which its source gave only the start.
+fn is_cut_off_dns(packet: &TappedPacket) -> bool {
+    let header = &packet.header;
+    header.protocol == protocol::UDP
+        && [header.src_port, header.dst_port].contains(&DNS_PORT)
+        && (packet.section.as_ref())
+            .is_some_and(|it| it.bytes.len() < DNS_FRAME_BYTES.min(it.frame_length as usize))
 }
 
 impl Inspector {
@@ -154,6 +178,11 @@ impl Inspector {
                 tap,
                 opened_at,
                 closes_at: opened_at + duration,
+                batch_deadline: match purpose {
+                    TapPurpose::Capture => opened_at,
+                    _ => opened_at + MAX_BATCH_INTERVAL.max(duration + BATCH_END_TIMEOUT),
+                },
+                spans: BatchSpans::default(),
             })
         })
         .await
@@ -171,27 +200,40 @@ impl Inspector {
         task: &TopTask,
         sender: &UpdateSender,
     ) -> io::Result<()> {
-        let (mut table, mut update) = (TopTable::new(&task.dimensions), Update::default());
+        // Each exporter's packets stand for another time. The tap's rate bounds the rows of all tables.
+        let (mut tables, mut update) = (HashMap::new(), Update::default());
         let needs_bytes = task.dimensions.contains(&Dimension::DnsName);
         let mut sent_at = Instant::now();
         while let Some(packets) = tap.poll_packets(&mut update).await {
-            let is_counted = |packet: &&TappedPacket| {
-                packet.weight > 0 && task.confinement.includes_header(&packet.header)
-            };
-            for packet in packets.iter().filter(is_counted) {
+            for (exporter, packet) in &packets {
+                if packet.weight == 0 || !task.confinement.includes_header(&packet.header) {
+                    continue;
+                }
                 update.coverage.header_only_count +=
                     u64::from(needs_bytes && packet.section.is_none());
                 let (header, payload) = (&packet.header, packet.get_payload().unwrap_or_default());
                 let counts = Rates::from_packets(header, packet.weight.into(), packet.is_dropped);
-                table.add_packet(header, payload, counts);
+                let exporter = exporter.filter(|&id| tap.spans.has_exporter(id));
+                let table =
+                    (tables.entry(exporter)).or_insert_with(|| TopTable::new(&task.dimensions));
+                let has_row = table.add_packet(header, payload, counts);
+                update.coverage.cut_off_count += u64::from(!has_row && is_cut_off_dns(packet));
             }
             if sent_at.elapsed() >= HEARTBEAT_INTERVAL {
                 sent_at = Instant::now();
                 drop(sender.0.try_send(Update::default()));
             }
         }
-        update.top = table.into_part(task.limit);
-        (update.top).divide_rates((tap.closes_at - tap.opened_at).as_secs_f64());
+        let mut merged = TopTable::new(&task.dimensions);
+        for (exporter, table) in tables {
+            let duration = exporter
+                .and_then(|id| tap.spans.compute_duration(id, tap.closes_at.into_std()))
+                .unwrap_or(tap.closes_at - tap.opened_at);
+            let mut part = table.into_part(task.limit);
+            part.divide_rates(duration.as_secs_f64());
+            merged.merge_part(part);
+        }
+        update.top = merged.into_part(task.limit);
         update.coverage.server_count = 1;
         sender.send_update(self.finish_update(update)).await
     }
@@ -258,8 +300,8 @@ impl CaptureBuffer {
         }
     }
 
-    fn add_packets(&mut self, packets: Vec<TappedPacket>, update: &mut Update) {
-        for packet in packets {
+    fn add_packets(&mut self, packets: TappedPackets, update: &mut Update) {
+        for (_, packet) in packets {
             match packet.section {
                 _ if self.remaining_count == 0 => return,
                 None => update.coverage.header_only_count += 1,

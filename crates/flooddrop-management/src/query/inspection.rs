@@ -161,6 +161,8 @@ pub(crate) struct Coverage {
     pub(crate) sourceless_count: u64,
     /// The tapped packets whose bytes were needed, but whose source has only headers.
     pub(crate) header_only_count: u64,
+    /// The tapped packets at the DNS port whose section ends before a question does.
+    pub(crate) cut_off_count: u64,
     /// The tapped packets that found a buffer full.
     pub(crate) lost_count: u64,
     pub(crate) failures: Vec<Failure>,
@@ -172,6 +174,7 @@ impl Coverage {
             (&mut self.server_count, other.server_count),
             (&mut self.sourceless_count, other.sourceless_count),
             (&mut self.header_only_count, other.header_only_count),
+            (&mut self.cut_off_count, other.cut_off_count),
             (&mut self.lost_count, other.lost_count),
         ] {
             *sum = sum.saturating_add(count);

@@ -1,14 +1,17 @@
 //! Turns the datagrams of sFlow and IPFIX exporters into this server's samples.
 
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use flooddrop_core::{Action, MonotonicTime, Policy, Sample};
 use flooddrop_ingest::exporter::{Collector, Datagram, FlowSample};
+use foldhash::quality::FixedState;
 
 use super::duplicate_filter::DuplicateFilter;
 use super::tunnel_alert;
 use crate::context::AgentContext;
+use crate::exporter_batches::ExporterId;
 use crate::sources::SourceKind;
 use crate::subsampler::Subsampler;
 use crate::tap::{OfferedPacket, PacketOrigin};
@@ -72,8 +75,8 @@ impl ExporterReceiver {
             self.deduct_duplicates(context, &mut report.backlog);
         }
         self.count_samples(context, &report.backlog);
-        if !report.indexed_samples.is_empty() {
-            offer_to_taps(context, is_local, datagram, &report.indexed_samples);
+        if !datagram.samples.is_empty() {
+            offer_to_taps(context, is_local, sender, datagram, &report.indexed_samples);
         }
         let counters = &context.counters;
         counters
@@ -170,13 +173,16 @@ impl ExporterReceiver {
 fn offer_to_taps(
     context: &AgentContext,
     is_local: bool,
+    sender: SocketAddr,
     datagram: &Datagram,
     samples: &[(usize, FlowSample)],
 ) {
+    let stream = (sender, datagram.agent_address, datagram.sub_agent_id);
+    let exporter = ExporterId(FixedState::default().hash_one(stream));
     let origin = if is_local {
-        PacketOrigin::LocalExporter
+        PacketOrigin::LocalExporter(exporter)
     } else {
-        PacketOrigin::RemoteExporter
+        PacketOrigin::RemoteExporter(exporter)
     };
     let get_packet = |index: usize| {
         let (_, sample) = samples[index];
@@ -187,5 +193,9 @@ fn offer_to_taps(
         })
     };
     let copy_section = |index: usize| datagram.sections[samples[index].0].clone();
-    (context.taps).offer_packets(origin, samples.len(), get_packet, copy_section);
+    let is_offered = !datagram.sections.is_empty();
+    if is_offered {
+        (context.taps).offer_packets(origin, samples.len(), get_packet, copy_section);
+    }
+    (context.taps).record_datagram(Instant::now(), exporter, is_offered);
 }

@@ -1,5 +1,6 @@
 //! `top` and `capture`, of the packet sections in sFlow.
 
+use std::fs::Permissions;
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
@@ -167,6 +168,16 @@ fn tshark_reads_a_capture_from_a_file_and_from_a_pipe() {
         let directory = fleet.0.directory.path();
         let capture = "capture dst_port=53 --site site1 --count 50 --output";
         fleet.write_file("kept", &"x".repeat(100_000));
+        let read_mode = |name| {
+            directory
+                .join(name)
+                .metadata()
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o777
+        };
+        std::fs::set_permissions(directory.join("kept"), Permissions::from_mode(0o644)).unwrap();
         fleet.assert_error("capture --site mars --output kept", "mars");
         assert_eq!(directory.join("kept").metadata().unwrap().len(), 100_000);
         fleet.assert_error("capture --site mars --output new", "mars");
@@ -179,17 +190,12 @@ fn tshark_reads_a_capture_from_a_file_and_from_a_pipe() {
             "capture --duration 0.1 --output new",
             "no packet was captured",
         );
-        let mode = directory
-            .join("new")
-            .metadata()
-            .unwrap()
-            .permissions()
-            .mode();
-        assert_eq!(mode & 0o777, 0o600);
+        assert_eq!([read_mode("new"), read_mode("kept")], [0o600, 0o644]);
         assert_eq!(
             fleet.get_json(&format!("{capture} kept --reason incident"))["packet_count"],
             50
         );
+        assert_eq!(read_mode("kept"), 0o600);
         fleet.assert_output("history --site site1", "incident");
         let fields = "-T fields -e frame.interface_name -e frame.comment -e dns.qry.name";
         for script in [
