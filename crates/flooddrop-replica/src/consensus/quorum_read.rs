@@ -34,6 +34,8 @@ impl Member {
         let own_server = self.identity().node_id.server;
         let (mut requests, mut reports) = (FuturesUnordered::new(), Vec::<TimedReport>::new());
         let (mut metrics, mut answers) = (self.raft.metrics(), FuturesUnordered::new());
+        // The polls must go on while the service applies a long command, or the leader steps down.
+        let mut confirmations = FuturesUnordered::new();
         loop {
             tokio::select! {
                 _ = interval.tick() => {
@@ -51,15 +53,18 @@ impl Member {
                     }
                 }
                 Some(result) = answers.next() => result?,
+                Some(result) = confirmations.next() => result?,
                 Some(report) = requests.next() => reports.extend(report),
                 // A new leader's first commit completes the reads that have waited for it.
                 result = metrics.changed() => result?,
             }
-            if let Some(read_time) = self.find_read_time(&reports) {
+            if confirmations.is_empty()
+                && let Some(read_time) = self.find_read_time(&reports)
+            {
                 reports.retain(|(time, _)| *time > read_time);
-                self.service
-                    .run_job(move |server, now| server.confirm_read(now, now - read_time.elapsed()))
-                    .await?;
+                confirmations.push(self.service.run_job(move |server, now| {
+                    server.confirm_read(now, now - read_time.elapsed());
+                }));
             }
         }
     }

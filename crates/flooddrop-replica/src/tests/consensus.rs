@@ -4,12 +4,39 @@ use std::time::Duration;
 
 use flooddrop_log::Operation;
 use flooddrop_net::{Conditions, Cut, Direction, Selector};
+use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
 use super::support::wait_until;
+
+/// Blocks every replica's service thread for as long as the commit of a very large feed does.
+///
+/// A busy machine can cause an election by itself, so one of three attempts must have none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_stays_while_all_replicas_apply_a_slow_command() {
+    const APPLY_DURATION: Duration = Duration::from_millis(3500);
+    for _ in 0..3 {
+        let cluster = Cluster::start(3).await;
+        let block_service = async |index| {
+            let state = cluster.get_lifecycle(index).state();
+            let service = state.get_member().unwrap().service();
+            let job = service.run_job(|_, _| std::thread::sleep(APPLY_DURATION));
+            job.await.unwrap();
+        };
+        let [leader] = cluster.list_from_leader().await;
+        let term = cluster.get_status(leader).await.term;
+        join_all((0..3).map(block_service)).await;
+        cluster.save_rules(1).await;
+        let status = cluster.get_status(leader).await;
+        if status.is_leader && status.term == term {
+            return;
+        }
+    }
+    panic!("each slow command caused an election");
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn isolated_follower_does_not_raise_the_term() {
