@@ -2,7 +2,7 @@
 
 use flooddrop_core::FilterChange;
 
-use crate::{Event, EventKind};
+use crate::{Event, EventKind, PolicyChange};
 
 /// How the changes of global rules in one batch must take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +22,7 @@ pub enum Atomicity {
 pub enum BatchKind {
     /// Only local rules. It may overtake an incremental batch.
     Local,
-    /// Only single global rules.
+    /// Only single global rules, and settings, which no filter holds. An uploaded list ends with one.
     Incremental(Atomicity),
     /// All rules and modes. The batch is one snapshot event.
     Replacement,
@@ -50,12 +50,13 @@ impl EventBatch {
                 EventKind::Policy(_) | EventKind::Snapshot { .. }
             )
         };
-        let is_local = |event: &Event| event.revision.is_none();
+        let is_local = |event: &Event| event.revision.is_none() && is_rule_change(event);
+        let is_incremental =
+            |event: &Event| is_rule_change(event) && !is_local(event) || is_setting(event);
         let kind = match &events[..] {
             [event] if matches!(event.kind, EventKind::Snapshot { .. }) => BatchKind::Replacement,
-            _ if !events.iter().all(is_rule_change) => BatchKind::Mixed,
             _ if events.iter().all(is_local) => BatchKind::Local,
-            _ if events.iter().any(is_local) => BatchKind::Mixed,
+            _ if !events.iter().all(is_incremental) => BatchKind::Mixed,
             _ if replaces_allowlist_entry => BatchKind::Incremental(Atomicity::Immediate),
             _ => BatchKind::Incremental(select_atomicity(&events)),
         };
@@ -74,10 +75,14 @@ impl EventBatch {
     }
 }
 
-/// Returns the atomicity of `events`, which each change one global rule.
+fn is_setting(event: &Event) -> bool {
+    matches!(&event.kind, EventKind::Policy(change) if matches!(**change, PolicyChange::Setting(..)))
+}
+
+/// Returns the atomicity of `events`, which each change one global rule or a setting.
 fn select_atomicity(events: &[Event]) -> Atomicity {
     let (mut has_drop_rule, mut has_creation, mut has_update, mut has_end) = Default::default();
-    for event in events {
+    for event in events.iter().filter(|event| !is_setting(event)) {
         match &event.kind {
             EventKind::Create(entry) => {
                 let is_allowlist_entry = entry.rule.is_allowlist_entry();
@@ -107,10 +112,11 @@ fn select_atomicity(events: &[Event]) -> Atomicity {
 #[cfg(test)]
 mod tests {
     use flooddrop_core::{Action, Match, Origin, Revision, Rule, RuleId};
+    use flooddrop_log::Setting;
 
     use super::Atomicity::{Deferred, Divisible, Immediate};
     use super::*;
-    use crate::{EnforcedRule, PolicyChange};
+    use crate::EnforcedRule;
 
     fn build_entry(action: Action) -> EnforcedRule {
         let rule = Rule::new(
@@ -177,5 +183,28 @@ mod tests {
             classify_events(&[create, &policy], 0, false),
             BatchKind::Mixed
         );
+    }
+
+    #[test]
+    fn release_of_uploaded_parts_does_not_make_a_batch_mixed() {
+        let entry = build_entry(Action::Drop);
+        let [create, withdraw] = [
+            EventKind::Create(entry.clone()),
+            EventKind::Withdraw(entry.rule),
+        ];
+        let change = PolicyChange::Setting(Setting::PartsReleased([].into()), None);
+        let release = EventKind::Policy(Box::new(change));
+        for (kinds, expected) in [
+            (&[&release][..], Divisible),
+            (&[&create, &create, &release], Divisible),
+            (&[&withdraw, &create, &release], Deferred),
+        ] {
+            let kind = classify_events(kinds, 0, false);
+            assert_eq!(kind, BatchKind::Incremental(expected), "{kinds:?}");
+        }
+        // An announcement of the clock's offset has no revision, and must not overtake global rules.
+        for kinds in [[&create, &release], [&release, &create]] {
+            assert_eq!(classify_events(&kinds, 2, false), BatchKind::Mixed);
+        }
     }
 }
