@@ -25,8 +25,9 @@ use super::rule_body::{
 };
 use super::state::Api;
 use super::tokens::count_token_rules;
+use crate::blocking::run_blocking;
 
-/// More than fit in a request body.
+/// The most entries of a feed. The body of an import holds fewer.
 const MAX_LIST_LENGTH: usize = 1_000_000;
 
 #[derive(Deserialize)]
@@ -159,9 +160,9 @@ pub(super) async fn replace_feed(
         )));
     }
     let rule_count = list.rules.0.len();
-    let rules = resolve_rules(&api, list.rules.0)
-        .await?
-        .and_then(merge_feed_entries);
+    let rules = resolve_rules(&api, list.rules.0).await?;
+    // A million entries take a second, for which no other request may wait.
+    let rules = run_blocking(move || rules.and_then(merge_feed_entries)).await;
     let operation = rules.map(|rules| Operation::ReplaceFeed { name, rules });
     if !list.dry_run {
         return Ok(build_feed_reply(
