@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use flooddrop_log::Operation;
+use flooddrop_core::Action;
+use flooddrop_log::{Operation, RuleSpec};
 use flooddrop_net::{Conditions, Cut, Direction, Selector};
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
@@ -10,7 +11,7 @@ use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::support::wait_until;
+use super::support::{build_rule, wait_until};
 
 /// Blocks every replica's service thread for as long as the commit of a very large feed does.
 ///
@@ -36,6 +37,36 @@ async fn leader_stays_while_all_replicas_apply_a_slow_command() {
         }
     }
     panic!("each slow command caused an election");
+}
+
+/// A list is committed by one command, on the thread that also applies every other write.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an allowlist entry waited")]
+async fn known_bug_allowlist_entry_does_not_wait_for_the_commit_of_a_feed() {
+    const MAX_LATENCY: Duration = Duration::from_millis(50);
+    let cluster = Cluster::start(1).await;
+    let feed = Operation::ReplaceFeed {
+        name: "bots".into(),
+        rules: (0..90_000).map(build_rule).collect(),
+    };
+    let importer = cluster.agent.clone();
+    let import = tokio::spawn(async move { importer.submit_operation(feed).await });
+    // The commit comes last, so it falls into the last two writes.
+    let mut latencies = [Duration::ZERO; 2];
+    while !import.is_finished() {
+        let entry = Operation::Create(RuleSpec {
+            action: Action::Allow,
+            ..build_rule(rand::random())
+        });
+        let start = std::time::Instant::now();
+        drop(cluster.agent.submit_operation(entry).await);
+        latencies = [latencies[1], start.elapsed()];
+    }
+    let latency = latencies[0].max(latencies[1]);
+    assert!(
+        latency < MAX_LATENCY,
+        "an allowlist entry waited {latency:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
