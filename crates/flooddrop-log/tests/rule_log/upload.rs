@@ -232,6 +232,24 @@ fn a_repeated_key_gets_the_first_outcome_also_across_an_upgrade() {
 }
 
 #[test]
+#[should_panic(expected = "servers received parts")]
+fn known_bug_a_list_above_the_rule_limit_is_refused_before_its_upload() {
+    let policy = Policy {
+        rule_limit: 1000,
+        ..build_policy()
+    };
+    let mut fleet = Fleet::start_from(&TestLog::new(policy).machine);
+    let revision = fleet.leader_state().revision();
+    let reply = fleet.execute_operation(0, build_import(20_000));
+    assert_eq!(get_refusal_kind(reply), RefusalKind::RuleLimit);
+    assert_eq!(
+        fleet.leader_state().revision(),
+        revision,
+        "servers received parts"
+    );
+}
+
+#[test]
 fn the_parts_of_an_abandoned_or_refused_import_are_released() {
     let policy = Policy {
         rule_limit: 10_000,
