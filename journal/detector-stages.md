@@ -30,7 +30,7 @@ What failed, and what it costs:
 
 - The first test for random flags applied to every service, and gave 62 false rules in 1,666 runs. Shared headers are a priority sample that favors rare kinds, so steady traffic whose lengths were independent of its flags looked like the flood. It now applies only where the victim has no such service.
 - Discounting any new constant at a service with few constants was rejected without a run: floods that differ only in their payload would pass.
-- Forty proxies that repeat one plaintext message on 2,000 connections each now get a rule; with 200 each they do not. That is the twin of a few sources with ever new flows.
+- Forty proxies that repeat one plaintext message on 2,000 connections each got a rule, [until the test asked for a larger sample](bugs/proxy-pools-got-a-rule.md).
 
 ## Ablation
 
@@ -44,10 +44,11 @@ The runs cover the case sets and the regression scenarios with and without conne
 | No run does, but it turns some vector's verdict or match. Kept | 18 |
 | Neither, but a case that was written for it fails | 15 |
 | Kept for another reason | 4 |
-| Deleted | 10 |
+| Deleted | 8 |
+| Deleted, and [restored](bugs/deleted-exceptions-decided-cases.md) | 2 |
 
 The wrong guess was that many exceptions were dead. After one short pass, about a third seemed so. More seeds, and one or two written cases each, showed that the case sets had only lacked their traffic.
-Some of the ten deleted ones may therefore matter too: eight had a written case, and `vote_jitter` and `scatter_other_source_ports` had none.
+Some of the eight deleted ones may therefore matter too: six had a written case, and `vote_jitter` and `scatter_other_source_ports` had none.
 
 "Effect" counts the recorded runs in which the exception changes a stage's result, and "turns" those in which it turns a vector's verdict or a flood's match.
 
@@ -160,7 +161,7 @@ Some of the ten deleted ones may therefore matter too: eight had a written case,
 | `payload_fragmented_ike` | 4 | 4 | scenarios/fragmented-ike, seed 1 |
 | `windows_random_syn` | 178 | 44 | held_out_3/flood-random-flags-carpet-2, seed 1, stateless |
 | `windows_sixteen` | 1097 | 5 | scenarios/sixteen-windows, seed 1 |
-| `conversation_proxies` | 6 | 0 | **Deleted** |
+| `conversation_proxies` | 6 | 0 | New scenario `downloads-through-proxies` |
 | `one_sided_download` | 6 | 3 | test new_services::download_by_one_kind_of_device_gets_no_rule |
 | `one_sided_long_connections` | 71 | 2 | No run; it decides vectors |
 | `one_sided_opening` | 1092 | 57 | No run; it decides vectors |
@@ -200,7 +201,7 @@ Some of the ten deleted ones may therefore matter too: eight had a written case,
 | `split_steady_resolver` | 3 | 0 | held_out_3/flood-dns-amplification-queries-2, seed 1, stateless |
 | `split_all_ports` | 27 | 0 | **Deleted** |
 | `split_known_payloads` | 56 | 0 | held_out_1/flood-media-port-during-meetings-0, seed 2 |
-| `split_shared_client_port` | 7 | 0 | **Deleted** |
+| `split_shared_client_port` | 7 | 0 | New scenario `two-segment-floods` |
 | `split_discovery_replies` | 14 | 0 | test floods::dht_replies_are_dropped_during_a_crowd_at_their_port |
 | `split_reflected_at_start` | 63 | 0 | A written case: a miss becomes collateral |
 | `split_random_lengths` | 263 | 0 | scenarios/dns-reflection-at-start-up, seed 1, stateless |

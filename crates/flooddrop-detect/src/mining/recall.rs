@@ -1,7 +1,8 @@
 //! Proposes the rules of a remembered vector for the further destinations that it has reached.
 //!
 //! The vector keeps its score and its shapes, so a few headers suffice. They must be distributed like
-//! the flood's, because a new service may match the shapes too. The site counts the result as usual.
+//! the flood's and have its evidence, because a new service may match the shapes too. The site
+//! counts the result as usual.
 
 use std::cmp::Reverse;
 
@@ -14,15 +15,20 @@ use super::shape::{ORDERED_FIELDS, estimate_hull};
 use crate::candidate::Candidate;
 use crate::dimension::Dimension;
 use crate::memory::RememberedVector;
+use crate::parameters::PARAMETERS;
 use crate::prefix_set::get_block;
-use crate::score::Signal;
-use crate::statistics::{Bounds, Headers};
+use crate::protocols::{has_flood_evidence, is_connectionless, is_reflected};
+use crate::score::{Score, Signal};
+use crate::statistics::{Bounds, Headers, get_percent};
+use crate::vectors::split_services;
 
 /// This many headers of a flood span under [`MIN_SPAN_PERCENT`] of one of its fields about once in 200 times.
 pub(crate) const MIN_RECALLED_HEADER_COUNT: usize = 6;
 const MIN_SPAN_PERCENT: usize = 25;
 /// One in this many headers may lie outside the ranges of the remembered sample.
 const OUTLIER_DIVISOR: usize = 8;
+/// The share of the headers with one kind of evidence may be this much lower than in the remembered sample.
+const MAX_EVIDENCE_SHORTFALL_PERCENT: u64 = 12;
 /// A smaller sample does not show a vector's ranges.
 const MIN_REMEMBERED_HEADER_COUNT: usize = 12;
 
@@ -71,9 +77,25 @@ fn spans_ranges(headers: &Headers, distributions: &[Distribution]) -> bool {
         })
 }
 
+/// Returns whether `headers` have each kind of evidence that single packets of `flood` have. A match
+/// omits such evidence where it excludes nothing, as it does the length of amplified replies.
+fn has_same_evidence(headers: &Headers, flood: &[PacketHeader]) -> bool {
+    let flood = flood.iter().collect_vec();
+    [is_connectionless, is_reflected]
+        .into_iter()
+        .all(|is_evidence| {
+            get_percent(headers, is_evidence) + MAX_EVIDENCE_SHORTFALL_PERCENT
+                >= get_percent(&flood, is_evidence)
+        })
+}
+
 /// Returns those of `matched` that are like the packets of `vector`. An address with enough headers is
-/// tested alone, then each block, and last the remainder together.
-fn select_similar<'a>(vector: &RememberedVector, matched: &Headers<'a>) -> Vec<&'a PacketHeader> {
+/// tested alone, then each block, and last the remainder together. Each such group needs `has_evidence`.
+fn select_similar<'a>(
+    vector: &RememberedVector,
+    matched: &Headers<'a>,
+    has_evidence: impl Fn(&Headers) -> bool,
+) -> Vec<&'a PacketHeader> {
     let distributions = list_distributions(&vector.headers.iter().collect_vec());
     let mut pending = matched.to_vec();
     pending.sort_by_key(|header| header.dst_addr);
@@ -89,7 +111,7 @@ fn select_similar<'a>(vector: &RememberedVector, matched: &Headers<'a>) -> Vec<&
         for group in groups.filter(|group| is_in_ranges(group, &distributions)) {
             if group.len() < MIN_RECALLED_HEADER_COUNT {
                 pending.extend(group);
-            } else if spans_ranges(group, &distributions) {
+            } else if spans_ranges(group, &distributions) && has_evidence(group) {
                 similar.extend(group);
             }
         }
@@ -119,6 +141,19 @@ impl Miner<'_> {
             .collect()
     }
 
+    /// Returns whether `headers` are a flood, except for their small number. Evidence that is not in
+    /// single packets is in the senders of the first victim, which a service need not have.
+    fn has_own_evidence(&self, headers: &Headers, shared: &Headers) -> bool {
+        get_percent(headers, has_flood_evidence) > PARAMETERS.majority_percent
+            || (split_services(headers).iter())
+                .max_by_key(|vector| vector.headers.len())
+                .is_some_and(|vector| {
+                    let mut score = Score::measure_vector(vector, shared, self.baseline);
+                    score.waive_sample_size(true);
+                    score.is_flood()
+                })
+    }
+
     fn recall_vector(
         &self,
         vector: &RememberedVector,
@@ -132,7 +167,9 @@ impl Miner<'_> {
         {
             return None;
         }
-        let mut flood = select_similar(vector, &matched);
+        let mut flood = select_similar(vector, &matched, |group| {
+            has_same_evidence(group, &vector.headers) && self.has_own_evidence(group, shared)
+        });
         flood.retain(|header| {
             let steady = &self.baseline.steady_destinations;
             !(steady.iter()).any(|prefix| prefix.contains(header.family(), header.dst_addr))

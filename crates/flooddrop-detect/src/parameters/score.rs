@@ -59,8 +59,9 @@ define_parameters! {
         control_surplus_share: Ramp = Ramp(4, 12),
         /// The clients' share of those is taken to be at least this.
         min_usual_control_percent: u64 = 8,
-        /// The pairs of headers with one source from which no repeated flow shows that there is no connection pool.
-        source_pair_count: Ramp = Ramp(1000, 3000),
+        /// This many pairs of headers with one source rule out a connection pool. With 2,000 connections
+        /// for each source, they would have under two pairs of one flow once in 200 times.
+        min_source_pair_count: u64 = 15_000,
         /// The change in the rest of a service, relative to a vector's excess, that makes the vector part of a
         /// conversation: for full-size TCP segments and fragments, for TCP control packets, and for all other
         /// packets.

@@ -53,7 +53,14 @@ impl VectorSample<'_> {
                 > self.header_count()
                     + PARAMETERS.score.mismatched_segment_ratio * count_segments(kind, !has_data)
         };
-        if is_frequent(PacketKind::Ack, false) && is_frequent(PacketKind::Push, true) {
+        // Proxies that download send few requests.
+        let has_requests = is_frequent(PacketKind::Push, true)
+            || (self.senders.is_address_pool()
+                && self
+                    .headers
+                    .iter()
+                    .any(|header| protocols::is_stream_data(header)));
+        if is_frequent(PacketKind::Ack, false) && has_requests {
             100
         } else {
             self.measure_handshakes()
@@ -130,18 +137,23 @@ impl VectorSample<'_> {
     }
 
     /// Each segment is a whole message outside TLS, and all have one length and one window. A transfer
-    /// pushes only the last segment of each write. The sample is large enough to show a connection pool.
+    /// pushes only the last segment of each write. The sample is large enough to show a connection pool,
+    /// and shows none.
     pub(super) fn measure_repeated_message(&self) -> u64 {
+        let pair_count = self.senders.source_pair_count;
+        if pair_count < PARAMETERS.score.min_source_pair_count
+            || self.senders.flow_pair_count
+                > pair_count / PARAMETERS.score.pairs_per_random_collision
+        {
+            return 0;
+        }
         let get_shape = |header: &PacketHeader| (header.length, header.tcp_window);
         let shape = find_mode(self.headers.iter().map(|header| get_shape(header)));
-        multiply_strengths([
-            self.measure_dominance(|header| {
-                PacketKind::from_header(header) == PacketKind::Push
-                    && !protocols::has_tls_data(header)
-                    && shape.is_some_and(|(_, shape)| get_shape(header) == shape)
-            }),
-            (PARAMETERS.score.source_pair_count).scale_value(self.senders.source_pair_count),
-        ])
+        self.measure_dominance(|header| {
+            PacketKind::from_header(header) == PacketKind::Push
+                && !protocols::has_tls_data(header)
+                && shape.is_some_and(|(_, shape)| get_shape(header) == shape)
+        })
     }
 
     /// The senders are identical devices that hold whole connections. All their packets are equally

@@ -29,6 +29,8 @@ pub(super) struct Senders<'a> {
     pub(super) population: u64,
     /// The pairs of headers with the same source.
     pub(super) source_pair_count: u64,
+    /// Those among them with the same flow.
+    pub(super) flow_pair_count: u64,
     /// The sources with several headers, and those among them with several of one flow.
     pub(super) repeated_source_count: u64,
     pub(super) persistent_source_count: u64,
@@ -56,7 +58,7 @@ impl<'a> Senders<'a> {
             .copied()
             .sorted_unstable_by_key(get_flow)
             .collect_vec();
-        let (mut senders, mut flow_pair_count) = (Self::default(), 0);
+        let mut senders = Self::default();
         for (index, source) in sorted
             .chunk_by(|left, right| left.src_addr == right.src_addr)
             .enumerate()
@@ -67,7 +69,7 @@ impl<'a> Senders<'a> {
                 let flows = source.chunk_by(|left, right| get_flow(left) == get_flow(right));
                 let pair_count: u64 = flows.map(count_pairs).sum();
                 senders.source_pair_count += count_pairs(source);
-                flow_pair_count += pair_count;
+                senders.flow_pair_count += pair_count;
                 senders.repeated_source_count += 1;
                 senders.persistent_source_count += u64::from(pair_count > 0);
                 senders.repeated_new_count +=
@@ -77,7 +79,7 @@ impl<'a> Senders<'a> {
         senders.population = (headers.len().pow(2) as u64 / 2 / (senders.source_pair_count + 1))
             .max(senders.sources.len() as u64);
         senders.long_flows = PARAMETERS.score.flow_repetition_share.scale_share(
-            flow_pair_count,
+            senders.flow_pair_count,
             senders.source_pair_count / PARAMETERS.score.pairs_per_random_collision + 1,
         );
         senders

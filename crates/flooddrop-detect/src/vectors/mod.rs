@@ -269,6 +269,16 @@ impl<'a> Vector<'a> {
         }
     }
 
+    /// Separates a source port that many hosts share. Floods together could pass for a conversation.
+    fn split_shared_client_port(self) -> Vec<Self> {
+        let flows =
+            count_values((self.headers.iter()).map(|header| (header.src_port, header.src_addr)));
+        match find_mode(flows.into_iter().map(|(_, (port, _))| port)) {
+            Some((64.., port)) => self.split_by(20, |header| header.src_port == port),
+            _ => vec![self],
+        }
+    }
+
     /// Separates each kind of TCP control packet that is more frequent than in a conversation, and
     /// the packets that are evidence by themselves.
     fn split_packet_kinds(self, is_starting_up: bool) -> Vec<Self> {
@@ -294,14 +304,16 @@ impl<'a> Vector<'a> {
             PacketKind::Reset,
             PacketKind::Fin,
         ];
-        let parts = kinds.into_iter().fold(vec![self], |parts, kind| {
-            let split_part = |part: Self| {
-                part.split_by(PARAMETERS.vectors.control_split_percent, |header| {
-                    PacketKind::from_header(header) == kind
-                })
-            };
-            parts.into_iter().flat_map(split_part).collect()
-        });
+        let parts = kinds
+            .into_iter()
+            .fold(self.split_shared_client_port(), |parts, kind| {
+                let split_part = |part: Self| {
+                    part.split_by(PARAMETERS.vectors.control_split_percent, |header| {
+                        PacketKind::from_header(header) == kind
+                    })
+                };
+                parts.into_iter().flat_map(split_part).collect()
+            });
         parts
             .into_iter()
             .flat_map(|part| {
