@@ -7,8 +7,6 @@ use flooddrop_core::RuleId;
 
 use crate::Filter;
 pub use crate::address_set::AddressSet;
-pub use crate::hot_rules::SAMPLE_SIZE;
-use crate::hot_rules::select_hot_rules;
 pub use crate::index::{
     Descriptor, Entry, KeyHasher, Mixer, SegmentChange, SegmentView, Table, WINDOW_COUNT, Window,
 };
@@ -51,17 +49,11 @@ pub struct IndexChanges {
 #[derive(Default)]
 pub struct IndexView {
     snapshot: Snapshot,
-    hot_slots: Vec<Slot>,
-    /// Has the rules in `hot_slots`, which are in the other tables too.
-    hot_table: Option<Table>,
 }
 
 impl IndexView {
     /// Advances to the current state of `filter`, in time proportional to the difference.
-    ///
-    /// `recent_matches` has the slot of each of up to [`SAMPLE_SIZE`] sampled packets, or 0. If a few
-    /// drop rules decide most of them, those get a table of their own, which ends most searches.
-    pub fn follow_filter(&mut self, filter: &Filter, recent_matches: &mut [Slot]) -> IndexChanges {
+    pub fn follow_filter(&mut self, filter: &Filter) -> IndexChanges {
         let (source, mut changes) = (filter.0.published.load(), IndexChanges::default());
         self.snapshot
             .rules
@@ -74,15 +66,6 @@ impl IndexView {
                 changes.segments.push(change);
             });
         self.snapshot.copy_changes(&source);
-        let hot_slots = select_hot_rules(recent_matches, source.rules.get_rules(), |slot, _| {
-            Some(slot)
-        });
-        if hot_slots != self.hot_slots || changes.slots.iter().any(|slot| hot_slots.contains(slot))
-        {
-            self.hot_table =
-                (!hot_slots.is_empty()).then(|| Table::from_slots(&source.rules, &hot_slots));
-            self.hot_slots = hot_slots;
-        }
         changes
     }
 
@@ -108,12 +91,9 @@ impl IndexView {
         (0..self.get_slot_count()).filter_map(|slot| self.get_row(slot))
     }
 
-    /// Returns the tables that have an entry, that of the hot rules first.
+    /// Returns the tables that have an entry.
     pub fn iter_tables(&self) -> impl Iterator<Item = &Table> {
-        self.hot_table
-            .iter()
-            .chain(self.snapshot.index.iter_tables())
-            .filter(|table| !table.buckets.is_empty())
+        (self.snapshot.index.iter_tables()).filter(|table| !table.buckets.is_empty())
     }
 
     /// Returns the destinations in observe mode.

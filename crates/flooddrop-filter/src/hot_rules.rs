@@ -12,7 +12,7 @@ use crate::store::{CompiledRule, Rules, Slot};
 
 const CAPACITY: usize = 12;
 /// The number of matches from which the hot rules are selected.
-pub const SAMPLE_SIZE: usize = 64;
+const SAMPLE_SIZE: usize = 64;
 /// A rule with fewer matches in the sample costs more to test than it saves.
 const MIN_MATCH_COUNT: usize = 3;
 /// The number of packets between two selections.
@@ -119,7 +119,7 @@ impl HotRules {
 
 /// Returns the results of `convert` for the drop rules that are frequent in `sample`. Returns none
 /// unless together they decide half of the sample.
-pub(crate) fn select_hot_rules<T>(
+fn select_hot_rules<T>(
     sample: &mut [Slot],
     rules: Rules<'_>,
     convert: impl Fn(Slot, &CompiledRule) -> Option<T>,

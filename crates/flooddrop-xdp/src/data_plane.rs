@@ -178,7 +178,7 @@ impl DataPlane for XdpDataPlane {
     fn synchronize_rules(&self) -> io::Result<Vec<RuleId>> {
         self.has_taken_over.store(true, Relaxed);
         let (mut loaded, mut view) = (self.loaded.lock(), self.view.write());
-        let changes = view.follow_filter(&self.filter, &mut []);
+        let changes = view.follow_filter(&self.filter);
         let view = RwLockWriteGuard::downgrade(view);
         match self.publish_view(loaded.take(), &view, &changes) {
             Ok(next) => {

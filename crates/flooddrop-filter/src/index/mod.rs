@@ -84,16 +84,6 @@ pub struct Table {
 }
 
 impl Table {
-    /// Builds a table with one bucket, for the rules in `slots`, which is not empty.
-    pub(crate) fn from_slots(rules: &RuleStore, slots: &[Slot]) -> Self {
-        build::build_table(
-            Key::default(),
-            slots,
-            |slot| (&rules.get_rule(slot)).into(),
-            &mut rand::make_rng(),
-        )
-    }
-
     /// Returns a number that identifies the table's hasher, windows and directory length.
     pub fn get_layout_version(&self) -> u64 {
         self.buckets.layout_version
