@@ -48,7 +48,7 @@ fn read_value<T: Pod>(bytes: &[u8]) -> Option<T> {
     Some(bytemuck::pod_read_unaligned(bytes.get(..size_of::<T>())?))
 }
 
-fn open_socket() -> io::Result<OwnedFd> {
+pub(crate) fn open_socket() -> io::Result<OwnedFd> {
     let flags = SocketFlags::CLOEXEC;
     rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, flags, None)
         .add_context("cannot open an AF_NETLINK socket")
@@ -124,12 +124,30 @@ impl Link {
         read_value(&self.0).map_or(0, |[_, index]: [u32; 2]| index)
     }
 
+    pub(crate) fn has_flag(&self, flag: i32) -> bool {
+        read_value(&self.0).is_some_and(|[_, _, flags]: [i32; 3]| flags & flag != 0)
+    }
+
+    /// Returns the index of the bond or bridge that has this interface as a member.
+    pub(crate) fn get_master(&self) -> Option<u32> {
+        self.read_attribute(libc::IFLA_MASTER)
+    }
+
+    /// Returns the type of `ip link add`, which is empty for a physical device.
+    pub(crate) fn get_kind(&self) -> &[u8] {
+        (self.0.get(LINK_HEADER_BYTES..))
+            .and_then(|attributes| find_attribute(attributes, libc::IFLA_LINKINFO))
+            .and_then(|attributes| find_attribute(attributes, libc::IFLA_INFO_KIND))
+            .and_then(|name| name.strip_suffix(b"\0"))
+            .unwrap_or_default()
+    }
+
     pub(crate) fn get_counter(&self, counter: LinkCounter) -> u64 {
         let counters = self.read_attribute::<[u64; 16]>(libc::IFLA_STATS64);
         counters.map_or(0, |counters| counters[counter as usize])
     }
 
-    /// Returns the other end of a veth.
+    /// Returns the other end of a veth, or the parent of a VLAN.
     pub(crate) fn get_peer(&self) -> Option<LinkAddress> {
         Some(LinkAddress {
             index: self.read_attribute(libc::IFLA_LINK)?,
@@ -164,6 +182,11 @@ impl Interface {
         let encode_id = |id: i32| encode_attribute(libc::IFLA_TARGET_NETNSID, &id.to_le_bytes());
         let attribute = address.namespace_id.map(encode_id);
         Ok((self.query_links(0, address.index, attribute.as_slice())?).swap_remove(0))
+    }
+
+    /// Describes every interface of the namespace.
+    pub(crate) fn list_links(&self) -> io::Result<Vec<Link>> {
+        self.query_links(libc::NLM_F_DUMP, 0, &[])
     }
 
     /// Returns the indexes of the members of a bond or team.

@@ -81,6 +81,8 @@ impl KernelObjects {
             connections,
             pins: Mutex::new(pins),
         };
+        // The previous process may have had other interfaces.
+        objects.summary.invalidate_sockets();
         objects.chain_next_program(config)?;
         let names = config
             .interfaces
@@ -115,13 +117,23 @@ impl KernelObjects {
                 &mut self.pins.lock(),
                 config.get_hook(),
             ));
-            if !interface.is_attached(&self.entry)
-                && let Ok(mut new) = self.attach_interface(&interface.attachment.interface, config)
+            if interface.is_attached(&self.entry) {
+                continue;
+            }
+            // The new interface can have the previous one's index, but has had no egress program.
+            self.summary.invalidate_sockets();
+            if let Ok(mut new) = self.attach_interface(&interface.attachment.interface, config)
                 && new.pin_links(&mut self.pins.lock()).is_ok()
             {
                 interface.replace_with(new);
             }
         }
+    }
+
+    /// Returns `None` instead of waiting for [`Self::reattach_interfaces`].
+    pub(crate) fn try_list_interface_indexes(&self) -> Option<Vec<u32>> {
+        let interfaces = self.interfaces.try_lock()?;
+        Some((interfaces.iter().map(|interface| interface.device.index)).collect())
     }
 
     pub(crate) fn get_attachments(&self) -> Vec<Attachment> {

@@ -5,7 +5,10 @@
 //! There are two sides. The programs add each handshake, each new entry of the flow table and each
 //! admission to both. This process clears them in turn. A side is complete, and the filter may read
 //! it, once it has been recording for [`ROTATION_INTERVAL_NS`], and this process has added the older
-//! flows: those of the flow table, and all TCP sockets. It does that only while a hot rule needs it.
+//! flows and handshakes of the flow table. It does that only while a hot rule needs it.
+//!
+//! A side replaces the socket lookup too if it also has all older TCP sockets, and no handshake can
+//! bypass the programs.
 
 use std::io;
 use std::mem::offset_of;
@@ -16,7 +19,8 @@ use flooddrop_core::protocol;
 
 use crate::flow_hash::FlowHasher;
 use crate::layout::{
-    ACKNOWLEDGED_BIT, ConnectionMap, FLOW_SET_COUNT, FlowSet, convert_to_u32, define_records,
+    ACKNOWLEDGED_BIT, ConnectionMap, FINGERPRINT_BITS, FLOW_SET_COUNT, FingerprintSet, FlowSet,
+    convert_to_u32, define_records,
 };
 use crate::pins::Pins;
 use crate::shared_memory::SharedMemory;
@@ -26,8 +30,8 @@ use crate::socket_list::{SocketList, TCP_LISTEN};
 /// that the next egress program records. A change of its layout needs a new number.
 pub(crate) const SUMMARY_MAP_NAME: &str = "flow-summary-1";
 
-/// A handshake behind DNAT or with a SYN cookie has no socket, and an admission has none either. The
-/// client's next packet arrives within this time, even after three losses.
+/// This process cannot add an admission or a received SYN again. The client's next packet arrives
+/// within this time, even after three losses.
 const ROTATION_INTERVAL_NS: u64 = 8_000_000_000;
 
 /// A hash sets the bits of a 32-bit word that these 5-bit fields of it select. They are within a
@@ -62,15 +66,23 @@ pub(crate) const SIDE_OFFSETS: [usize; 2] = [
     size_of::<SummaryHeader>(),
     size_of::<SummaryHeader>() + SIDE_BYTES,
 ];
-pub(crate) const SUMMARY_BYTES: usize = SIDE_OFFSETS[1] + SIDE_BYTES;
+/// The offset of a `u64` for each bucket of [`FingerprintSet::Handshakes`]. It has the upper 16 bits of
+/// the hash of each fingerprint's flow, in the bucket's order, and with the lowest of those bits set.
+/// A fingerprint does not reveal them, and an idle connection behind DNAT has no other record.
+pub(crate) const HANDSHAKE_TAGS_OFFSET: usize = SIDE_OFFSETS[1] + SIDE_BYTES;
+pub(crate) const HANDSHAKE_TAG_BITS: u32 = 16;
+const _: () = assert!(BIT_SHIFTS[0] > u64::BITS - HANDSHAKE_TAG_BITS);
+pub(crate) const SUMMARY_BYTES: usize = HANDSHAKE_TAGS_OFFSET + FLOW_SET_COUNT * size_of::<u64>();
 
 define_records! {
     struct SummaryHeader {
         /// One of [`SIDE_OFFSETS`], or zero if no side is complete.
         complete_offset: u64,
+        /// The same, or zero unless that side has every TCP socket.
+        socket_offset: u64,
         /// The monotonic time since which each side has been recording. Zero if it is as old as the connection map.
         cleared_at_ns: [u64; 2],
-        padding: [u64; 5],
+        padding: [u64; 4],
     }
 }
 
@@ -118,13 +130,23 @@ impl FlowSummary {
             .position(|side_offset| *side_offset as u64 == offset)
     }
 
-    fn set_complete_side(&self, side: Option<usize>) {
-        let offset = self
-            .0
-            .mapping
-            .get_u64(offset_of!(SummaryHeader, complete_offset));
-        offset.store(side.map_or(0, |side| SIDE_OFFSETS[side] as u64), SeqCst);
+    fn set_complete_side(&self, side: Option<usize>, has_sockets: bool) {
+        let offset = side.map_or(0, |side| SIDE_OFFSETS[side] as u64);
+        (self.get_socket_offset()).store(offset * u64::from(has_sockets), SeqCst);
+        (self.0.mapping)
+            .get_u64(offset_of!(SummaryHeader, complete_offset))
+            .store(offset, SeqCst);
         std::sync::atomic::fence(SeqCst);
+    }
+
+    pub(crate) fn get_socket_offset(&self) -> &AtomicU64 {
+        (self.0.mapping).get_u64(offset_of!(SummaryHeader, socket_offset))
+    }
+
+    /// Makes the filter look sockets up until the next [`Self::complete_side`], because a handshake
+    /// may have bypassed the programs. Returns whether it has skipped those lookups so far.
+    pub(crate) fn invalidate_sockets(&self) -> bool {
+        self.get_socket_offset().swap(0, SeqCst) != 0
     }
 
     pub(crate) fn get_words(&self, side: usize) -> &[AtomicU32] {
@@ -174,7 +196,7 @@ impl FlowSummary {
             return sides.into_iter().find(|side| is_old(*side));
         }
         if self.get_complete_side().is_some() {
-            self.set_complete_side(None);
+            self.set_complete_side(None, false);
         }
         if is_old(1 - older) {
             self.clear_side(older, read_time_ns);
@@ -182,28 +204,46 @@ impl FlowSummary {
         None
     }
 
+    /// Adds the handshakes in the fingerprint `bucket` of the flow table's set `index`.
+    fn insert_handshakes(&self, side: usize, index: usize, bucket: u64) {
+        let tags: u64 = (self.0).read_value(HANDSHAKE_TAGS_OFFSET + index * size_of::<u64>());
+        for position in 0..u64::BITS / FINGERPRINT_BITS {
+            if (bucket >> (position * FINGERPRINT_BITS)).trailing_zeros() >= FINGERPRINT_BITS {
+                continue;
+            }
+            match tags >> (position * HANDSHAKE_TAG_BITS) << (u64::BITS - HANDSHAKE_TAG_BITS) {
+                // Release 0.3.0 has recorded the handshake, so any flow of the set may be its own.
+                0 => self.get_words(side)
+                    [SummarySet::TcpFlows.get_offset() / size_of::<u32>() + index]
+                    .store(u32::MAX, Relaxed),
+                tag => self.insert_hash(side, SummarySet::TcpFlows, tag | index as u64),
+            }
+        }
+    }
+
     /// Adds the flows that are older than `side`, lets the filter read it, and clears the other side.
-    /// Without the list of `sockets`, the filter reads neither side.
+    /// Without a list of `sockets`, the filter still looks those up.
     pub(crate) fn complete_side(
         &self,
         side: usize,
         connections: &SharedMemory,
-        sockets: &mut SocketList,
+        sockets: Option<&mut SocketList>,
         read_time_ns: impl Fn() -> u64,
-    ) -> io::Result<()> {
+    ) {
         let hasher = FlowHasher::read(connections);
-        let result = sockets.list_sockets(protocol::TCP, !(1 << TCP_LISTEN), |socket| {
-            let ports = u64::from(socket.local_port) << 16 | u64::from(socket.remote_port);
-            let hash = hasher.hash_endpoints(protocol::TCP, socket.addresses, ports);
-            self.insert_hash(side, SummarySet::TcpFlows, hash);
+        let has_sockets = sockets.is_some_and(|sockets| {
+            let result = sockets.list_sockets(protocol::TCP, !(1 << TCP_LISTEN), |socket| {
+                let ports = u64::from(socket.local_port) << 16 | u64::from(socket.remote_port);
+                let hash = hasher.hash_endpoints(protocol::TCP, socket.addresses, ports);
+                self.insert_hash(side, SummarySet::TcpFlows, hash);
+            });
+            result.is_ok()
         });
-        if result.is_err() {
-            self.set_complete_side(None);
-            return result;
-        }
         for index in 0..FLOW_SET_COUNT {
             let offset = offset_of!(ConnectionMap, sets) + index * size_of::<FlowSet>();
             let set: FlowSet = connections.read_value(offset);
+            let handshakes = set.fingerprints[FingerprintSet::Handshakes as usize];
+            self.insert_handshakes(side, index, handshakes);
             for flow in set.flows.iter().filter(|flow| flow.tag != 0) {
                 let is_tcp = flow.progress & ACKNOWLEDGED_BIT != 0;
                 let set = if is_tcp {
@@ -215,9 +255,8 @@ impl FlowSummary {
                 self.insert_hash(side, set, hash);
             }
         }
-        self.set_complete_side(Some(side));
+        self.set_complete_side(Some(side), has_sockets);
         // A lookup that has read the other side sees the change of sides afterwards.
         self.clear_side(1 - side, read_time_ns);
-        Ok(())
     }
 }

@@ -3,11 +3,11 @@
 
 pub(crate) mod flow_summary;
 pub(crate) mod hot_rules;
+mod link_monitor;
 pub(crate) mod prefilter;
 pub(crate) mod repeats;
 pub(crate) mod window;
 
-use std::io;
 use std::mem::offset_of;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,6 +18,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 
 use self::hot_rules::HotRuleSelector;
+use self::link_monitor::LinkMonitor;
 use self::repeats::{LOGGING_TIME_NS, MIN_LOGGED_PPS};
 use crate::clock::KernelClock;
 use crate::layout::{Budget, SampleRecord, Statistics};
@@ -27,12 +28,10 @@ use crate::socket_list::SocketList;
 
 /// The shortest interval over which the rate of refused packets is measured.
 const RATE_INTERVAL_NS: u64 = 100_000_000;
-/// The time after which a failed list of the sockets is requested again.
-const RETRY_INTERVAL_NS: u64 = 8_000_000_000;
 
 /// Runs one task at a time on a thread of its own. Without a flood there is no task, and no thread.
 #[derive(Default)]
-struct Worker(Option<JoinHandle<io::Result<()>>>);
+struct Worker(Option<JoinHandle<()>>);
 
 impl Worker {
     fn is_busy(&self) -> bool {
@@ -40,27 +39,18 @@ impl Worker {
     }
 
     /// Returns whether the thread has started.
-    fn start_task(
-        &mut self,
-        name: &str,
-        task: impl FnOnce() -> io::Result<()> + Send + 'static,
-    ) -> bool {
+    fn start_task(&mut self, name: &str, task: impl FnOnce() + Send + 'static) -> bool {
         self.0 = std::thread::Builder::new()
             .name(name.to_owned())
             .spawn(task)
             .ok();
         self.0.is_some()
     }
-
-    /// Waits for the last task, and returns whether it has failed.
-    fn finish_task(&mut self) -> bool {
-        (self.0.take()).is_some_and(|thread| !matches!(thread.join(), Ok(Ok(()))))
-    }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.finish_task();
+        drop(self.0.take().map(JoinHandle::join));
     }
 }
 
@@ -70,11 +60,10 @@ pub(crate) struct Tuner {
     clock: KernelClock,
     pub(crate) selector: HotRuleSelector,
     selection_worker: Worker,
-    /// Absent if the kernel has no `sock_diag`.
-    sockets: Option<Arc<Mutex<SocketList>>>,
+    /// Absent if the kernel has no `sock_diag`. Only `summary_worker` holds the lock for long.
+    sockets: Option<Arc<Mutex<(SocketList, LinkMonitor)>>>,
     needs_summary: bool,
     summary_worker: Worker,
-    summary_retry_ns: u64,
     /// A time, and the number of refused packets until then.
     refusal_reading: (u64, u64),
     log_worker: Worker,
@@ -84,15 +73,15 @@ pub(crate) struct Tuner {
 impl Tuner {
     /// Covers the sockets of the calling thread's network namespace.
     pub(crate) fn new(loaded: Arc<Mutex<Option<LoadedFilter>>>, clock: KernelClock) -> Self {
+        let sockets = SocketList::open().ok().zip(LinkMonitor::open().ok());
         Self {
             loaded,
             clock,
             selector: HotRuleSelector::default(),
             selection_worker: Worker::default(),
-            sockets: SocketList::open().ok().map(Mutex::new).map(Arc::new),
+            sockets: sockets.map(Mutex::new).map(Arc::new),
             needs_summary: false,
             summary_worker: Worker::default(),
-            summary_retry_ns: 0,
             refusal_reading: (clock.read_time_ns(), 0),
             log_worker: Worker::default(),
             is_running: Arc::new(AtomicBool::new(true)),
@@ -122,7 +111,6 @@ impl Tuner {
                 if let Some(loaded) = &mut *loaded.lock() {
                     loaded.index.set_hot_rules(&keys);
                 }
-                Ok(())
             });
             if !is_started {
                 self.selector.repeat_selection();
@@ -135,22 +123,24 @@ impl Tuner {
             self.needs_summary =
                 (loaded.as_ref()).is_some_and(|loaded| loaded.index.hot_rules.needs_flow_summary());
         }
-        let (clock, now_ns) = (self.clock, self.clock.read_time_ns());
-        if self.summary_worker.finish_task() {
-            self.summary_retry_ns = now_ns + RETRY_INTERVAL_NS;
-        }
-        let sockets = (self.sockets.as_ref())
-            .filter(|_| self.needs_summary && now_ns >= self.summary_retry_ns);
-        let side = (objects.summary).rotate_sides(sockets.is_some(), || clock.read_time_ns());
-        if let Some((side, sockets)) = side.zip(sockets.cloned()) {
-            let (summary, connections) = (
-                Arc::clone(&objects.summary),
-                Arc::clone(&objects.connections),
-            );
+        let Some(attached_indexes) = objects.try_list_interface_indexes() else {
+            return;
+        };
+        let (clock, summary) = (self.clock, &objects.summary);
+        let is_invalidated = (self.sockets.as_ref())
+            .is_some_and(|sockets| sockets.lock().1.take_changes())
+            && summary.invalidate_sockets();
+        let side = (summary.rotate_sides(self.needs_summary, || clock.read_time_ns()))
+            .or_else(|| summary.get_complete_side().filter(|_| is_invalidated));
+        if let Some(side) = side {
+            let (summary, connections) = (Arc::clone(summary), Arc::clone(&objects.connections));
+            let sockets = self.sockets.clone();
             self.summary_worker.start_task("flow-summary", move || {
-                summary.complete_side(side, &connections, &mut sockets.lock(), || {
-                    clock.read_time_ns()
-                })
+                let mut guard = sockets.as_deref().map(Mutex::lock);
+                let sockets = guard.as_deref_mut().and_then(|(sockets, links)| {
+                    (!links.has_bypass(&attached_indexes)).then_some(sockets)
+                });
+                summary.complete_side(side, &connections, sockets, || clock.read_time_ns());
             });
         }
     }
@@ -183,7 +173,7 @@ impl Tuner {
         log.get_logging_until_ns().fetch_max(end_ns, Relaxed);
         if !self.log_worker.is_busy() {
             let (thread_log, is_running) = (Arc::clone(log), Arc::clone(&self.is_running));
-            let task = move || thread_log.mark_repeats(clock, || is_running.load(Relaxed));
+            let task = move || drop(thread_log.mark_repeats(clock, || is_running.load(Relaxed)));
             if !self.log_worker.start_task("repeats", task) {
                 log.get_logging_until_ns().store(0, Relaxed);
             }

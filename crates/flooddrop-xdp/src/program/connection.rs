@@ -2,7 +2,7 @@
 
 use flooddrop_core::{Connection, Fragment, OPENING_PACKETS, PacketHeader, protocol};
 
-use super::flow_summary::check_absence;
+use super::flow_summary::{check_absence, check_socket_absence};
 use super::flow_table::{
     FingerprintBucket, Lookup, get_protocol_index, hash_flow, locate_flow, locate_port,
     prefetch_set, refresh_port, refresh_udp_flow,
@@ -96,7 +96,7 @@ pub(super) fn match_unconnected_segment(
     code.jump_if((!is_tcp).or(excludes_any(&[Connection::New])), needs_lookup);
     code.run_if(!packet.is_syn(), |code| {
         hash_flow(code, packet, scratch);
-        check_absence(code, packet, SummarySet::TcpFlows, scratch, needs_lookup);
+        check_socket_absence(code, packet, scratch, needs_lookup);
     });
     code.run_block(|code, is_matched| {
         code.jump_if(
@@ -204,6 +204,10 @@ fn classify_flow(
             code.jump(is_absent);
         });
         code.jump_if(packet.is_syn(), is_absent);
+        code.run_block(|code, may_be_present| {
+            check_absence(code, packet, SummarySet::TcpFlows, state, may_be_present);
+            code.jump(is_absent);
+        });
         prefetch_set(code, packet);
         let is_known = code.call(find_tcp_flow, arguments![packet]);
         code.return_if(!is_known.is_zero(), ESTABLISHED);

@@ -2,7 +2,7 @@
 
 use flooddrop_core::tcp_flags;
 
-use super::flow_summary::insert_hash;
+use super::flow_summary::insert_handshake;
 use super::flow_table::{
     FingerprintBucket, Lookup, RETENTION_TICKS, hash_flow, locate_flow, refresh_port,
     refresh_udp_flow,
@@ -14,7 +14,6 @@ use super::{Code, Context, Packet};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
 };
-use crate::fast_path::flow_summary::SummarySet;
 use crate::layout::{ACKNOWLEDGED_BIT, FingerprintSet, convert_to_ticks};
 
 /// Hands the packet to the next program or filter.
@@ -84,7 +83,7 @@ pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
                 code.jump(done);
             },
         );
-        insert_hash(code, packet, SummarySet::TcpFlows, value);
+        insert_handshake(code, packet, value);
         let (set, salt) = (
             FingerprintSet::Handshakes,
             (at!(packet.sequence) + 1).truncate(),

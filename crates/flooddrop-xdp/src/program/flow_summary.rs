@@ -3,8 +3,10 @@
 use super::flow_table::hash_flow;
 use super::{Code, Packet};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, SPARE, at};
-use crate::fast_path::flow_summary::{BIT_SHIFTS, SIDE_OFFSETS, SummaryHeader, SummarySet};
-use crate::layout::MapIndex;
+use crate::fast_path::flow_summary::{
+    BIT_SHIFTS, HANDSHAKE_TAG_BITS, HANDSHAKE_TAGS_OFFSET, SIDE_OFFSETS, SummaryHeader, SummarySet,
+};
+use crate::layout::{FLOW_SET_COUNT, MapIndex};
 
 /// Returns the offset of the packet's word within a side.
 fn get_word_offset(packet: Memory<Packet>, set: SummarySet) -> Expression {
@@ -24,8 +26,45 @@ pub(super) fn check_absence(
     may_be_present: Label,
 ) {
     let header = RESULT.dereference::<SummaryHeader>();
+    check_side(
+        code,
+        packet,
+        set,
+        at!(header.complete_offset),
+        offset,
+        may_be_present,
+    );
+}
+
+/// Like [`check_absence`] for a TCP flow, which then has no socket either.
+pub(super) fn check_socket_absence(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    offset: Register,
+    may_be_present: Label,
+) {
+    let header = RESULT.dereference::<SummaryHeader>();
+    check_side(
+        code,
+        packet,
+        SummarySet::TcpFlows,
+        at!(header.socket_offset),
+        offset,
+        may_be_present,
+    );
+}
+
+/// `side_offset` is a field of the [`SummaryHeader`] at [`RESULT`].
+fn check_side(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    set: SummarySet,
+    side_offset: Memory<u64>,
+    offset: Register,
+    may_be_present: Label,
+) {
     code.set(RESULT, Expression::MapValue(MapIndex::Summary as u8));
-    code.set(offset, at!(header.complete_offset));
+    code.set(offset, side_offset);
     code.jump_if(
         offset.is_zero().or(offset.is_above(SIDE_OFFSETS[1])),
         may_be_present,
@@ -35,7 +74,7 @@ pub(super) fn check_absence(
         (get_word_offset(packet, set) + offset + RESULT).load_integer::<u32>(),
     );
     // The agent clears a side only after it has selected the other one.
-    code.jump_if(!offset.equals(at!(header.complete_offset)), may_be_present);
+    code.jump_if(!offset.equals(side_offset), may_be_present);
     let [first, second, third] = BIT_SHIFTS.map(|shift| SPARE >> get_bit_index(packet, shift));
     code.jump_if((first & second & third).has_any_bit(1), may_be_present);
 }
@@ -65,6 +104,22 @@ pub(super) fn insert_hash(
             code.or_atomically(word, bits);
         });
     }
+}
+
+/// Adds the flow of a handshake whose fingerprint is being recorded. It overwrites `scratch`.
+pub(super) fn insert_handshake(code: &mut Code, packet: Memory<Packet>, scratch: Register) {
+    insert_hash(code, packet, SummarySet::TcpFlows, scratch);
+    let offset = ((at!(packet.flow_hash) & (FLOW_SET_COUNT - 1)) << 3) + HANDSHAKE_TAGS_OFFSET;
+    code.set(
+        RESULT,
+        offset + Expression::MapValue(MapIndex::Summary as u8),
+    );
+    code.set(
+        scratch,
+        at!(packet.flow_hash) >> (u64::BITS - HANDSHAKE_TAG_BITS) | 1,
+    );
+    let tags = RESULT.dereference::<u64>();
+    code.set(tags, tags << HANDSHAKE_TAG_BITS | scratch);
 }
 
 /// Adds the flow of a TCP or UDP packet. It overwrites `scratch`.

@@ -23,6 +23,11 @@ pub fn get_summary_side(data_plane: &XdpDataPlane) -> Option<usize> {
     data_plane.objects.summary.get_complete_side()
 }
 
+/// Returns whether the flow summary replaces the filter's socket lookups.
+pub fn has_socket_summary(data_plane: &XdpDataPlane) -> bool {
+    data_plane.objects.summary.get_socket_offset().load(Relaxed) != 0
+}
+
 /// Makes both sides of the flow summary old enough for a rotation.
 pub fn age_summary(data_plane: &XdpDataPlane) {
     data_plane.objects.summary.set_cleared_at_ns(0);

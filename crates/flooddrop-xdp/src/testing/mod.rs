@@ -20,8 +20,8 @@ use rustix::net::{
 };
 
 pub use self::fast_path::{
-    age_summary, fill_summary, get_summary_side, is_refusal_log_read, set_hot_rules,
-    start_refusal_log,
+    age_summary, fill_summary, get_summary_side, has_socket_summary, is_refusal_log_read,
+    set_hot_rules, start_refusal_log,
 };
 pub use self::interpreter::{InstructionCount, count_instructions};
 pub use self::trace::{FrameTrace, TraceRunner};

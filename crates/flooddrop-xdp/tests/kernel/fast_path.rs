@@ -8,8 +8,8 @@ use flooddrop_core::{Action, Family, FilterChange, PacketHeader, RuleId, protoco
 use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{
     FrameTrace, PinDirectory, TraceRunner, XdpAction, age_summary, count_instructions,
-    fill_summary, get_summary_side, is_refusal_log_read, process_frame, set_hot_rules,
-    start_refusal_log,
+    fill_summary, get_summary_side, has_socket_summary, is_refusal_log_read, process_frame,
+    set_hot_rules, start_refusal_log,
 };
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
 use rand::rngs::SmallRng;
@@ -29,10 +29,10 @@ use crate::{
 /// The ID of [`build_automatic_rule`].
 const HOT_ID: RuleId = RuleId::Local(1);
 const SOURCE_ADDRESS_OFFSET: usize = 26;
-const UNCONNECTED_ACKS: &str = "tcp_flags=A/A connection=unknown+new+closed";
+pub(crate) const UNCONNECTED_ACKS: &str = "tcp_flags=A/A connection=unknown+new+closed";
 
 /// Returns a segment without payload.
-fn build_segment(client: SocketAddr, server: SocketAddr, tcp_flags: u8) -> PacketHeader {
+pub(crate) fn build_segment(client: SocketAddr, server: SocketAddr, tcp_flags: u8) -> PacketHeader {
     PacketHeader {
         src_addr: Family::split_address(client.ip()).1,
         src_port: client.port(),
@@ -56,7 +56,7 @@ fn generate_segment(rng: &mut SmallRng, server: &str, tcp_flags: u8) -> PacketHe
 }
 
 /// Installs a hot rule, and waits until the filter reads the flow summary.
-fn start_hot_rule(data_plane: &XdpDataPlane, action: Action, matcher: &str) {
+pub(crate) fn start_hot_rule(data_plane: &XdpDataPlane, action: Action, matcher: &str) {
     apply_changes(data_plane, [build_automatic_rule(action, matcher)]);
     wait_until(|| {
         set_hot_rules(data_plane, &[HOT_ID]);
@@ -66,7 +66,7 @@ fn start_hot_rule(data_plane: &XdpDataPlane, action: Action, matcher: &str) {
 }
 
 /// Clears and completes each side of the summary, which then has nothing that a program has added.
-fn rotate_summary(data_plane: &XdpDataPlane) {
+pub(crate) fn rotate_summary(data_plane: &XdpDataPlane) {
     for _ in 0..3 {
         let side = get_summary_side(data_plane);
         wait_until(|| {
@@ -175,6 +175,7 @@ fn common_packets_stay_within_their_instruction_counts() {
             set_hot_rules(&data_plane, &[HOT_ID]);
             if conditions == UNCONNECTED_ACKS || action == Action::Challenge {
                 start_hot_rule(&data_plane, action, &matcher);
+                wait_until(|| has_socket_summary(&data_plane));
             }
             for tag in [&[][..], &[0x81, 0, 0, 7]] {
                 let generate_frame = |_| {

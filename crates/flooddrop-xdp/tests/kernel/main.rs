@@ -5,6 +5,7 @@ mod connections;
 mod counting;
 mod encapsulation;
 mod fast_path;
+mod flow_summary;
 mod lifecycle;
 #[path = "../../../flooddrop-filter/tests/model/mod.rs"]
 mod model;

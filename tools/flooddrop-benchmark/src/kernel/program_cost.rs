@@ -56,6 +56,9 @@ pub(crate) struct Arguments {
     /// The established TCP flows
     #[arg(long, default_value_t = 100_000)]
     flow_count: u32,
+    /// Keep an interface up that the filter is not attached to, so that it must look TCP sockets up
+    #[arg(long)]
+    unattached_interface: bool,
     /// The number of alternating measurements
     #[arg(long, default_value_t = 15)]
     repetitions: usize,
@@ -151,6 +154,9 @@ impl Arguments {
             UdpSocket::bind(("::", FLOODED_PORT))?,
         );
         let peer_id = load_xdp_filter(&namespace)?;
+        if !self.unattached_interface {
+            namespace.run_command("ip link set eth0 down")?;
+        }
         let framings = [
             (Framing::Ipv4, ""),
             (Framing::Tagged, "_tagged"),
