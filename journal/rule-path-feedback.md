@@ -102,3 +102,8 @@ The sites use 8 of the 32 cores, the leader 0.65, and its link is 3% busy.
   With 24 subscribers on a busy VM the whole import's p99 was 934 ms. Each relay still applies a batch before it passes it on.
 - **Tenfold overload** is slow only while the sites use 16 to 20 cores. The budget takes that for noise, and it aims at 40 ms of delay where the target leaves 60.
 - **The first two seconds of an overload on 20 Mbit/s.** Sites gather their requests only once 32 are pending, and until then the acknowledgements overflow the link.
+
+## Reconnection, repeated
+
+The one run of 5,730 ms was on a host with much stolen time. Three alternating runs on an otherwise idle 32-core VM gave 2,534, 2,688 and 2,650 ms until the last
+server was current before these changes, and 2,247, 2,499 and 2,339 ms after them.

@@ -345,7 +345,9 @@ fn set_commands(
                 1..,
                 [
                     "testbed-agent".to_owned(),
-                    format!("--config={}", entry.config_file.display()),
+                    // A separate argument, as in the manifest's command, by which scripts find the process.
+                    "--config".to_owned(),
+                    entry.config_file.display().to_string(),
                     format!("--directory={}", directory.path.display()),
                     format!("--node={node}"),
                 ],
