@@ -71,8 +71,9 @@ impl ServerScore {
                 }
             }
         }
-        for (_, run) in history.iter_runs() {
-            if history.log.compute_digest(run).is_none() {
+        for (time_s, run) in history.iter_runs() {
+            // After the end, the launchers may stop the witnesses before these revisions reach them.
+            if time_s <= history.fleet.end_s && history.log.compute_digest(run).is_none() {
                 self.unchecked_revision_count += u64::from(run.further_count) + 1;
             }
         }
