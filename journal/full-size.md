@@ -22,3 +22,104 @@ Six servers a site keep every WAN connection and the whole attack, with a tenth 
 | Packet threads woke 125 times a second | They wake 40 times, and faster only in a flow's first second. With recording, they take 0.6% of a core | Generating inside the agent's own wake-ups needs a hook in the control thread, and would count the generator as the agent's cost. The profile is flat: no function has over 6% of the thread |
 
 Preparing 1,000 sites of 20 takes 6 s. Scoring 18,000 agents, whose records were copies of the 1,800 below, takes 81 core-seconds and 460 MB. No run of 18,000 real agents has used this harness.
+
+## The runs
+
+All have 300 sites of 6 real agents on 8-core VMs, five replicas on 4-core VMs, an emulated 200 ms round trip and thinning 1,000. The agents' data was on tmpfs, and the replicas' on disk.
+The VMs' traffic crosses tunnels in user space, which count as computing, and their processors differ by up to a factor of 2. Together the runs took 84 core-hours.
+
+| run | commit | agents' cores | result |
+| --- | --- | --: | --- |
+| 1 | aeced5e, with the first fix of [lapses](lapses.md) | 176 | **Failed** P3 and P4, and 106 writes failed without a fault. The hosts were 95% busy during the attack. 5 lapses |
+| 2, upgrade | the same | 176 | Passed. No lapse |
+| 3 | e43e177d | 176 | **Failed** P4 at least: one vector took 1.0 / 3.3 / 16.4 s (50% / 90% / last), on hosts that were 94% busy, with 12% stolen |
+| 4 | e43e177d | 320 | Passed. No lapse; 0.90% of the floods' packets leaked |
+| 5, upgrade | e43e177d | 320 | Passed. No lapse; the slowest propagation took 1.5 s |
+| 6 | e43e177d | 320 | Passed. No lapse; 0.65% leaked |
+
+I lost the reports of runs 3 to 5, by releasing the VMs before I had checked the copy. Their rows have what they printed. Run 6 repeated run 4 for its table.
+Runs 4 to 6 warned that a few hundred revisions or fewer had no witness. Those of run 6 all came after the run's end, and the scorer now ignores such revisions.
+My estimate of 200 cores was wrong: it was the mean demand under attack, with nothing left for the onset or for stolen time.
+
+### Run 6: where the time goes
+
+Times are in ms from the flood's start. The limit is the time to take 100 samples at the busiest site, plus one WAN delay. CPU time is that of the phase's hosts up to its 90%,
+and for the first other server that of the replicas' hosts. A server is starved if its host was 85% busy, or had 10% of its time stolen.
+
+| flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
+| --- | --: | --- | --: | --: | --: | --: | --- | --- |
+| syn-flood | 101 | attacked sites | 427 | 974 | 1,421 | 2,110 | 83 / 2 / 0 / 4 / 10 | 18 starved; 8% stolen |
+| udp-carpet | 101 | attacked sites | 493 | 974 | 1,385 | 2,003 | 83 / 2 / 0 / 4 / 10 | 18 starved; 7% stolen |
+| dns-reflection | 104 | attacked sites | 522 | 972 | 1,553 | 2,270 | 83 / 2 / 0 / 4 / 10 | 18 starved; 9% stolen |
+| dns-fragments | 104 | attacked sites | 456 | 919 | 1,542 | 2,029 | 84 / 2 / 0 / 4 / 10 | 18 starved; 10% stolen |
+| lone-5x | 120 | attacked sites | 42 | 42 | 42 | 42 | 18 / 0 / 0 / 0 / 82 |  |
+|  |  | first other server |  |  |  | 471 | 9 / 1 / 0 / 3 / 86 |  |
+|  |  | other sites | 582 | 592 | 604 | 624 | 22 / 1 / 0 / 3 / 73 | 18 starved; 20% stolen |
+| lone-50x | 102 | attacked sites | 8 | 11 | 11 | 11 | 22 / 1 / 0 / 1 / 75 |  |
+|  |  | first other server |  |  |  | 474 | 11 / 2 / 0 / 4 / 83 |  |
+|  |  | other sites | 586 | 595 | 608 | 613 | 25 / 1 / 0 / 4 / 69 | 18 starved; 15% stolen |
+| lone-third-killed | 120 | attacked sites | 47 | 48 | 48 | 48 | 26 / 2 / 0 / 4 / 68 |  |
+|  |  | first other server |  |  |  | 570 | 9 / 1 / 0 / 9 / 81 |  |
+|  |  | other sites | 682 | 689 | 698 | 706 | 23 / 1 / 0 / 4 / 72 | 18 starved; 33% stolen |
+| lone-during-attack | 120 | attacked sites | 38 | 39 | 39 | 39 | 35 / 2 / 0 / 4 / 59 |  |
+|  |  | first other server |  |  |  | 471 | 10 / 1 / 0 / 4 / 84 |  |
+|  |  | other sites | 585 | 597 | 624 | 641 | 39 / 1 / 0 / 4 / 55 | 18 waited; 3% stolen |
+| lone-leader-killed | 120 | attacked sites | 51 | 56 | 56 | 56 | 43 / 2 / 0 / 1 / 53 |  |
+|  |  | first other server |  |  |  | 1,259 | 10 / 2 / 0 / 6 / 82 |  |
+|  |  | other sites | 1,386 | 1,421 | 1,478 | 1,537 | 56 / 2 / 0 / 4 / 38 | 11 starved, 7 waited; 15% stolen |
+| lone-at-reconnection | 120 | attacked sites | 52 | 52 | 52 | 52 | 25 / 4 / 0 / 16 / 55 |  |
+|  |  | first other server |  |  |  | 582 | 20 / 2 / 0 / 4 / 74 |  |
+|  |  | other sites | 694 | 700 | 719 | 736 | 21 / 2 / 0 / 5 / 72 | 12 starved; 30% stolen |
+
+- **A single flood waits for the network.** The hosts were at most 62% busy. Its site drops it within 56 ms. The rule then crosses the WAN five times: to the leader, to the followers and back, to a hub, and to
+  the other sites. That is five times the limit. Of five floods without an election, four reached 99% of the servers within the target of 700 ms, and one took 719 ms.
+- **The attack waits for cores.** Most sites have less than the threshold of each vector, and all count suspects at once. The hosts were 90% busy up to the 90%, so the last servers' 2.0 to 2.3 s are
+  partly an effect of 5.6 agents to a core. An agent at the worst site takes 6.3% of a core normally, 12.1% under attack, and the largest has 75 MB of private memory.
+- **The leader's death** cost one election, and 1.5 s to the last server (target 2.6 s). No write to a connected agent failed. The median write took 0.6 s throughout.
+- **The 100 sites** were current within 2.1 s of reconnecting (target 3 s).
+- **The busiest replica's host** sent 13 to 30 Mbit/s in each 5 s (target 40), and 88 Mbit/s in the worst second.
+- Other tenants took 0 to 15% of each host's time, and up to 60% of one second.
+
+### Run 1: too few cores
+
+| flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
+| --- | --: | --- | --: | --: | --: | --: | --- | --- |
+| syn-flood | 101 | attacked sites | 965 | 2,096 | 5,602 | 8,245 | 91 / 2 / 0 / 3 / 4 | 18 starved; 19% stolen |
+| lone-5x | 120 | attacked sites | 54 | 56 | 56 | 56 | 55 / 1 / 0 / 1 / 42 |  |
+|  |  | first other server |  |  |  | 485 | 9 / 1 / 0 / 3 / 86 |  |
+|  |  | other sites | 614 | 677 | 735 | 775 | 45 / 1 / 0 / 5 / 49 | 18 starved; 13% stolen |
+| lone-50x | 102 | attacked sites | 29 | 31 | 31 | 31 | 44 / 1 / 0 / 6 / 48 |  |
+|  |  | first other server |  |  |  | 481 | 9 / 1 / 0 / 4 / 86 |  |
+|  |  | other sites | 607 | 903 | 1,136 | 1,312 | 45 / 1 / 0 / 5 / 49 | 6 starved, 12 waited; 8% stolen |
+| lone-during-attack | 120 | attacked sites | 152 | 172 | 172 | 172 | 92 / 2 / 0 / 1 / 6 |  |
+|  |  | first other server |  |  |  | 589 | 21 / 3 / 0 / 8 / 67 |  |
+|  |  | other sites | 1,498 | 3,007 | 9,767 | 31,598 | 89 / 2 / 0 / 4 / 5 | 18 starved; 31% stolen |
+| lone-leader-killed | 120 | attacked sites | 122 | 151 | 151 | 151 | 94 / 1 / 0 / 2 / 3 |  |
+|  |  | first other server |  |  |  | 1,435 | 18 / 3 / 0 / 11 / 68 |  |
+|  |  | other sites | 2,236 | 3,381 | 10,708 | 27,009 | 88 / 2 / 0 / 4 / 6 | 18 starved; 32% stolen |
+
+The log did not collapse, and P1, P2 and P5 held. But an agent without enough CPU time has no bound on its lag: on a host with 29% stolen, servers fell 32 s behind.
+Counting suspects took a third of the control thread, even after every vector was dropped. The tail of `lone-50x` includes about 30 sites on other hosts, in three groups of equal times, which suggests a starved hub.
+
+### Run 2: the upgrade
+
+`scenarios/scale/rolling-upgrade.toml`, at 300 changes/s, restarts the five replicas, and then a third of every site at a time under a flood of 300 Mpps. `upgrade finish` follows at 75 s.
+
+| flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
+| --- | --: | --- | --: | --: | --: | --: | --- | --- |
+| dns-reflection | 104 | attacked sites | 234 | 329 | 483 | 554 | 57 / 2 / 0 / 10 / 31 | 18 starved; 42% stolen |
+| lone-old-release | 120 | attacked sites | 63 | 65 | 65 | 65 | 22 / 0 / 0 / 10 / 68 |  |
+|  |  | first other server |  |  |  | 400 | 7 / 1 / 1 / 2 / 89 |  |
+|  |  | other sites | 508 | 516 | 564 | 585 | 24 / 1 / 0 / 8 / 66 | 18 starved; 55% stolen |
+| lone-mixed-agents | 120 | attacked sites | 91 | 95 | 95 | 95 | 90 / 3 / 0 / 0 / 7 |  |
+|  |  | first other server |  |  |  | 491 | 16 / 3 / 0 / 3 / 78 |  |
+|  |  | other sites | 671 | 733 | 1,289 | 1,974 | 61 / 3 / 0 / 7 / 30 | 17 after a fault, 1 starved; 15% stolen |
+| lone-new-release | 120 | attacked sites | 53 | 60 | 60 | 60 | 30 / 1 / 0 / 11 / 57 |  |
+|  |  | first other server |  |  |  | 498 | 10 / 2 / 0 / 2 / 86 |  |
+|  |  | other sites | 608 | 619 | 658 | 688 | 27 / 2 / 0 / 10 / 61 | 18 starved; 33% stolen |
+
+Hubs add 100 ms at a uniform round trip, and cut the busiest replica's traffic from 97 to 7 Mbit/s.
+
+## What remains
+
+18,000 agents have not run. At this density they would need 3,200 cores, although a server of a site of 60 has less of an attack to count.
