@@ -8,7 +8,7 @@ use flooddrop_log::{Change, ClientEvent, RefusalKind, Reply, RequestId};
 use super::Node;
 use crate::local_rules::EndCause;
 use crate::storage::{is_routine, needs_sync};
-use crate::{EnforcementLevel, Output, StorageCommand};
+use crate::{BatchKind, EnforcementLevel, Output, StorageCommand};
 
 /// How long the reply to a saved write waits for this server and its site's routers.
 const ENFORCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,7 +19,7 @@ impl Node {
     pub fn has_only_routine_outputs(&self) -> bool {
         self.has_routine_batch
             && self.outputs.iter().all(|output| match output {
-                Output::Apply(batch) => batch.events.iter().all(|event| event.revision.is_some()),
+                Output::Apply(batch) => matches!(batch.kind, BatchKind::Incremental(_)),
                 Output::Reply(..) | Output::Attack(_) => false,
                 _ => true,
             })

@@ -431,3 +431,35 @@ fn only_renewals_and_expiries_of_drop_rules_may_wait_for_a_group() {
         );
     }
 }
+
+#[test]
+fn first_enforcement_does_not_wait_for_the_group_of_the_batch_that_allows_it() {
+    let mut machine = create_machine(1);
+    let mut state = machine.state().clone();
+    let stored = StoredState {
+        records: vec![state.encode_snapshot()],
+        ..StoredState::default()
+    };
+    let mut node = start_node(SiteId(0), 0, stored);
+    node.handle_timeout(MonotonicTime::from_millis(1000));
+    assert!(!node.is_ready() && !node.is_waiting_for_overrides());
+    let expiry = machine.apply(&Command {
+        time_ms: 3_600_000,
+        ..Command::default()
+    });
+    let record = expiry.record.unwrap();
+    let AppliedRecord::Batch(changes) = state.apply_record(&record).unwrap() else {
+        panic!("the record is a snapshot");
+    };
+    node.outputs.clear();
+    node.begin_input(MonotonicTime::from_millis(1000));
+    node.handle_log_event(ClientEvent::Batch {
+        record,
+        cursor: state.cursor(),
+        changes,
+    });
+    node.handle_log_event(ClientEvent::BarrierReached);
+    node.finish_input();
+    assert!(node.is_ready());
+    assert!(!node.has_only_routine_outputs());
+}
