@@ -17,7 +17,7 @@ Eight are more than a third of a site of up to 23. At 60 servers, a random third
 
 A server stores the intervals in which it omitted changes, a minute ahead, so lasting churn costs it one sync a minute. Each server numbers its own entries, so a cursor cannot move
 to another. A search therefore goes to the archivers whenever its interval has an omission, even if its first page would be complete here.
-An archiver that was down has omitted nothing but lacks changes, so two answers are compared.
+An archiver that was down has omitted nothing but lacks changes, so the archivers' answers are compared ([bugs/incomplete-archivers-hid-history.md](bugs/incomplete-archivers-hid-history.md)).
 
 ## Measurement
 

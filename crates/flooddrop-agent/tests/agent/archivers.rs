@@ -1,6 +1,7 @@
 //! The history of a site in which only some servers record a large change.
 
 use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -28,27 +29,114 @@ fn search_address(fleet: &TestFleet, index: usize, address: Ipv4Addr) -> (usize,
     (entry_count, page["has_omissions"].take())
 }
 
+fn build_rules(first_index: u32) -> Vec<Value> {
+    let build_rule =
+        |index| json!({"action": "drop", "match": {"src_addr": build_address(index).to_string()}});
+    (first_index..first_index + RULE_COUNT)
+        .map(build_rule)
+        .collect()
+}
+
+/// Replaces a feed until the site's non-archivers omit changes. Returns the first unused index.
+fn cause_omissions(fleet: &TestFleet) -> u32 {
+    let server_count = fleet.configs.len();
+    // The API thread learns of the members within a second, and until then records everything.
+    let mut first_index = 0;
+    wait_until("the servers omit changes", || {
+        let body = json!({"rules": build_rules(first_index)});
+        first_index += RULE_COUNT;
+        (fleet.create_client(0))
+            .send_request("PUT", "/v1/feeds/blocklist", &body)
+            .expect_status(200);
+        let omitting = (0..server_count).filter(|index| has_omitted_changes(fleet, *index));
+        omitting.count() >= server_count - (server_count / 3 + 1)
+    });
+    first_index
+}
+
+/// Imports a long list through agent `indexes[0]`, and waits for all of `indexes` to enforce it.
+/// Returns the destination of its last rule.
+fn import_list(fleet: &TestFleet, indexes: &[usize], first_index: u32) -> Ipv4Addr {
+    let address = "198.18.0.1";
+    let mut rules = build_rules(first_index);
+    rules.push(build_drop_rule(address));
+    (fleet.create_client(indexes[0]))
+        .send_request("POST", "/v1/rules/import", &json!({"rules": rules}))
+        .expect_status(201);
+    for index in indexes {
+        wait_until("the server has the import", || {
+            fleet.create_client(*index).drops_destination(address)
+        });
+    }
+    address.parse().unwrap()
+}
+
+/// Returns the servers that have omitted changes, and the archivers.
+fn partition_servers(fleet: &TestFleet) -> (Vec<usize>, Vec<usize>) {
+    (0..fleet.configs.len()).partition(|index| has_omitted_changes(fleet, *index))
+}
+
+fn restart_and_join(fleet: &mut TestFleet, index: usize) {
+    fleet.restart_agent(index);
+    wait_until("the server is ready", || {
+        fleet.create_client(index).get_json("/v1/status")["ready"] == true
+    });
+}
+
+#[test]
+fn archiver_with_an_empty_disk_neither_hides_another_nor_claims_completeness() {
+    let mut fleet = TestFleet::start_sites(&[6]);
+    let first_index = cause_omissions(&fleet);
+    let address = import_list(&fleet, &[0, 1, 2, 3, 4, 5], first_index);
+    let (others, archivers) = partition_servers(&fleet);
+    // A restart discards the omitted changes in memory.
+    for index in &others {
+        restart_and_join(&mut fleet, *index);
+    }
+    for (position, archiver) in archivers.iter().enumerate() {
+        fleet.stop_agent(*archiver);
+        let history = fleet.configs[*archiver].node.data_directory.join("history");
+        std::fs::remove_dir_all(history).unwrap();
+        restart_and_join(&mut fleet, *archiver);
+        let is_lost = position + 1 == archivers.len();
+        let expected = (usize::from(!is_lost), json!(is_lost));
+        // An archiver that has just started may be absent from the members for a second.
+        let start = Instant::now();
+        wait_until("the search has the expected result", || {
+            let result = search_address(&fleet, others[0], address);
+            assert_ne!(result, (0, json!(false)), "{position}");
+            result == expected && start.elapsed() > Duration::from_secs(2)
+        });
+    }
+}
+
+#[test]
+fn archiver_that_was_down_during_heavy_churn_passes_searches_on() {
+    let mut fleet = TestFleet::start_sites(&[SERVER_COUNT]);
+    let first_index = cause_omissions(&fleet);
+    let (others, archivers) = partition_servers(&fleet);
+    fleet.stop_agent(archivers[0]);
+    let running = [archivers[1], others[0]];
+    let address = import_list(&fleet, &running, first_index);
+    // A restarted agent has no batches to replay, so the returning archiver gets a snapshot.
+    for index in running {
+        restart_and_join(&mut fleet, index);
+    }
+    fleet.stop_replica();
+    restart_and_join(&mut fleet, archivers[0]);
+    wait_until("the other archiver answers", || {
+        search_address(&fleet, archivers[0], address) == (1, json!(false))
+    });
+    fleet.stop_agent(archivers[1]);
+    assert_eq!(search_address(&fleet, others[0], address), (0, json!(true)));
+}
+
 #[test]
 fn every_server_finds_the_changes_that_only_archivers_record() {
     let mut fleet = TestFleet::start_sites(&[SERVER_COUNT]);
     let client = fleet.create_client(0);
-    let build_rule =
-        |index| json!({"action": "drop", "match": {"src_addr": build_address(index).to_string()}});
-    // The API thread learns of the members within a second, and until then records everything.
-    let mut first_index = 0;
-    wait_until("a server omits changes", || {
-        let rules: Vec<_> = (first_index..first_index + RULE_COUNT)
-            .map(build_rule)
-            .collect();
-        first_index += RULE_COUNT;
-        let body = json!({"rules": rules});
-        (client.send_request("PUT", "/v1/feeds/blocklist", &body)).expect_status(200);
-        (0..SERVER_COUNT).any(|index| has_omitted_changes(&fleet, index))
-    });
+    let mut rules = build_rules(cause_omissions(&fleet));
     let [allowed, dropped] = ["192.0.2.1", "198.18.0.1"].map(|it| it.parse::<Ipv4Addr>().unwrap());
-    let mut rules: Vec<_> = (first_index..first_index + RULE_COUNT)
-        .map(build_rule)
-        .collect();
     rules.push(json!({"action": "allow", "match": {"src_addr": allowed.to_string()}}));
     rules.push(build_drop_rule(&dropped.to_string()));
     (client.send_request("POST", "/v1/rules/import", &json!({"rules": rules}))).expect_status(201);
@@ -58,8 +146,7 @@ fn every_server_finds_the_changes_that_only_archivers_record() {
         });
         assert_eq!(search_address(&fleet, index, dropped), (1, json!(false)));
     }
-    let (others, archivers): (Vec<_>, Vec<_>) =
-        (0..SERVER_COUNT).partition(|index| has_omitted_changes(&fleet, *index));
+    let (others, archivers) = partition_servers(&fleet);
     let ([other], [first_archiver, second_archiver]) = (&others[..], &archivers[..]) else {
         panic!("the archivers are {archivers:?}");
     };

@@ -188,7 +188,7 @@ impl Responder {
         let answer = HistoryAnswer {
             live_rules: self.find_live_rules(&search).await?,
             entries: self.history.search_entries(search.clone()).await,
-            has_omissions: self.history.has_omissions(search.clone()).await,
+            has_omissions: false,
             server: self.context.config.node.identity.server,
             complete_since_unix_ms: self.history.read_complete_since_unix_ms().await,
             recorded_since_unix_ms: self.history.read_start_unix_ms(Category::Policy).await,

@@ -1,11 +1,12 @@
 //! The few servers of a site that record every routine change, and how the others search them.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{Endpoint, FeatureLevel, ServerId, get_rendezvous_score};
 use futures_util::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::{HistorySearch, HistoryService, Subject};
 use crate::query::{HistoryAnswer, PeerQuery, QueryClient};
@@ -16,8 +17,10 @@ const MAX_ARCHIVER_COUNT: usize = 8;
 /// The next few in rank have stood in for archivers that were down.
 const MAX_ASKED_COUNT: usize = 12;
 const CONCURRENT_SEARCH_COUNT: usize = 3;
-/// An archiver that was down has omitted nothing, but has missed changes. Another one has them.
-const COMPARED_ANSWER_COUNT: usize = 2;
+/// An archiver that crashed may lack a few changes without knowing it, so all are compared. After
+/// this many answers without omissions, the remaining ones get only [`LATE_ANSWER_TIMEOUT`].
+const MIN_COMPARED_ANSWER_COUNT: usize = 2;
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Below the 8 s for which another site waits for this server.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -32,9 +35,12 @@ fn rank_members(members: &[Endpoint]) -> Vec<Endpoint> {
     ranking
 }
 
+fn count_archivers(members: &[Endpoint]) -> usize {
+    MAX_ARCHIVER_COUNT.min(members.len() / 3 + 1)
+}
+
 fn is_archiver(members: &[Endpoint], server: ServerId) -> bool {
-    let archiver_count = MAX_ARCHIVER_COUNT.min(members.len() / 3 + 1);
-    let mut others = rank_members(members).into_iter().skip(archiver_count);
+    let mut others = (rank_members(members).into_iter()).skip(count_archivers(members));
     others.all(|other| other.identity.server != server)
 }
 
@@ -66,13 +72,18 @@ impl HistoryService {
             || is_archiver(&self.members.borrow(), server)
     }
 
-    /// Returns the most complete of this server's `answer` to `search` and those of the archivers.
+    /// Returns the most complete of this server's `answer` to `search` and those of the archivers,
+    /// with `has_omissions` set.
     pub(crate) async fn complete_answer(
-        &self,
+        self: &Arc<Self>,
         search: HistorySearch,
         mut answer: HistoryAnswer,
     ) -> HistoryAnswer {
-        if !answer.has_omissions || search.before_id.is_some() {
+        let Some(first_omission_ms) = self.find_first_omission(search.clone()).await else {
+            return answer;
+        };
+        answer.has_omissions = true;
+        if search.before_id.is_some() {
             return answer;
         }
         let limit = search.limit.min(HistorySearch::MAX_LIMIT + 1);
@@ -82,6 +93,7 @@ impl HistoryService {
             ..search
         });
         let mut peers = rank_members(&self.members.borrow());
+        let archiver_count = count_archivers(&peers);
         peers.retain(|peer| peer.identity.server != answer.server);
         peers.truncate(MAX_ASKED_COUNT);
         let fetch_answer = |peer| async move {
@@ -91,19 +103,21 @@ impl HistoryService {
         let fetches: Vec<_> = peers.into_iter().map(fetch_answer).collect();
         let mut results =
             futures_util::stream::iter(fetches).buffer_unordered(CONCURRENT_SEARCH_COUNT);
-        let compare_answers = async {
-            let mut complete_count = 0;
-            while complete_count < COMPARED_ANSWER_COUNT
-                && let Some(result) = results.next().await
-            {
-                let Ok(other) = result else { continue };
-                complete_count += usize::from(!other.has_omissions);
-                if rate_answer(&other, limit) > rate_answer(&answer, limit) {
-                    answer = other;
-                }
+        let (mut complete_count, mut deadline) = (0, Instant::now() + SEARCH_TIMEOUT);
+        while complete_count < archiver_count
+            && let Ok(Some(result)) = timeout_at(deadline, results.next()).await
+        {
+            let Ok(mut other) = result else { continue };
+            // A server that is new, or has a new disk, lacks the earlier changes.
+            other.has_omissions |= other.recorded_since_unix_ms > first_omission_ms;
+            complete_count += usize::from(!other.has_omissions);
+            if complete_count >= MIN_COMPARED_ANSWER_COUNT {
+                deadline = deadline.min(Instant::now() + LATE_ANSWER_TIMEOUT);
             }
-        };
-        let _elapsed = timeout(SEARCH_TIMEOUT, compare_answers).await;
+            if rate_answer(&other, limit) > rate_answer(&answer, limit) {
+                answer = other;
+            }
+        }
         answer
     }
 }

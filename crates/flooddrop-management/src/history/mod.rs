@@ -189,13 +189,13 @@ impl HistoryService {
         .await
     }
 
-    /// Returns whether this server may have left changes that `search` asks for to the archivers.
-    pub(crate) async fn has_omissions(self: &Arc<Self>, search: HistorySearch) -> bool {
+    /// Returns the Unix time from which this server may have omitted changes that `search` asks for.
+    async fn find_first_omission(self: &Arc<Self>, search: HistorySearch) -> Option<u64> {
         let permit = Arc::clone(&self.search_permits).acquire_owned().await;
         let history = Arc::clone(self);
         run_blocking(move || {
             let _permit = permit;
-            (history.lock_current_store().omissions).affects_search(&search)
+            (history.lock_current_store().omissions).find_first_omission(&search)
         })
         .await
     }

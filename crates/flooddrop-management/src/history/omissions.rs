@@ -96,6 +96,19 @@ impl Omissions {
         get_index(category).map_or(Ok(()), |index| self.store_interval(index, times))
     }
 
+    /// Treats the `change_count` revisions that a snapshot has skipped in `times` as omitted, if they
+    /// are more than a burst. Non-archivers may then lack them too.
+    pub(super) fn record_missed_changes(
+        &mut self,
+        times: &RangeInclusive<u64>,
+        change_count: u64,
+    ) -> io::Result<()> {
+        if change_count <= BURST_COUNT {
+            return Ok(());
+        }
+        (0..self.intervals.len()).try_for_each(|index| self.store_interval(index, times))
+    }
+
     fn store_interval(&mut self, index: usize, times: &RangeInclusive<u64>) -> io::Result<()> {
         let (mut start, end) = (*times.start(), *times.end());
         let last = self.intervals[index].last();
@@ -123,8 +136,8 @@ impl Omissions {
         Ok(())
     }
 
-    /// Returns whether an omitted change may belong in the answer to `search`.
-    pub(super) fn affects_search(&self, search: &HistorySearch) -> bool {
+    /// Returns the earliest Unix time of an omitted change that may belong in the answer to `search`.
+    pub(super) fn find_first_omission(&self, search: &HistorySearch) -> Option<u64> {
         // The rules that were live in an interval include those that have ended since.
         let times = match (search.since_unix_ms, search.until_unix_ms) {
             (Some(since), _) => since..=u64::MAX,
@@ -136,10 +149,12 @@ impl Omissions {
                 .is_none_or(|it| get_index(it) == Some(index))
         };
         let searched = (self.intervals.iter().enumerate()).filter(|(index, _)| is_searched(*index));
-        search.attack_id.is_none()
-            && searched
-                .flat_map(|(_, intervals)| intervals)
-                .any(|other| other.start() <= times.end() && times.start() <= other.end())
+        searched
+            .flat_map(|(_, intervals)| intervals)
+            .filter(|other| other.start() <= times.end() && times.start() <= other.end())
+            .map(|other| *other.start().max(times.start()))
+            .min()
+            .filter(|_| search.attack_id.is_none())
     }
 
     /// Returns the omitted blocks of `category` that are still in memory, newest first.
@@ -187,12 +202,14 @@ mod tests {
         assert_eq!(omissions.list_recent_blocks(Category::Automatic).len(), 120);
 
         let is_affected = |category, since_unix_ms, until_unix_ms| {
-            Omissions::open_directory(directory.path()).affects_search(&HistorySearch {
+            let search = HistorySearch {
                 category,
                 since_unix_ms,
                 until_unix_ms,
                 ..HistorySearch::default()
-            })
+            };
+            let omissions = Omissions::open_directory(directory.path());
+            omissions.find_first_omission(&search).is_some()
         };
         assert!(is_affected(None, None, None));
         assert!(is_affected(Some(Category::Automatic), Some(0), Some(1)));

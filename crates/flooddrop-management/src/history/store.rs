@@ -70,6 +70,7 @@ impl HistoryStore {
             if let Some(mut entry) = StoredEntry::from_event(convert_to_id(event.sequence), event) {
                 if matches!(event.kind, EventKind::Snapshot { .. }) {
                     self.previous_policy = None;
+                    self.record_missed_changes(&entry)?;
                 }
                 self.summarize_policy(&mut entry.subject);
                 self.write_entry(Category::Policy, &entry)?;
@@ -101,6 +102,23 @@ impl HistoryStore {
             }
         }
         Ok(())
+    }
+
+    /// Tells the omissions how many revisions lie between the latest written one and `snapshot`.
+    fn record_missed_changes(&mut self, snapshot: &StoredEntry) -> io::Result<()> {
+        self.flush_files()?;
+        let find_latest = |category| {
+            let segments = self.logs[category as usize].list_segments();
+            let mut entries = segments.iter().flat_map(Segment::read_entries);
+            entries.find_map(|entry| Some((entry.id, entry.revision?, entry.time_unix_ms)))
+        };
+        let categories = [Category::Automatic, Category::Operator, Category::Policy];
+        let latest = categories.into_iter().filter_map(find_latest).max();
+        let Some(((_, previous, start_ms), revision)) = latest.zip(snapshot.revision) else {
+            return Ok(());
+        };
+        let times = start_ms.min(snapshot.time_unix_ms)..=snapshot.time_unix_ms;
+        (self.omissions).record_missed_changes(&times, revision.0.saturating_sub(previous.0))
     }
 
     /// Returns whether the latest policy in the history may not be the one in force.
