@@ -85,11 +85,11 @@ fn install_files(fleet: &Fleet, node: &Node) {
     };
     let emulation = read_config()["node"]["emulation"].clone();
     for entry in fs::read_dir(source_directory).unwrap().flatten() {
-        fs::copy(
-            entry.path(),
-            node.config_file.with_file_name(entry.file_name()),
-        )
-        .unwrap();
+        // All hosts' `directory.json` are hard links to one file, which another node may be reading.
+        let temporary_file = node.config_file.with_file_name("install.tmp");
+        let target_file = node.config_file.with_file_name(entry.file_name());
+        fs::copy(entry.path(), &temporary_file).unwrap();
+        fs::rename(temporary_file, target_file).unwrap();
     }
     let mut config = read_config();
     let node_table = config["node"].as_table_mut().unwrap();
