@@ -176,3 +176,19 @@ fn every_server_finds_the_changes_that_only_archivers_record() {
         search_address(&fleet, *other, dropped) == (1, json!(false))
     });
 }
+
+#[test]
+fn server_that_passes_searches_on_still_finds_its_own_override() {
+    let fleet = TestFleet::start_sites(&[SERVER_COUNT]);
+    cause_omissions(&fleet);
+    let index = partition_servers(&fleet).0[0];
+    let client = fleet.create_client(index);
+    (client.send_request("PUT", "/v1/overrides/server/all", &Value::Null)).expect_status(200);
+    let name = &fleet.configs[index].node.name;
+    let expected = format!("set the server override of all on {name}");
+    wait_until("an archiver's answer has the override", || {
+        let page = client.get_json("/v1/history");
+        let mut entries = page["entries"].as_array().unwrap().iter();
+        entries.any(|entry| entry["message"] == expected)
+    });
+}

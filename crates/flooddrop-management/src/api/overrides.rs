@@ -156,12 +156,13 @@ fn record_change(
         ..Note::new("override", message)
     };
     let (history, note) = (Arc::clone(&api.responder.history), Box::new(note));
-    if scope == OverrideScope::Site {
-        tokio::spawn(send_to_members(
-            Arc::clone(api),
-            PeerQuery::RecordOverride(note.clone()),
-        ));
+    // An archiver may answer a search of this server's history, so it needs a server's override too.
+    let mut peer_note = note.clone();
+    if scope == OverrideScope::Server {
+        peer_note.message = format!("{} on {}", note.message, api.context.config.node.name);
     }
+    let query = PeerQuery::RecordOverride(peer_note);
+    tokio::spawn(send_to_members(Arc::clone(api), query));
     tokio::spawn(async move { history.append_subject(Subject::Note(note)).await });
 }
 
