@@ -214,8 +214,14 @@ fn flows_that_move_during_an_ack_flood_get_their_resets() {
             let network = &network;
             move || flood.send_frames(network).unwrap()
         });
-        wait_until("the flood has a rule", || {
-            !list_derived_rules(&fleet).is_empty()
+        // The flood keeps reaching the killed server, whose kernel drops it only with the rule.
+        wait_until("every server enforces a rule", || {
+            (0..3).all(|node| {
+                let page = fleet.send_request(node, "GET", "/v1/events?after=0", "");
+                let page = page.unwrap();
+                let mut events = page["events"].as_array().unwrap().iter();
+                events.any(|event| event["rule"]["origin"] == "automatic")
+            })
         });
         fleet.kill_node(2);
         network.route_service(0..2).unwrap();
