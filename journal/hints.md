@@ -44,3 +44,15 @@ Virtual time, 7 sites of 6, 200 ms apart, NTP reflection at 5 times the threshol
 for the next count. The first counts now follow each other after 25 ms. What remains is the wait for the tenth sample.
 
 **Wrong test:** my first one passed without hints on some seeds, because the first site had an aggregator, which is also one hop from every site.
+
+## On real processes
+
+`benchmarks/run hints --floods 20 --jobs 2`: 20 sites of 3, three alternating runs on a 32-core VM. Both builds count again after 25 ms. Cells are the median / p99 in ms.
+
+| | without hints | with hints | without, no leader | with, no leader |
+| --- | --- | --- | --- | --- |
+| Run 1 | 230 / 245 | 135 / 222 | 231 / 290 | 134 / 228 |
+| Run 2 | 229 / 282 | 134 / 232 | 230 / 252 | 134 / 234 |
+| Run 3, with 40% of the time stolen | 251 / 339 | 176 / 270 | 249 / 349 | 175 / 268 |
+
+The tail is probably the wait for a tenth sample, which takes 188 ms at p99 (computed). Sites of 60 were not measured.
