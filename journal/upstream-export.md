@@ -93,3 +93,8 @@ One server, 100 exports, one run each:
 
 Each entry is now widened once, only its own conditions are compared, and a round looks up its 64 heaviest groups of samples.
 The subtraction still runs on every server's control thread; `bugs/allowlist-change-stalls-exporting-site.md` made it incremental.
+
+## After each victim got its own rule
+
+The 210 generated floods now make 4,399 rules, of which 2,002 (45.5%) are exported and 923 are over the route cap. Routes match 90% of the bytes in 182 of 209 runs.
+The likely cause is the few floods with hundreds of victims, which had one wide rule each. That was not traced, and neither was why the other 1,474 rules have no route.
