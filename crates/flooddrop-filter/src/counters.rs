@@ -154,6 +154,13 @@ struct Shard {
     rules: SlotArray<RuleCounter>,
 }
 
+impl Shard {
+    fn read_rule(&self, slot: Slot, generation: u32) -> Counter {
+        let entry = (self.rules.get(slot)).filter(|it| it.generation.load(Acquire) == generation);
+        entry.map(|it| it.counter.load()).unwrap_or_default()
+    }
+}
+
 /// The exclusive right to write one shard.
 pub(crate) struct ShardWriter {
     shard: Arc<Shard>,
@@ -166,6 +173,10 @@ impl ShardWriter {
         self.shard.dropped.add(totals.dropped);
         self.shard.allowed.add(totals.allowed);
         self.shard.observed.add(totals.observed);
+    }
+
+    pub(crate) fn read_rule(&self, slot: Slot, generation: u32) -> Counter {
+        self.shard.read_rule(slot, generation)
     }
 
     pub(crate) fn add_to_rule(&mut self, slot: Slot, generation: u32, increment: Counter) {
@@ -241,10 +252,6 @@ impl Counters {
 
     pub(crate) fn sum_rule_counter(&self, slot: Slot, generation: u32) -> Counter {
         let shards = self.0.read();
-        let entries = shards.iter().filter_map(|shard| shard.rules.get(slot));
-        entries
-            .filter(|entry| entry.generation.load(Acquire) == generation)
-            .map(|entry| entry.counter.load())
-            .sum()
+        shards.iter().map(|it| it.read_rule(slot, generation)).sum()
     }
 }

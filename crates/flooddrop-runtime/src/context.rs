@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::alerts::{AlertSet, SiteFlags};
 use crate::control_client::ControlClient;
 use crate::counters::AtomicCounters;
+use crate::meter::TrafficMeter;
 use crate::onset_monitor::AgentOnsetMonitor;
 use crate::sample_queue::SampleQueue;
 use crate::sources::SourceRegistry;
@@ -39,6 +40,8 @@ pub struct AgentContext {
     pub writes: WriteQueue,
     /// The site's recent traffic rates.
     pub traffic: TrafficSeries,
+    /// What the rules decide, and what reaches the victims.
+    pub meter: TrafficMeter,
     /// Totals since the agent started.
     pub counters: AtomicCounters,
     /// The alerts that do not follow from the node's status.

@@ -16,6 +16,7 @@ mod error;
 mod exporter_batches;
 #[cfg(test)]
 mod fixtures;
+mod meter;
 mod onset_monitor;
 mod runtime;
 mod sample_queue;
@@ -34,6 +35,9 @@ pub use control_client::{ControlClient, ControlStopped};
 pub use counters::{AtomicCounter, AtomicCounters, Counters};
 pub use error::{AgentError, bind_address};
 pub use exporter_batches::{BatchSpans, ExporterId, MAX_BATCH_INTERVAL};
+pub use meter::{
+    METER_INTERVAL, PacketTotals, PortKey, RuleTraffic, TopTotals, TrafficMeter, TrafficProfile,
+};
 pub use runtime::{AgentRuntime, build_executor};
 pub use server_alerts::list_alerts;
 pub use sources::{SourceKind, SourceRegistry, SourceStatus};

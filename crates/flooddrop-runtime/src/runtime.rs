@@ -90,6 +90,7 @@ impl AgentRuntime {
             data_plane,
             writes: WriteQueue::default(),
             traffic: TrafficSeries::default(),
+            meter: crate::TrafficMeter::default(),
             counters: AtomicCounters::default(),
             alerts: AlertSet::default(),
             samples: SampleQueue::default(),

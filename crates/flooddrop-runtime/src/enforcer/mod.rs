@@ -129,11 +129,13 @@ impl Enforcer {
     /// Applies a change of the local rules that may run before the earlier steps, and returns it.
     fn apply_local_step(&self, context: &AgentContext) -> Option<Vec<Event>> {
         let events = self.queue.lock().take_overtaking_batch()?.events;
+        context.meter.prepare_changes(&*context.data_plane, &events);
         self.apply_events(context, events.clone());
         Some(events)
     }
 
     fn apply_batch(&self, context: &AgentContext, mut batch: EventBatch) {
+        (context.meter).prepare_changes(&*context.data_plane, &batch.events);
         match (batch.kind, &mut batch.events[..]) {
             (BatchKind::Incremental(Atomicity::Deferred), events)
                 if events.len() > IMPORT_SLICE_LENGTH =>
