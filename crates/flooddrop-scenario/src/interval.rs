@@ -21,6 +21,10 @@ impl IntervalSet {
             .take_while(|part| !part.is_empty())
     }
 
+    pub(crate) fn as_slice(&self) -> &[Range<f64>] {
+        &self.0
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

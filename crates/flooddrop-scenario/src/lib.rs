@@ -12,6 +12,7 @@
 pub mod availability;
 pub mod check;
 pub mod churn;
+mod enforced_rules;
 mod fault_schedule;
 mod file;
 mod interval;

@@ -2,14 +2,15 @@
 
 use flooddrop_core::number::round_to_u64;
 use flooddrop_core::{PacketHeader, Verdict};
-use flooddrop_traffic::MixGenerator;
+use flooddrop_traffic::{MixGenerator, Reaction};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Poisson;
 
 use crate::availability::Availability;
+use crate::enforced_rules::EnforcementHistory;
 use crate::file::Scenario;
-use crate::record::{CounterRecord, compute_hash};
+use crate::record::{AgentRecord, CounterRecord, compute_hash};
 
 /// The longest interval that is generated at one rate, which bounds the steps of a ramp.
 const MAX_STEP_S: f64 = 0.05;
@@ -34,6 +35,8 @@ pub struct PacketSource<'a> {
     headers: [PacketHeader; BATCH_LENGTH],
     /// All packets before this time have been generated.
     position_s: f64,
+    /// What the senders react to. `None` if no flow reacts.
+    enforcements: Option<EnforcementHistory>,
 }
 
 impl<'a> PacketSource<'a> {
@@ -60,6 +63,15 @@ impl<'a> PacketSource<'a> {
             rates_expiry_s: start_s,
             headers: [PacketHeader::default(); BATCH_LENGTH],
             position_s: start_s,
+            enforcements: (scenario.flows.iter().any(|flow| flow.reaction.is_some()))
+                .then(EnforcementHistory::default),
+        }
+    }
+
+    /// Takes note of a change to the server's filter, to which later packets react.
+    pub fn apply_record(&mut self, record: &AgentRecord) {
+        if let Some(enforcements) = &mut self.enforcements {
+            enforcements.apply_record(self.position_s, record);
         }
     }
 
@@ -93,12 +105,13 @@ impl<'a> PacketSource<'a> {
                 .unwrap_or(usize::MAX)
                 .min(BATCH_LENGTH);
             remaining_count -= length as u64;
-            let (headers, verdicts) = (&mut self.headers[..length], &mut verdicts[..length]);
             let batch_end_s = batch_start_s + packet_gap_s * length as f64;
             self.generator.set_interval(batch_start_s..batch_end_s);
             batch_start_s = batch_end_s;
-            self.generator.fill(headers, &mut flow_indexes);
-            classify(headers, verdicts);
+            (self.generator).fill(&mut self.headers[..length], &mut flow_indexes);
+            let length = self.retain_sent_packets(batch_end_s, &mut flow_indexes[..length]);
+            let verdicts = &mut verdicts[..length];
+            classify(&self.headers[..length], verdicts);
             for (&flow_index, &verdict) in flow_indexes.iter().zip(&*verdicts) {
                 let counts = &mut counters.flows[flow_index as usize];
                 counts.classified += 1;
@@ -107,6 +120,31 @@ impl<'a> PacketSource<'a> {
             counters.allowlisted_dropped_packets += self.count_allowlisted_drops(verdicts);
         }
         self.position_s < time_s
+    }
+
+    /// Removes the packets that reacting senders withhold at `time_s`, and returns how many remain.
+    fn retain_sent_packets(&mut self, time_s: f64, flow_indexes: &mut [u32]) -> usize {
+        let Some(enforcements) = &self.enforcements else {
+            return flow_indexes.len();
+        };
+        let mut length = 0;
+        for index in 0..flow_indexes.len() {
+            let (header, flow_index) = (self.headers[index], flow_indexes[index]);
+            let is_sent = |reaction: &Reaction| {
+                let drops_s = enforcements.collect_drop_times(&header);
+                let factor = if drops_s.is_empty() {
+                    1.0
+                } else {
+                    reaction.get_rate_factor(&header, time_s, drops_s.as_slice())
+                };
+                (self.random).random_bool(factor / reaction.get_max_rate_factor())
+            };
+            if (self.scenario.flows[flow_index as usize].reaction.as_ref()).is_none_or(is_sent) {
+                (self.headers[length], flow_indexes[length]) = (header, flow_index);
+                length += 1;
+            }
+        }
+        length
     }
 
     fn count_allowlisted_drops(&self, verdicts: &[Verdict]) -> u64 {
@@ -173,8 +211,9 @@ impl<'a> PacketSource<'a> {
         let rates: Vec<_> = flows
             .iter()
             .map(|flow| {
-                flow.schedule
-                    .get_server_rate(site, server, middle_s, is_receiving)
+                let reaction = flow.reaction.as_ref();
+                reaction.map_or(1.0, Reaction::get_max_rate_factor)
+                    * (flow.schedule).get_server_rate(site, server, middle_s, is_receiving)
             })
             .collect();
         self.generator.set_rates(&rates);
@@ -184,7 +223,11 @@ impl<'a> PacketSource<'a> {
 
 #[cfg(test)]
 mod tests {
+    use flooddrop_core::{Action, Origin, Rule, RuleId};
+    use flooddrop_log::Change;
+
     use super::*;
+    use crate::record::convert_log_change;
 
     const SCENARIO: &str = r#"
         duration_s = 4
@@ -212,6 +255,35 @@ mod tests {
     fn a_paused_servers_traffic_moves_to_its_peer() {
         assert_eq!(count_thousands(0, 0.005), [60, 0]);
         assert_eq!(count_thousands(1, 0.005), [20, 0]);
+    }
+
+    #[test]
+    fn only_the_sources_that_a_rule_drops_react() {
+        for (kind, expected) in [("wait", 20), ("retry", 80)] {
+            let reaction = format!("reaction = {{ kind = '{kind}', rtt_ms = 1 }}, fields");
+            let scenario = Scenario::parse_text(&SCENARIO.replace("fields", &reaction)).unwrap();
+            let scenario = Scenario {
+                faults: Vec::new(),
+                ..scenario
+            };
+            let mut source = PacketSource::new(&scenario, 0, 0.0, scenario.thinning);
+            let matcher = "dst_addr=198.18.0.1 src_addr=0.0.0.0/1".parse().unwrap();
+            let rule = Rule::new(RuleId::Global(1), Origin::Automatic, Action::Drop, matcher);
+            let change = convert_log_change(&Change::Create((&rule).into()));
+            source.apply_record(&AgentRecord::Event {
+                revision: None,
+                change,
+            });
+            let mut counters = CounterRecord::new(1);
+            for step in 0..=400 {
+                while source.generate_packets(f64::from(step) / 100.0, &mut counters, |_, _| {}) {}
+            }
+            assert_eq!(
+                (counters.flows[0].classified + 1000) / 2000 * 2,
+                expected,
+                "{kind}"
+            );
+        }
     }
 
     #[test]

@@ -34,6 +34,6 @@ pub use flow::distribution::{
 };
 pub use flow::{
     Flow, FlowDefinition, FlowError, FlowKind, IndexList, MAX_FLOWS, MAX_PULSES, Pulse,
-    RateSchedule, ScenarioContext, parse_flows, resolve_flows,
+    RateSchedule, Reaction, ScenarioContext, parse_flows, resolve_flows,
 };
 pub use generator::{FlowGenerator, MixGenerator};

@@ -53,6 +53,9 @@ struct Arguments {
     /// Score the export of each run's rules as FlowSpec routes, instead of the detector
     #[arg(long, global = true, conflicts_with = "json")]
     upstream: bool,
+    /// Validate each case instead of running it
+    #[arg(long, global = true)]
+    check: bool,
     /// Print the scenario file of --seed instead of running it
     #[arg(long, global = true)]
     print: bool,
@@ -111,6 +114,11 @@ fn run_cases(mut arguments: Arguments) -> Result<ExitCode> {
             .collect::<Result<Vec<_>>>()?
             .concat();
         run_count *= paths.len() as u64;
+    }
+    if arguments.check {
+        (0..run_count).try_for_each(|index| build_scenario(&arguments, index).map(drop))?;
+        writeln!(stdout(), "{run_count} cases are valid")?;
+        return Ok(ExitCode::SUCCESS);
     }
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.threads)

@@ -9,8 +9,9 @@ use flooddrop_scenario::report::{FloodOutcome, Report};
 use crate::{CaseScore, Target};
 
 /// Each of these columns counts the runs that miss one of its targets.
-const TARGET_COLUMNS: [(&str, &[Target]); 5] = [
+const TARGET_COLUMNS: [(&str, &[Target]); 6] = [
     ("false rule", &[Target::NoFalseRule]),
+    ("lasts 3 s", &[Target::ShortFalseRule]),
     ("missed flood", &[Target::Deadline]),
     ("collateral", &[Target::Collateral]),
     ("slow", &[Target::Speed]),

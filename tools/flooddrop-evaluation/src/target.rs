@@ -5,6 +5,8 @@ use flooddrop_scenario::report::{FloodOutcome, FloodReport, Promise, Report, Tim
 use flooddrop_traffic::Flow;
 
 const DEADLINE_MS: u64 = 3000;
+/// From this duration on, users notice a false rule as an outage.
+const LONG_FALSE_RULE_S: f64 = 3.0;
 /// How much later than its site target the whole fleet may drop a flood.
 const FLEET_ALLOWANCE_MS: u64 = 500;
 /// A flood that starts earlier than this meets a detector that has no baseline yet.
@@ -19,6 +21,8 @@ const EXPIRY_ALLOWANCE_S: f64 = 10.0;
 pub enum Target {
     /// No rule is made for legitimate traffic.
     NoFalseRule,
+    /// No such rule is enforced against its traffic for 3 s.
+    ShortFalseRule,
     /// Every healthy server of an attacked site drops the flood within 3 s (P4).
     Deadline,
     /// Few enough legitimate packets are dropped.
@@ -59,10 +63,17 @@ impl CaseScore {
             misses.push((
                 Target::NoFalseRule,
                 format!(
-                    "{count}, the first at {:.2} s: {} {}",
-                    rule.time_s, rule.action, rule.matcher
+                    "{count}, the first at {:.2} s for {:.2} s: {} {}",
+                    rule.time_s,
+                    rule.duration_s.unwrap_or(0.0),
+                    rule.action,
+                    rule.matcher
                 ),
             ));
+        }
+        if report.longest_false_rule_s >= LONG_FALSE_RULE_S {
+            let description = format!("one lasted {:.2} s", report.longest_false_rule_s);
+            misses.push((Target::ShortFalseRule, description));
         }
         for violation in &report.violations {
             let target = if violation.promise == Promise::Mitigation {

@@ -233,6 +233,10 @@ pub struct AutomaticRuleReport {
     pub matcher: flooddrop_core::Match,
     /// Whether the rule was made for legitimate traffic.
     pub is_false: bool,
+    /// For a false rule: the longest time for which one server enforced it, or a part of it, against
+    /// legitimate traffic without a break.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub duration_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -254,6 +258,8 @@ pub struct Report {
     /// How many of `automatic_rule_count` were in the log.
     pub global_rule_count: usize,
     pub false_rule_count: usize,
+    /// The longest [`AutomaticRuleReport::duration_s`].
+    pub longest_false_rule_s: f64,
     /// When a server last enforced an automatic rule, or 0.
     pub automatic_rules_end_s: f64,
     #[serde(flatten)]

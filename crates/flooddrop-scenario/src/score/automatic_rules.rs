@@ -8,6 +8,7 @@ use super::population::ReplayedHeaders;
 use super::site::SiteScore;
 use super::traffic::{BINS_PER_S, get_bin_index};
 use crate::file::Scenario;
+use crate::interval::IntervalSet;
 use crate::record::RuleDefinition;
 use crate::report::{AutomaticRuleReport, Report};
 use crate::topology::get_site_id;
@@ -53,6 +54,8 @@ pub(super) fn add_automatic_rules(
         let is_false =
             !is_overload_limit && is_false_rule(scenario, sample, time_s, site, definition);
         report.false_rule_count += usize::from(is_false);
+        let duration_s = is_false.then(|| measure_duration_s(scenario, sample, sites, definition));
+        report.longest_false_rule_s = (report.longest_false_rule_s).max(duration_s.unwrap_or(0.0));
         let (action, matcher) = (definition.action.name(), definition.matcher.clone());
         report.automatic_rules.push(AutomaticRuleReport {
             time_s,
@@ -60,6 +63,7 @@ pub(super) fn add_automatic_rules(
             action,
             matcher,
             is_false,
+            duration_s,
         });
     }
     report.automatic_rules.truncate(MAX_LISTED_RULES);
@@ -69,6 +73,40 @@ pub(super) fn add_automatic_rules(
             report.automatic_rule_count
         ));
     }
+}
+
+/// Returns the longest time for which a server enforced `definition` or a part of it, while a
+/// legitimate flow that it matches was scheduled at that site.
+fn measure_duration_s(
+    scenario: &Scenario,
+    sample: &ReplayedHeaders,
+    sites: &[SiteScore],
+    definition: &RuleDefinition,
+) -> f64 {
+    let header_indexes = sample.table.find_matching_headers(definition);
+    let flow_indexes: HashSet<_> = (header_indexes.iter())
+        .map(|&index| sample.table.headers[index].1)
+        .collect();
+    let flows = (flow_indexes.iter())
+        .filter_map(|&index| scenario.flows.get(index))
+        .filter(|flow| flow.kind == FlowKind::Legitimate);
+    let is_part = |part: &RuleDefinition| {
+        part.action == definition.action && definition.matcher.covers(&part.matcher)
+    };
+    let mut duration_s: f64 = 0.0;
+    for (site, score) in sites.iter().enumerate() {
+        let sending_times: IntervalSet = (flows.clone())
+            .filter(|flow| flow.schedule.get_full_site_rate(site) > 0.0)
+            .map(|flow| flow.schedule.start_s..flow.schedule.end_s)
+            .collect();
+        for server in &score.servers {
+            let times = server.enforcements.collect_times(is_part);
+            let harmful_times = times.intersect(&sending_times);
+            duration_s =
+                duration_s.max(harmful_times.get_longest_duration(0.0..scenario.duration_s));
+        }
+    }
+    duration_s
 }
 
 /// Returns whether `definition` is a rate limit that passes a tenth of `overload_pps` to a whole

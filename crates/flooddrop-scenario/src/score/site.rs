@@ -17,6 +17,7 @@ use super::time_to_drop::{ByEffect, PulseTiming};
 use super::traffic::{PacketTotals, SiteTraffic, is_sending};
 use crate::check::latency::LatencyTimeline;
 use crate::check::{Propagation, ServerHistory};
+use crate::enforced_rules::EnforcementHistory;
 use crate::interval::IntervalSet;
 use crate::record::{Change, RuleDefinition};
 use crate::report::{LapseReport, Violation};
@@ -41,6 +42,7 @@ pub(super) struct ServerScore {
     pub(super) automatic_rule_ids: HashSet<RuleId>,
     /// When the server first held each definition of an automatic rule.
     pub(super) automatic_definitions: HashMap<RuleDefinition, f64>,
+    pub(super) enforcements: EnforcementHistory,
     /// When the log refused an automatic rule.
     pub(super) refusal_times: Vec<f64>,
     pub(super) classified_packets: u64,
@@ -50,6 +52,9 @@ pub(super) struct ServerScore {
 
 impl ServerScore {
     fn add_history(&mut self, history: &ServerHistory) {
+        for (time_s, record) in history.records {
+            self.enforcements.apply_record(*time_s, record);
+        }
         for (time_s, _, change) in history.iter_events() {
             let rules = match change {
                 Change::Upsert(rule) => std::slice::from_ref(rule),

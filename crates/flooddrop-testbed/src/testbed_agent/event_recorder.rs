@@ -5,6 +5,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use flooddrop_agent::EventSubscription;
+use flooddrop_scenario::PacketSource;
 use flooddrop_scenario::record::{AgentRecord, RecordReducer, RecordWriter, convert_event};
 use flooddrop_scenario::topology::Topology;
 
@@ -29,14 +30,20 @@ pub(super) struct EventRecorder {
 }
 
 impl EventRecorder {
-    /// Writes the pending events, after waiting up to `timeout` for the first.
-    pub(super) fn record_events(&mut self, timeout: Duration) -> anyhow::Result<()> {
+    /// Writes the pending events, after waiting up to `timeout` for the first. The senders of `source`
+    /// react to them.
+    pub(super) fn record_events(
+        &mut self,
+        timeout: Duration,
+        source: &mut PacketSource,
+    ) -> anyhow::Result<()> {
         let events = self.subscription.receive(timeout)?;
         for event in &events {
             let record = AgentRecord::Event {
                 revision: event.revision,
                 change: convert_event(&event.kind, &mut self.clock_offset_ms),
             };
+            source.apply_record(&record);
             let unix_s = event.time_unix_ms as f64 / 1e3;
             match &mut self.reducer {
                 Some(reducer) => reducer.add_record(unix_s, record),

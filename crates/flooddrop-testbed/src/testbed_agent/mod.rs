@@ -83,7 +83,7 @@ impl TestbedAgentArguments {
             if let Ok(clock) = directory.load_clock() {
                 break clock;
             }
-            recorder.record_events(START_POLL_INTERVAL)?;
+            recorder.record_events(START_POLL_INTERVAL, &mut source)?;
         };
 
         source.delay_start(clock.read_time_s());
@@ -109,7 +109,7 @@ impl TestbedAgentArguments {
                 next_record_s = ((time_s / COUNTER_INTERVAL_S).floor() + 1.0) * COUNTER_INTERVAL_S;
             }
             let is_behind = source.generate_packets(time_s, &mut counters, &mut classify);
-            recorder.record_events(Duration::ZERO)?;
+            recorder.record_events(Duration::ZERO, &mut source)?;
             if let Some(proposer) = &mut proposer {
                 proposer.send_due_proposals(&agent, clock)?;
             }

@@ -9,6 +9,7 @@ use toml::{Spanned, Value};
 use super::distribution::{
     Component, Distribution, MAX_ZIPF_EXPONENT, MAX_ZIPF_VALUES, parse_number,
 };
+use super::reaction::{Reaction, ReactionKind};
 use super::schedule::{Burst, Drift, compute_shares};
 use super::{FlowKind, IndexList, KeyError, MAX_PULSES, Pulse, RateSchedule, ScenarioContext};
 use crate::generator::{Sessions, ValueSampler};
@@ -17,6 +18,10 @@ const MAX_RATE_PPS: f64 = 1e12;
 const MAX_BURST_FACTOR: f64 = 1000.0;
 const MAX_TIME_S: f64 = 1e8;
 const MIN_DURATION_S: f64 = 0.001;
+const DEFAULT_ROUND_TRIP_S: f64 = 0.1;
+const REACTION_TIMES_MS: RangeInclusive<f64> = 1.0..=600_000.0;
+/// A flow is generated at this multiple of its rate, and then thinned.
+const MAX_REACTION_RATE: f64 = 10.0;
 
 /// One `[[flow]]` table, not yet validated: pass it to [`resolve_flows`](super::resolve_flows).
 /// It records source positions, so it deserializes only from TOML text.
@@ -38,6 +43,7 @@ pub struct FlowDefinition {
     pulse: Option<PulseDefinition>,
     burst: Option<BurstDefinition>,
     drift: Option<DriftDefinition>,
+    reaction: Option<ReactionDefinition>,
     pub(super) sessions: Option<SessionsDefinition>,
     #[serde(default)]
     pub(super) per_source: Vec<Spanned<String>>,
@@ -66,6 +72,15 @@ struct BurstDefinition {
 struct DriftDefinition {
     amplitude: Spanned<Value>,
     period_s: Spanned<Value>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReactionDefinition {
+    kind: ReactionKind,
+    rtt_ms: Option<Spanned<Value>>,
+    timeout_ms: Option<Spanned<Value>>,
+    rate: Option<Spanned<Value>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -113,6 +128,32 @@ impl FlowDefinition {
             mean_duration_s: duration_s
                 .as_ref()
                 .map_or(Ok(f64::INFINITY), read_duration)?,
+            seed,
+        }))
+    }
+
+    /// With the scenario's `seed`, a source has the same timers in all flows.
+    pub(super) fn build_reaction(&self, seed: u64) -> Result<Option<Reaction>, KeyError> {
+        let Some(ReactionDefinition {
+            kind,
+            rtt_ms,
+            timeout_ms,
+            rate,
+        }) = &self.reaction
+        else {
+            return Ok(None);
+        };
+        let read_timeout = |value| read_number("reaction.timeout_ms", value, REACTION_TIMES_MS);
+        let read_rate = |value| read_number("reaction.rate", value, 0.0..=MAX_REACTION_RATE);
+        let timeout_ms = timeout_ms.as_ref().map(read_timeout).transpose()?;
+        Ok(Some(Reaction {
+            kind: *kind,
+            round_trip_s: (rtt_ms.as_ref()).map_or(
+                Ok(DEFAULT_ROUND_TRIP_S..=DEFAULT_ROUND_TRIP_S),
+                read_round_trips,
+            )?,
+            timeout_s: timeout_ms.map(|time_ms| time_ms / 1000.0),
+            dropped_rate: (rate.as_ref()).map_or(Ok(kind.get_default_rate()), read_rate)?,
             seed,
         }))
     }
@@ -220,6 +261,20 @@ impl DriftDefinition {
             )?,
         })
     }
+}
+
+/// Converts one number of milliseconds, or a minimum and a maximum, to seconds.
+fn read_round_trips(value: &Spanned<Value>) -> Result<RangeInclusive<f64>, KeyError> {
+    let parse_range = |first, last| {
+        let min_ms = parse_number(first, REACTION_TIMES_MS)?;
+        Ok(min_ms / 1000.0..=parse_number(last, min_ms..=*REACTION_TIMES_MS.end())? / 1000.0)
+    };
+    match value.get_ref().as_array().map(Vec::as_slice) {
+        None => parse_range(value.get_ref(), value.get_ref()),
+        Some([first, last]) => parse_range(first, last),
+        Some(_) => Err("expected a number, or a list of a minimum and a maximum".to_owned()),
+    }
+    .map_err(|cause| KeyError::new("reaction.rtt_ms", value, cause))
 }
 
 fn read_or_zero(key: &str, value: Option<&Spanned<Value>>, maximum: f64) -> Result<f64, KeyError> {

@@ -5,6 +5,7 @@ pub(crate) mod distribution;
 mod fields;
 mod index_list;
 pub(crate) mod pool;
+mod reaction;
 mod schedule;
 
 use std::collections::HashSet;
@@ -19,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::definition::FlowDefinition;
 use self::fields::{Destinations, FieldCompiler};
 pub use self::index_list::IndexList;
+pub use self::reaction::Reaction;
 pub use self::schedule::{MAX_PULSES, Pulse, RateSchedule};
 use crate::generator::HeaderSource;
 
@@ -116,6 +118,8 @@ pub struct Flow {
     pub kind: FlowKind,
     /// The rate by site, server and time.
     pub schedule: RateSchedule,
+    /// What the senders do when they are dropped. Without one, they ignore it.
+    pub reaction: Option<Reaction>,
     pub(crate) source: Arc<HeaderSource>,
     /// Derived from the scenario's seed and `name`, so that adding a flow changes no other.
     pub(crate) seed: u64,
@@ -186,6 +190,7 @@ pub fn resolve_flows(
             name: name.clone(),
             kind: definition.kind,
             schedule,
+            reaction: definition.build_reaction(context.seed)?,
             source: source.into(),
             seed,
             destinations: destinations.into(),

@@ -5,6 +5,7 @@ mod fuzz;
 mod generator;
 #[path = "../../../flooddrop-ingest/tests/ingest/mutation.rs"]
 mod mutation;
+mod reaction;
 mod replay;
 mod schedule;
 

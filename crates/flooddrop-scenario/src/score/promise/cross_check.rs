@@ -45,6 +45,10 @@ pub(in crate::score) fn check_filter_counters(
                 min_fraction = min_fraction.min(dropped);
                 max_fraction = max_fraction.max(dropped + limited);
             }
+            // The senders that are dropped have another rate than the rest.
+            if flows[index].reaction.is_some() {
+                (min_fraction, max_fraction) = (min_fraction.floor(), max_fraction.ceil());
+            }
             let population = &sample.populations[index];
             let classified = counts.classified as f64;
             let interval = FlowTotals {

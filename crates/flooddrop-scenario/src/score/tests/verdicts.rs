@@ -119,6 +119,23 @@ fn an_allowlist_entry_with_a_port_covers_later_fragments() {
 }
 
 #[test]
+fn a_false_rule_lasts_until_its_last_part_ends_on_the_slowest_server() {
+    let mut records = Records::new("");
+    let (whole, part) = (RuleId::Local(1), RuleId::Local(2));
+    let rule = build_upsert(whole, 1, "dst_addr=198.18.0.2");
+    records.add_event(&[0, 1], 2.0, None, &rule);
+    let rule = build_upsert(part, 1, "dst_addr=198.18.0.2 src_addr=0.0.0.0/1");
+    records.add_event(&[0, 1], 2.5, None, &rule);
+    records.add_event(&[0, 1], 2.5, None, &build_expiry(whole));
+    records.add_event(&[0], 3.0, None, &build_expiry(part));
+    records.add_event(&[1], 3.25, None, &build_expiry(part));
+    let report = records.score_records();
+    let durations_s = (report.automatic_rules.iter()).map(|rule| rule.duration_s);
+    assert_eq!(durations_s.collect::<Vec<_>>(), [Some(1.25), Some(0.75)]);
+    assert_eq!(Some(report.longest_false_rule_s), Some(1.25));
+}
+
+#[test]
 fn a_rule_for_legitimate_traffic_is_false_during_a_flood_too() {
     let rules = [
         (Action::Drop, EXACT_MATCH),
