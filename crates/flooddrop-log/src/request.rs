@@ -14,7 +14,7 @@ use flooddrop_core::{
 use serde::{Deserialize, Serialize};
 
 use self::upload::{PartId, RulePart, UploadKind};
-use crate::{Refusal, RefusalKind, SiteSizes, TokenSpec};
+use crate::{DirectoryOperation, Refusal, RefusalKind, SiteSizes, TokenSpec};
 
 pub(crate) const SPARES_ESTABLISHED_REASON: &str = "spares established connections";
 /// The longest name of a feed or a token.
@@ -333,11 +333,13 @@ pub enum Operation {
         /// Its parts, in order.
         parts: Vec<PartId>,
     },
+    /// Changes the fleet's directory or its invitations.
+    Directory(Box<DirectoryOperation>),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 20;
+    pub(crate) const VARIANT_COUNT: u32 = 21;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -361,6 +363,9 @@ impl Operation {
             }
             Self::ImportWithFeeds { .. } if level < FeatureLevel::V3 => {
                 return refuse_feature("an import into feeds", FeatureLevel::V3);
+            }
+            Self::Directory(_) if level < FeatureLevel::V4 => {
+                return refuse_feature("a change to the directory", FeatureLevel::V4);
             }
             Self::AddBlackhole { .. } | Self::RemoveBlackhole(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a blackhole", FeatureLevel::V4);

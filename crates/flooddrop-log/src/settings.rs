@@ -12,7 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::cursor::Lineage;
 use crate::request::upload::{PartId, UploadedRules};
 use crate::{
-    Blackhole, BlackholeEndCause, Cursor, EpochTail, NamedToken, Suppression, TokenVerifier,
+    Blackhole, BlackholeEndCause, Cursor, Directory, DirectoryChange, EpochTail, NamedToken,
+    Suppression, TokenVerifier,
 };
 
 /// Each adds up to 14 KB to a snapshot.
@@ -57,6 +58,8 @@ pub enum Setting {
     PartUploaded(UploadedRules),
     /// These parts of an import were committed, or have expired. Needs feature level 4.
     PartsReleased(Arc<[PartId]>),
+    /// The directory changed. Needs feature level 4.
+    Directory(Arc<DirectoryChange>),
 }
 
 impl Setting {
@@ -82,6 +85,7 @@ impl fmt::Display for Setting {
                     counts.len()
                 )
             }
+            Self::Directory(change) => change.fmt(formatter),
             Self::TokenCreated(token) => write!(formatter, "token {} was created", token.spec.name),
             Self::TokenRevoked(name) => write!(formatter, "token {name} was revoked"),
             Self::BlackholeAdded(blackhole) => {
@@ -170,6 +174,7 @@ pub(crate) struct Level3Settings {
 pub(crate) struct Level4Settings {
     pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
     pub(crate) uploaded_rules: Arc<BTreeMap<PartId, UploadedRules>>,
+    pub(crate) directory: Option<Arc<Directory>>,
 }
 
 /// The named tokens by name.
@@ -220,6 +225,9 @@ impl ExtendedSettings {
             Setting::PartsReleased(ids) => {
                 let uploaded_rules = Arc::make_mut(&mut self.level_4.uploaded_rules);
                 ids.iter().for_each(|id| drop(uploaded_rules.remove(id)));
+            }
+            Setting::Directory(change) => {
+                Arc::make_mut(self.level_4.directory.get_or_insert_default()).apply_change(change);
             }
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{
-    Author, Digest, Endpoint, FeatureLevel, Match, Policy, Revision, Rule, RuleId, ServerId, SiteId,
+    Author, Digest, Endpoint, FeatureLevel, Match, Policy, Revision, Rule, RuleId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,8 @@ use crate::format::append_value;
 use crate::request::upload::{PartId, UploadedRules};
 use crate::settings::Settings;
 use crate::{
-    AppliedChange, Blackhole, Change, Cursor, EncodedRule, RuleTable, SiteSizes, Suppression,
-    TokenTable, TokenVerifier,
+    AppliedChange, Blackhole, Change, Cursor, Directory, EncodedRule, RuleTable, SiteSizes,
+    Suppression, TokenTable, TokenVerifier,
 };
 
 /// Few enough that what they access stays in the level 1 cache.
@@ -100,9 +100,9 @@ impl LogState {
         &self.settings.extended.site_sizes
     }
 
-    /// Returns the number of agents at `site`, if the log has it.
-    pub fn get_site_size(&self, site: SiteId) -> Option<usize> {
-        Some(*self.site_sizes().server_counts.get(&site)? as usize)
+    /// Returns the directory, once a leader has committed one. It then replaces the site sizes.
+    pub const fn directory(&self) -> Option<&Arc<Directory>> {
+        self.settings.extended.level_4.directory.as_ref()
     }
 
     pub(crate) fn uploaded_rules(&self) -> &BTreeMap<PartId, UploadedRules> {

@@ -44,7 +44,7 @@ fn check_operation_bytes(byte_count: usize, max_bytes: usize) -> Result<(), Refu
 
 pub(super) struct PendingRequests {
     identity: PeerIdentity,
-    verifier: Arc<dyn StreamVerifier>,
+    pub(super) verifier: Arc<dyn StreamVerifier>,
     /// Added to a [`RequestId`] to make it unique in the fleet.
     wire_id_offset: u64,
     last_id: RequestId,

@@ -5,6 +5,7 @@ mod blackholes;
 mod capacity;
 mod clock_offset;
 mod derived_rules;
+mod directory;
 mod feeds;
 mod idempotency;
 mod lost_changes;
@@ -27,6 +28,7 @@ pub use self::capacity::MAX_ALLOWLIST_ENTRIES;
 use self::capacity::RuleCounts;
 pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
+use self::directory::EnrollmentState;
 pub use self::feeds::check_feed_name;
 pub(crate) use self::lost_changes::AbandonedChanges;
 pub use self::lost_changes::{RenewalReport, RenewalSource};
@@ -77,6 +79,7 @@ pub struct StateMachine {
     /// The positions before this epoch's last batches, from feature level 3 on.
     epoch_tail: EpochTail,
     uploaded_parts: UploadedParts,
+    enrollment: EnrollmentState,
     /// Derived from the rules, as are `expiries`, `feeds`, `feed_keys` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
@@ -208,6 +211,9 @@ impl StateMachine {
             .last_rule_number
             .saturating_add(SKIPPED_RULE_IDS)
             .max(epoch.wrapping_mul(1000));
+        if self.has_level_4() {
+            self.enrollment.start_epoch();
+        }
         let cursor = self.state.cursor();
         self.commit_change(Change::Epoch {
             log_id: cursor.log_id,
@@ -372,12 +378,20 @@ impl StateMachine {
             Operation::AddBlackhole { address, ttl } => self.add_blackhole(*address, *ttl, author),
             Operation::RemoveBlackhole(address) => self.remove_blackhole(*address, author),
             Operation::RevokeToken(name) => self.revoke_token(name, author),
+            Operation::Directory(operation) => self.run_directory_operation(operation, author),
+            // It would end the enrolled hosts' entries of the control allowlist.
+            Operation::SetInventory { .. } if self.state.directory().is_some() => {
+                Ok(self.build_outcome(None))
+            }
             Operation::SetInventory {
                 site_sizes,
                 control_allowlist,
             } => self.set_inventory(site_sizes, control_allowlist, author),
             Operation::SetRevoked(server, is_revoked) => {
                 if self.state.revoked_servers().contains(server) != *is_revoked {
+                    if !is_revoked {
+                        self.check_reinstatement(*server)?;
+                    }
                     self.commit_attributed_change(Change::Revocation(*server, *is_revoked), author);
                 }
                 Ok(self.build_outcome(None))

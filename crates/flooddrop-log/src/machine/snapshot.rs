@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flooddrop_core::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
-use super::{DerivedRules, StateMachine, Tombstones, UploadedParts, reply_cache};
+use super::{DerivedRules, EnrollmentState, StateMachine, Tombstones, UploadedParts, reply_cache};
 use crate::format::{decode_prefix, encode, strip_version};
 use crate::{EpochTail, FormatError, LogState};
 
@@ -28,6 +28,9 @@ pub struct MachineSnapshot {
     /// Follows `epoch_tail` from feature level 4 on.
     #[serde(skip)]
     uploaded_parts: UploadedParts,
+    /// Follows `uploaded_parts`.
+    #[serde(skip)]
+    enrollment: EnrollmentState,
 }
 
 impl MachineSnapshot {
@@ -38,7 +41,7 @@ impl MachineSnapshot {
             (&self.batch_replies, &self.derived_rules, &self.epoch_tail),
         );
         if level >= FeatureLevel::V4 {
-            encode(&(self, level_3, &self.uploaded_parts))
+            encode(&(self, level_3, &self.uploaded_parts, &self.enrollment))
         } else if level >= FeatureLevel::V3 {
             encode(&(self, level_3))
         } else {
@@ -60,6 +63,7 @@ impl StateMachine {
             derived_rules: self.derived_rules.clone(),
             epoch_tail: self.epoch_tail.clone(),
             uploaded_parts: self.uploaded_parts.clone(),
+            enrollment: self.enrollment.clone(),
         }
     }
 
@@ -82,7 +86,7 @@ impl StateMachine {
             ) = decode_prefix(remainder)?;
         }
         if level >= FeatureLevel::V4 {
-            (snapshot.uploaded_parts, remainder) = decode_prefix(remainder)?;
+            ((snapshot.uploaded_parts, snapshot.enrollment), remainder) = decode_prefix(remainder)?;
         }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
@@ -99,6 +103,7 @@ impl StateMachine {
             derived_rules: snapshot.derived_rules,
             epoch_tail: snapshot.epoch_tail,
             uploaded_parts: snapshot.uploaded_parts,
+            enrollment: snapshot.enrollment,
             ..Self::index_state(snapshot.state)
         })
     }

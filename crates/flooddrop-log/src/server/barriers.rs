@@ -16,7 +16,9 @@ impl LogServer {
     pub fn confirm_read(&mut self, now: MonotonicTime, read_time: MonotonicTime) {
         // An agent that is ahead of an empty log, or of a new epoch's base, would count as current.
         let cursor = self.state().cursor();
-        if !cursor.is_empty() && cursor.epoch >= self.epoch {
+        if cursor.is_empty() {
+            self.empty_read_time = Some(read_time);
+        } else if cursor.epoch >= self.epoch {
             self.read_time = self.read_time.max(Some(read_time));
             (self.first_read_time_ms).get_or_insert(self.machine.state().time_ms());
             self.answer_barriers(now);

@@ -1,12 +1,14 @@
-//! Commits the leader's inventory: the site sizes and the control allowlist.
+//! Commits the leader's inventory: the directory or, below feature level 4, the site sizes, and the
+//! control allowlist.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{FeatureLevel, MonotonicTime, ServerId, SiteId};
 
 use super::LogServer;
-use crate::{Operation, Refusal, RefusalKind};
+use crate::{Directory, DirectoryOperation, Operation, Refusal, RefusalKind};
 
 /// The operation can be megabytes, so one that is uncommitted or refused is not in every entry.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,6 +23,10 @@ impl LogServer {
         if level < FeatureLevel::V2 || now < self.next_inventory_at {
             return None;
         }
+        if level >= FeatureLevel::V4 && self.inventory.is_some() {
+            self.next_inventory_at = now + RETRY_INTERVAL;
+            return Some(Operation::Directory(self.plan_merge()?.into()));
+        }
         if !self.site_sizes.replaces(self.state().site_sizes()) && !self.is_control_feed_damaged() {
             return None;
         }
@@ -29,6 +35,40 @@ impl LogServer {
             site_sizes: self.site_sizes.clone(),
             control_allowlist: self.control_allowlist.clone(),
         })
+    }
+
+    /// Sets the inventory that this replica, as the leader, merges into the log's directory.
+    pub fn set_inventory(&mut self, inventory: Arc<Directory>) {
+        self.inventory = Some(inventory);
+    }
+
+    /// Returns why the log's directory cannot take this replica's inventory.
+    pub fn find_inventory_conflict(&self) -> Option<Refusal> {
+        self.machine.plan_merge(self.inventory.as_ref()?).err()
+    }
+
+    /// A new log's first command has the directory. A restarted leader must not issue that while it
+    /// replays an older log, or a replica of the previous release would stop at it.
+    pub(super) fn is_genesis_delayed(&self) -> bool {
+        self.inventory.is_some()
+            && self.state().cursor().is_empty()
+            && self.empty_read_time < self.leader_since
+    }
+
+    fn plan_merge(&self) -> Option<DirectoryOperation> {
+        let (inventory, current) = (self.inventory.as_ref()?, self.state().directory());
+        if let Ok(Some(_)) = self.machine.plan_merge(inventory) {
+            return Some(DirectoryOperation::MergeInventory {
+                inventory: Arc::clone(inventory),
+                control_allowlist: match current {
+                    Some(_) => Vec::new(),
+                    None => self.control_allowlist.clone(),
+                },
+            });
+        }
+        let keys = &current?.keys;
+        (keys.merge(&inventory.keys) != *keys)
+            .then(|| DirectoryOperation::MergeKeys(inventory.keys.clone()))
     }
 
     /// Checks that `confirmed` has every agent of the latest inventory that this replica knows.

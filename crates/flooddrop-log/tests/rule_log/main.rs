@@ -4,6 +4,7 @@ mod agreement;
 mod blackholes;
 mod capacity;
 mod clock_offset;
+mod directory;
 mod egress;
 mod failover;
 mod feature_level;
