@@ -13,8 +13,8 @@ use flooddrop_log::{EncodedRule, Refusal, RuleList, Suppression};
 pub struct EnforcedRule {
     /// The rule.
     pub rule: EncodedRule,
-    /// Whether the rule's `mode` or `sites`, an override or the collateral guard keeps it from
-    /// applying.
+    /// Whether the rule's `mode` or `sites`, an override, the collateral guard or the reaction test
+    /// keeps it from applying.
     pub is_observed: bool,
 }
 
@@ -111,8 +111,10 @@ pub enum PolicyChange {
     },
     /// An override of all dropping was set or cleared.
     Modes(DestinationModes),
-    /// An override or the collateral guard changed [`EnforcedRule::is_observed`].
+    /// An override, the collateral guard or the reaction test changed [`EnforcedRule::is_observed`].
     RuleMode(EnforcedRule),
+    /// The reaction test has released this rule at this site, for this reason.
+    Release(EncodedRule, Arc<str>),
     /// An operator withdrew a local rule of some site.
     SuppressionStarted(Suppression),
     /// The suppression for this withdrawn rule was cleared or has expired.

@@ -54,6 +54,11 @@ impl Note {
                 };
                 Self::new("mode", format!("rule {id} is now {state}")).with_rule(id, Some(matcher))
             }
+            PolicyChange::Release(rule, reason) => {
+                let (id, matcher) = (rule.decode_id(), rule.decode_match().1);
+                let message = format!("the reaction test has released rule {id}: {reason}");
+                Self::new("mode", message).with_rule(id, Some(matcher))
+            }
             PolicyChange::SuppressionStarted(suppression) => {
                 let id = suppression.id;
                 let message = format!("detection ignores the traffic of the withdrawn rule {id}");

@@ -136,6 +136,10 @@ fn serialize_policy_change<M: SerializeMap>(
             };
             serialize_change(map, name, "rule_id", &entry.rule.decode_id())
         }
+        PolicyChange::Release(rule, reason) => {
+            serialize_change(map, "rule_released", "rule_id", &rule.decode_id())?;
+            map.serialize_entry("reason", reason)
+        }
         PolicyChange::SuppressionStarted(suppression) => {
             serialize_change(map, "suppression_started", "suppression", suppression)
         }

@@ -1,7 +1,7 @@
 //! Which rules and destinations are only observed, by the policy, a rule's own `mode` and `sites`,
-//! an override or the collateral guard.
+//! an override, the collateral guard or the reaction test.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flooddrop_core::{Action, Match, Mode, Origin, Policy, Prefix, RuleId, SiteId};
 use flooddrop_log::EncodedRule;
@@ -19,7 +19,9 @@ pub(crate) struct RuleModes {
     /// The rules that the filter only observes.
     observed_rules: BTreeSet<RuleId>,
     /// The rules that a hold or an override disables. Unlike staged rules, they are few.
-    disabled_rules: BTreeSet<RuleId>,
+    pub(super) disabled_rules: BTreeSet<RuleId>,
+    /// The rules that the reaction test keeps from dropping, and whether that is only for a probe.
+    pub(super) tested_rules: BTreeMap<RuleId, bool>,
     destinations: DestinationModes,
 }
 
@@ -81,8 +83,9 @@ impl RuleModes {
         let id = rule.decode_id();
         let is_disabled = self.held_rules.contains(&id) || self.overrides.disables_rule(id, rule);
         set_membership(&mut self.disabled_rules, id, is_disabled);
-        let is_observed =
-            self.is_staged(rule) || is_disabled && rule.decode_match().0 != Action::Allow;
+        let is_observed = self.is_staged(rule)
+            || self.tested_rules.contains_key(&id)
+            || is_disabled && rule.decode_match().0 != Action::Allow;
         set_membership(&mut self.observed_rules, id, is_observed)
     }
 
@@ -152,6 +155,9 @@ impl RuleModes {
         let mut observed = self
             .observed_rules
             .range(RuleId::Local(0)..=RuleId::Local(u64::MAX))
+            .filter(|id| {
+                self.tested_rules.get(id) != Some(&true) || self.disabled_rules.contains(id)
+            })
             .filter_map(|id| rules.local_rules.get(*id));
         self.overrides.disables_all()
             || policy.mode == Mode::Observe
