@@ -31,6 +31,11 @@ impl TryFrom<&Match> for PacketHeader {
             })
         };
         fields.validate_families()?;
+        if let Some(name) = fields.get_deferred().iter_payload_fields().next() {
+            return Err(ValueError::new(format!(
+                "{name} is not a field of a header"
+            )));
+        }
         let family = fields.get_family().unwrap_or(Family::V4);
         let mut header = Self::new(
             family.build_address(get_bits("dst_addr", fields.dst_addr)?),

@@ -9,9 +9,10 @@ use std::str::FromStr;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::dns::DnsSuffix;
 use crate::{
-    AddressRange, ConnectionSet, Field, Match, Prefix, Scalar, TcpFlagsMatch, ValueError,
-    ValueRange,
+    AddressRange, ConnectionSet, DeferredConditions, Field, Match, PayloadMatch, Prefix, Scalar,
+    TcpFlagsMatch, ValueError, ValueRange,
 };
 
 /// The tag that stands for an unknown field when a match is encoded again.
@@ -20,6 +21,10 @@ const UNKNOWN_FIELD_TAG: u8 = u8::MAX;
 const CONNECTION_TAG: u8 = 64;
 /// The tag that sets `spares_opening`.
 const SPARE_OPENING_TAG: u8 = 65;
+/// The tags of the byte strings of [`encode_bytes`]. That of a payload has its offset, its value
+/// and its mask, and that of a DNS name has its wire form.
+const PAYLOAD_TAG: u8 = 66;
+const DNS_NAME_TAG: u8 = 67;
 /// The first of 8 tags for the 32-bit words of a destination and a source range, high word first.
 const ADDRESS_WORD_TAG: u8 = 128;
 
@@ -27,7 +32,7 @@ impl Match {
     /// Returns every name that [`Self::parse_field`] accepts.
     pub fn iter_field_names() -> impl Iterator<Item = &'static str> {
         let names = ["dst_addr", "src_addr", "tcp_flags", "connection", "spare"];
-        names.into_iter().chain(Field::ALL.map(Field::name))
+        (names.into_iter().chain(Field::ALL.map(Field::name))).chain(["payload", "dns_name"])
     }
 
     /// Adds the condition on the field called `name` from its text, such as `1024-65535`.
@@ -44,6 +49,15 @@ impl Match {
             }
             "tcp_flags" => self.tcp_flags.replace(text.parse()?).is_some(),
             "connection" => self.connection.replace(text.parse()?).is_some(),
+            "payload" | "dns_name" => {
+                let mut deferred = self.get_deferred().clone();
+                let is_duplicate = match name {
+                    "payload" => deferred.payload.replace(text.parse()?).is_some(),
+                    _ => deferred.dns_name.replace(text.parse()?).is_some(),
+                };
+                self.replace_deferred(deferred);
+                is_duplicate
+            }
             "spare" if text.eq_ignore_ascii_case("opening") => {
                 std::mem::replace(&mut self.spares_opening, true)
             }
@@ -55,8 +69,8 @@ impl Match {
             _ => {
                 let field = Field::from_name(name).ok_or_else(|| {
                     ValueError::new(format!(
-                        "unknown field `{name:.64}`, expected one of dst_addr, src_addr, tcp_flags, connection, spare, {}",
-                        Field::ALL.map(Field::name).join(", ")
+                        "unknown field `{name:.64}`, expected one of {}",
+                        Self::iter_field_names().collect::<Vec<_>>().join(", ")
                     ))
                 })?;
                 let previous = self.get_range(field);
@@ -87,7 +101,14 @@ impl Match {
                 self.has_unknown_field
                     .then(|| ("unknown_field", "never matches".to_owned())),
             );
-        addresses.chain(others.map(|(name, text)| (name, ConditionValue::Other(Scalar(text)))))
+        let deferred = self.find_deferred().into_iter().flat_map(|deferred| {
+            let payload = (deferred.payload).map(|bytes| ("payload", bytes.to_string()));
+            let name = (deferred.dns_name.as_ref()).map(|name| ("dns_name", name.to_string()));
+            payload.into_iter().chain(name)
+        });
+        addresses
+            .chain(others.map(|(name, text)| (name, ConditionValue::Other(Scalar(text)))))
+            .chain(deferred.map(|(name, text)| (name, ConditionValue::Text(text))))
     }
 
     /// Writes the `FIELD=VALUE` terms, as `Display` does, without a buffer of its own.
@@ -99,6 +120,7 @@ impl Match {
             }
             match value {
                 ConditionValue::Addresses(range) => write!(output, "{range}"),
+                ConditionValue::Text(text) => output.write_str(&text),
                 ConditionValue::Other(Scalar(text)) => {
                     if name == Field::PayloadPrefix.name()
                         && let Ok(bytes) = text.parse::<u32>()
@@ -116,6 +138,8 @@ impl Match {
 /// Addresses are formatted in place, since a long list of rules has little else.
 enum ConditionValue {
     Addresses(AddressRange),
+    /// It stays a string even if it has only digits.
+    Text(String),
     Other(Scalar),
 }
 
@@ -123,6 +147,7 @@ impl Serialize for ConditionValue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Addresses(range) => serializer.collect_str(range),
+            Self::Text(text) => serializer.serialize_str(text),
             Self::Other(scalar) => scalar.serialize(serializer),
         }
     }
@@ -186,6 +211,7 @@ impl Serialize for Match {
                         .map(|states| (CONNECTION_TAG, states.bits().into(), 0)),
                 )
                 .chain(self.spares_opening.then_some((SPARE_OPENING_TAG, 0, 0)))
+                .chain((self.find_deferred()).map_or_else(Vec::new, |it| encode_deferred(it)))
                 .chain(self.has_unknown_field.then_some((UNKNOWN_FIELD_TAG, 0, 0)))
                 .collect(),
         }
@@ -199,7 +225,7 @@ impl<'de> Deserialize<'de> for Match {
         let decoded = if deserializer.is_human_readable() {
             deserialize_fields(deserializer)?
         } else {
-            decode_binary(BinaryMatch::deserialize(deserializer)?).map_err(Error::custom)?
+            decode_binary(&BinaryMatch::deserialize(deserializer)?).map_err(Error::custom)?
         };
         decoded.validate_families().map_err(Error::custom)?;
         Ok(decoded)
@@ -220,6 +246,56 @@ fn encode_address_words(matcher: &Match) -> Vec<(u8, u32, u32)> {
     (0..8).filter_map(encode_word).collect()
 }
 
+/// Returns the conditions with `tag` whose numbers hold the length of `bytes`, and then `bytes`.
+fn encode_bytes(tag: u8, bytes: &[u8]) -> Vec<(u8, u32, u32)> {
+    let length = u8::try_from(bytes.len()).expect("no condition has over 255 bytes");
+    let mut padded = [&[length], bytes].concat();
+    padded.resize(padded.len().next_multiple_of(8), 0);
+    let words = padded.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+    let words: Vec<_> = words.collect();
+    let pairs = words.as_chunks().0.iter();
+    pairs.map(|&[first, second]| (tag, first, second)).collect()
+}
+
+/// Reverses [`encode_bytes`].
+fn decode_bytes(tag: u8, conditions: &[(u8, u32, u32)]) -> Result<Option<Vec<u8>>, ValueError> {
+    let words = (conditions.iter().filter(|condition| condition.0 == tag))
+        .flat_map(|&(_, first, second)| [first, second]);
+    let padded: Vec<_> = words.flat_map(u32::to_le_bytes).collect();
+    let remove_padding = |(&length, bytes): (&u8, &[u8])| {
+        (bytes.get(..length.into()).map(<[u8]>::to_vec))
+            .ok_or_else(|| ValueError::new(format!("the condition with tag {tag} is truncated")))
+    };
+    padded.split_first().map(remove_padding).transpose()
+}
+
+fn encode_deferred(deferred: &DeferredConditions) -> Vec<(u8, u32, u32)> {
+    let mut conditions = Vec::new();
+    if let Some(payload) = &deferred.payload {
+        let offset = payload.offset().to_le_bytes();
+        let bytes = [&offset[..1], payload.value(), payload.mask()].concat();
+        conditions.extend(encode_bytes(PAYLOAD_TAG, &bytes));
+    }
+    if let Some(name) = &deferred.dns_name {
+        conditions.extend(encode_bytes(DNS_NAME_TAG, name.as_bytes()));
+    }
+    conditions
+}
+
+fn decode_deferred(conditions: &[(u8, u32, u32)]) -> Result<DeferredConditions, ValueError> {
+    let decode_payload = |bytes: Vec<u8>| {
+        let (offset, bytes) = bytes.split_first().unwrap_or((&0, &[]));
+        let (value, mask) = bytes.split_at(bytes.len() / 2);
+        PayloadMatch::new((*offset).into(), value, mask)
+    };
+    Ok(DeferredConditions {
+        payload: (decode_bytes(PAYLOAD_TAG, conditions)?.map(decode_payload)).transpose()?,
+        dns_name: decode_bytes(DNS_NAME_TAG, conditions)?
+            .map(|bytes| DnsSuffix::from_bytes(&bytes))
+            .transpose()?,
+    })
+}
+
 fn decode_address_range(
     prefix: Option<Prefix>,
     [first, last]: [u128; 2],
@@ -236,7 +312,7 @@ fn decode_address_range(
     prefix.map(check_range).transpose()
 }
 
-fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
+fn decode_binary(binary: &BinaryMatch) -> Result<Match, ValueError> {
     let mut decoded = Match::default();
     (decoded.dst_addr, decoded.src_addr) = (binary.dst_addr, binary.src_addr);
     decoded.tcp_flags = binary.tcp_flags.map(|(value, mask)| TcpFlagsMatch {
@@ -244,7 +320,8 @@ fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
         mask,
     });
     let mut address_bounds: Option<[[u128; 2]; 2]> = None;
-    for (tag, min, width) in binary.ranges {
+    let mut has_deferred = false;
+    for &(tag, min, width) in &binary.ranges {
         let range = ValueRange::new(min, min.wrapping_add(width));
         if let Some(&field) = Field::ALL.get(usize::from(tag)) {
             field.validate_range(range)?;
@@ -258,9 +335,14 @@ fn decode_binary(binary: BinaryMatch) -> Result<Match, ValueError> {
             decoded.connection = Some(states);
         } else if tag == SPARE_OPENING_TAG {
             decoded.spares_opening = true;
+        } else if (PAYLOAD_TAG..=DNS_NAME_TAG).contains(&tag) {
+            has_deferred = true;
         } else {
             decoded.has_unknown_field = true;
         }
+    }
+    if has_deferred {
+        decoded.replace_deferred(decode_deferred(&binary.ranges)?);
     }
     if let Some([destination, source]) = address_bounds {
         decoded.set_address_ranges([
@@ -289,8 +371,13 @@ impl<'de> Visitor<'de> for FieldsVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Match, A::Error> {
         let mut fields = Match::default();
-        while let Some((name, value)) = map.next_entry::<String, Scalar>()? {
-            fields.parse_field(&name, &value.0).map_err(Error::custom)?;
+        while let Some(name) = map.next_key::<String>()? {
+            // A name can be longer than a `Scalar`.
+            let text = match &*name {
+                "dns_name" => map.next_value()?,
+                _ => map.next_value::<Scalar>()?.0,
+            };
+            fields.parse_field(&name, &text).map_err(Error::custom)?;
         }
         Ok(fields)
     }

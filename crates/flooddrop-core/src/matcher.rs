@@ -1,9 +1,11 @@
-//! A conjunction of conditions on header fields, and the reference matcher.
+//! A conjunction of conditions on a packet, and the reference matcher.
+
+use std::sync::Arc;
 
 use crate::frame::EXTENSION_HEADERS;
 use crate::{
-    AddressRange, Connection, ConnectionSet, Family, Field, Fragment, PacketHeader, Prefix,
-    TcpFlagsMatch, ValueError, ValueRange, protocol,
+    AddressRange, Connection, ConnectionSet, DeferredConditions, Family, Field, Fragment,
+    PacketHeader, PacketView, Prefix, TcpFlagsMatch, ValueError, ValueRange, protocol,
 };
 
 /// The packets that a rule applies to. An omitted field matches anything, and a transport field
@@ -23,9 +25,16 @@ pub struct Match {
     /// Bit `field` is set if `ranges[field]` applies. The other ranges are zero.
     field_mask: u16,
     ranges: [ValueRange; Field::COUNT],
-    /// The destination and source ranges that are not prefixes. Boxed, because few matches have one.
-    partial_prefixes: Option<Box<[Option<AddressRange>; 2]>>,
+    /// Boxed, because few matches have one. It is never the default.
+    rare: Option<Box<RareConditions>>,
     pub(crate) has_unknown_field: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct RareConditions {
+    /// The destination and source ranges that are not prefixes.
+    partial_prefixes: [Option<AddressRange>; 2],
+    deferred: Option<Arc<DeferredConditions>>,
 }
 
 impl Match {
@@ -84,11 +93,8 @@ impl Match {
 
     /// Returns the exact conditions on the destination and the source.
     pub fn get_address_ranges(&self) -> [Option<AddressRange>; 2] {
-        let [destination, source] = self
-            .partial_prefixes
-            .as_deref()
-            .copied()
-            .unwrap_or_default();
+        let [destination, source] =
+            (self.rare.as_ref()).map_or([None; 2], |rare| rare.partial_prefixes);
         [
             destination.or(self.dst_addr.map(AddressRange::from)),
             source.or(self.src_addr.map(AddressRange::from)),
@@ -100,12 +106,51 @@ impl Match {
         [self.dst_addr, self.src_addr] =
             ranges.map(|range| range.map(AddressRange::to_covering_prefix));
         let partial = ranges.map(|range| range.filter(|range| !range.is_prefix()));
-        self.partial_prefixes = (partial != [None; 2]).then(|| Box::new(partial));
+        self.edit_rare_conditions(partial == [None; 2], |rare| rare.partial_prefixes = partial);
+    }
+
+    /// Runs `edit`, unless it `is_removal` of a condition that the match lacks.
+    fn edit_rare_conditions(&mut self, is_removal: bool, edit: impl FnOnce(&mut RareConditions)) {
+        if self.rare.is_some() || !is_removal {
+            edit(self.rare.get_or_insert_default());
+            self.rare
+                .take_if(|rare| **rare == RareConditions::default());
+        }
     }
 
     /// Returns whether `dst_addr` or `src_addr` is wider than [`Self::get_address_ranges`].
-    pub const fn has_partial_prefix(&self) -> bool {
-        self.partial_prefixes.is_some()
+    #[inline]
+    pub fn has_partial_prefix(&self) -> bool {
+        (self.rare.as_ref()).is_some_and(|rare| rare.partial_prefixes != [None; 2])
+    }
+
+    /// Returns the conditions that a header does not decide, if there are any.
+    #[inline]
+    pub fn find_deferred(&self) -> Option<&Arc<DeferredConditions>> {
+        self.rare.as_ref()?.deferred.as_ref()
+    }
+
+    /// Returns the conditions that a header does not decide. They may be empty.
+    #[inline]
+    pub fn get_deferred(&self) -> &DeferredConditions {
+        self.find_deferred()
+            .map_or(const { &DeferredConditions::NONE }, Arc::as_ref)
+    }
+
+    /// Sets the conditions that a header does not decide, and returns the previous ones.
+    pub fn replace_deferred(&mut self, conditions: DeferredConditions) -> DeferredConditions {
+        let mut swapped = (!conditions.is_empty()).then(|| Arc::new(conditions));
+        self.edit_rare_conditions(swapped.is_none(), |rare| {
+            std::mem::swap(&mut rare.deferred, &mut swapped);
+        });
+        swapped.map(Arc::unwrap_or_clone).unwrap_or_default()
+    }
+
+    /// Returns whether a condition excludes the packets without a transport header.
+    pub fn needs_transport(&self) -> bool {
+        self.tcp_flags.is_some()
+            || self.iter_ranges().any(|(field, _)| field.is_transport())
+            || self.get_deferred().reads_payload()
     }
 
     #[cold]
@@ -117,21 +162,18 @@ impl Match {
         .all(|(range, bits)| range.is_none_or(|range| range.contains(bits)))
     }
 
-    /// Returns whether `compare` holds for each address that both matches have. Compare the
-    /// prefixes first: without a partial prefix, this skips the comparison.
-    #[inline]
+    /// Returns whether `compare` holds for each address that both matches have.
     fn compare_address_ranges(
         &self,
         other: &Self,
         compare: fn(AddressRange, AddressRange) -> bool,
     ) -> bool {
-        !(self.has_partial_prefix() || other.has_partial_prefix())
-            || std::iter::zip(self.get_address_ranges(), other.get_address_ranges()).all(
-                |(left, right)| {
-                    left.zip(right)
-                        .is_none_or(|(left, right)| compare(left, right))
-                },
-            )
+        std::iter::zip(self.get_address_ranges(), other.get_address_ranges()).all(
+            |(left, right)| {
+                left.zip(right)
+                    .is_none_or(|(left, right)| compare(left, right))
+            },
+        )
     }
 
     /// Returns the address family that the match is confined to.
@@ -153,14 +195,26 @@ impl Match {
         self.connection.unwrap_or(ConnectionSet::ALL)
     }
 
-    /// Returns whether `header` meets every condition. This is the reference matcher.
+    /// Returns whether `packet` meets every condition. This is the reference matcher.
+    pub fn matches_packet(&self, packet: &PacketView<'_>) -> bool {
+        self.matches_header_conditions(packet.header())
+            && self.get_deferred().matches_payload(packet)
+    }
+
+    /// Returns whether `header` alone shows that its packet matches. It never does if the match has
+    /// [deferred conditions](Self::find_deferred).
     #[inline]
     pub fn matches(&self, header: &PacketHeader) -> bool {
+        self.compare_header(header, false) && self.find_deferred().is_none()
+    }
+
+    /// Returns whether `header` meets every condition that is not deferred.
+    pub fn matches_header_conditions(&self, header: &PacketHeader) -> bool {
         self.compare_header(header, false)
     }
 
-    /// Returns whether the packet behind the sample `header` can have matched: a condition on a
-    /// field that [`PacketHeader::is_unknown`] counts as met.
+    /// Returns whether the packet behind the sample `header` can have matched: a deferred condition
+    /// counts as met, as does one on a field that [`PacketHeader::is_unknown`].
     #[inline]
     pub fn may_match(&self, header: &PacketHeader) -> bool {
         self.compare_header(header, true)
@@ -189,7 +243,7 @@ impl Match {
             && self.get_connection_set().contains(header.connection())
             && !(self.spares_opening && header.is_opening_packet())
             && !self.has_unknown_field
-            && (!self.has_partial_prefix() || self.matches_address_ranges(header))
+            && (self.rare.is_none() || self.matches_address_ranges(header))
     }
 
     /// Returns the later fragments that this match also covers as an allowlist entry, so that an
@@ -258,6 +312,7 @@ impl Match {
             self.get_range(Field::Protocol)
                 .is_none_or(|range| range.contains(number.into()))
                 && (self.tcp_flags.is_none() || number == protocol::TCP)
+                && self.get_deferred().admits_protocol(number)
                 && self
                     .iter_ranges()
                     .all(|(field, _)| field.exists_in_protocol(number))
@@ -289,7 +344,9 @@ impl Match {
             && self.get_connection_set().covers(other.get_connection_set())
             && (other.spares_opening || !self.spares_opening)
             && !self.has_unknown_field
-            && self.compare_address_ranges(other, AddressRange::covers)
+            && (self.rare.is_none()
+                || self.compare_address_ranges(other, AddressRange::covers)
+                    && self.get_deferred().covers(other.get_deferred()))
     }
 
     /// Returns false only if no packet matches both. The comparison is by field.
@@ -321,7 +378,9 @@ impl Match {
             && self
                 .get_connection_set()
                 .overlaps(other.get_connection_set())
-            && self.compare_address_ranges(other, AddressRange::overlaps)
+            && (self.rare.is_none() && other.rare.is_none()
+                || self.compare_address_ranges(other, AddressRange::overlaps)
+                    && self.get_deferred().overlaps(other.get_deferred()))
     }
 
     /// Returns whether the match has no prefix of at least /8 (IPv6: /16), and no range of at most
@@ -379,12 +438,7 @@ impl Match {
     }
 
     fn validate_transport_fields(&self) -> Result<(), ValueError> {
-        let iter_fields = || {
-            self.iter_ranges()
-                .map(|(field, _)| field)
-                .filter(|field| field.is_transport())
-        };
-        if self.tcp_flags.is_none() && iter_fields().next().is_none() {
+        if !self.needs_transport() {
             return Ok(());
         }
         let later = ValueRange::exact(Fragment::Later as u32);
@@ -397,9 +451,10 @@ impl Match {
         } else {
             "packet".to_owned()
         };
-        let names: Vec<_> = iter_fields()
-            .map(Field::name)
+        let names: Vec<_> = (self.iter_ranges())
+            .filter_map(|(field, _)| field.is_transport().then_some(field.name()))
             .chain(self.tcp_flags.map(|_| "tcp_flags"))
+            .chain(self.get_deferred().iter_payload_fields())
             .collect();
         Err(ValueError::new(format!(
             "the match can never apply: no {cause} has {}",

@@ -4,6 +4,7 @@ use bytemuck::Zeroable;
 use flooddrop_core::PacketHeader;
 
 use crate::chunk::{Column, HeaderPrefetcher, Matches, PacketList, count_lanes};
+use crate::deferred::{DeferredTester, PayloadSource};
 use crate::hot_rules::{HotRule, HotRules};
 use crate::pattern::{DIMENSIONS, LENGTH_DIMENSION};
 use crate::search::{Buffers, Search};
@@ -49,16 +50,21 @@ impl Default for Classifier {
 }
 
 impl Classifier {
-    /// Finds the deciding rule of each of the `headers` of a chunk.
+    /// Finds the deciding rule of each of the `headers` of a chunk, which starts at `first_index`
+    /// of `get_payload`.
     pub(crate) fn classify_chunk(
         &mut self,
         snapshot: &Snapshot,
         headers: &[PacketHeader],
+        first_index: usize,
+        get_payload: PayloadSource<'_>,
     ) -> Classification<'_> {
         self.instruction_set.run_task(ClassifyTask {
             classifier: self,
             snapshot,
             headers,
+            first_index,
+            get_payload,
         });
         self.hot_rules
             .sample_matches(&self.memory.matches, headers.len());
@@ -70,13 +76,15 @@ impl Classifier {
     }
 }
 
-struct ClassifyTask<'a> {
+struct ClassifyTask<'a, 'p> {
     classifier: &'a mut Classifier,
     snapshot: &'a Snapshot,
     headers: &'a [PacketHeader],
+    first_index: usize,
+    get_payload: PayloadSource<'p>,
 }
 
-impl KernelTask for ClassifyTask<'_> {
+impl KernelTask for ClassifyTask<'_, '_> {
     fn run(self, kernel: impl Kernel) {
         kernel.run_vectorized(
             #[inline(always)]
@@ -85,13 +93,15 @@ impl KernelTask for ClassifyTask<'_> {
     }
 }
 
-impl ClassifyTask<'_> {
+impl ClassifyTask<'_, '_> {
     #[inline(always)]
     fn find_matches(self, kernel: impl Kernel) {
         let Self {
             classifier,
             snapshot,
             headers,
+            first_index,
+            get_payload,
         } = self;
         let (memory, rules) = (&mut *classifier.memory, snapshot.rules.get_rules());
         let matches = &mut memory.matches;
@@ -103,6 +113,7 @@ impl ClassifyTask<'_> {
             headers,
             header_prefetcher: HeaderPrefetcher::new(headers),
             buffers: &mut memory.buffers,
+            deferred_tester: DeferredTester::new(first_index, get_payload),
         };
         search.set_headers(headers);
         let length = DIMENSIONS[LENGTH_DIMENSION];
@@ -128,6 +139,7 @@ impl ClassifyTask<'_> {
             *header = headers[index];
         }
         search.set_headers(&memory.remaining_headers[..packets.as_slice().len()]);
+        search.deferred_tester.lane_indices = Some(packets.as_slice());
         remaining.reset(search.headers.len());
         search.search_tables(&snapshot.index.blocklist, remaining);
         for (lane, index) in packets.iter_indices().enumerate() {

@@ -3,7 +3,7 @@
 //! A search reads one bucket of each [`Table`], skips the entries that the packet's digest
 //! excludes, and tests the [`Row`] of each remaining entry. The lowest [`Rank`] decides.
 
-use flooddrop_core::RuleId;
+use flooddrop_core::{DeferredConditions, RuleId};
 
 use crate::Filter;
 pub use crate::address_set::AddressSet;
@@ -32,6 +32,8 @@ pub struct Row {
     pub generation: u32,
     /// The headers that match.
     pub bounds: Bounds,
+    /// What a packet with such a header must also meet.
+    pub deferred: Option<Arc<DeferredConditions>>,
 }
 
 /// The differences between two states of an [`IndexView`].
@@ -83,6 +85,7 @@ impl IndexView {
             rank: rule.rank,
             generation: rule.generation,
             bounds: rule.pattern.compute_bounds(),
+            deferred: rule.pattern.get_deferred().cloned(),
         })
     }
 

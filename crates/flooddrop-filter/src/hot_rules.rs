@@ -55,9 +55,9 @@ impl HotRules {
     /// Gives each packet of `search` that has no match the first cached rule that matches it. Writes
     /// the packets that still have none to `remaining_packets`.
     #[inline(always)]
-    pub(crate) fn match_headers(
+    pub(crate) fn match_headers<'a, 'p: 'a>(
         &mut self,
-        search: &mut Search<'_, impl Kernel>,
+        search: &mut Search<'a, 'p, impl Kernel>,
         lengths: &Column<u32>,
         matches: &mut Matches,
         remaining_packets: &mut PacketList,

@@ -18,6 +18,7 @@ mod classifier;
 mod counters;
 mod cow_vec;
 mod data_plane;
+mod deferred;
 pub mod export;
 mod hot_rules;
 mod index;
@@ -50,6 +51,7 @@ use parking_lot::Mutex;
 pub use counters::{Counter, Totals};
 use counters::{Counters, ShardWriter};
 pub use data_plane::{Attachment, DataPlane, DataPlaneStatus, LossCounter};
+use deferred::NO_PAYLOADS;
 use rate_limit::RateLimiters;
 pub use rule_state::RuleState;
 pub use simd::InstructionSet;
@@ -171,17 +173,33 @@ impl Filter {
         slot.is_some_and(|slot| snapshot.rules.get_row(slot).rank == rank::ALLOW_RANK)
     }
 
-    /// Returns the rule that decides `header`, without sampling or counting.
+    /// Returns the rule that decides `header`, without sampling or counting. No condition on the
+    /// payload matches.
     pub fn find_rule(&self, header: &PacketHeader) -> Option<RuleMatch> {
-        let snapshot = self.0.published.load();
-        Some(snapshot.describe_match(snapshot.find_slot(header)?, header))
+        self.find_packet_rule(header, &[])
     }
 
-    /// Classifies `headers` against one state of the rules, without sampling or counting.
+    /// Like [`Self::find_rule`], for a packet whose transport payload starts with `payload`.
+    pub fn find_packet_rule(&self, header: &PacketHeader, payload: &[u8]) -> Option<RuleMatch> {
+        let snapshot = self.0.published.load();
+        Some(snapshot.describe_match(snapshot.find_slot(header, payload)?, header))
+    }
+
+    /// Classifies `headers` against one state of the rules, without sampling or counting. No
+    /// condition on the payload matches.
     pub fn classify(&self, headers: &[PacketHeader]) -> Vec<Verdict> {
+        self.classify_packets(headers, NO_PAYLOADS)
+    }
+
+    /// Like [`Self::classify`]. `get_payload` returns the start of the transport payload at an index.
+    pub fn classify_packets<'a>(
+        &self,
+        headers: &[PacketHeader],
+        get_payload: &'a dyn Fn(usize) -> &'a [u8],
+    ) -> Vec<Verdict> {
         let snapshot = self.0.published.load();
         let mut verdicts = Vec::with_capacity(headers.len());
-        snapshot.find_slots(headers, |index, slot| {
+        snapshot.find_slots(headers, get_payload, |index, slot| {
             let rule = slot.map(|slot| snapshot.describe_match(slot, &headers[index]));
             verdicts.push(rule.map_or(Verdict::Pass, RuleMatch::get_verdict));
         });
@@ -225,7 +243,7 @@ impl Filter {
         let mut counters = self.0.sample_counters.lock();
         let counters = counters.get_or_insert_with(|| self.0.counters.create_writer());
         let (snapshot, mut totals) = (self.0.published.load(), Totals::default());
-        snapshot.find_slots(headers, |index, slot| {
+        snapshot.find_slots(headers, NO_PAYLOADS, |index, slot| {
             let (header, weight) = (&headers[index], weights[index]);
             let increment = Counter::from_packets(weight, 1, header.length.into());
             let rule = slot.map(|slot| {

@@ -18,6 +18,7 @@ use crate::chunk::{
     CHUNK_LENGTH, Column, HeaderColumns, HeaderPrefetcher, Matches, PREFETCH_DISTANCE, PacketList,
     convert_to_mask, count_lanes,
 };
+use crate::deferred::DeferredTester;
 use crate::index::{
     Buckets, Descriptor, ENTRY_WORDS, Entry, KeyHasher, SCAN_WIDTH, SCAN_WORDS, Segment, Table,
 };
@@ -48,7 +49,7 @@ pub(crate) struct Buffers {
     selection: PacketList,
 }
 
-pub(crate) struct Search<'a, K> {
+pub(crate) struct Search<'a, 'p, K> {
     pub(crate) kernel: K,
     /// Every searched table must be from the same snapshot.
     pub(crate) rules: Rules<'a>,
@@ -57,6 +58,7 @@ pub(crate) struct Search<'a, K> {
     pub(crate) headers: &'a [PacketHeader],
     pub(crate) header_prefetcher: HeaderPrefetcher,
     pub(crate) buffers: &'a mut Buffers,
+    pub(crate) deferred_tester: DeferredTester<'a, 'p>,
 }
 
 /// Calls a method of a [`Search`] from a function of its own, so that its loop has all registers.
@@ -73,7 +75,7 @@ macro_rules! run_step {
     clippy::cast_possible_truncation,
     reason = "a table has fewer than 2^32 buckets, and a segment fewer words"
 )]
-impl<'a, K: Kernel> Search<'a, K> {
+impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
     #[inline(always)]
     pub(crate) fn set_headers(&mut self, headers: &'a [PacketHeader]) {
         self.headers = headers;
@@ -280,7 +282,11 @@ impl<'a, K: Kernel> Search<'a, K> {
                 let slot = buffers.candidates.slots[lane];
                 // SAFETY: as above.
                 let row = unsafe { rules.get_row_unchecked(slot) };
-                let is_match = rules.matches_remainder(slot, row, &headers[lane]);
+                let header = &headers[lane];
+                let is_match = rules.matches_remainder(slot, row, header, |conditions| {
+                    buffers.mismatches[lane] == 0
+                        && (self.deferred_tester).test_conditions(lane, header, conditions)
+                });
                 buffers.mismatches[lane] |= u32::from(!is_match);
             }
         }
@@ -338,7 +344,9 @@ impl<'a, K: Kernel> Search<'a, K> {
                     let rule = unsafe { rules.get_row_unchecked(slot) };
                     if kernel.compare_key(&rule.head, header) == 0
                         && (rule.head.get_remaining_tests() == 0
-                            || rules.matches_remainder(slot, rule, header))
+                            || rules.matches_remainder(slot, rule, header, |conditions| {
+                                (self.deferred_tester).test_conditions(lane, header, conditions)
+                            }))
                     {
                         matches.offer_rule(lane, slot, rule);
                         continue 'packets;

@@ -9,6 +9,7 @@ use crate::RuleMatch;
 use crate::address_set::AddressSet;
 use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
+use crate::deferred::PayloadSource;
 use crate::index::Index;
 use crate::rank::{ALLOW_RANK, OBSERVED_RANK, Rank, decode_action};
 use crate::store::{RuleStore, Slot};
@@ -29,6 +30,7 @@ impl Snapshot {
     pub(crate) fn find_slots(
         &self,
         headers: &[PacketHeader],
+        get_payload: PayloadSource<'_>,
         mut consume: impl FnMut(usize, Option<Slot>),
     ) {
         thread_local! {
@@ -36,17 +38,21 @@ impl Snapshot {
         }
         CLASSIFIER.with_borrow_mut(|classifier| {
             for (chunk_index, chunk) in headers.chunks(CHUNK_LENGTH).enumerate() {
-                let matches = classifier.classify_chunk(self, chunk).matches;
+                let first_index = chunk_index * CHUNK_LENGTH;
+                let matches =
+                    (classifier.classify_chunk(self, chunk, first_index, get_payload)).matches;
                 for index in 0..chunk.len() {
-                    consume(chunk_index * CHUNK_LENGTH + index, matches.get_slot(index));
+                    consume(first_index + index, matches.get_slot(index));
                 }
             }
         });
     }
 
-    pub(crate) fn find_slot(&self, header: &PacketHeader) -> Option<Slot> {
+    pub(crate) fn find_slot(&self, header: &PacketHeader, payload: &[u8]) -> Option<Slot> {
         let mut found = None;
-        self.find_slots(std::slice::from_ref(header), |_, slot| found = slot);
+        self.find_slots(std::slice::from_ref(header), &|_| payload, |_, slot| {
+            found = slot;
+        });
         found
     }
 

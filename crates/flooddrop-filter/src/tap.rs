@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use flooddrop_core::frame::{FrameSection, parse_frame};
 use flooddrop_core::number::round_to_u64;
-use flooddrop_core::{Match, PacketHeader};
+use flooddrop_core::{Match, PacketHeader, PacketView};
 
 /// The taps that can be open on one server.
 pub const MAX_TAP_COUNT: usize = 8;
@@ -47,6 +47,24 @@ pub struct TapOptions {
     pub max_frame_bytes: usize,
 }
 
+impl TapOptions {
+    /// Returns whether the tap takes the packet with `header`. It calls `copy_section` only for a
+    /// condition on the payload.
+    pub fn selects_packet(
+        &self,
+        header: &PacketHeader,
+        copy_section: impl FnOnce() -> Option<FrameSection>,
+    ) -> bool {
+        let deferred = self.matcher.get_deferred();
+        self.matcher.matches_header_conditions(header)
+            && (!deferred.reads_payload()
+                || copy_section().is_some_and(|section| {
+                    let payload = find_payload(header, &section).unwrap_or_default();
+                    deferred.matches_payload(&PacketView::new(header, payload))
+                }))
+    }
+}
+
 /// One packet that a tap has taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TappedPacket {
@@ -65,14 +83,17 @@ pub struct TappedPacket {
 impl TappedPacket {
     /// Returns the captured part of the transport payload that belongs to `header`.
     pub fn get_payload(&self) -> Option<&[u8]> {
-        let section = self.section.as_ref()?;
-        let outer = parse_frame(section.link_type, &section.bytes)?;
-        let identify = |header: &PacketHeader| (header.src_addr, header.dst_addr, header.protocol);
-        if identify(&outer.header) == identify(&self.header) {
-            return Some(outer.payload);
-        }
-        Some(outer.parse_inner_packet()?.payload)
+        find_payload(&self.header, self.section.as_ref()?)
     }
+}
+
+fn find_payload<'a>(header: &PacketHeader, section: &'a FrameSection) -> Option<&'a [u8]> {
+    let outer = parse_frame(section.link_type, &section.bytes)?;
+    let identify = |header: &PacketHeader| (header.src_addr, header.dst_addr, header.protocol);
+    if identify(&outer.header) == identify(header) {
+        return Some(outer.payload);
+    }
+    Some(outer.parse_inner_packet()?.payload)
 }
 
 /// An open tap. Dropping it closes the tap, and may block for some milliseconds.

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::frame::{LinkType, parse_frame};
+use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
 
+use crate::address_set::AddressSet;
 use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
+use crate::deferred::{NO_PAYLOADS, PayloadSource};
 use crate::sampler::Sampler;
 use crate::simd::{Kernel, KernelTask};
 use crate::tunnel_fragments::TunnelFragments;
@@ -89,7 +91,8 @@ impl Worker {
     }
 
     /// Writes the verdict of each header, and appends a random selection of them to `samples`. Each
-    /// chunk of 256 headers sees one state of the rules. Longer batches are faster.
+    /// chunk of 256 headers sees one state of the rules. Longer batches are faster. No condition on
+    /// the payload matches.
     ///
     /// # Panics
     ///
@@ -105,16 +108,28 @@ impl Worker {
             verdicts.len(),
             "headers and verdicts differ in length"
         );
+        self.classify_packets(headers, NO_PAYLOADS, verdicts, samples);
+    }
+
+    fn classify_packets(
+        &mut self,
+        headers: &[PacketHeader],
+        get_payload: PayloadSource<'_>,
+        verdicts: &mut [Verdict],
+        samples: &mut Vec<Sample>,
+    ) {
         self.classifier.instruction_set.run_task(Batch {
             worker: self,
             headers,
+            get_payload,
             verdicts,
             samples,
         });
     }
 
     /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
-    /// after 4 bytes of payload. For a tunnel from one of the tunnel sources, the inner header counts.
+    /// after 4 bytes of payload, but a condition on the payload then does not match.
+    /// For a tunnel from one of the tunnel sources, the inner header counts.
     /// One that holds no IP packet, such as ARP, passes and is not counted. Nor is a later
     /// fragment of such a tunnel, which passes unless this worker has just dropped its first fragment.
     ///
@@ -143,13 +158,8 @@ impl Worker {
 
     /// Returns the header that [`Worker::classify_frames`] classifies `frame` by, unless it counts no packet.
     pub fn parse_header(&self, link_type: LinkType, frame: &[u8]) -> Option<PacketHeader> {
-        let packet = parse_frame(link_type, frame)?;
         let tunnel_sources = &self.filter.0.published.load().tunnel_sources;
-        if !tunnel_sources.contains(packet.header.family(), packet.header.src_addr) {
-            return Some(packet.header);
-        }
-        (!packet.header.is_later_tunnel_fragment())
-            .then(|| packet.parse_inner_packet().unwrap_or(packet).header)
+        parse_packet(link_type, frame, tunnel_sources).map(|packet| packet.header)
     }
 
     fn classify_frame_chunk(
@@ -178,8 +188,22 @@ impl Worker {
                 None => self.skipped_indices.push(index),
             }
         }
-        self.classify(&headers, &mut verdicts[..headers.len()], samples);
-        self.parsed_headers = headers;
+        let skipped_indices = std::mem::take(&mut self.skipped_indices);
+        // Few packets need their payload, so those are parsed again.
+        let get_payload = |header_index: usize| {
+            let index = (skipped_indices.iter()).fold(header_index, |index, &skipped| {
+                index + usize::from(skipped <= index)
+            });
+            parse_packet(link_type, frames[index].as_ref(), &tunnel_sources)
+                .map_or(&[][..], |packet| packet.payload)
+        };
+        self.classify_packets(
+            &headers,
+            &get_payload,
+            &mut verdicts[..headers.len()],
+            samples,
+        );
+        (self.parsed_headers, self.skipped_indices) = (headers, skipped_indices);
         // From the back, move each run of verdicts up by the number of frames skipped before it.
         let mut end = frames.len();
         while let Some(index) = self.skipped_indices.pop() {
@@ -192,30 +216,52 @@ impl Worker {
     }
 }
 
-struct Batch<'a> {
+/// Returns the packet that rules see in `frame`: the inner one, for a tunnel from `tunnel_sources`.
+fn parse_packet<'a>(
+    link_type: LinkType,
+    frame: &'a [u8],
+    tunnel_sources: &AddressSet,
+) -> Option<ParsedPacket<'a>> {
+    let packet = parse_frame(link_type, frame)?;
+    if !tunnel_sources.contains(packet.header.family(), packet.header.src_addr) {
+        return Some(packet);
+    }
+    (!packet.header.is_later_tunnel_fragment())
+        .then(|| packet.parse_inner_packet().unwrap_or(packet))
+}
+
+struct Batch<'a, 'p> {
     worker: &'a mut Worker,
     headers: &'a [PacketHeader],
+    get_payload: PayloadSource<'p>,
     verdicts: &'a mut [Verdict],
     samples: &'a mut Vec<Sample>,
 }
 
-impl KernelTask for Batch<'_> {
+impl KernelTask for Batch<'_, '_> {
     fn run(self, kernel: impl Kernel) {
         let Self {
             worker,
             headers,
+            get_payload,
             verdicts,
             samples,
         } = self;
         let shared = &*worker.filter.0;
 
-        for (headers, verdicts) in headers
+        for (chunk_index, (headers, verdicts)) in headers
             .chunks(CHUNK_LENGTH)
             .zip(verdicts.chunks_mut(CHUNK_LENGTH))
+            .enumerate()
         {
             // Loaded for each chunk, so that the writer can soon reuse the previous snapshot.
             let snapshot = shared.published.load();
-            let classification = worker.classifier.classify_chunk(&snapshot, headers);
+            let classification = worker.classifier.classify_chunk(
+                &snapshot,
+                headers,
+                chunk_index * CHUNK_LENGTH,
+                get_payload,
+            );
             kernel.run_vectorized(
                 #[inline(always)]
                 || {

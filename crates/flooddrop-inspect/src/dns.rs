@@ -2,22 +2,23 @@
 
 use std::fmt;
 
-use domain::base::iana::Opcode;
-use domain::base::name::ToLabelIter;
-use domain::base::{Message, name};
-use flooddrop_core::{PacketHeader, protocol};
+use domain::base::name;
+use flooddrop_core::PacketHeader;
+use flooddrop_core::dns::DnsQuestion;
 use serde::{Deserialize, Serialize};
-
-/// The port of DNS over UDP and TCP.
-pub const DNS_PORT: u16 = 53;
-/// Over TCP, its length precedes each message (RFC 1035, 4.2.2).
-const TCP_LENGTH_BYTES: usize = 2;
 
 /// A name in lower case. Names sort by their last label first, so a name directly precedes its subdomains.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DnsName(Vec<Box<[u8]>>);
 
 impl DnsName {
+    /// Returns the name of [`DnsQuestion::from_packet`].
+    pub fn from_packet(header: &PacketHeader, payload: &[u8]) -> Option<Self> {
+        let labels = DnsQuestion::from_packet(header, payload)?.iter_labels();
+        let lowercase = labels.rev().map(|label| label.to_ascii_lowercase().into());
+        Some(Self(lowercase.collect()))
+    }
+
     /// Returns the labels, starting with the top-level domain. The root has none.
     pub fn get_labels(&self) -> &[Box<[u8]>] {
         &self.0
@@ -44,44 +45,9 @@ impl fmt::Display for DnsName {
     }
 }
 
-/// The question of a query, or its copy in a response.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DnsQuestion {
-    /// The name that it asks for.
-    pub name: DnsName,
-    /// Whether the message is a response.
-    pub is_response: bool,
-}
-
-impl DnsQuestion {
-    /// Reads the transport `payload` of the packet with `header`: a UDP datagram on any port, or a
-    /// TCP segment on port 53 that starts a message. The payload may be cut off after the question.
-    /// Returns `None` unless it is a standard query with one question, or the response to one.
-    pub fn from_packet(header: &PacketHeader, payload: &[u8]) -> Option<Self> {
-        let bytes = match header.protocol {
-            protocol::UDP => payload,
-            protocol::TCP if [header.src_port, header.dst_port].contains(&DNS_PORT) => {
-                payload.get(TCP_LENGTH_BYTES..)?
-            }
-            _ => return None,
-        };
-        let message = Message::from_slice(bytes).ok()?;
-        if message.header().opcode() != Opcode::QUERY {
-            return None;
-        }
-        let question = message.sole_question().ok()?;
-        let labels = question.qname().iter_labels().rev();
-        let labels = labels.filter(|label| !label.is_root());
-        let lowercase = labels.map(|label| label.as_slice().to_ascii_lowercase().into());
-        Some(Self {
-            name: DnsName(lowercase.collect()),
-            is_response: message.header().qr(),
-        })
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
+    use flooddrop_core::protocol;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -103,7 +69,7 @@ pub(crate) mod tests {
             dst_port,
             ..PacketHeader::default()
         };
-        DnsQuestion::from_packet(&header, payload).map(|question| question.name.to_string())
+        DnsName::from_packet(&header, payload).map(|name| name.to_string())
     }
 
     #[test]
@@ -125,7 +91,7 @@ pub(crate) mod tests {
         let header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
         let question = DnsQuestion::from_packet(&header, &response).unwrap();
         assert!(question.is_response);
-        assert_eq!(question.name.to_string(), "example");
+        assert_eq!(read_name(protocol::UDP, 53, &response).unwrap(), "example");
     }
 
     #[test]
@@ -166,7 +132,7 @@ pub(crate) mod tests {
                 })
                 .collect();
             let mut query = build_query(labels.iter().map(Vec::as_slice));
-            let name = DnsQuestion::from_packet(&header, &query).unwrap().name;
+            let name = DnsName::from_packet(&header, &query).unwrap();
             let expected = labels.iter().rev().map(|it| it.to_ascii_lowercase().into());
             assert_eq!(name, DnsName(expected.collect()));
             for _ in 0..random.random_range(0..4) {

@@ -37,6 +37,8 @@ Match:
     tcp_flags: { type: string, description: "Letters of FSRPAUEC, exact or VALUE/MASK", examples: [S, S/SA] }
     fragment: { type: string, examples: [none, first, later] }
     connection: { type: string, examples: [established, new, closed, unknown, new+closed] }
+    payload: { type: string, description: "OFFSET:HEX[/MASK]: up to 8 bytes of the transport payload, at offset 0 to 56. Not in the allowlist", examples: ["8:c0ffee", "0:40/c0"] }
+    dns_name: { type: string, description: "The DNS queries for this name and its subdomains, in any letter case. Not in the allowlist", examples: [bank.example] }
     spare: { enum: [opening], description: Excludes DNS queries and QUIC Initial packets }
 RuleSpec:
   type: object
@@ -167,6 +169,7 @@ Estimate:
     total_pps: { $ref: "#/components/schemas/Count" }
     matched_pps: { $ref: "#/components/schemas/Count" }
     matched_bps: { $ref: "#/components/schemas/Count" }
+    header_matched_pps: { type: integer, description: "For a rule that a header does not decide, the rate that meets its header conditions" }
     newly_matched_pps: { $ref: "#/components/schemas/Count" }
     example_headers: { type: array, items: { $ref: "#/components/schemas/Match" } }
 ClassifyRequest:

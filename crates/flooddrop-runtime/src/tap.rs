@@ -171,7 +171,7 @@ impl TapRegistry {
                     break;
                 }
                 if let Some(offered) = get_packet(index)
-                    && options.matcher.matches(&offered.header)
+                    && options.selects_packet(&offered.header, || copy_section(index))
                 {
                     let packet = TappedPacket {
                         header: offered.header,

@@ -4,12 +4,15 @@ use std::io;
 
 use bytemuck::Pod;
 
+use crate::deferred::PayloadBuffer;
 use crate::layout::{ARENA_PADDING_BYTES, convert_to_u32};
-use crate::shared_memory::SharedMemory;
+use crate::shared_memory::{SharedMemory, count_possible_cpus};
 
 const LINE_BYTES: usize = 64;
 /// The offset of a zeroed row, which matches no packet. The first line holds the header.
 pub(crate) const EMPTY_ROW: u32 = 64;
+/// The offset of a [`PayloadBuffer`] for each processor.
+pub(crate) const PAYLOAD_BUFFERS: usize = EMPTY_ROW as usize + LINE_BYTES;
 
 /// An allocation. The default is empty.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +46,8 @@ impl Arena {
         Ok(Self {
             memory: SharedMemory::create("flooddrop_rules", byte_count + ARENA_PADDING_BYTES, 1)?,
             byte_count,
-            used_bytes: EMPTY_ROW as usize + LINE_BYTES,
+            used_bytes: PAYLOAD_BUFFERS
+                + count_possible_cpus()? as usize * size_of::<PayloadBuffer>(),
             free_blocks: foldhash::HashMap::default(),
             retired_blocks: Vec::new(),
         })

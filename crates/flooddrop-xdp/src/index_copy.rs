@@ -300,8 +300,10 @@ impl IndexCopy {
             }
             self.free_row_count -= 1;
             let bounds = encode_row(&row);
-            self.arena
-                .replace_block(&mut self.rows[row.slot as usize], &bounds.get_records())?;
+            self.arena.replace_block(
+                &mut self.rows[row.slot as usize],
+                &bounds.get_words(row.deferred.as_deref()),
+            )?;
             self.prefilter.add_row(&bounds);
             self.hot_rules.add_row(&bounds);
             self.arena.memory.write_values(

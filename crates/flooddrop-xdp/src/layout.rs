@@ -157,8 +157,9 @@ define_records! {
         /// The protocol and the TTL.
         bytes: [u8; 2],
         tcp_flags: u8,
-        /// In the lower bound of a row, whether [`AddressBounds`] follow the row.
-        has_address_bounds: u8,
+        /// In the lower bound of a row, whether [`AddressBounds`] follow the row. In the upper
+        /// bound, whether a `DeferredRecord` follows those.
+        has_extension: u8,
     }
 
     /// A rule, in one cache line. `flooddrop_filter::export::Bounds` explains the conditions.

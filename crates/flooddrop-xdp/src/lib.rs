@@ -22,6 +22,7 @@ mod clock;
 mod closed_ports;
 mod config;
 mod data_plane;
+mod deferred;
 mod error;
 mod fast_path;
 mod flow_hash;

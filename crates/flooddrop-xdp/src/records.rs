@@ -3,9 +3,10 @@
 use std::array;
 
 use bytemuck::Zeroable;
-use flooddrop_core::{Connection, PacketHeader};
+use flooddrop_core::{Connection, DeferredConditions, PacketHeader};
 use flooddrop_filter::export::{Row, Table};
 
+use crate::deferred::{DeferredRecord, MaskedWord};
 use crate::layout::{
     AddressBounds, DigestWindow, Fields, KeyWord, RowRecord, TableRecord, convert_to_u32,
 };
@@ -28,16 +29,21 @@ pub(crate) struct RowBounds {
 }
 
 impl RowBounds {
-    /// Returns the record, followed by its [`AddressBounds`] if it needs them.
-    pub(crate) fn get_records(&self) -> Vec<RowRecord> {
-        let count = 1 + usize::from(self.record.min.has_address_bounds);
-        [self.record, bytemuck::cast(self.addresses)][..count].to_vec()
+    /// Returns the record, followed by its [`AddressBounds`] if it needs them, and by `deferred`.
+    pub(crate) fn get_words(&self, deferred: Option<&DeferredConditions>) -> Vec<MaskedWord> {
+        let count = 1 + usize::from(self.record.min.has_extension);
+        let records = [self.record, bytemuck::cast(self.addresses)];
+        let mut words = bytemuck::pod_collect_to_vec(&records[..count]);
+        if let Some(conditions) = deferred {
+            words.extend_from_slice(DeferredRecord::new(conditions).get_used_words());
+        }
+        words
     }
 
-    /// Reads the result of [`Self::get_records`] at `offset`.
+    /// Reads the result of [`Self::get_words`] at `offset`.
     pub(crate) fn read(memory: &SharedMemory, offset: usize) -> Self {
         let record: RowRecord = memory.read_value(offset);
-        let addresses = if record.min.has_address_bounds == 0 {
+        let addresses = if record.min.has_extension == 0 {
             (record.address_prefixes)
                 .map(|[first, last]| [u128::from(first) << 96, u128::from(last) << 96 | HOST_BITS])
         } else {
@@ -68,13 +74,13 @@ pub(crate) fn encode_row(row: &Row) -> RowBounds {
     let needs_addresses = addresses
         .iter()
         .any(|[first, last]| (first | !last) & HOST_BITS != 0);
-    let select_fields = |header: PacketHeader| Fields {
-        has_address_bounds: needs_addresses.into(),
+    let select_fields = |header: PacketHeader, has_extension: bool| Fields {
+        has_extension: has_extension.into(),
         ..bytemuck::cast::<_, [Fields; 3]>(header)[2]
     };
     let record = RowRecord {
-        min: select_fields(min),
-        max: select_fields(max),
+        min: select_fields(min, needs_addresses || row.deferred.is_some()),
+        max: select_fields(max, row.deferred.is_some()),
         address_prefixes: addresses.map(|bounds| bounds.map(|address| (address >> 96) as u32)),
         rank: row.rank,
         slot: row.slot,

@@ -60,6 +60,14 @@ impl SharedMemory {
     }
 }
 
+/// Returns a number above that of every processor that the host can have.
+pub(crate) fn count_possible_cpus() -> io::Result<u32> {
+    const PATH: &str = "/sys/devices/system/cpu/possible";
+    let ranges = std::fs::read_to_string(PATH).add_context(format_args!("cannot read {PATH}"))?;
+    let last_number = ranges.trim().rsplit(['-', ',']).next().unwrap_or_default();
+    Ok(last_number.parse::<u32>().map_err(io::Error::other)? + 1)
+}
+
 /// For each processor, `length` values that consist of `u64`s. The kernel's own per-processor array
 /// costs a second cache miss per access, and a system call per read.
 pub(crate) struct PerCpuArray<T> {
@@ -71,11 +79,7 @@ pub(crate) struct PerCpuArray<T> {
 
 impl<T: Pod> PerCpuArray<T> {
     pub(crate) fn create(name: &str, length: u32) -> io::Result<Self> {
-        const PATH: &str = "/sys/devices/system/cpu/possible";
-        let ranges =
-            std::fs::read_to_string(PATH).add_context(format_args!("cannot read {PATH}"))?;
-        let last_number = ranges.trim().rsplit(['-', ',']).next().unwrap_or_default();
-        let cpu_count = last_number.parse::<u32>().map_err(io::Error::other)? + 1;
+        let cpu_count = count_possible_cpus()?;
         Ok(Self {
             memory: SharedMemory::create(name, size_of::<T>(), cpu_count.saturating_mul(length))?,
             length: length as usize,

@@ -17,6 +17,7 @@ use flooddrop_filter::tap::{
 use parking_lot::Mutex;
 
 use crate::clock::KernelClock;
+use crate::deferred::DeferredRecord;
 use crate::error::Context;
 use crate::layout::{convert_to_u32, define_records};
 use crate::program::XDP_PASS;
@@ -49,7 +50,8 @@ define_records! {
         /// The bounds of the fields. Their TCP flags are the value and the mask.
         min: PacketHeader,
         max: PacketHeader,
-        padding: [u8; 128],
+        deferred: DeferredRecord,
+        padding: [u8; 96],
         /// Not zero for each IP protocol that matches.
         protocols: [u8; 256],
     }
@@ -110,6 +112,7 @@ fn encode_tap(options: &TapOptions) -> TapRecord {
         connection_set: matcher.get_connection_set().bits().into(),
         min: build_bound(0),
         max: build_bound(1),
+        deferred: DeferredRecord::new(matcher.get_deferred()),
         protocols,
         ..TapRecord::zeroed()
     }
@@ -120,12 +123,10 @@ fn accepts_attributes(matcher: &Match, attributes: u8) -> bool {
         attributes,
         ..PacketHeader::default()
     };
-    let needs_transport =
-        matcher.tcp_flags.is_some() || matcher.iter_ranges().any(|(field, _)| field.is_transport());
     let fragments = matcher.get_range(Field::Fragment);
     (matcher.get_family()).is_none_or(|family| family == header.family())
         && fragments.is_none_or(|range| range.contains(header.fragment() as u32))
-        && (header.has_transport() || !needs_transport)
+        && (header.has_transport() || !matcher.needs_transport())
 }
 
 /// The maps of all taps.
@@ -222,7 +223,7 @@ impl Tap for KernelTap {
         self.ring.read_records(|words| {
             let head: [u32; RECORD_WORDS] = std::array::from_fn(|index| words[index].load(Relaxed));
             let record: TappedRecord = bytemuck::cast(head);
-            if !self.matcher.matches(&record.header) {
+            if !self.matcher.matches_header_conditions(&record.header) {
                 return;
             }
             let byte_count = usize::try_from(record.byte_count).unwrap_or_default();

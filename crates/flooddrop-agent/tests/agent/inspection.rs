@@ -90,6 +90,46 @@ fn create_token(operator: &Client, body: &Value) -> Client {
 }
 
 #[test]
+fn payload_selects_packets_for_top_a_dry_run_and_a_rule() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let mut frames = vec![build_frame("dst_addr=198.18.0.1", 7); 10];
+    frames.extend(vec![build_frame("dst_addr=198.18.0.1", 8); 30]);
+    let _sender = send_frames(&fleet, 0, frames);
+    let matcher = json!({"dst_addr": "198.18.0.1", "payload": "56:07"});
+    let (rule, top) = (
+        json!({"action": "drop", "match": matcher}),
+        json!({"match": matcher}),
+    );
+    let reader = create_token(&client, &json!({"name": "reader", "access": "read_only"}));
+    request_top(&reader, &top).expect_error(401, "unauthorized", "matching payload");
+    let request_dry_run = |client: &Client| client.send_request("POST", "/v1/rules/dry-run", &rule);
+    request_dry_run(&reader).expect_error(401, "unauthorized", "payload");
+    wait_until("a dry run measures a quarter of the frames", || {
+        let estimate = request_dry_run(&client).expect_status(200);
+        (800..1200).contains(&estimate["newly_matched_pps"].as_u64().unwrap())
+    });
+    client.create_rule(&rule);
+    wait_until("only that quarter is dropped", || {
+        let total = request_top(&client, &json!({})).expect_status(200)["total"].take();
+        let [pps, dropped_pps] = ["pps", "dropped_pps"].map(|key| total[key].as_f64().unwrap());
+        (dropped_pps / pps - 0.25).abs() < 0.01
+    });
+    let total = request_top(&client, &top).expect_status(200)["total"].take();
+    assert!(
+        total["pps"] != 0 && total["pps"] == total["dropped_pps"],
+        "{total}"
+    );
+    let packets =
+        ["55:0007", "56:08"].map(|bytes| json!({"dst_addr": "198.18.0.1", "payload": bytes}));
+    let reply = client.send_request("POST", "/v1/classify", &json!({"packets": packets}));
+    assert_eq!(
+        reply.expect_status(200)["verdicts"],
+        json!(["drop", "pass"])
+    );
+}
+
+#[test]
 fn top_has_the_rates_of_a_server_a_site_and_the_fleet() {
     let fleet = TestFleet::start_sites(&[2, 1]);
     let client = fleet.create_client(0);

@@ -130,7 +130,9 @@ pub(super) fn check_other_columns(table: &ListTable) -> Result<()> {
         (table.names.iter()).any(|name| is_match_field(name) && name != "src_addr");
     let is_field_value = |cell: &str| {
         let cell = cell.trim_start_matches(['<', '>', '=', '!', ' ']);
-        Match::iter_field_names().any(|field| Match::default().parse_field(field, cell).is_ok())
+        // Any word is a valid DNS name.
+        (Match::iter_field_names().filter(|field| *field != "dns_name"))
+            .any(|field| Match::default().parse_field(field, cell).is_ok())
     };
     let mut records: Vec<_> = table.records.iter().collect();
     records.retain(|record| record.cells.iter().any(|cell| is_address(cell)));

@@ -20,7 +20,8 @@ const ACTIONS: [&str; 4] = ["rate_limit", "challenge", "drop", "allow"];
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ExplainCommand {
-    /// The packet's header. An omitted field is zero
+    /// The packet's header. An omitted field is zero. `dns_name` makes the payload a query for that
+    /// name, and `payload=OFFSET:HEX` sets some of its bytes
     #[arg(required = true, value_name = "FIELD=VALUE")]
     terms: Vec<String>,
 }

@@ -33,9 +33,12 @@ const ADD_HELP: &str = "Fields:
   spare                 opening, to exclude DNS queries and QUIC Initial packets
   src_port, dst_port, length, ttl, tcp_window, icmp_type, icmp_code, payload_prefix
                         a number or a range (1024-65535)
+  payload               OFFSET:HEX[/MASK]: up to 8 bytes of the transport payload, at offset 0 to 56
+  dns_name              the DNS queries for a name and its subdomains, in any letter case
 
 Examples:
   flooddrop rule add dst_addr=198.18.0.1 protocol=udp src_port=123 --dry-run
+  flooddrop rule add dst_addr=198.18.0.53 dst_port=53 dns_name=bank.example
   flooddrop rule add 192.0.2.0/24 --ttl 10m --reason 'ticket 42'
   flooddrop rule add dst_addr=198.18.0.0/24 protocol=icmp --pps 20k
   flooddrop rule add 192.0.2.0/24 --site ams --mode observe";
@@ -101,7 +104,7 @@ fn format_estimate(estimate: &Value, spares_one_way_flows: bool) -> String {
         Some(count @ 2..) => format!("{count} servers"),
         _ => "one server".to_owned(),
     };
-    if estimate["sample_count"] == 0 {
+    if estimate["total_pps"] == 0 && estimate["sample_count"] == 0 {
         return format!(
             "Nothing was saved. Found no recent samples on {servers}; name a site with traffic in --site."
         );
@@ -109,7 +112,7 @@ fn format_estimate(estimate: &Value, spares_one_way_flows: bool) -> String {
     let window = format_duration(Duration::from_millis(
         estimate["window_ms"].as_u64().unwrap_or_default(),
     ));
-    let properties = format_properties([
+    let rates = [
         (
             if spares_one_way_flows {
                 "Would match at most"
@@ -127,18 +130,26 @@ fn format_estimate(estimate: &Value, spares_one_way_flows: bool) -> String {
             "Passing now",
             format!("{} pps of that", get_quantity("newly_matched_pps")),
         ),
-        (
-            "Samples",
-            format!(
-                "{} of {} in the last {window}",
-                estimate["matched_sample_count"], estimate["sample_count"]
+    ];
+    let details = if estimate["header_matched_pps"].is_null() {
+        let (matched_count, count) = (&estimate["matched_sample_count"], &estimate["sample_count"]);
+        vec![
+            (
+                "Samples",
+                format!("{matched_count} of {count} in the last {window}"),
             ),
-        ),
-        (
-            "Examples",
-            join_items(&estimate["example_headers"], "\n", format_fields),
-        ),
-    ]);
+            (
+                "Examples",
+                join_items(&estimate["example_headers"], "\n", format_fields),
+            ),
+        ]
+    } else {
+        vec![(
+            "By header alone",
+            format!("{} pps", get_quantity("header_matched_pps")),
+        )]
+    };
+    let properties = format_properties(rates.into_iter().chain(details));
     let text = format!("Nothing was saved. Estimated for {servers}:\n{properties}");
     if spares_one_way_flows {
         format!("{text}\n{ONE_WAY_FLOW_NOTE}")

@@ -38,10 +38,13 @@ impl WordCondition {
 }
 
 /// Returns conditions whose conjunction equals `pattern`. There are none for some ranges of IPv6
-/// addresses, or if opening packets are spared.
+/// addresses, for deferred conditions, or if opening packets are spared.
 pub(crate) fn compute_conditions(pattern: &PackedPattern) -> Option<Vec<WordCondition>> {
     let (region, bounds) = (pattern.compute_region(), pattern.compute_bounds());
-    if bounds.spares_opening || region.get_address_bounds() != pattern.get_address_bounds() {
+    if bounds.spares_opening
+        || pattern.get_deferred().is_some()
+        || region.get_address_bounds() != pattern.get_address_bounds()
+    {
         return None;
     }
     let [flags, flag_mask] = pattern.head.get_flag_condition().map(u32::from);

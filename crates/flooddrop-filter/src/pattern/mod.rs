@@ -138,7 +138,8 @@ pub(crate) struct Pattern {
 }
 
 impl Pattern {
-    /// Compiles `matcher` to a pattern that contains exactly the headers that it matches.
+    /// Compiles `matcher` to a pattern that contains exactly the headers that meet its conditions,
+    /// other than the deferred ones.
     pub(crate) fn compile(matcher: &Match) -> Self {
         Self::compile_for_classes(matcher, compute_protocol_classes(matcher))
     }
@@ -227,8 +228,7 @@ impl Pattern {
 }
 
 fn compute_attribute_set(matcher: &Match) -> u16 {
-    let needs_transport =
-        matcher.tcp_flags.is_some() || matcher.iter_ranges().any(|(field, _)| field.is_transport());
+    let needs_transport = matcher.needs_transport();
     let can_match = |&attributes: &u8| {
         let header = PacketHeader {
             attributes,
@@ -250,6 +250,7 @@ fn compute_protocol_classes(matcher: &Match) -> u8 {
     CLASS_PROTOCOLS
         .into_iter()
         .filter(|&number| matcher.tcp_flags.is_none() || number == protocol::TCP)
+        .filter(|&number| matcher.get_deferred().admits_protocol(number))
         .filter(|&number| {
             matcher
                 .iter_ranges()

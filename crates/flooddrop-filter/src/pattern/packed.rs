@@ -4,7 +4,7 @@ use std::array;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use flooddrop_core::{Origin, PacketHeader};
+use flooddrop_core::{DeferredConditions, Origin, PacketHeader};
 
 use super::{
     ALL_CLASSES, ATTRIBUTE_MASK, AddressBounds, DIMENSIONS, FLAGS_DIMENSION, PREFIX_MASKS,
@@ -91,9 +91,14 @@ pub(crate) struct Extension {
     first_addresses: [u64; 4],
     /// Absent if both address ranges are prefixes.
     last_addresses: Option<Arc<[u128; 2]>>,
+    deferred: Option<Arc<DeferredConditions>>,
     payload_bounds: [u32; 2],
     prefix_lengths: [u8; 2],
+    /// Whether `deferred` is present. Its unused values keep an optional extension in one cache line.
+    has_deferred: bool,
 }
+
+const _: () = assert!(size_of::<Option<Extension>>() == 64);
 
 /// A [`Pattern`] as a [`Head`] of 56 bytes, and an extension if the head does not imply it.
 #[derive(Clone, PartialEq, Eq)]
@@ -116,7 +121,7 @@ impl PackedPattern {
         self
     }
 
-    pub(crate) fn new(pattern: &Pattern) -> Self {
+    pub(crate) fn new(pattern: &Pattern, deferred: Option<&Arc<DeferredConditions>>) -> Self {
         let [min, max]: [PacketHeader; 2] = bytemuck::cast(pattern.compute_word_bounds());
         let (minima, maxima) = (extract_key(&min), extract_key(&max));
         let attribute_mask = !(min.attributes ^ max.attributes) & ATTRIBUTE_MASK;
@@ -136,7 +141,8 @@ impl PackedPattern {
                 [min.dst_addr, min.src_addr].map(|address| address & PREFIX_MASKS[32]),
                 fill_host_bits([max.dst_addr, max.src_addr], [32; 2]),
             ]
-            && payload_bounds == [min.payload_prefix, max.payload_prefix];
+            && payload_bounds == [min.payload_prefix, max.payload_prefix]
+            && deferred.is_none();
         Self {
             head: Head {
                 minima,
@@ -156,10 +162,17 @@ impl PackedPattern {
             extension: (!is_extension_implied).then(|| Extension {
                 first_addresses: bytemuck::cast(first),
                 last_addresses: (!are_prefixes).then(|| Arc::new(last)),
+                deferred: deferred.cloned(),
                 payload_bounds,
                 prefix_lengths: pattern.prefix_lengths,
+                has_deferred: deferred.is_some(),
             }),
         }
+    }
+
+    /// Returns the conditions that [`Self::compute_bounds`] omits.
+    pub(crate) fn get_deferred(&self) -> Option<&Arc<DeferredConditions>> {
+        self.extension.as_ref()?.deferred.as_ref()
     }
 
     #[inline]
@@ -326,21 +339,28 @@ impl Head {
         self.remaining_tests
     }
 
-    /// Returns whether `header` meets the conditions that the key and the flags do not express.
+    /// Returns whether `header` meets the conditions that the key and the flags do not express. It
+    /// calls `test_deferred` only if `header` meets all others of those.
     #[inline(always)]
     pub(crate) fn matches_remainder<'a>(
         &self,
         header: &PacketHeader,
         get_extension: impl FnOnce() -> Option<&'a Extension>,
+        test_deferred: impl FnOnce(&DeferredConditions) -> bool,
     ) -> bool {
-        (self.remaining_tests & TEST_SETS == 0
+        let is_match = (self.remaining_tests & TEST_SETS == 0
             || self.admits_protocol(header.protocol) & self.admits_attributes(header.attributes))
-            & (!self.has_extension()
-                || get_extension()
-                    .expect("a row has the extension that its head tests")
-                    .matches(header))
             & (self.remaining_tests & TEST_OPENING == 0 || !header.is_opening_packet())
-            & (self.remaining_tests >> (CONNECTION_SHIFT + header.connection() as u8) & 1 == 0)
+            & (self.remaining_tests >> (CONNECTION_SHIFT + header.connection() as u8) & 1 == 0);
+        if !self.has_extension() {
+            return is_match;
+        }
+        let extension = get_extension().expect("a row has the extension that its head tests");
+        let is_match = is_match & extension.matches(header);
+        if extension.has_deferred && is_match {
+            return extension.deferred.as_deref().is_some_and(test_deferred);
+        }
+        is_match
     }
 }
 

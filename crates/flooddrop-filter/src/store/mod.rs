@@ -4,7 +4,7 @@ mod page;
 mod slot_allocator;
 
 use bytemuck::bytes_of;
-use flooddrop_core::{PacketHeader, Rule, RuleId};
+use flooddrop_core::{DeferredConditions, PacketHeader, Rule, RuleId};
 
 use self::page::{CellSet, PAGE_LENGTH, PageHandle};
 pub(crate) use self::slot_allocator::SlotAllocator;
@@ -40,8 +40,10 @@ pub(crate) struct CompiledRule {
 
 impl CompiledRule {
     pub(crate) fn new(rule: &Rule, observe: bool, generation: u32) -> Self {
+        let pattern = Pattern::compile(&rule.matcher);
         Self {
-            pattern: PackedPattern::new(&Pattern::compile(&rule.matcher)).with_origin(rule.origin),
+            pattern: PackedPattern::new(&pattern, rule.matcher.find_deferred())
+                .with_origin(rule.origin),
             rank: encode_rank(rule, observe),
             generation,
             id: rule.id,
@@ -50,7 +52,7 @@ impl CompiledRule {
 
     pub(crate) fn with_pattern(&self, pattern: &Pattern) -> Self {
         Self {
-            pattern: PackedPattern::new(pattern),
+            pattern: PackedPattern::new(pattern, None),
             ..*self
         }
     }
@@ -110,11 +112,18 @@ impl<'a> Rules<'a> {
     /// Returns whether `header` meets the conditions of `row`, which is in `slot`, that the key and
     /// the flags do not express.
     #[inline(always)]
-    pub(crate) fn matches_remainder(self, slot: Slot, row: &Row, header: &PacketHeader) -> bool {
-        row.head.matches_remainder(header, || {
+    pub(crate) fn matches_remainder(
+        self,
+        slot: Slot,
+        row: &Row,
+        header: &PacketHeader,
+        test_deferred: impl FnOnce(&DeferredConditions) -> bool,
+    ) -> bool {
+        let get_extension = || {
             let (page, index) = self.find_page(slot)?;
             page.get_extension(index)
-        })
+        };
+        (row.head).matches_remainder(header, get_extension, test_deferred)
     }
 
     #[inline(always)]

@@ -7,6 +7,7 @@ mod fragments;
 mod frames;
 #[path = "../model/mod.rs"]
 mod model;
+mod payloads;
 mod reference;
 
 use flooddrop_core::{PacketHeader, Verdict};

@@ -1,13 +1,14 @@
-//! A linear scan by `Match::matches`, and random inputs for it. The kernel's filter is tested with it too.
+//! A linear scan by `Match::matches_packet`, and random inputs for it. The kernel's filter is tested with it too.
 
 mod generator;
+mod payloads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Action, Family, FilterChange, Match, Mode, Origin, PacketHeader, Prefix, Rule, RuleId, Verdict,
-    protocol,
+    Action, Family, FilterChange, Match, Mode, Origin, PacketHeader, PacketView, Prefix, Rule,
+    RuleId, Verdict, protocol,
 };
 use flooddrop_filter::RuleMatch;
 use rand::RngExt;
@@ -63,6 +64,12 @@ impl ReferenceFilter {
     /// Returns the matching rules of the highest precedence. Observed rules are all equal, and a
     /// challenge decides only if no rate limit matches.
     pub(crate) fn find_deciding_rules(&self, header: &PacketHeader) -> Vec<RuleMatch> {
+        self.find_packet_rules(&PacketView::new(header, &[]))
+    }
+
+    /// Like [`Self::find_deciding_rules`], for a packet with a payload.
+    pub(crate) fn find_packet_rules(&self, packet: &PacketView<'_>) -> Vec<RuleMatch> {
+        let header = packet.header();
         let mode = self
             .prefix_modes
             .iter()
@@ -74,7 +81,7 @@ impl ReferenceFilter {
             .values()
             .filter(|(rule, _)| match rule.action {
                 Action::Allow => rule.matcher.allows(header),
-                _ => rule.matcher.matches(header),
+                _ => rule.matcher.matches_packet(packet),
             })
             .map(|(rule, observe)| RuleMatch {
                 id: rule.id,

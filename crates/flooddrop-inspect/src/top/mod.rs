@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dimension::{Dimension, KeyValue};
 use self::suffixes::{FINAL_FAN_OUT, WIDE_FAN_OUT, compute_label_counts};
-use crate::dns::DnsQuestion;
+use crate::dns::DnsName;
 
 /// A table that reaches this size keeps its heaviest quarter. Each such cut takes less than
 /// 1 / 4,096 of the total from any key.
@@ -99,11 +99,11 @@ impl TopTable {
     /// it counts only in the total, and the result is false.
     pub fn add_packet(&mut self, header: &PacketHeader, payload: &[u8], rates: Rates) -> bool {
         self.total += rates;
-        let question = (self.name_index).map(|_| DnsQuestion::from_packet(header, payload));
-        if question == Some(None) {
+        let name = (self.name_index).map(|_| DnsName::from_packet(header, payload));
+        if name == Some(None) {
             return false;
         }
-        let name = question.flatten().map(|question| question.name);
+        let name = name.flatten();
         let values = self.dimensions.iter();
         let key = values.map(|dimension| dimension.read_value(header, name.as_ref()));
         self.add_row(key.collect(), rates);

@@ -48,13 +48,11 @@ function buildScope() {
 function createKeyValue(name, value) {
   if (value === null) return "none";
   const code = createElement("code", "", formatFieldValue(name, value));
-  if (name === "dns_name") return code;
   const field = name === "src_prefix" ? "src_addr" : name;
   const otherTerms = listTerms().filter((term) => !term.startsWith(`${field}=`));
-  return createLink(
-    buildLink({ match: [...otherTerms, `${field}=${code.textContent}`].join(" ") }),
-    code,
-  );
+  // In a DNS name, a space would end the term and an asterisk would be read as a wildcard.
+  const text = code.textContent.replaceAll("\\ ", "\\032").replaceAll("*", "\\042");
+  return createLink(buildLink({ match: [...otherTerms, `${field}=${text}`].join(" ") }), code);
 }
 
 /** @type {Column<TopRow>[]} */

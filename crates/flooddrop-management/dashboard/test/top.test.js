@@ -65,6 +65,23 @@ test("a flooded suffix leads, markup in a name stays text, and a capture is save
   assert.equal(await page.locator("#history-view img").count(), 0);
 });
 
+test("a name selects its queries, and markup in a rule's name stays text", async (context) => {
+  const page = await openView(context, fleet.token);
+  await page.getByLabel("Group by").fill("dns_name");
+  await page.getByRole("link", { name: `${MARKUP}.shop.example` }).click();
+  await page.getByRole("link", { name: "bank.example" }).waitFor({ state: "detached" });
+  await page.getByRole("link", { name: `${MARKUP}.shop.example` }).waitFor();
+  const match = { dst_addr: "198.18.0.9", payload: "2:00/80", dns_name: `${MARKUP}.example` };
+  const response = await page.request.post(`${fleet.apiUrl}/v1/rules`, {
+    headers: { Authorization: `Bearer ${fleet.token}` },
+    data: { action: "drop", match },
+  });
+  assert.equal(response.status(), 201);
+  await page.getByRole("link", { name: "Rules" }).click();
+  await page.getByRole("row", { name: /2:00\/80.*\\060img/ }).waitFor();
+  assert.equal(await page.locator("#rules-view img").count(), 0);
+});
+
 test("the read-only token sees headers, and no names or payloads", async (context) => {
   const page = await openView(context, fleet.readToken);
   await page.getByRole("row", { name: /198\.18\.0\.1 udp 53/ }).waitFor();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use flooddrop_config::FleetDirectory;
+use flooddrop_core::dns::{DNS_PORT, DnsSuffix};
 use flooddrop_core::{
     AddressRange, Family, Field, Fragment, Match, PacketHeader, Prefix, Role, ValueRange, protocol,
 };
@@ -79,6 +80,7 @@ pub(super) fn check_protected_prefixes(
                 let sources = matcher.get_address_ranges()[1].map(|range| range.bounds());
                 sources.is_none_or(|[first, last]| (first..=last).contains(src_bits))
                     && matcher.overlaps(packet)
+                    && !selects_payloads(matcher)
                     // A match overlaps a packet's match in every field that the latter omits.
                     && matcher.iter_ranges().all(|(field, _)| packet.get_range(field).is_some())
             });
@@ -116,6 +118,13 @@ fn retain_covered_prefixes<'a>(
     });
 }
 
+/// Returns whether a condition on the payload excludes most packets. An empty mask does not.
+fn selects_payloads(matcher: &Match) -> bool {
+    let deferred = matcher.get_deferred();
+    (deferred.payload).is_some_and(|payload| payload.mask().iter().any(|mask| *mask != 0))
+        || deferred.dns_name.is_some()
+}
+
 /// Returns whether the conditions besides the destination exclude no ordinary TCP or UDP packet.
 fn is_unconditional(matcher: &Match) -> bool {
     let get_ordinary_range = |field: Field| match field {
@@ -128,6 +137,7 @@ fn is_unconditional(matcher: &Match) -> bool {
     };
     matcher.src_addr.is_none_or(|prefix| prefix.length() <= 1)
         && matcher.tcp_flags.is_none()
+        && !selects_payloads(matcher)
         && matcher
             .iter_ranges()
             .all(|(field, range)| range.covers(get_ordinary_range(field)))
@@ -155,6 +165,8 @@ impl ControlEndpoints {
                 .get_address_ranges()
                 .map(|range| select_range(&self.0, range));
             receivers.first().zip(senders.first())?;
+            // Encrypted bytes can meet a condition on `payload`, but hardly form a query for a name.
+            matcher.get_deferred().dns_name.is_none().then_some(())?;
             let can_match = |number: u8, src_ports, dst_ports| {
                 let mut packets = Match::default();
                 for (field, range) in [
@@ -220,9 +232,18 @@ impl BaselineSample {
             .filter(|_| self.headers.len() >= MIN_BASELINE_COUNT)
         {
             let side = usize::from(matcher.src_addr.is_some());
+            // The samples have no payload, but every query meets the name of the root.
+            let deferred = matcher.get_deferred();
+            let is_any_query = deferred.payload.is_none()
+                && deferred.dns_name.as_ref().is_some_and(DnsSuffix::is_root);
+            let is_decided = |header: &PacketHeader| {
+                !selects_payloads(matcher) || (is_any_query && header.dst_port == DNS_PORT)
+            };
             for &(_, index) in select_range(&self.indexes[side], matcher.get_address_ranges()[side])
             {
-                is_matched[index] |= matcher.matches(&self.headers[index]);
+                let header = &self.headers[index];
+                is_matched[index] |=
+                    matcher.matches_header_conditions(header) && is_decided(header);
             }
         }
         let percent = (100 * is_matched.iter().filter(|&&flag| flag).count())
@@ -269,6 +290,9 @@ mod tests {
             ),
             ("dst_addr=10.0.0.0/24 icmp_type=8", false),
             ("dst_addr=10.0.0.0/24 payload_prefix=7", false),
+            ("dst_addr=10.0.0.0/24 payload=8:07", false),
+            ("dst_addr=10.0.0.0/24 payload=0:00/00", true),
+            ("dst_addr=10.0.0.0/24 dns_name=example", false),
         ];
         let prefixes = ["10.0.0.0/24".parse().unwrap()];
         assert_breadth(&cases, |matches| {
@@ -310,6 +334,8 @@ mod tests {
             ("src_addr=192.0.2.1; src_addr=10.0.0.0/8", true),
             ("dst_addr=10.0.0.2 tcp_flags=S", true),
             ("dst_addr=10.0.0.2 dst_port=7401", true),
+            ("dst_addr=10.0.0.2 payload=0:17", true),
+            ("dst_addr=10.0.0.2 dns_name=example", false),
             ("dst_addr=10.0.0.2 protocol=tcp src_port=7400", true),
             (
                 "dst_addr=10.0.0.2 src_addr=192.0.2.0/24 dst_port=7400",

@@ -181,44 +181,25 @@ pub(super) struct TopReply {
     coverage: CoverageReport,
 }
 
-pub(super) async fn measure_top(
-    State(api): State<Arc<Api>>,
-    Extension(reader): Extension<Reader>,
-    headers: HeaderMap,
-    _: NoParameters,
-    JsonBody(body): JsonBody<TopBody>,
-) -> ApiResult<Json<TopReply>> {
-    let dimensions = body.by.unwrap_or_else(|| DEFAULT_DIMENSIONS.to_vec());
-    if let Some(dimension) = dimensions.iter().find(|it| PAYLOAD_DIMENSIONS.contains(it))
-        && (reader.confinement.is_confined()
-            || check_token(&api, &headers, Access::Operator).await.is_err())
-    {
-        let message = format!(
-            "grouping by {} needs an operator's token without prefixes",
-            dimension.name()
-        );
-        return Err(ErrorCode::Unauthorized.with_message(message));
-    }
-    if let Some(destination) = body.matcher.dst_addr
-        && !(reader.confinement.iter_prefixes()).any(|prefix| prefix.overlaps(&destination))
-    {
-        reader.check_match(&body.matcher)?;
-    }
-    let limit = body.limit.unwrap_or(DEFAULT_ROW_COUNT);
+/// Runs `task` on the servers that the arguments of [`select_sites`] in `scope` name.
+async fn collect_top(
+    api: &Api,
+    reader: &Reader,
+    matcher: Match,
+    duration_ms: Option<u64>,
+    task: TopTask,
+    (site, all_sites): (Option<&str>, bool),
+) -> ApiResult<(TopTable, Coverage)> {
+    let (mut table, mut coverage) = (TopTable::new(&task.dimensions), Coverage::default());
     let inspection = Inspection {
-        matcher: body.matcher,
-        duration: Duration::from_millis(body.duration_ms.unwrap_or(DEFAULT_TOP_DURATION_MS)),
-        task: Task::Top(TopTask {
-            dimensions: dimensions.clone(),
-            limit,
-            confinement: reader.confinement.clone(),
-        }),
+        matcher,
+        duration: Duration::from_millis(duration_ms.unwrap_or(DEFAULT_TOP_DURATION_MS)),
+        task: Task::Top(task),
     };
     inspection.validate()?;
-    let _permit = api.inspection_permits.acquire_permit(&reader)?;
-    let sites = select_sites(&api, body.site.as_deref(), body.all_sites).await?;
-    let mut updates = start_inspection(&api, inspection, sites);
-    let (mut table, mut coverage) = (TopTable::new(&dimensions), Coverage::default());
+    let _permit = api.inspection_permits.acquire_permit(reader)?;
+    let sites = select_sites(api, site, all_sites).await?;
+    let mut updates = start_inspection(api, inspection, sites);
     let mut is_last = false;
     while !is_last {
         let update = receive_update(&mut updates).await.map_err(convert_error)?;
@@ -227,8 +208,59 @@ pub(super) async fn measure_top(
         is_last = update.is_last;
     }
     if coverage.server_count == 0 {
-        return Err(refuse_request(coverage, &reader));
+        return Err(refuse_request(coverage, reader));
     }
+    Ok((table, coverage))
+}
+
+/// Measures the traffic of `matcher` at `site`, or at this server, for the default duration of `top`.
+pub(super) async fn measure_match(
+    api: &Api,
+    reader: &Reader,
+    matcher: Match,
+    site: Option<&str>,
+) -> ApiResult<Rates> {
+    let task = TopTask {
+        dimensions: vec![Dimension::Field(flooddrop_core::Field::Protocol)],
+        limit: 1,
+        confinement: reader.confinement.clone(),
+    };
+    let (table, _) = collect_top(api, reader, matcher, None, task, (site, false)).await?;
+    Ok(table.into_result(1).total)
+}
+
+pub(super) async fn measure_top(
+    State(api): State<Arc<Api>>,
+    Extension(reader): Extension<Reader>,
+    headers: HeaderMap,
+    _: NoParameters,
+    JsonBody(body): JsonBody<TopBody>,
+) -> ApiResult<Json<TopReply>> {
+    let dimensions = body.by.unwrap_or_else(|| DEFAULT_DIMENSIONS.to_vec());
+    let grouping = (dimensions.iter().find(|it| PAYLOAD_DIMENSIONS.contains(it)))
+        .map(|dimension| ("grouping by", dimension.name()));
+    let payload_field = body.matcher.get_deferred().iter_payload_fields().next();
+    if let Some((usage, name)) = grouping.or(payload_field.map(|name| ("matching", name)))
+        && (reader.confinement.is_confined()
+            || check_token(&api, &headers, Access::Operator).await.is_err())
+    {
+        let message = format!("{usage} {name} needs an operator's token without prefixes");
+        return Err(ErrorCode::Unauthorized.with_message(message));
+    }
+    if let Some(destination) = body.matcher.dst_addr
+        && !(reader.confinement.iter_prefixes()).any(|prefix| prefix.overlaps(&destination))
+    {
+        reader.check_match(&body.matcher)?;
+    }
+    let limit = body.limit.unwrap_or(DEFAULT_ROW_COUNT);
+    let task = TopTask {
+        dimensions: dimensions.clone(),
+        limit,
+        confinement: reader.confinement.clone(),
+    };
+    let scope = (body.site.as_deref(), body.all_sites);
+    let (table, coverage) =
+        collect_top(&api, &reader, body.matcher, body.duration_ms, task, scope).await?;
     let top = table.into_result(limit);
     let rows = top.rows.into_iter().map(|(key, rates)| RowJson {
         key: (dimensions.iter().zip(&key))

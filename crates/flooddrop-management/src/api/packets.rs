@@ -4,16 +4,22 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Extension, State};
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
-use flooddrop_core::{Action, Match, PacketHeader, Role, Verdict};
+use flooddrop_config::Access;
+use flooddrop_core::number::round_to_u64;
+use flooddrop_core::{Action, DeferredConditions, DescribedPacket, Match, Role, Verdict};
 use flooddrop_detect::MatchEstimate;
 use flooddrop_filter::RuleMatch;
+use flooddrop_inspect::top::Rates;
 use flooddrop_log::Suppression;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::auth::check_token;
 use super::body::{JsonBody, ObjectList};
 use super::error::{ApiResult, ErrorCode};
+use super::inspection::measure_match;
 use super::parameters::{NoParameters, QueryString};
 use super::reader::Reader;
 use super::rule_body::{ParsedRule, RuleBody};
@@ -31,7 +37,7 @@ const MAX_INLINE_PACKET_COUNT: usize = 2000;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ClassifyBody {
-    packets: ObjectList<PacketHeader, MAX_PACKET_COUNT>,
+    packets: ObjectList<DescribedPacket, MAX_PACKET_COUNT>,
 }
 
 #[derive(Serialize)]
@@ -45,11 +51,14 @@ pub(super) async fn classify_packets(
     _: NoParameters,
     JsonBody(body): JsonBody<ClassifyBody>,
 ) -> ApiResult {
-    reader.check_headers(&body.packets.0)?;
-    let is_large = body.packets.0.len() > MAX_INLINE_PACKET_COUNT;
+    let packets = body.packets.0;
+    let headers: Vec<_> = packets.iter().map(|packet| packet.header).collect();
+    reader.check_headers(&headers)?;
+    let is_large = packets.len() > MAX_INLINE_PACKET_COUNT;
     let build_response = move || {
+        let get_payload = |index: usize| packets[index].get_payload();
         Json(ClassifyReply {
-            verdicts: api.context.filter.classify(&body.packets.0),
+            verdicts: api.context.filter.classify_packets(&headers, &get_payload),
         })
         .into_response()
     };
@@ -63,14 +72,14 @@ pub(super) async fn classify_packets(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ExplainBody {
-    packet: PacketHeader,
+    packet: DescribedPacket,
 }
 
 #[derive(Serialize)]
 pub(super) struct Explanation {
     verdict: Verdict,
     reason: &'static str,
-    packet: PacketHeader,
+    packet: DescribedPacket,
     /// `None` too if the rule reaches other destinations than the token's.
     rule: Option<RuleJson>,
     /// The suppressions that hide the packet from detection.
@@ -83,16 +92,17 @@ pub(super) async fn explain_packet(
     _: NoParameters,
     JsonBody(ExplainBody { packet }): JsonBody<ExplainBody>,
 ) -> ApiResult<Json<Explanation>> {
-    reader.check_headers(&[packet])?;
+    let header = packet.header;
+    reader.check_headers(&[header])?;
     let inspection = api.context.control.call_node(move |node, now| {
         node.list_suppressions(now)
-            .filter(|entry| entry.matcher.matches(&packet))
+            .filter(|entry| entry.matcher.matches(&header))
             .collect()
     });
     let mut suppressions: Vec<Suppression> = inspection.await?;
     suppressions.retain(|entry| reader.confinement.includes_match(&entry.matcher));
     let mut ended_id = None;
-    while let Some(found) = api.context.filter.find_rule(&packet) {
+    while let Some(found) = (api.context.filter).find_packet_rule(&header, packet.get_payload()) {
         let rule = find_rule(&api, found.id).await?;
         // A rule that ended between the two lookups has left the filter by now, so ask again.
         if rule.is_some() || ended_id.replace(found.id) == Some(found.id) {
@@ -130,6 +140,9 @@ pub(super) struct DryRun {
     server_count: usize,
     /// Why saving the rule needs `confirm_broad`.
     breadth: Option<String>,
+    /// For a rule with deferred conditions, the rate of the packets that meet all others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    header_matched_pps: Option<u64>,
     #[serde(flatten)]
     estimate: MatchEstimate,
 }
@@ -153,17 +166,49 @@ impl DryRun {
         }
         self.server_count += 1;
     }
+
+    /// Narrows an estimate for a rule's header conditions to the `measured` rates of the whole rule.
+    fn apply_measurement(&mut self, measured: Rates) {
+        let estimate = &mut self.estimate;
+        let matched_pps = round_to_u64(measured.pps.ceil());
+        let header_matched_pps = estimate.matched_pps.max(matched_pps);
+        self.header_matched_pps = Some(header_matched_pps);
+        estimate.matched_sample_count = (estimate.matched_sample_count.saturating_mul(matched_pps))
+            .div_ceil(header_matched_pps.max(1));
+        estimate.total_pps = estimate.total_pps.max(matched_pps);
+        estimate.matched_pps = matched_pps;
+        estimate.matched_bps = round_to_u64(measured.bps);
+        estimate.newly_matched_pps = round_to_u64((measured.pps - measured.dropped_pps).ceil());
+        // Their packets may not have matched.
+        estimate.example_headers.clear();
+    }
 }
 
 pub(super) async fn estimate_rule(
     State(api): State<Arc<Api>>,
     Extension(reader): Extension<Reader>,
+    headers: HeaderMap,
     QueryString(parameters): QueryString<SiteParameters>,
     JsonBody(RuleBody(ParsedRule { spec, .. })): JsonBody<RuleBody>,
 ) -> ApiResult<Json<DryRun>> {
     reader.check_match(&spec.matcher)?;
     let (snapshot, site_name) = (api.get_snapshot().await?, parameters.site.as_deref());
-    let mut dry_run = estimate_match(&api, site_name, spec.matcher.clone()).await?;
+    let mut header_match = spec.matcher.clone();
+    let deferred = header_match.replace_deferred(DeferredConditions::NONE);
+    // The result tells what packets carry. So do the counters of a rule that the token may save.
+    if let Some(name) = deferred.iter_payload_fields().next()
+        && check_token(&api, &headers, Access::Operator).await.is_err()
+    {
+        let message = format!("a dry run with {name} needs an operator's token");
+        return Err(ErrorCode::Unauthorized.with_message(message));
+    }
+    let mut dry_run = estimate_match(&api, site_name, header_match).await?;
+    // The samples have only headers, so a tap measures the other conditions.
+    if !deferred.is_empty() {
+        dry_run.apply_measurement(
+            measure_match(&api, &reader, spec.matcher.clone(), site_name).await?,
+        );
+    }
     dry_run.breadth = snapshot
         .find_breadth(&[&spec.matcher])
         .filter(|_| !spec.confirm_broad);

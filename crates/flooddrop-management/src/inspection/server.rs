@@ -5,10 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use flooddrop_core::dns::DNS_PORT;
 use flooddrop_core::{AddressRange, Match, protocol};
 use flooddrop_filter::tap::{MAX_TAPPED_BYTES, TapOptions, TappedPacket};
 use flooddrop_ingest::capture::get_link_type_number;
-use flooddrop_inspect::dns::DNS_PORT;
 use flooddrop_inspect::top::{Dimension, Rates, TopTable};
 use flooddrop_runtime::{BatchSpans, ExporterId, MAX_BATCH_INTERVAL, ServerTap, TapPurpose};
 use tokio::runtime::Handle;

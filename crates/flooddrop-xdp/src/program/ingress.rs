@@ -129,9 +129,11 @@ fn classify_packet(
     let [scratch, value, _] = registers;
     code.set(rank, VACANT_RANK);
     code.run_with_fallback(
-        |code, is_incomplete| search_fast_path(code, packet, registers, done, is_incomplete),
+        |code, is_incomplete| {
+            search_fast_path(code, context, packet, registers, done, is_incomplete);
+        },
         |code| {
-            improve_match(code, packet);
+            improve_match(code, context, packet);
             code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
         },
     );
@@ -168,7 +170,7 @@ fn classify_packet(
     code.jump_if(rank.is_below(RATE_LIMIT_RANK).or(!packet.is_syn()), done);
     // A rate limit hides any challenge rule from the first search, and both apply.
     code.run_rarely_if(!rank.equals(CHALLENGE_RANK), |code| {
-        search_index(code, packet, CHALLENGE_RANK);
+        search_index(code, context, packet, CHALLENGE_RANK);
         code.jump_if(!at!(packet.search.rank).equals(CHALLENGE_RANK), done);
         let row = locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
         code.run_if(
@@ -194,7 +196,7 @@ fn apply_states(
 ) {
     code.run_block(|code, done| {
         let search_row = |code: &mut Code| {
-            search_index(code, packet, min_rank);
+            search_index(code, context, packet, min_rank);
             code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
             locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
         };

@@ -8,6 +8,7 @@ mod accounting;
 mod challenge;
 mod common_frame;
 mod connection;
+mod deferred;
 mod egress;
 mod flow_summary;
 mod flow_table;
@@ -157,7 +158,9 @@ define_records! {
         /// The length of the Ethernet header and its VLAN tags. Zero if other headers precede IP.
         link_bytes: u32,
         /// The packet's bits of `RowRecord::excluded_states`. Zero until a rule asks for them.
-        states: u16,
+        states: u8,
+        /// Whether a rule has asked for the payload, and whether it has been copied.
+        payload_state: u8,
         processor: u16,
         /// The version of the rules at the start of the search.
         version: u32,

@@ -3,7 +3,7 @@
 use flooddrop_filter::export::VACANT_RANK;
 
 use super::search::test_row;
-use super::{Code, Packet, locate_in_arena};
+use super::{Code, Context, Packet, locate_in_arena};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, at};
 use crate::fast_path::hot_rules::{HotList, HotRecord, MAX_HOT_RULE_COUNT, RIVAL_WINDOWS};
 use crate::fast_path::prefilter::{
@@ -76,6 +76,7 @@ fn select_groups(code: &mut Code, packet: Memory<Packet>, groups: Register, has_
 /// matches, and to `is_incomplete` if the tables of the index can have a better match.
 pub(super) fn search_fast_path(
     code: &mut Code,
+    context: Context,
     packet: Memory<Packet>,
     [groups, cursor, counter]: [Register; 3],
     has_no_match: Label,
@@ -90,7 +91,7 @@ pub(super) fn search_fast_path(
             code.repeat(counter, MAX_HOT_RULE_COUNT, |code, _| {
                 code.run_block(|code, mismatch| {
                     code.jump_if(!at!(record.group).has_any_bit(groups), mismatch);
-                    test_row(code, packet, at!(record.row), false, mismatch);
+                    test_row(code, packet, at!(record.row), Some(context), mismatch);
                     code.jump(is_matched);
                 });
                 code.jump_if(at!(record.group).is_zero(), is_cold);

@@ -8,13 +8,16 @@ use flooddrop_filter::export::{
     CLASS_PROTOCOLS, Descriptor, EXTENSION_CLASS, KeyHasher, VACANT_RANK, WINDOW_COUNT, WORD_COUNT,
 };
 
+use super::deferred::{PAYLOAD_REQUESTED, require_payload, test_payload};
 use super::{
-    Code, Options, Packet, get_address_prefix, get_arena_address, locate_in_arena, split_address,
+    Code, Context, Options, Packet, get_address_prefix, get_arena_address, locate_in_arena,
+    split_address,
 };
 use crate::assembler::{
     Condition, Expression, Function, Integer, Label, Memory, Operand, RESULT, Register, SPARE,
     arguments, at,
 };
+use crate::deferred::DeferredRecord;
 use crate::layout::{
     ARENA_PADDING_BYTES, AddressBounds, EntryRecord, Fields, MAX_SEGMENT_LENGTH, MAX_TABLE_COUNT,
     Root, RowRecord, Span, TableRecord,
@@ -50,20 +53,36 @@ fn call_until_done(
 }
 
 /// Sets `search.rank` and `search.row` to the best matching rule whose rank is at least `min_rank`.
-pub(super) fn search_index(code: &mut Code, packet: Memory<Packet>, min_rank: u32) {
+pub(super) fn search_index(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    min_rank: u32,
+) {
     code.set(at!(packet.search.min_rank), min_rank);
     code.set(at!(packet.search.rank), VACANT_RANK);
-    improve_match(code, packet);
+    improve_match(code, context, packet);
 }
 
 /// Searches the tables for a rule that outranks the best match so far.
-pub(super) fn improve_match(code: &mut Code, packet: Memory<Packet>) {
-    let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
-    code.copy_memory(at!(packet.search.tables), at!(root.tables));
+pub(super) fn improve_match(code: &mut Code, context: Context, packet: Memory<Packet>) {
+    let select_tables = |code: &mut Code| {
+        let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
+        code.copy_memory(at!(packet.search.tables), at!(root.tables));
+    };
+    select_tables(code);
     let has_more = code.call(search_tables, arguments![packet]);
     code.run_if(!has_more.is_zero(), |code| {
         code.call(search_all_tables, arguments![packet]);
     });
+    code.run_rarely_if(
+        at!(packet.payload_state).equals(PAYLOAD_REQUESTED),
+        |code| {
+            require_payload(code, context, packet);
+            select_tables(code);
+            code.call(search_all_tables, arguments![packet]);
+        },
+    );
 }
 
 fn search_all_tables(code: &mut Code, packet: Memory<Packet>) -> Expression {
@@ -231,7 +250,7 @@ fn scan_bucket(
             let borrows =
                 ((maxima - digest) ^ maxima ^ digest) | ((digest - minima) ^ minima ^ digest);
             code.jump_if(borrows.has_any_bit(BORROW_BITS), next_entry);
-            test_row(code, packet, at!(entry.row), true, next_entry);
+            test_row(code, packet, at!(entry.row), None, next_entry);
             code.jump_if(
                 !at!(packet.search.rank).is_above(at!(packet.search.final_rank)),
                 done,
@@ -251,12 +270,13 @@ fn is_address_below(left: [impl Operand + Copy; 2], right: [impl Operand + Copy;
 }
 
 /// Makes the row at `offset` the best match if it matches and has a lower rank, or else jumps to `mismatch`.
-/// The first search has no use for the search's ranks and the packet's states until it `has_started`.
+/// Only the scan of the hot rules has the context. It precedes every search, so it has no use for the
+/// search's ranks and the packet's states.
 pub(super) fn test_row(
     code: &mut Code,
     packet: Memory<Packet>,
     offset: Memory<u32>,
-    has_started: bool,
+    hot_context: Option<Context>,
     mismatch: Label,
 ) {
     let (search, row) = (
@@ -264,7 +284,7 @@ pub(super) fn test_row(
         locate_in_arena::<RowRecord>(code, RESULT, offset),
     );
     let rank = at!(row.rank);
-    if has_started {
+    if hot_context.is_none() {
         let is_spared = at!(row.excluded_states).has_any_bit(at!(packet.states));
         let is_outranked = !rank.is_below(at!(search.rank));
         code.jump_if(
@@ -281,7 +301,7 @@ pub(super) fn test_row(
         code.set(SPARE, get_address_prefix(address));
         code.jump_if(SPARE.is_below(min).or(SPARE.is_above(max)), mismatch);
     }
-    code.run_rarely_if(!at!(row.min.has_address_bounds).is_zero(), |code| {
+    code.run_rarely_if(!at!(row.min.has_extension).is_zero(), |code| {
         for (index, address) in packet
             .get_addresses()
             .map(split_address)
@@ -294,9 +314,30 @@ pub(super) fn test_row(
                 mismatch,
             );
         }
+        code.run_if(!at!(row.max.has_extension).is_zero(), |code| {
+            test_deferred_conditions(code, packet, offset, hot_context, mismatch);
+            locate_in_arena::<RowRecord>(code, RESULT, offset);
+        });
     });
     code.set(at!(search.rank), rank);
     code.set(at!(search.row), offset);
+}
+
+/// Jumps to `mismatch` unless the packet meets the [`DeferredRecord`] of the row at `offset`.
+fn test_deferred_conditions(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    offset: Memory<u32>,
+    context: Option<Context>,
+    mismatch: Label,
+) {
+    if let Some(context) = context {
+        require_payload(code, context, packet);
+    }
+    let record_offset = offset + (size_of::<RowRecord>() + size_of::<AddressBounds>());
+    let record = locate_in_arena::<DeferredRecord>(code, RESULT, record_offset);
+    let is_match = code.call(test_payload, arguments![packet, record.get_address()]);
+    code.jump_if(is_match.is_zero(), mismatch);
 }
 
 /// Jumps to `mismatch` unless the packet meets the conditions of `row`, other than those on addresses.

@@ -9,6 +9,7 @@ use flooddrop_filter::tap::{
 
 use super::accounting::{NO_WAKEUP, RANDOM_MULTIPLIER};
 use super::connection::{Purpose, resolve_connection};
+use super::deferred::{require_payload, test_payload};
 use super::{Code, Context, Packet, split_address};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
@@ -22,8 +23,8 @@ use crate::tap::{
 const SIZE_CLASSES: [usize; 4] = [128, 512, 1600, MAX_TAPPED_BYTES];
 /// A selection has a byte for each tap: the sampling exponent plus 1, or 0 if the tap skips the packet.
 const SELECTION_BITS: usize = 8;
-/// This many packets that fail only the condition on the connection count as one taken packet. A
-/// flood of them therefore causes at most 160,000 lookups per second. It is a power of two.
+/// This many packets that fail only a condition on the connection or the payload count as one taken
+/// packet. A flood of them therefore causes at most 160,000 lookups per second. It is a power of two.
 const LOOKUPS_PER_DEBT: u32 = 16;
 /// Replaces `is_challenged` once [`tap_challenged_syn`] has offered the packet.
 const IS_TAPPED: u8 = 2;
@@ -151,7 +152,7 @@ fn has_lower_field(left: Memory<PacketHeader>, right: Memory<PacketHeader>) -> C
     ])
 }
 
-/// Returns whether `header` fails a condition of `tap`, other than that on the connection.
+/// Returns whether `header` fails a condition of `tap`, other than those on the connection and the payload.
 fn is_mismatch(header: Memory<PacketHeader>, tap: Memory<TapRecord>) -> Condition {
     let protocol_flag = at!(header.protocol) + at!(tap.protocols).get_address();
     let attribute_flag = at!(tap.attribute_set) >> (at!(header.attributes) & ATTRIBUTE_MASK);
@@ -195,8 +196,23 @@ fn copy_to_tap(
     let tap = locate_tap(code, address, index);
     let connection = (at!(packet.header.attributes) & PacketHeader::CONNECTION_MASK)
         >> PacketHeader::CONNECTION_MASK.trailing_zeros();
-    code.run_if(
-        !(at!(tap.connection_set) >> connection).has_any_bit(1),
+    code.run_with_fallback(
+        |code, mismatch| {
+            code.jump_if(
+                !(at!(tap.connection_set) >> connection).has_any_bit(1),
+                mismatch,
+            );
+            let record = at!(tap.deferred);
+            code.run_if(
+                !(at!(record.payload_end) | at!(record.name_length)).is_zero(),
+                |code| {
+                    require_payload(code, context, packet);
+                    let is_match =
+                        code.call(test_payload, arguments![packet, record.get_address()]);
+                    code.jump_if(is_match.is_zero(), mismatch);
+                },
+            );
+        },
         |code| {
             let random = code.call_helper(Helper::GetPrandomU32, &[]);
             code.run_if(!random.has_any_bit(LOOKUPS_PER_DEBT - 1), |code| {

@@ -11,6 +11,7 @@ mod lifecycle;
 mod model;
 mod network;
 mod onset;
+mod payloads;
 mod receive_loss;
 mod reference;
 mod tap;

@@ -5,8 +5,8 @@ use std::thread;
 
 use flooddrop_core::frame::{LinkType, build_ip, parse_frame};
 use flooddrop_core::{
-    Action, Family, FilterChange, Match, PacketHeader, RuleId, TcpFlagsMatch, Verdict, protocol,
-    tcp_flags,
+    Action, Family, FilterChange, Match, PacketHeader, PacketView, RuleId, TcpFlagsMatch, Verdict,
+    protocol, tcp_flags,
 };
 use flooddrop_xdp::XdpDataPlane;
 use flooddrop_xdp::testing::{XdpAction, process_frame, set_hot_rules};
@@ -14,7 +14,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::model::{
-    Generator, ReferenceFilter, build_header, build_upsert, generate_changes, parse_upsert,
+    Generator, ReferenceFilter, build_header, build_upsert, generate_changes, get_verdict,
+    parse_upsert,
 };
 use crate::{
     apply_changes, build_config, create_data_plane, is_dropped, isolate_thread, take_samples,
@@ -74,6 +75,18 @@ fn encapsulate_packet(generator: &mut Generator, header: &PacketHeader, packet: 
 
 /// Returns a frame for `header` with random encapsulation. A third are truncated or corrupted.
 fn generate_frame(generator: &mut Generator, header: &PacketHeader) -> Vec<u8> {
+    let mut packet = Vec::new();
+    build_ip(header, &mut packet);
+    packet.extend(&generator.rng.random::<[u8; 48]>()[..generator.select_value(&[0, 48])]);
+    wrap_packet(generator, header, packet)
+}
+
+/// Like [`generate_frame`], for the IP `packet` that has `header`.
+pub(crate) fn wrap_packet(
+    generator: &mut Generator,
+    header: &PacketHeader,
+    mut packet: Vec<u8>,
+) -> Vec<u8> {
     const LINK_HEADERS: [&[u8]; 8] = [
         &[0x08, 0],
         &[0x08, 0],
@@ -84,9 +97,6 @@ fn generate_frame(generator: &mut Generator, header: &PacketHeader) -> Vec<u8> {
         &[0x88, 0x47, 0, 1, 0, 64, 0, 2, 1, 64],
         &[0x88, 0x64, 0x11, 0, 0, 1, 0, 0, 0, 0x21],
     ];
-    let mut packet = Vec::new();
-    build_ip(header, &mut packet);
-    packet.extend(&generator.rng.random::<[u8; 48]>()[..generator.select_value(&[0, 48])]);
     if generator.rng.random_bool(0.2) {
         insert_options(generator, &mut packet);
     }
@@ -105,7 +115,7 @@ fn generate_frame(generator: &mut Generator, header: &PacketHeader) -> Vec<u8> {
 }
 
 /// Returns whether a rule matched `frame`.
-fn check_frame(
+pub(crate) fn check_frame(
     data_plane: &XdpDataPlane,
     reference: &ReferenceFilter,
     frame: &[u8],
@@ -127,8 +137,12 @@ fn check_frame(
         assert_eq!(sample, None, "{}", context());
         return false;
     }
-    let header = packet.decapsulate(&reference.tunnel_sources).header;
-    let rules = reference.find_deciding_rules(&header);
+    let packet = packet.decapsulate(&reference.tunnel_sources);
+    let (header, view) = (
+        packet.header,
+        PacketView::new(&packet.header, packet.payload),
+    );
+    let rules = reference.find_packet_rules(&view);
     let is_syn =
         header.tcp_flags & (tcp_flags::SYN | tcp_flags::ACK | tcp_flags::RST) == tcp_flags::SYN;
     let may_be_challenged = is_syn
@@ -136,7 +150,7 @@ fn check_frame(
             .iter()
             .any(|rule| !rule.is_observed && rule.action > Action::Drop)
         && reference.rules.values().any(|(rule, observe)| {
-            rule.action == Action::Challenge && !observe && rule.matcher.matches(&header)
+            rule.action == Action::Challenge && !observe && rule.matcher.matches_packet(&view)
         });
     let verdict = if action == XdpAction::Pass {
         Verdict::Pass
@@ -144,7 +158,7 @@ fn check_frame(
         Verdict::Drop
     };
     assert!(
-        may_be_challenged || verdict == reference.get_verdict(&header),
+        may_be_challenged || verdict == get_verdict(&rules),
         "{}: expected {rules:?}",
         context()
     );

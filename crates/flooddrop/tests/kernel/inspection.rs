@@ -7,7 +7,7 @@ use flooddrop_testbed::kernel::SERVICE_ADDRESS;
 use serde_json::{Value, json};
 
 use crate::services::Programs;
-use crate::{EXECUTABLE, start_fleet, wait_until};
+use crate::{format_client_command, start_fleet, wait_until};
 
 const FLOOD_QPS: f64 = 3000.0;
 const RARE_PACKET_COUNT: usize = 5;
@@ -41,14 +41,7 @@ fn top_finds_the_flooded_zone_and_a_capture_has_rare_dropped_packets() {
         let script = format!("dnsperf -s {SERVICE_ADDRESS} -d {file} -c 20 -q 5000 -Q {qps} -l 60");
         programs.start_script(clients, &script);
     }
-    let config = fleet.load_config(0).unwrap();
-    let mut directories = config.node.data_directory.ancestors();
-    let token_file = directories.find_map(|it| Some(it.join("token")).filter(|path| path.exists()));
-    let command = format!(
-        "{EXECUTABLE} --api-url {} --token-file {}",
-        config.node.get_api_url(),
-        token_file.unwrap().display()
-    );
+    let command = format_client_command(&fleet);
     let run_top = |options: &str| -> Value {
         let command_line = format!("{command} --json top --all-sites {options}");
         serde_json::from_str(&server.run_command(&command_line).unwrap()).unwrap()

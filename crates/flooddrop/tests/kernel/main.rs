@@ -9,6 +9,7 @@ mod protect;
 mod restarts;
 mod saturation;
 mod services;
+mod signatures;
 
 use std::time::Duration;
 
@@ -22,6 +23,18 @@ const MAX_TIME_TO_DROP: Duration = Duration::from_secs(3);
 
 fn start_fleet(server_count: u8) -> KernelFleet {
     KernelFleet::start(EXECUTABLE.as_ref(), server_count, &XdpSettings::default()).unwrap()
+}
+
+/// Returns the start of a command line that calls the API of the first server.
+fn format_client_command(fleet: &KernelFleet) -> String {
+    let config = fleet.load_config(0).unwrap();
+    let mut directories = config.node.data_directory.ancestors();
+    let token_file = directories.find_map(|it| Some(it.join("token")).filter(|path| path.exists()));
+    format!(
+        "{EXECUTABLE} --api-url {} --token-file {}",
+        config.node.get_api_url(),
+        token_file.unwrap().display()
+    )
 }
 
 /// Returns a flood at five times the threshold.

@@ -167,7 +167,9 @@ impl ServerView for UpstreamView<'_> {
         let collateral_ppm = evidence.map_or(0, |evidence| evidence.estimated_collateral_ppm);
         let baseline_pps = evidence.map_or(0, |evidence| evidence.baseline_pps);
         let rate_pps = baseline_pps.saturating_mul(collateral_ppm.into()) / 1_000_000;
-        (rule.action == Action::Drop).then(|| DropRule {
+        // No sample shows what a route would drop in place of a deferred condition.
+        let is_exportable = rule.action == Action::Drop && rule.matcher.find_deferred().is_none();
+        is_exportable.then(|| DropRule {
             matcher: rule.matcher,
             id,
             collateral_ppm,

@@ -1,0 +1,46 @@
+//! Tests the conditions that a header does not decide, for the packets whose header has matched.
+
+use flooddrop_core::{DeferredConditions, PacketHeader, PacketView};
+
+/// Returns the available start of the transport payload of the packet at an index.
+pub(crate) type PayloadSource<'a> = &'a dyn Fn(usize) -> &'a [u8];
+
+/// For packets of which only the headers are known.
+pub(crate) const NO_PAYLOADS: PayloadSource<'static> = &|_| &[];
+
+/// The packets of one search.
+pub(crate) struct DeferredTester<'a, 'p> {
+    /// The index of the first packet in `get_payload`.
+    first_index: usize,
+    get_payload: PayloadSource<'p>,
+    /// The packet of each lane, unless that is the lane's own index.
+    pub(crate) lane_indices: Option<&'a [u8]>,
+    /// The packet that was tested last, with its index. The candidates of a packet are consecutive.
+    current: Option<(usize, PacketView<'a>)>,
+}
+
+impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
+    pub(crate) const fn new(first_index: usize, get_payload: PayloadSource<'p>) -> Self {
+        Self {
+            first_index,
+            get_payload,
+            lane_indices: None,
+            current: None,
+        }
+    }
+
+    /// Returns whether the packet in `lane`, which has `header`, meets `conditions`.
+    #[cold]
+    #[inline(never)]
+    pub(crate) fn test_conditions(
+        &mut self,
+        lane: usize,
+        header: &'a PacketHeader,
+        conditions: &DeferredConditions,
+    ) -> bool {
+        let index = self.first_index + self.lane_indices.map_or(lane, |it| it[lane].into());
+        self.current.take_if(|current| current.0 != index);
+        let create_view = || (index, PacketView::new(header, (self.get_payload)(index)));
+        conditions.matches_payload(&self.current.get_or_insert_with(create_view).1)
+    }
+}

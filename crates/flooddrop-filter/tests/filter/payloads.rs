@@ -1,0 +1,69 @@
+//! Conditions on the payload, compared with the reference matcher.
+
+use flooddrop_core::frame::{LinkType, parse_frame};
+use flooddrop_core::{Action, PacketView, Verdict};
+use flooddrop_filter::{Filter, WorkerConfig};
+use rand::RngExt;
+
+use crate::model::{Generator, ReferenceFilter, generate_changes, get_verdict};
+
+#[test]
+fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
+    let (mut packet_count, mut deferred_count) = (0, 0);
+    for seed in 0..100 {
+        let mut generator = Generator::new(seed);
+        let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
+        let mut worker = filter.create_worker(WorkerConfig {
+            sample_rate: 1,
+            packet_weight: 1,
+        });
+        let id_count = generator.select_value(&[4, 30, 200]);
+        for _ in 0..8 {
+            let mut changes = generate_changes(&mut generator, id_count);
+            generator.add_deferred_conditions(&mut changes);
+            filter.apply(&changes);
+            reference.apply_changes(&changes);
+            // An empty frame is skipped, which shifts the indices of the others.
+            let frames: Vec<_> = (0..300)
+                .map(|_| match generator.rng.random_range(0..30) {
+                    0 => Vec::new(),
+                    _ => generator.generate_packet(&reference).1,
+                })
+                .collect();
+            let (mut verdicts, mut samples) = (vec![Verdict::Drop; frames.len()], Vec::new());
+            worker.classify_frames(LinkType::RawIp, &frames, &mut verdicts, &mut samples);
+            let mut samples = samples.into_iter();
+            for (frame, verdict) in frames.iter().zip(verdicts) {
+                let Some(packet) = parse_frame(LinkType::RawIp, frame) else {
+                    assert_eq!(verdict, Verdict::Pass);
+                    continue;
+                };
+                let rules =
+                    reference.find_packet_rules(&PacketView::new(&packet.header, packet.payload));
+                let context = format!("seed {seed}: expected {rules:?} for {frame:02x?}");
+                assert_eq!(verdict, get_verdict(&rules), "{context}");
+                let found = filter.find_packet_rule(&packet.header, packet.payload);
+                assert!(
+                    found.map_or(rules.is_empty(), |rule| rules.contains(&rule)),
+                    "{context}"
+                );
+                if found.is_none_or(|rule| rule.action != Action::Allow) {
+                    let id = samples.next().unwrap().rule;
+                    let is_expected = |id| rules.iter().any(|rule| rule.id == id);
+                    assert!(id.map_or(rules.is_empty(), is_expected), "{context}");
+                }
+                let header_rules = reference.find_deciding_rules(&packet.header);
+                assert_eq!(
+                    filter.classify(&[packet.header]),
+                    [get_verdict(&header_rules)]
+                );
+                packet_count += 1;
+                deferred_count += usize::from(rules != header_rules);
+            }
+        }
+    }
+    assert!(
+        deferred_count > packet_count / 25,
+        "the payload decided {deferred_count} of {packet_count} packets"
+    );
+}

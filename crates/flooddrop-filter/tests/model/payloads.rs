@@ -1,0 +1,151 @@
+//! Random conditions on the payload, and payloads that meet or nearly meet them.
+
+use flooddrop_core::dns::DnsSuffix;
+use flooddrop_core::frame::{LinkType, build_ip, parse_frame};
+use flooddrop_core::{
+    Action, DeferredConditions, Field, FilterChange, Match, PacketHeader, PayloadMatch, protocol,
+};
+use rand::RngExt;
+
+use super::{Generator, ReferenceFilter, build_upsert};
+
+/// Few, so that names share suffixes. One ends like another label with its length, and three differ
+/// only in the bit that separates the cases of a letter.
+const LABELS: [&[u8]; 9] = [
+    b"a",
+    b"bank",
+    b"x\x04bank",
+    b"example",
+    b"@[",
+    b"`{",
+    b"`[",
+    b"0-9",
+    &[b'z'; 63],
+];
+
+impl Generator {
+    /// Returns the wire form of some labels, without the root.
+    fn generate_labels(&mut self) -> Vec<u8> {
+        let (count, choices) = self.select_value(&[
+            (0, &LABELS[..]),
+            (1, &LABELS),
+            (2, &LABELS),
+            (3, &LABELS),
+            (3, &LABELS[8..]),
+            (62, &LABELS[..1]),
+            (65, &LABELS[..1]),
+        ]);
+        let labels = (0..count).map(|_| self.select_value(choices));
+        labels
+            .flat_map(|label| [&[label.len().try_into().unwrap()], label].concat())
+            .collect()
+    }
+
+    fn generate_deferred(&mut self) -> DeferredConditions {
+        let (has_payload, has_name) =
+            self.select_value(&[(true, false), (false, true), (true, true)]);
+        let payload = has_payload.then(|| {
+            let length = self.rng.random_range(1..=PayloadMatch::MAX_LENGTH);
+            let offset = self.rng.random_range(0..=PayloadMatch::MAX_OFFSET);
+            let [value, mask]: [[u8; 8]; 2] = self.rng.random();
+            let (offset, length) = if has_name { (0, 1) } else { (offset, length) };
+            let mask = self.select_value(&[mask, [u8::MAX; 8]]);
+            PayloadMatch::new(offset, &value[..length], &mask[..length]).unwrap()
+        });
+        let name = has_name.then(|| [self.generate_labels(), vec![0]].concat());
+        DeferredConditions {
+            payload,
+            dns_name: name.map(|bytes| DnsSuffix::from_bytes(&bytes).unwrap()),
+        }
+    }
+
+    /// Gives half of the rules in `changes` deferred conditions. Many of those get the header
+    /// conditions of the previous rule, so that only the payload separates them.
+    pub(crate) fn add_deferred_conditions(&mut self, changes: &mut [FilterChange]) {
+        let mut previous = Match::default();
+        for change in changes {
+            let FilterChange::Upsert { rule, observe } = change else {
+                continue;
+            };
+            let mut matcher = rule.matcher.clone();
+            if rule.action != Action::Allow && self.rng.random() {
+                if self.rng.random() {
+                    matcher = previous;
+                }
+                for field in [Field::Length, Field::PayloadPrefix] {
+                    matcher.set_range(field, None);
+                }
+                matcher.replace_deferred(self.generate_deferred());
+            }
+            previous = matcher.clone();
+            *change = build_upsert(rule.id.number(), matcher, rule.action, *observe);
+        }
+    }
+
+    fn generate_payload(
+        &mut self,
+        header: &PacketHeader,
+        conditions: &DeferredConditions,
+    ) -> Vec<u8> {
+        let mut payload = Vec::new();
+        if let Some(name) = &conditions.dns_name {
+            payload = name.build_query(header.protocol);
+            let start = payload.len() - 4 - name.as_bytes().len();
+            payload.splice(start..start, self.generate_labels());
+            let flipped_bit = self.select_value(&[0, 0x20]);
+            for byte in payload.iter_mut().filter(|byte| byte.is_ascii_alphabetic()) {
+                *byte ^= flipped_bit & self.rng.random::<u8>();
+            }
+        }
+        if let Some(expected) = conditions.payload {
+            payload.resize_with(payload.len().max(expected.end()), || self.rng.random());
+            let bytes = std::iter::zip(expected.value(), expected.mask());
+            for (byte, (value, mask)) in payload[expected.offset()..].iter_mut().zip(bytes) {
+                *byte = *byte & !mask | value;
+            }
+        }
+        let index = self.rng.random_range(0..payload.len().max(1));
+        match (self.rng.random_range(0..8), payload.get_mut(index)) {
+            (0, Some(byte)) => *byte ^= 1 << self.rng.random_range(0..8),
+            (1, Some(byte)) => *byte = self.select_value(&[0, 0x40, 0x80, 0xc0]),
+            (2, _) => drop(payload.pop()),
+            (3, _) => payload.resize(payload.len() + 300, 1),
+            _ => {}
+        }
+        payload
+    }
+
+    /// Returns an IP packet around one of the rules of `reference`, with its header. Padding may follow it.
+    pub(crate) fn generate_packet(
+        &mut self,
+        reference: &ReferenceFilter,
+    ) -> (PacketHeader, Vec<u8>) {
+        let index = self.rng.random_range(0..=reference.rules.len());
+        let rule = reference.rules.values().nth(index);
+        let matcher = rule
+            .map(|(rule, _)| rule.matcher.clone())
+            .unwrap_or_default();
+        let mut header = self.generate_header(&matcher);
+        if matcher.get_range(Field::DstPort).is_none() && header.protocol == protocol::TCP {
+            header.dst_port = self.select_value(&[53, 53, 54]);
+        }
+        header.length = 0;
+        let mut packet = Vec::new();
+        let header_bytes = build_ip(&header, &mut packet);
+        let payload = self.generate_payload(&header, matcher.get_deferred());
+        // The link layer's padding is not a part of the payload.
+        let length = header_bytes
+            + payload
+                .len()
+                .saturating_sub(self.select_value(&[0, 0, 0, 1]));
+        header.length = length.try_into().unwrap();
+        packet.clear();
+        build_ip(&header, &mut packet);
+        packet.truncate(header_bytes);
+        packet.extend(payload);
+        (
+            parse_frame(LinkType::RawIp, &packet).unwrap().header,
+            packet,
+        )
+    }
+}

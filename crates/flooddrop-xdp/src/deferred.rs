@@ -1,0 +1,86 @@
+//! The conditions that a header does not decide, in the form that `program::deferred` reads.
+
+use bytemuck::Zeroable;
+use flooddrop_core::dns::{HEADER_BYTES, MAX_NAME_BYTES, QUESTION_TRAILER_BYTES, TCP_LENGTH_BYTES};
+use flooddrop_core::{DeferredConditions, PayloadMatch};
+
+use crate::layout::{convert_to_u32, define_records};
+
+/// No condition reads further into a payload: this is the end of the longest question over TCP.
+pub(crate) const MAX_PAYLOAD_BYTES: usize =
+    TCP_LENGTH_BYTES + HEADER_BYTES + MAX_NAME_BYTES + QUESTION_TRAILER_BYTES;
+const _: () = assert!(PayloadMatch::MAX_OFFSET + PayloadMatch::MAX_LENGTH <= MAX_PAYLOAD_BYTES);
+pub(crate) const NAME_WORD_COUNT: usize = MAX_NAME_BYTES.div_ceil(8);
+/// Clearing this bit converts an ASCII letter to upper case.
+const LOWER_CASE_BIT: u8 = 0x20;
+
+define_records! {
+    /// Eight bytes in memory order match if they equal `value` under `mask`.
+    struct MaskedWord {
+        value: u64,
+        mask: u64,
+    }
+
+    /// A row stores only the words of `name` that it uses.
+    struct DeferredRecord {
+        payload: MaskedWord,
+        payload_offset: u32,
+        /// The least length of the payload.
+        payload_end: u32,
+        /// The length of the DNS suffix in its wire form, or 0 without that condition.
+        name_length: u32,
+        padding: u32,
+        name: [MaskedWord; NAME_WORD_COUNT],
+    }
+
+    /// One processor's copy of the start of its packet's payload. Its size is a power of two.
+    struct PayloadBuffer {
+        length: u64,
+        /// The bounds of the name in a DNS query. The end is 0 in any other packet.
+        name_start: u32,
+        name_end: u32,
+        /// Bit `n` is set if a label of that name starts at `bytes[n]`.
+        label_starts: [u64; MAX_PAYLOAD_BYTES.div_ceil(64)],
+        bytes: [u64; 57],
+    }
+}
+
+const _: () = assert!(size_of::<PayloadBuffer>().is_power_of_two());
+
+impl MaskedWord {
+    fn new(value: &[u8], mask: impl Fn(usize) -> u8) -> Self {
+        let mask = std::array::from_fn(|index| if index < value.len() { mask(index) } else { 0 });
+        let value = std::array::from_fn(|index| value.get(index).unwrap_or(&0) & mask[index]);
+        Self {
+            value: u64::from_ne_bytes(value),
+            mask: u64::from_ne_bytes(mask),
+        }
+    }
+}
+
+impl DeferredRecord {
+    pub(crate) fn new(conditions: &DeferredConditions) -> Self {
+        let mut record = Self::zeroed();
+        if let Some(payload) = &conditions.payload {
+            record.payload = MaskedWord::new(payload.value(), |index| payload.mask()[index]);
+            record.payload_offset = convert_to_u32(payload.offset());
+            record.payload_end = convert_to_u32(payload.end());
+        }
+        if let Some(name) = &conditions.dns_name {
+            record.name_length = convert_to_u32(name.as_bytes().len());
+            for (word, bytes) in record.name.iter_mut().zip(name.as_bytes().chunks(8)) {
+                *word = MaskedWord::new(bytes, |index| {
+                    !(LOWER_CASE_BIT * u8::from(bytes[index].is_ascii_alphabetic()))
+                });
+            }
+        }
+        record
+    }
+
+    /// Returns the record without the unused words of its name.
+    pub(crate) fn get_used_words(&self) -> &[MaskedWord] {
+        let words = bytemuck::cast_slice(std::slice::from_ref(self));
+        let unused_count = NAME_WORD_COUNT - (self.name_length as usize).div_ceil(8);
+        &words[..words.len() - unused_count]
+    }
+}
