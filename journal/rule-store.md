@@ -95,6 +95,38 @@ would read it back, and a failing disk would change the API's answers. It is the
 The storage thread used to apply the batches that it had written, which had saved 0.3% of a core ([agent-threads.md](agent-threads.md)).
 With the switch as the only difference, the two threads took 1.47% together in both cases, and woke 11 times more per second. So the enforcer now applies everything.
 
+## Why 1.2% is out of reach
+
+Two sites of 60 ran the churn of `scenarios/scale/full-size.toml`, and only the second took writes. The servers of the first alternated between the variants, so
+one run compares them. The 32-core VM had a load average of 40 to 110. An agent took 4.2% of a core, and its generator 0.7%.
+
+| Share of the process's time | % |
+| --- | --: |
+| The filter's update, without the allocator | 19 |
+| The allocator, in all threads | 14 |
+| The generator and its records | 12 |
+| System calls and the event loop | 14 |
+| Site rounds and samples | 8 |
+| Signatures of the batches | 5 |
+| Events for the node and the detector | 5 |
+| The log's table, and decompression | 5 |
+| The event buffer | 3 |
+
+No function has over 3.4%. The time goes to cache misses: up to 20 batches a second each start cold, on a core that other processes used meanwhile.
+
+| Variant, 7 or 8 servers each | % of a core, with the generator | Anonymous MB |
+| --- | --: | --: |
+| glibc | 4.94 | 39 |
+| jemalloc; with one arena and a decay of 1 s | 4.79; 4.90 | 46; 45 |
+| jemalloc with one arena and huge pages | 4.51 | 55 |
+| mimalloc | 4.77 | 48 |
+| glibc with a larger thread cache | 5.09 | 45 |
+
+I had expected a tenth from another allocator, and got 3% for 7 MB. Refilling a page at 8 free slots instead of 4 left the enforcer's time as it was (1.46 and 1.51%).
+`ed25519-dalek` verifies in 42 µs instead of 54, which would save 1% (computed) for a second library of curves. None was kept.
+
+The remaining factor of three needs fewer batches, which a withdrawal's deadline forbids, or one record that the stream, the table and the filter share.
+
 ## A million rules
 
 The commit of an upload is one command, so that a feed is replaced atomically. It takes a replica about 2 µs per rule, spread over decoding the parts, comparing the feed and

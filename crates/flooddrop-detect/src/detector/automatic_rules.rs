@@ -6,7 +6,7 @@ use flooddrop_core::{Action, RuleId};
 
 /// A bitmap for each 64 consecutive IDs of which any is in the set.
 #[derive(Debug, Default)]
-struct RuleIdSet(BTreeMap<(bool, u64), u64>);
+struct RuleIdSet(foldhash::HashMap<(bool, u64), u64>);
 
 fn locate_id(id: RuleId) -> ((bool, u64), u64) {
     ((id.is_local(), id.number() / 64), 1 << (id.number() % 64))

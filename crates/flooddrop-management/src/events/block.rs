@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use flooddrop_core::{Action, Origin, Revision, RuleId};
+use flooddrop_core::{Origin, Revision, RuleId};
 use flooddrop_log::{EncodedRule, Refusal};
 use flooddrop_node::{EnforcedRule, EventKind};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ impl StoredKind {
         | Self::Refuse(rule, _)) = self;
         match rule.decode_origin() {
             Origin::Automatic => !matches!(self, Self::Withdraw(_)),
-            Origin::Operator => rule.decode_match().0 != Action::Allow,
+            Origin::Operator => !rule.is_allowlist_entry(),
         }
     }
 }

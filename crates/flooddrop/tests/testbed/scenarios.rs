@@ -283,7 +283,7 @@ fn hosts_start_once_all_are_ready_and_most_agents_record_digests() {
     let spawn = |command_line: &str| spawn_command(directory.path(), command_line);
     let wait_for_success = |child: Child| assert_exit_code(&child.wait_with_output().unwrap(), 0);
     wait_for_success(spawn(&format!(
-        "fleet prepare scenario.toml --directory run --servers-per-site 5 --whole-sites --first-port {} \
+        "fleet prepare scenario.toml --directory run --servers-per-site 5 --pack-sites --first-port {} \
          --host 127.0.0.2 --host 127.0.0.3 --replica-host 127.0.0.4",
         find_free_ports(37)
     )));
@@ -301,7 +301,7 @@ fn hosts_start_once_all_are_ready_and_most_agents_record_digests() {
     let get_number = |pointer: &str| report.pointer(pointer).unwrap().as_f64().unwrap();
     assert!(get_number("/start_unix_ms") > late_unix_ms as f64);
     let agent_counts = [0, 1, 2].map(|index| &report["hosts"][index]["agent_count"]);
-    assert_eq!(agent_counts, [10, 5, 0]);
+    assert_eq!(agent_counts, [8, 7, 0]);
     assert!(get_number("/hosts/1/clock_error_ms") < 1000.0);
     assert!(get_number("/churn/saved_count") > 100.0);
     assert!(get_number("/max_live_rule_count") > 2000.0);
