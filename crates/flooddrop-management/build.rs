@@ -15,7 +15,11 @@ fn read_yaml_file(path: &str) -> Result<Value, Box<dyn Error>> {
 fn main() -> Result<(), Box<dyn Error>> {
     let mut document = read_yaml_file("openapi/paths.yaml")?;
     document["info"]["version"] = env::var("CARGO_PKG_VERSION")?.into();
-    document["components"]["schemas"] = read_yaml_file("openapi/schemas.yaml")?;
+    for path in ["openapi/schemas.yaml", "openapi/report-schemas.yaml"] {
+        for (name, schema) in read_yaml_file(path)?.as_object().into_iter().flatten() {
+            document["components"]["schemas"][name] = schema.clone();
+        }
+    }
     Ok(fs::write(
         Path::new(&env::var("OUT_DIR")?).join("openapi.json"),
         document.to_string(),

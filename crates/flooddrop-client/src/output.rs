@@ -57,23 +57,27 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = std::iter::once(header.map(str::to_owned)).chain(rows);
+    format_rows(rows.collect())
+}
+
+/// Like [`format_table`], for `rows` of equal length that start with the header.
+pub(crate) fn format_rows<R>(rows: Vec<R>) -> String
+where
+    R: AsRef<[String]> + Into<Row>,
+{
     /// `comfy_table` takes 7 µs and 1.3 KB per row.
     const MAX_WRAPPED_ROWS: usize = 1000;
-    let rows: Vec<_> = std::iter::once(header.map(str::to_owned))
-        .chain(rows)
-        .collect();
     if rows.len() <= MAX_WRAPPED_ROWS {
         return align_rows(rows.into_iter());
     }
-    let widths: [usize; N] = std::array::from_fn(|index| {
-        rows.iter()
-            .map(|row| row[index].len() + 2)
-            .max()
-            .unwrap_or(0)
-    });
+    let measure_column = |index: usize| rows.iter().map(|row| row.as_ref()[index].len() + 2).max();
+    let widths: Vec<_> = (0..rows[0].as_ref().len())
+        .filter_map(measure_column)
+        .collect();
     let mut text = String::new();
     for row in rows {
-        for (cell, width) in row.iter().zip(widths) {
+        for (cell, width) in row.as_ref().iter().zip(&widths) {
             text.push_str(cell);
             text.extend(std::iter::repeat_n(' ', width - cell.len()));
         }

@@ -268,6 +268,24 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: Report the incidents, and each rule's dropped and would-drop packets, over all sites
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - { name: since_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Only the packets from this time on" }
+        - { name: until_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Only the packets before this time" }
+        - { name: prefix, in: query, schema: { $ref: "#/components/schemas/Prefix" }, description: "Only the incidents and the rules whose destination overlaps this prefix" }
+        - { name: rule, in: query, schema: { $ref: "#/components/schemas/RuleId" }, description: "Only this rule, and no incident" }
+      responses:
+        "200":
+          description: At least one server has answered
+          content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/attacks:
     get:
       operationId: listAttacks
@@ -793,6 +811,20 @@ paths:
           content: { text/plain: {} }
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /metrics/site:
+    get:
+      operationId: getSiteMetrics
+      summary: Get the Prometheus metrics of a site's victims
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200":
+          description: Success
+          content: { text/plain: {} }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /healthz:
     get:

@@ -6,11 +6,13 @@ use std::collections::HashSet;
 use flooddrop_core::{Evidence, Match, Prefix, SiteId};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 use flooddrop_node::AttackReport;
+use flooddrop_runtime::PacketTotals;
 use serde::{Deserialize, Serialize};
 
 use crate::attack_status::{
     AttackTotals, Circumstances, Saturation, convert_to_v2_status, derive_current_status,
 };
+use crate::timeline::Timeline;
 
 /// Files and queries carry these fields in this order. New ones belong in a variant of [`AttackProgress`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ pub(crate) struct AttackProgress {
     /// `None` in a record of version 1 or 2.
     pub(crate) totals: Option<AttackTotals>,
     pub(crate) saturation: Saturation,
+    pub(crate) timeline: Timeline,
 }
 
 /// The totals that a detector measures: dropped, passed and observed packets.
@@ -68,7 +71,10 @@ enum VersionedProgress {
     EndedV1,
     ActiveV1,
     V2(bool, Box<MitigationOutcome>),
-    V3(bool, Box<(MitigationOutcome, AttackTotals, Saturation)>),
+    V3(
+        bool,
+        Box<(MitigationOutcome, AttackTotals, Saturation, Timeline)>,
+    ),
 }
 
 impl From<VersionedProgress> for AttackProgress {
@@ -78,12 +84,13 @@ impl From<VersionedProgress> for AttackProgress {
             VersionedProgress::ActiveV1 => (true, MitigationOutcome::default()),
             VersionedProgress::V2(is_active, outcome) => (is_active, *outcome),
             VersionedProgress::V3(is_active, fields) => {
-                let (outcome, totals, saturation) = *fields;
+                let (outcome, totals, saturation, timeline) = *fields;
                 return Self {
                     is_active,
                     outcome,
                     totals: Some(totals),
                     saturation,
+                    timeline,
                 };
             }
         };
@@ -102,9 +109,10 @@ impl From<AttackProgress> for VersionedProgress {
             outcome,
             totals,
             saturation,
+            timeline,
         } = progress;
         if let Some(totals) = totals {
-            return Self::V3(is_active, Box::new((outcome, totals, saturation)));
+            return Self::V3(is_active, Box::new((outcome, totals, saturation, timeline)));
         }
         match is_active {
             _ if outcome != MitigationOutcome::default() => Self::V2(is_active, Box::new(outcome)),
@@ -145,6 +153,7 @@ impl AttackRecord {
                     attack.observed_packets,
                 )),
                 saturation: circumstances.saturation,
+                timeline: Timeline::default(),
                 outcome: MitigationOutcome {
                     lacks_data_plane,
                     traffic: Some(VictimTraffic {
@@ -190,6 +199,15 @@ impl AttackRecord {
         ]
     }
 
+    pub(crate) fn get_packet_totals(&self) -> PacketTotals {
+        let [dropped_packets, passed_packets, would_drop_packets] = self.get_packet_counts();
+        PacketTotals {
+            dropped_packets,
+            passed_packets,
+            would_drop_packets,
+        }
+    }
+
     pub(crate) fn add_packet_counts(&mut self, [dropped, passed, observed]: PacketCounts) {
         if let Some(traffic) = &mut self.progress.outcome.traffic {
             traffic.dropped_packets = traffic.dropped_packets.saturating_add(dropped);
@@ -225,9 +243,8 @@ impl AttackRecord {
             .dropped_packets
     }
 
-    /// Returns the site and the attack's number, so that any server knows which site to ask.
     pub(crate) fn format_id(&self) -> String {
-        format!("{}-{:016x}", self.site, self.id)
+        format_attack_id(self.site, self.id)
     }
 
     /// Says what the status means for the attack's packets.
@@ -299,7 +316,12 @@ impl AttackRecord {
     }
 }
 
-/// The inverse of [`AttackRecord::format_id`].
+/// Returns the site and the attack's number, so that any server knows which site to ask.
+pub(crate) fn format_attack_id(site: SiteId, number: u64) -> String {
+    format!("{site}-{number:016x}")
+}
+
+/// The inverse of [`format_attack_id`].
 pub(crate) fn parse_attack_id(text: &str) -> Result<(SiteId, u64), String> {
     let parsed = text.split_once('-').and_then(|(site, number)| {
         let number = u64::from_str_radix(number, 16).ok()?;

@@ -1,13 +1,14 @@
 //! What a token with prefixes may read: whatever concerns only destinations inside them.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use flooddrop_core::{Match, PacketHeader, Prefix, covers_destinations};
+use flooddrop_core::{Evidence, Match, PacketHeader, Prefix, covers_destinations};
 use flooddrop_log::EncodedRule;
 use flooddrop_node::{EventKind, PolicyChange};
 use serde::{Deserialize, Serialize};
 
-use crate::attack_record::AttackRecord;
+use crate::attack_record::{AttackProgress, AttackRecord};
 use crate::view::RuleChange;
 
 /// The prefixes of a token. The default has none, and includes everything.
@@ -50,6 +51,38 @@ impl Confinement {
         let destination = matcher.dst_addr?;
         let covering = self.0.iter().filter(|prefix| prefix.covers(&destination));
         covering.min_by_key(|prefix| prefix.length()).copied()
+    }
+
+    /// Returns this token's part of a victim that is shared, from the `matches` of its attack.
+    pub(crate) fn find_own_victim(&self, matches: &[Match]) -> Option<Prefix> {
+        let mut own = matches.iter().filter(|it| self.includes_match(it));
+        let first = own.next()?;
+        let has_several_victims = own.any(|other| other.dst_addr != first.dst_addr);
+        let prefix = self.find_covering_prefix(first);
+        prefix.filter(|_| has_several_victims).or(first.dst_addr)
+    }
+
+    /// Returns what the token may read of `record`. An attack with other victims too has no figures.
+    pub(crate) fn confine_attack<'a>(
+        &self,
+        record: &'a AttackRecord,
+    ) -> Option<Cow<'a, AttackRecord>> {
+        if self.includes_destination(record.victim) {
+            return Some(Cow::Borrowed(record));
+        }
+        Some(Cow::Owned(AttackRecord {
+            victim: self.find_own_victim(&record.matches)?,
+            excess_pps: 0,
+            peak_pps: 0,
+            peak_bps: 0,
+            evidence: Evidence::default(),
+            matches: Vec::new(),
+            progress: AttackProgress {
+                is_active: record.is_active(),
+                ..AttackProgress::default()
+            },
+            ..*record
+        }))
     }
 
     pub(crate) fn includes_header(&self, header: &PacketHeader) -> bool {

@@ -4,6 +4,8 @@ use flooddrop_core::{Action, Evidence, Origin, Rule, RuleId, SiteId};
 use flooddrop_detect::AttackStatus;
 
 use crate::attack_record::{AttackProgress, AttackRecord};
+use crate::confinement::Confinement;
+use crate::query::ReportTask;
 
 pub(crate) fn build_rule(id: RuleId, match_text: &str) -> Rule {
     Rule::new(
@@ -16,6 +18,16 @@ pub(crate) fn build_rule(id: RuleId, match_text: &str) -> Rule {
         Action::Drop,
         match_text.parse().unwrap(),
     )
+}
+
+pub(crate) fn build_report_task([since_unix_ms, until_unix_ms]: [u64; 2]) -> ReportTask {
+    ReportTask {
+        since_unix_ms,
+        until_unix_ms,
+        prefix: None,
+        rule_id: None,
+        confinement: Confinement::default(),
+    }
 }
 
 pub(crate) fn build_attack_record(victim: &str) -> AttackRecord {

@@ -7,12 +7,13 @@
 //! | --- | --- |
 //! | `api` | The HTTP handlers |
 //! | `fleet` | Asks other servers, and answers them |
-//! | `inspection` | Runs `top` and captures |
+//! | `inspection` | Runs `top`, captures and reports on a tree of servers |
+//! | `report` | Stores the rules' packets, and groups attacks into incidents |
 //! | `attacks` | Agrees on attack IDs within the site, and sends webhooks |
 //! | `query` | The messages between servers |
 //! | `history` | The stored entries |
 //! | `view`, `rule_search`, `victims` | JSON forms, searches and sums |
-//! | `status`, `events`, `attack_record` | This server's state; recent changes; one attack |
+//! | `status`, `events`, `attack_record`, `timeline` | This server's state; recent changes; one attack |
 
 mod api;
 mod attack_record;
@@ -28,8 +29,10 @@ mod history;
 mod inspection;
 mod management;
 mod query;
+mod report;
 mod rule_search;
 mod status;
+mod timeline;
 mod upstream;
 mod victims;
 mod view;

@@ -16,6 +16,7 @@ use crate::attacks::AttackTracker;
 use crate::events::{EventBuffer, EventSubscription};
 use crate::fleet::Responder;
 use crate::history::HistoryService;
+use crate::report::TrafficRecorder;
 use crate::status::Status;
 
 const ATTACK_QUEUE_LENGTH: usize = 4096;
@@ -58,7 +59,7 @@ impl ManagementInputs {
     }
 }
 
-/// An agent's records. Dropping it writes the remaining events to the history.
+/// An agent's records. Dropping it writes the remaining events and counters.
 pub struct Management(Arc<Responder>);
 
 impl Management {
@@ -71,7 +72,11 @@ impl Management {
             inputs.feature_level.clone(),
         );
         Self(Arc::new(Responder {
-            attacks: AttackTracker::new(Arc::clone(&context), Arc::clone(&history)),
+            attacks: Arc::new(AttackTracker::new(
+                Arc::clone(&context),
+                Arc::clone(&history),
+            )),
+            traffic: TrafficRecorder::new(Arc::clone(&context), Arc::clone(&history)),
             events: Arc::clone(&inputs.events),
             context,
             history,
@@ -92,6 +97,7 @@ impl Management {
                 responder.serve_connections(inputs.queries),
                 responder.attacks.run_tasks(inputs.attacks),
                 responder.history.record_events(),
+                async { drop(responder.traffic.run_loop().await) },
             );
         }
     }
@@ -110,5 +116,6 @@ impl Management {
 impl Drop for Management {
     fn drop(&mut self) {
         self.0.history.write_new_events();
+        self.0.traffic.write_remaining_traffic();
     }
 }

@@ -15,20 +15,20 @@ const MAX_VICTIM_COUNT: usize = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct VictimTotals {
-    victim: Prefix,
+    pub(crate) victim: Prefix,
     /// The most serious status among the attacks.
-    status: AttackStatus,
+    pub(crate) status: AttackStatus,
     /// The largest attack that has this status.
     attack_id: String,
     sites: BTreeSet<SiteId>,
     /// The sites that have an attack with `status`.
     status_sites: BTreeSet<SiteId>,
-    excess_pps: u64,
-    passed_pps: u64,
-    dropped_pps: u64,
+    pub(crate) excess_pps: u64,
+    pub(crate) passed_pps: u64,
+    pub(crate) dropped_pps: u64,
 }
 
-const fn get_severity(status: AttackStatus) -> u8 {
+pub(crate) const fn get_severity(status: AttackStatus) -> u8 {
     match status {
         AttackStatus::RuleHeld => 0,
         AttackStatus::Mitigated => 1,
@@ -62,8 +62,15 @@ impl From<&AttackRecord> for VictimTotals {
     }
 }
 
+/// Returns the first [`MAX_VICTIM_COUNT`] of [`merge_all_victims`].
+pub(crate) fn merge_victims(victims: Vec<VictimTotals>) -> Vec<VictimTotals> {
+    let mut victims = merge_all_victims(victims);
+    victims.truncate(MAX_VICTIM_COUNT);
+    victims
+}
+
 /// Merges the elements that have one victim, and returns the most serious first.
-pub(crate) fn merge_victims(mut victims: Vec<VictimTotals>) -> Vec<VictimTotals> {
+pub(crate) fn merge_all_victims(mut victims: Vec<VictimTotals>) -> Vec<VictimTotals> {
     let get_rank =
         |totals: &VictimTotals| Reverse((get_severity(totals.status), totals.excess_pps));
     victims.sort_by_key(|totals| (totals.victim, get_rank(totals)));
@@ -84,7 +91,6 @@ pub(crate) fn merge_victims(mut victims: Vec<VictimTotals>) -> Vec<VictimTotals>
         true
     });
     victims.sort_by_key(get_rank);
-    victims.truncate(MAX_VICTIM_COUNT);
     victims
 }
 

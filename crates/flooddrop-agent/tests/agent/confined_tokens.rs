@@ -34,7 +34,7 @@ fn create_rule(client: &Client, destination: &str) -> String {
     path.trim_start_matches("/v1/rules/").to_owned()
 }
 
-fn create_customers(fleet: &TestFleet) -> [Client; 2] {
+pub(crate) fn create_customers(fleet: &TestFleet) -> [Client; 2] {
     [
         ("shop", "198.18.0.0/24"),
         ("other-customer", "198.19.77.0/24"),
@@ -58,14 +58,18 @@ fn send_checked_request(client: &Client, method: &str, path: &str, body: &Value)
 }
 
 #[track_caller]
-fn get_checked_json(client: &Client, path: &str) -> Value {
+pub(crate) fn get_checked_json(client: &Client, path: &str) -> Value {
     let (status, body) = send_checked_request(client, "GET", path, &Value::Null);
     assert_eq!(status, 200, "{path}: {body}");
     body
 }
 
 /// Floods [`OWN_VICTIM`] and `other_victim` at agent 0, until the result is dropped.
-fn start_floods(fleet: &TestFleet, other_victim: &str, has_one_vector: bool) -> mpsc::Sender<()> {
+pub(crate) fn start_floods(
+    fleet: &TestFleet,
+    other_victim: &str,
+    has_one_vector: bool,
+) -> mpsc::Sender<()> {
     let mut worker = fleet.create_worker();
     let (flood_guard, stop_signal) = mpsc::channel();
     let other_address = Family::split_address(other_victim.parse().unwrap()).1;
@@ -102,7 +106,7 @@ fn check_documented_reads(client: &Client, ids: [&str; 4]) {
     {
         for id in ids.into_iter().filter(|_| methods.get("get").is_some()) {
             let path = path.replace("{id}", id).replace("{site}", "site0");
-            if path.starts_with("/v1") || path == "/metrics" {
+            if path.starts_with("/v1") || path.starts_with("/metrics") {
                 send_checked_request(client, "GET", &path, &Value::Null);
             }
         }

@@ -160,9 +160,17 @@ impl TestFleet {
 
     /// Returns a worker of agent 0, at which each packet stands for 1,000.
     pub(crate) fn create_worker(&self) -> AgentWorker {
-        let mut worker = self.agents[0].as_ref().unwrap().create_worker("queue 0");
+        let mut worker = self.attach_worker(0);
         worker.set_packet_weight(1000);
         worker
+    }
+
+    /// Returns a worker of agent `index`, which counts each packet once.
+    pub(crate) fn attach_worker(&self, index: usize) -> AgentWorker {
+        self.agents[index]
+            .as_ref()
+            .unwrap()
+            .create_worker("queue 0")
     }
 
     /// Returns a client of agent `index`, with the operator's token.

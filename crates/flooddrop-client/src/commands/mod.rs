@@ -14,6 +14,7 @@ mod inspection_scope;
 mod overrides;
 mod policy;
 mod policy_changes;
+mod report;
 mod rule;
 mod rule_export;
 mod rule_import;
@@ -51,6 +52,11 @@ pub enum ClientCommand {
         after_help = "Examples:\n  flooddrop attacks --active\n  flooddrop attacks --address 198.18.0.1 --since 7d\n  flooddrop attacks 0-5f3a9c0d12e4b687 --pcap evidence.pcap"
     )]
     Attacks(attacks::AttacksCommand),
+    /// Report the incidents, and each rule's dropped and would-drop packets, over all sites
+    #[command(
+        after_help = "Examples:\n  flooddrop report --since 7d\n  flooddrop report --since 7d --prefix 198.18.0.0/24 --html report.html\n  flooddrop report --rule g42"
+    )]
+    Report(report::ReportCommand),
     /// Show the heaviest traffic, live on a terminal
     #[command(
         after_help = "Examples:\n  flooddrop top --all-sites\n  flooddrop top dst_addr=198.18.0.1 --by src_prefix --site ams\n  flooddrop top dst_port=53 --by dns_name --json"
@@ -149,6 +155,7 @@ impl ClientCommand {
         match self {
             Self::Status(command) => command.execute(session),
             Self::Attacks(command) => command.execute(session),
+            Self::Report(command) => command.execute(session),
             Self::Top(command) => command.execute(session),
             Self::Capture(command) => command.execute(session),
             Self::Explain(command) => command.execute(session),

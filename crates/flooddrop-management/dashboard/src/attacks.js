@@ -44,7 +44,7 @@ function formatPackets(count) {
 }
 
 /** @param {{active?: boolean, status: string}} attack */
-function createStatusBadge({ active = true, status }) {
+export function createStatusBadge({ active = true, status }) {
   if (!active && status === "allowlisted")
     return createBadge("neutral", `${status}, no longer measured`);
   if (!active)
@@ -56,8 +56,8 @@ function createStatusBadge({ active = true, status }) {
   return createBadge(CRITICAL_STATUSES.includes(status) ? "critical" : "warning", status);
 }
 
-/** @param {Attack} attack */
-function createVictimLink({ id, victim }) {
+/** @param {{id: string, victim: string}} attack */
+export function createVictimLink({ id, victim }) {
   const link = createLink(buildLink({ attack: id }), createElement("code", "", id));
   return createElement("div", "", createElement("div", "", victim), link);
 }

@@ -32,7 +32,7 @@ function parseInterval(name) {
   return { firstMs, lastMs: firstMs + lengthMs - 1 };
 }
 
-function getConditions() {
+export function getConditions() {
   const [sinceMs, untilMs] = [parseInterval("since")?.firstMs, parseInterval("until")?.lastMs];
   if ((sinceMs ?? 0) > (untilMs ?? Infinity)) throw new ApiError(400, "From is later than To.");
   return {

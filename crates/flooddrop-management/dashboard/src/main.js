@@ -9,6 +9,7 @@ import { formatDuration } from "./format.js";
 import { searchAttacks, searchHistory } from "./history-view.js";
 import { refreshOverview } from "./overview.js";
 import { MAX_DATA_AGE_MS, runPanel, sleep } from "./panel.js";
+import { loadReport } from "./report.js";
 import { searchRemoteRules, searchRules } from "./rules.js";
 import { bindForm, buildLink, fillForm, getRoute } from "./route.js";
 import { loadServers } from "./sites.js";
@@ -21,6 +22,8 @@ const REFRESH_INTERVAL_MS = 1000;
 const DETAILS_INTERVAL_MS = 2500;
 /** A search of the fleet costs up to three connections to each site. */
 const FLEET_SEARCH_INTERVAL_MS = 10_000;
+/** Every server reads its records for a report. */
+const REPORT_INTERVAL_MS = 60_000;
 const INPUT_DELAY_MS = 200;
 const AGE_CHECK_INTERVAL_MS = 250;
 
@@ -30,6 +33,7 @@ const VIEWS = {
   top: [
     { id: "top-list", loadContent: loadTop, intervalMs: REFRESH_INTERVAL_MS, hasFixedCost: true },
   ],
+  report: [{ id: "report-list", loadContent: loadReport, intervalMs: REPORT_INTERVAL_MS }],
   rules: [
     { id: "rule-list", loadContent: searchRules, intervalMs: REFRESH_INTERVAL_MS },
     {
@@ -48,7 +52,7 @@ const VIEWS = {
 };
 
 const dialog = getTypedElement("details", HTMLDialogElement);
-const searchForms = ["top-search", "rule-search", "history-search"].map((id) =>
+const searchForms = ["top-search", "report-search", "rule-search", "history-search"].map((id) =>
   getTypedElement(id, HTMLFormElement),
 );
 let routeController = new AbortController();

@@ -2,11 +2,14 @@
 
 /** @import { Traffic } from "./types.js" */
 import { createElement, updateChildren } from "./dom.js";
-import { formatQuantity, formatTime } from "./format.js";
+import { formatDateTime, formatQuantity, formatTime } from "./format.js";
 
 const MARGIN = { left: 66, right: 4, top: 8, bottom: 20 };
 const MIN_POINT_COUNT = 30;
-const TIME_STEPS_MS = [5000, 10_000, 15_000, 30_000, 60_000, 120_000];
+const DAY_MS = 86_400_000;
+const TIME_STEPS_MS = [5, 10, 15, 30, 60, 120, 300, 900, 1800, 3600, 10_800, 21_600, 43_200].map(
+  (seconds) => 1000 * seconds,
+);
 const MIN_TIME_LABEL_WIDTH = 90;
 
 /**
@@ -64,6 +67,7 @@ export class TrafficPlot {
     ];
     if (right <= MARGIN.left) return;
     const series = Object.entries({ passed: traffic.passed_pps, dropped: traffic.dropped_pps });
+    if (traffic.would_drop_pps) series.push(["would-drop", traffic.would_drop_pps]);
     const lastIndex = traffic.passed_pps.length - 1;
     const pointWidth = (right - MARGIN.left) / Math.max(lastIndex, MIN_POINT_COUNT);
     const ticks = listRateTicks(Math.max(1000, ...traffic.passed_pps, ...traffic.dropped_pps));
@@ -107,6 +111,7 @@ export class TrafficPlot {
         ...shapes,
       ),
     );
+    const formatInstant = traffic.would_drop_pps ? formatDateTime : formatTime;
     updateChildren(
       this.#legend,
       ...series.map(([name, rates]) =>
@@ -119,7 +124,7 @@ export class TrafficPlot {
       createElement(
         "span",
         "muted",
-        `${formatTime(traffic.end_unix_ms - age * traffic.interval_ms)} UTC`,
+        `${formatInstant(traffic.end_unix_ms - age * traffic.interval_ms)} UTC`,
       ),
     );
   }
@@ -132,14 +137,17 @@ export class TrafficPlot {
   *#createTimeLabels(right, bottom, pixelsPerMs) {
     const endMs = this.#traffic.end_unix_ms;
     const stepMs =
-      TIME_STEPS_MS.find((step) => step * pixelsPerMs >= MIN_TIME_LABEL_WIDTH) ?? 300_000;
+      TIME_STEPS_MS.find((step) => step * pixelsPerMs >= MIN_TIME_LABEL_WIDTH) ??
+      DAY_MS * Math.ceil(MIN_TIME_LABEL_WIDTH / (DAY_MS * pixelsPerMs));
     for (let ageMs = endMs % stepMs; right - ageMs * pixelsPerMs >= MARGIN.left; ageMs += stepMs) {
       const x = right - ageMs * pixelsPerMs;
       if (x < right - MIN_TIME_LABEL_WIDTH / 3) {
         yield createShape(
           "text",
           { x, y: bottom + 16, "text-anchor": "middle" },
-          formatTime(endMs - ageMs),
+          (endMs - ageMs) % DAY_MS === 0
+            ? formatDateTime(endMs - ageMs).slice(0, 10)
+            : formatTime(endMs - ageMs),
         );
       }
     }

@@ -197,6 +197,7 @@ export interface Traffic {
   interval_ms: number;
   passed_pps: number[];
   dropped_pps: number[];
+  would_drop_pps?: number[];
 }
 
 export interface TopRates {
@@ -212,5 +213,45 @@ export interface TopRow extends TopRates {
 export interface Top {
   rows: TopRow[];
   total: TopRates;
+  warnings: string[];
+}
+
+export interface PacketTotals {
+  dropped_packets: number;
+  passed_packets: number;
+  would_drop_packets: number;
+}
+
+export interface Incident extends Record<keyof PacketTotals, number | null> {
+  victim: string;
+  sites: string[];
+  active: boolean;
+  status: string;
+  started_at_unix_ms: number;
+  ended_at_unix_ms: number | null;
+  duration_ms: number;
+  attack_id: string;
+  has_other_victims: boolean;
+  peak_pps: number | null;
+}
+
+export interface RuleTotals extends PacketTotals {
+  id: string;
+  origin: string | null;
+  action: string | null;
+  match: Match | null;
+  sites: string[];
+  last_matched_at_unix_ms: number;
+}
+
+export interface Report {
+  incident_count: number;
+  total: PacketTotals;
+  incidents: Incident[];
+  series:
+    ({ start_unix_ms: number; interval_ms: number } & Record<keyof PacketTotals, number[]>) | null;
+  top_sources: { src_addr: string; dropped_packets: number; passed_packets: number }[];
+  top_passed: { match: Match; passed_packets: number }[];
+  rules: RuleTotals[];
   warnings: string[];
 }

@@ -9,8 +9,10 @@ use tokio::sync::Semaphore;
 use super::error::{ApiResult, ErrorCode};
 
 /// These requests may wait for another site, the disk or a large body.
-const SLOW_PATHS: [&str; 8] = [
+const SLOW_PATHS: [&str; 10] = [
+    "/metrics/site",
     "/v1/top",
+    "/v1/report",
     "/v1/fleet",
     "/v1/traffic",
     "/v1/attacks",

@@ -20,10 +20,12 @@ mod parameters;
 mod policy;
 mod reader;
 mod remote_rules;
+mod report;
 mod response;
 mod rule_body;
 mod rule_reads;
 mod rule_writes;
+mod site_metrics;
 mod snapshot;
 mod state;
 mod status;
@@ -99,6 +101,7 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/v1/explain", post(packets::explain_packet))
         .route("/v1/top", post(inspection::measure_top))
         .route("/v1/captures", post(inspection::capture_packets))
+        .route("/v1/report", report::build_route())
         .route("/v1/events", get(events::list_events))
         .route("/v1/history", get(events::search_history))
         .route("/v1/attacks", get(attacks::list_attacks))
@@ -141,6 +144,7 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/v1/directory", get(status::get_directory))
         .route("/v1/traffic", get(status::get_traffic))
         .route("/metrics", get(metrics::get_metrics))
+        .route("/metrics/site", get(site_metrics::get_site_metrics))
         .route("/healthz", get(status::check_health))
         .route("/readyz", get(status::check_readiness))
         .merge(assets::build_router())

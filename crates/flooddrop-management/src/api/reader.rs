@@ -20,7 +20,7 @@ use crate::blocking::run_blocking;
 use crate::confinement::Confinement;
 
 /// The log confines the writes among these.
-const CONFINED_ROUTES: [(&str, &[&str]); 22] = [
+const CONFINED_ROUTES: [(&str, &[&str]); 24] = [
     ("/v1/rules", &["GET", "POST"]),
     ("/v1/rules/{id}", &["GET", "PUT", "DELETE"]),
     ("/v1/rules/import", &["POST"]),
@@ -40,6 +40,8 @@ const CONFINED_ROUTES: [(&str, &[&str]); 22] = [
     ("/v1/attacks", &["GET"]),
     ("/v1/attacks/{id}", &["GET"]),
     ("/v1/attacks/{id}/pcap", &["GET"]),
+    ("/v1/report", &["GET"]),
+    ("/metrics/site", &["GET"]),
     ("/v1/status", &["GET"]),
     ("/v1/directory", &["GET"]),
     ("/v1/tokens/{name}", &["DELETE"]),
@@ -89,6 +91,14 @@ impl Reader {
     pub(super) fn check_match(&self, matcher: &Match) -> Result<(), Refusal> {
         let mut tokens = self.token.iter();
         tokens.try_for_each(|token| token.check_destination(matcher))
+    }
+
+    /// Refuses a prefix that has none of the token's destinations.
+    pub(super) fn check_overlap(&self, prefix: Prefix) -> Result<(), Refusal> {
+        if (self.confinement.iter_prefixes()).any(|own| own.overlaps(&prefix)) {
+            return Ok(());
+        }
+        self.check_match(&Match::from_destination(prefix))
     }
 
     pub(super) fn check_headers(&self, headers: &[PacketHeader]) -> Result<(), Refusal> {
@@ -158,11 +168,7 @@ fn redact_shared_victim(fields: &mut Map<String, Value>, confinement: &Confineme
     let mut matches =
         Vec::<Match>::deserialize(fields.get("matches").unwrap_or_default()).unwrap_or_default();
     matches.retain(|matcher| confinement.includes_match(matcher));
-    let victim = matches.first().and_then(|first| {
-        let has_several_victims = matches.iter().any(|other| other.dst_addr != first.dst_addr);
-        let prefix = confinement.find_covering_prefix(first);
-        prefix.filter(|_| has_several_victims).or(first.dst_addr)
-    });
+    let victim = confinement.find_own_victim(&matches);
     for (key, value) in fields {
         match (key.as_str(), &mut *value) {
             ("victim", _) => *value = json!(victim),

@@ -58,6 +58,8 @@ impl<'a> AttackRecorder<'a> {
                         poll_timer.reset();
                     }
                     let steps = self.tracker.table.lock().take_steps();
+                    let victims = self.tracker.table.lock().list_victims();
+                    self.tracker.context.meter.set_victims(victims);
                     for step in steps {
                         self.record_step(step);
                     }

@@ -65,8 +65,8 @@ fn measure_saturation(node: &Node, now: MonotonicTime) -> Saturation {
 
 /// The table, and the signals between the tasks that feed, sync, store and announce it.
 pub(crate) struct AttackTracker {
-    pub(super) context: Arc<AgentContext>,
-    pub(super) history: Arc<HistoryService>,
+    pub(crate) context: Arc<AgentContext>,
+    pub(crate) history: Arc<HistoryService>,
     pub(super) table: Mutex<AttackRecordTable>,
     pub(super) table_changed: Notify,
     pub(super) sync_requested: Notify,

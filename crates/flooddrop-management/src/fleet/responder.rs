@@ -22,8 +22,10 @@ use crate::query::{
     FORMAT_VERSION, HistoryAnswer, InspectionRequest, MAX_REPORTED_RULES, MIN_FORMAT_VERSION,
     PeerQuery, ServerReport, SiteStatusReport, decode_query, encode_frame,
 };
+use crate::report::{ReportSource, TrafficRecorder};
 use crate::rule_search::{LAST_GLOBAL_ID, Term, search_rules};
 use crate::status::{Alert, Status};
+use crate::timeline::Timeline;
 use crate::victims::{VictimTotals, merge_victims};
 use crate::view::{ModeIndex, RuleJson, RuleRow, find_global_copy};
 
@@ -37,7 +39,8 @@ pub(crate) struct Responder {
     pub(crate) context: Arc<AgentContext>,
     pub(crate) events: Arc<EventBuffer>,
     pub(crate) history: Arc<HistoryService>,
-    pub(crate) attacks: AttackTracker,
+    pub(crate) attacks: Arc<AttackTracker>,
+    pub(crate) traffic: Arc<TrafficRecorder>,
 }
 
 impl Responder {
@@ -143,6 +146,9 @@ impl Responder {
         let active = attacks.iter().filter(|record| record.is_active());
         let victims = merge_victims(active.map(VictimTotals::from).collect());
         attacks.truncate(MAX_REPORTED_ATTACKS);
+        for record in &mut attacks {
+            record.progress.timeline = Timeline::default();
+        }
         let (site, rates) = (status.site_status, status.site_status.totals.rates);
         Ok(SiteStatusReport {
             round: site.round,
@@ -303,6 +309,10 @@ impl Responder {
         Inspector {
             context: Arc::clone(&self.context),
             history: Arc::clone(&self.history),
+            reports: ReportSource {
+                attacks: Arc::clone(&self.attacks),
+                traffic: Arc::clone(&self.traffic),
+            },
         }
     }
 

@@ -10,6 +10,7 @@ mod search;
 mod segments;
 mod store;
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -25,6 +26,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 pub(crate) use self::entry::{Category, EntryView, StoredEntry, Subject};
 pub(crate) use self::note::Note;
 pub(crate) use self::search::HistorySearch;
+pub(crate) use self::segments::{Segment, SegmentLog};
 use self::store::HistoryStore;
 use crate::blocking::run_blocking;
 use crate::events::EventBuffer;
@@ -177,10 +179,7 @@ impl HistoryService {
         search: HistorySearch,
         is_included: impl Fn(&StoredEntry) -> bool + Send + 'static,
     ) -> Vec<StoredEntry> {
-        let permit = Arc::clone(&self.search_permits).acquire_owned().await;
-        let history = Arc::clone(self);
-        run_blocking(move || {
-            let _permit = permit;
+        self.run_search(move |history| {
             let read_entries = history
                 .lock_current_store()
                 .prepare_search(search, is_included);
@@ -189,12 +188,34 @@ impl HistoryService {
         .await
     }
 
-    /// Returns the Unix time from which this server may have omitted changes that `search` asks for.
-    async fn find_first_omission(self: &Arc<Self>, search: HistorySearch) -> Option<u64> {
+    /// Runs `search` on the blocking pool, as one of the [`MAX_CONCURRENT_SEARCHES`].
+    pub(crate) async fn run_search<T: Send + 'static>(
+        self: &Arc<Self>,
+        search: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let permit = Arc::clone(&self.search_permits).acquire_owned().await;
         let history = Arc::clone(self);
         run_blocking(move || {
             let _permit = permit;
+            search(&history)
+        })
+        .await
+    }
+
+    /// Calls `visit` for every matching entry, whatever the search's limit: category by category, and
+    /// in each the newest first. It blocks on the disk.
+    pub(crate) fn visit_entries(&self, search: HistorySearch, visit: impl FnMut(&StoredEntry)) {
+        let (search, visit) = (HistorySearch { limit: 1, ..search }, RefCell::new(visit));
+        let read_entries = self.lock_current_store().prepare_search(search, |entry| {
+            visit.borrow_mut()(entry);
+            false
+        });
+        read_entries();
+    }
+
+    /// Returns the Unix time from which this server may have omitted changes that `search` asks for.
+    async fn find_first_omission(self: &Arc<Self>, search: HistorySearch) -> Option<u64> {
+        self.run_search(move |history| {
             (history.lock_current_store().omissions).find_first_omission(&search)
         })
         .await
@@ -207,13 +228,8 @@ impl HistoryService {
 
     /// Returns the time of the oldest entry of `category`, or else the current time.
     pub(crate) async fn read_start_unix_ms(self: &Arc<Self>, category: Category) -> u64 {
-        let history = Arc::clone(self);
-        let permit = Arc::clone(&self.search_permits).acquire_owned().await;
-        let read = move || {
-            let _permit = permit;
-            history.lock_current_store().read_start_unix_ms(category)
-        };
-        run_blocking(read).await.unwrap_or_else(read_system_unix_ms)
+        let read = self.run_search(move |it| it.lock_current_store().read_start_unix_ms(category));
+        read.await.unwrap_or_else(read_system_unix_ms)
     }
 
     fn lock_current_store(&self) -> MutexGuard<'_, HistoryStore> {

@@ -1,13 +1,11 @@
 //! The versions that rules had at a past time.
 
-use std::cell::RefCell;
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use flooddrop_log::EncodedRule;
 
 use super::{Category, HistorySearch, HistoryService, Subject};
-use crate::blocking::run_blocking;
 use crate::rule_search::Term;
 use crate::view::{EventType, RuleChange};
 
@@ -20,10 +18,7 @@ impl HistoryService {
         terms: Vec<Term>,
         unix_ms: u64,
     ) -> Vec<EncodedRule> {
-        let permit = Arc::clone(&self.search_permits).acquire_owned().await;
-        let history = Arc::clone(self);
-        run_blocking(move || {
-            let _permit = permit;
+        self.run_search(move |history| {
             let (mut updated_ids, mut restored_ids) = (HashSet::new(), HashSet::new());
             history.visit_changes(Category::Operator, [Some(unix_ms), None], |change| {
                 if change.event_type == EventType::Update {
@@ -64,22 +59,18 @@ impl HistoryService {
         &self,
         category: Category,
         [since_unix_ms, until_unix_ms]: [Option<u64>; 2],
-        visit: impl FnMut(&RuleChange),
+        mut visit: impl FnMut(&RuleChange),
     ) {
         let search = HistorySearch {
             category: Some(category),
             since_unix_ms,
             until_unix_ms,
-            limit: 1,
             ..HistorySearch::default()
         };
-        let visit = RefCell::new(visit);
-        let read_entries = self.lock_current_store().prepare_search(search, |entry| {
+        self.visit_entries(search, |entry| {
             if let Subject::Rule(change) = &entry.subject {
-                visit.borrow_mut()(change);
+                visit(change);
             }
-            false
         });
-        read_entries();
     }
 }

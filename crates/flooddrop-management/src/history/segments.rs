@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
+use bytes::Bytes;
 use flooddrop_runtime::record_file::{RecordFile, create_file, read_file};
 
 use super::entry::StoredEntry;
@@ -17,8 +18,8 @@ const MIN_SEGMENT_COUNT: u64 = 4;
 const BLOCK_BYTES: u64 = 4096;
 
 #[derive(Clone)]
-pub(super) struct Segment {
-    pub(super) first_id: u64,
+pub(crate) struct Segment {
+    pub(crate) first_id: u64,
     path: PathBuf,
     byte_count: u64,
 }
@@ -33,7 +34,7 @@ impl Segment {
     }
 
     /// Returns true only if every entry is from before `unix_ms`.
-    pub(super) fn is_older_than(&self, unix_ms: u64) -> bool {
+    pub(crate) fn is_older_than(&self, unix_ms: u64) -> bool {
         /// File systems round modification times down.
         const TIME_RESOLUTION: Duration = Duration::from_secs(2);
         let modified_at = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
@@ -43,18 +44,21 @@ impl Segment {
         elapsed.is_some_and(|elapsed| elapsed + TIME_RESOLUTION < Duration::from_millis(unix_ms))
     }
 
+    /// Returns the valid records, newest first.
+    pub(crate) fn read_records(&self) -> impl Iterator<Item = Bytes> + use<> {
+        let records = read_file(&self.path).unwrap_or_default().records;
+        records.into_iter().rev()
+    }
+
     /// Returns the readable entries, newest first.
     pub(super) fn read_entries(&self) -> impl Iterator<Item = StoredEntry> + use<> {
-        let records = read_file(&self.path).unwrap_or_default().records;
-        records
-            .into_iter()
-            .rev()
+        self.read_records()
             .filter_map(|record| postcard::from_bytes::<StoredEntry>(&record).ok())
             .flat_map(|entry| entry.unpack_entries().into_iter().rev())
     }
 }
 
-pub(super) struct SegmentLog {
+pub(crate) struct SegmentLog {
     directory: PathBuf,
     limit_bytes: u64,
     /// Oldest first.
@@ -66,7 +70,7 @@ pub(super) struct SegmentLog {
 }
 
 impl SegmentLog {
-    pub(super) fn open_directory(directory: &Path, limit_bytes: u64) -> Self {
+    pub(crate) fn open_directory(directory: &Path, limit_bytes: u64) -> Self {
         let entries = fs::read_dir(directory).into_iter().flatten().flatten();
         let mut segments: Vec<_> = entries
             .filter_map(|entry| Segment::from_directory_entry(&entry))
@@ -82,11 +86,11 @@ impl SegmentLog {
     }
 
     /// Returns the segments, newest first.
-    pub(super) fn list_segments(&self) -> Vec<Segment> {
+    pub(crate) fn list_segments(&self) -> Vec<Segment> {
         self.segments.iter().rev().cloned().collect()
     }
 
-    pub(super) fn read_last_id(&self) -> u64 {
+    pub(crate) fn read_last_id(&self) -> u64 {
         self.segments.back().map_or(0, |segment| {
             segment
                 .read_entries()
@@ -96,7 +100,7 @@ impl SegmentLog {
     }
 
     /// Buffers the encoded entry `id`. Follow it with [`Self::flush_file`].
-    pub(super) fn append_record(&mut self, id: u64, record: &[u8]) -> io::Result<()> {
+    pub(crate) fn append_record(&mut self, id: u64, record: &[u8]) -> io::Result<()> {
         let mut file = self
             .file
             .take()
@@ -113,7 +117,7 @@ impl SegmentLog {
         Ok(())
     }
 
-    pub(super) fn flush_file(&mut self) -> io::Result<()> {
+    pub(crate) fn flush_file(&mut self) -> io::Result<()> {
         if let Some(mut file) = self.file.take() {
             file.flush()?;
             self.file = Some(file);
@@ -121,11 +125,11 @@ impl SegmentLog {
         Ok(())
     }
 
-    pub(super) fn has_unsynced_paths(&self) -> bool {
+    pub(crate) fn has_unsynced_paths(&self) -> bool {
         !self.unsynced_paths.is_empty()
     }
 
-    pub(super) fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
+    pub(crate) fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
         std::mem::take(&mut self.unsynced_paths)
     }
 

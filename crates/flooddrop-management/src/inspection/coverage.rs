@@ -28,9 +28,12 @@ pub(crate) struct CoverageReport {
     pub(crate) warnings: Vec<String>,
 }
 
-fn join_names<'a>(names: impl ExactSizeIterator<Item = &'a String>) -> String {
+pub(crate) fn join_names(names: impl ExactSizeIterator<Item = impl ToString>) -> String {
     let omitted_count = names.len().saturating_sub(MAX_LISTED_COUNT);
-    let mut names: Vec<_> = names.take(MAX_LISTED_COUNT).cloned().collect();
+    let mut names: Vec<_> = names
+        .take(MAX_LISTED_COUNT)
+        .map(|it| it.to_string())
+        .collect();
     names.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
     names.join(", ")
 }

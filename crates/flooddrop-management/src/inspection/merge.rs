@@ -8,18 +8,20 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::{HEARTBEAT_INTERVAL, UpdateSender};
-use crate::query::{MAX_CAPTURE_BYTES, Task, Update};
+use crate::query::{Job, MAX_CAPTURE_BYTES, ReportPart, Task, Update};
 
 /// Sends the merged updates of `parts` until each has ended, or a capture is full.
 pub(super) async fn merge_updates(
-    task: &Task,
+    job: &Job,
     parts: Vec<mpsc::Receiver<Update>>,
     sender: &UpdateSender,
 ) -> io::Result<()> {
-    let (mut table, mut remaining_count) = match task {
-        Task::Top(task) => (Some(TopTable::new(&task.dimensions)), usize::MAX),
-        Task::Capture(task) => (None, task.packet_count),
+    let (mut table, mut remaining_count) = match job.get_task() {
+        Some(Task::Top(task)) => (Some(TopTable::new(&task.dimensions)), usize::MAX),
+        Some(Task::Capture(task)) => (None, task.packet_count),
+        None => (None, usize::MAX),
     };
+    let mut report = ReportPart::default();
     let (mut remaining_bytes, mut has_part_started) = (MAX_CAPTURE_BYTES, vec![false; parts.len()]);
     let mut updates = stream::select_all(parts.into_iter().enumerate().map(|(index, mut part)| {
         stream::poll_fn(move |context| part.poll_recv(context)).map(move |update| (index, update))
@@ -36,6 +38,8 @@ pub(super) async fn merge_updates(
                 has_part_started[index] |= update.has_started;
                 if let Some(table) = &mut table {
                     table.merge_part(update.top);
+                } else if let Job::Report(_) = job {
+                    report.merge_part(update.report);
                 } else if !has_started && has_part_started.iter().all(|it| *it) {
                     (has_started, is_due) = (true, true);
                 }
@@ -56,9 +60,11 @@ pub(super) async fn merge_updates(
         }
     }
     drop(updates);
-    if let (Some(table), Task::Top(task)) = (table, task) {
+    if let (Some(table), Some(Task::Top(task))) = (table, job.get_task()) {
         pending.top = table.into_part(task.limit);
     }
+    report.truncate_tables();
+    pending.report = report;
     (pending.has_started, pending.is_last) = (true, true);
     sender.send_update(pending).await
 }

@@ -1,12 +1,13 @@
-//! `top` and captures, on one server or on a tree of them.
+//! `top`, captures and reports, on one server or on a tree of them.
 //!
 //! The asking agent connects to one server of each site, which connects to the site's others. Each
-//! server opens a tap and sends [`Update`]s, and each level merges those of the level below.
+//! server opens a tap or reads its records, and sends [`Update`]s, and each level merges those of the level below.
 //! Dropping the receiver of the updates closes every connection and tap beneath it.
 
 mod coverage;
 mod merge;
 mod peers;
+mod report;
 mod server;
 
 use std::io;
@@ -18,10 +19,11 @@ use flooddrop_runtime::AgentContext;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-pub(crate) use self::coverage::CoverageReport;
+pub(crate) use self::coverage::{CoverageReport, join_names};
 pub(crate) use self::peers::SiteServers;
 use crate::history::HistoryService;
-use crate::query::{Failure, Inspection, InspectionRequest, Update, encode_frame};
+use crate::query::{Failure, InspectionRequest, Job, Update, encode_frame};
+use crate::report::ReportSource;
 
 /// A server sends an update at least this often. It is above the default duration of `top`, which
 /// then takes one frame per connection.
@@ -34,6 +36,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Inspector {
     pub(crate) context: Arc<AgentContext>,
     pub(crate) history: Arc<HistoryService>,
+    pub(crate) reports: ReportSource,
 }
 
 struct UpdateSender(mpsc::Sender<Update>);
@@ -71,20 +74,29 @@ fn build_failure_update(failure: Failure) -> Update {
 }
 
 impl Inspector {
+    /// Runs `job` on this server alone.
+    fn start_job(&self, job: Job) -> mpsc::Receiver<Update> {
+        match job {
+            Job::Inspection(inspection) => self.inspect_server(*inspection),
+            Job::Report(task) => self.start_report(task),
+        }
+    }
+
     /// Answers a peer's `request` on its `connection`.
     pub(crate) async fn serve_request(
         &self,
         request: InspectionRequest,
         mut connection: Connection,
     ) -> io::Result<()> {
-        let inspection: Inspection = request.inspection;
-        inspection.validate().map_err(io::Error::other)?;
-        if let Some(note) = inspection.build_note() {
-            tracing::info!(peer = %connection.peer, "a peer {}", note.message);
+        if let Job::Inspection(inspection) = &request.job {
+            inspection.validate().map_err(io::Error::other)?;
+            if let Some(note) = inspection.build_note() {
+                tracing::info!(peer = %connection.peer, "a peer {}", note.message);
+            }
         }
         let mut updates = match request.site_servers {
-            Some(servers) => self.inspect_own_site(inspection, servers),
-            None => self.inspect_server(inspection),
+            Some(servers) => self.inspect_own_site(request.job, servers),
+            None => self.start_job(request.job),
         };
         loop {
             let update = tokio::select! {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::merge::merge_updates;
 use super::{Inspector, UpdateSender, build_failure_update, spawn_producer};
 use crate::query::{
-    Failure, HEDGE_DELAY, Inspection, InspectionRequest, MAX_ATTEMPTS, MIN_DURATION, NamedServer,
+    Failure, HEDGE_DELAY, InspectionRequest, Job, MAX_ATTEMPTS, MIN_DURATION, NamedServer,
     PeerQuery, Task, Update, decode_frame, encode_query,
 };
 
@@ -117,10 +117,12 @@ impl PeerRequest {
 
     fn encode_request(&self, connect_duration: Duration) -> Vec<u8> {
         let mut request = self.request.clone();
-        if let Some(answer_time) = self.answer_time {
+        if let (Some(answer_time), Job::Inspection(inspection)) =
+            (self.answer_time, &mut request.job)
+        {
             // Connecting takes two round trips, and the answer one more.
             let available = (answer_time - Instant::now()).saturating_sub(connect_duration / 2);
-            let duration = &mut request.inspection.duration;
+            let duration = &mut inspection.duration;
             *duration = available.clamp((*duration / 2).max(MIN_DURATION), *duration);
         }
         encode_query(&PeerQuery::Inspect(Box::new(request)))
@@ -174,30 +176,34 @@ impl PeerRequest {
 }
 
 impl Inspector {
-    /// Runs `inspection` on every server of `sites`.
+    /// Runs `job` on every server of `sites`.
     pub(crate) fn inspect_sites(
         &self,
-        inspection: Inspection,
+        job: impl Into<Job>,
         sites: Vec<SiteServers>,
     ) -> mpsc::Receiver<Update> {
-        let is_fleet_top = sites.len() > 1 && matches!(inspection.task, Task::Top(_));
-        let answer_time =
-            is_fleet_top.then(|| Instant::now() + inspection.duration + FLEET_ALLOWANCE);
-        let connect_deadline = ConnectDeadline::new(if is_fleet_top {
+        let job = job.into();
+        let answer_time = match &job {
+            Job::Inspection(it) if sites.len() > 1 && matches!(it.task, Task::Top(_)) => {
+                Some(Instant::now() + it.duration + FLEET_ALLOWANCE)
+            }
+            _ => None,
+        };
+        let connect_deadline = ConnectDeadline::new(if answer_time.is_some() {
             FLEET_CONNECT_TIMEOUT
         } else {
             CONNECT_TIMEOUT
         });
         let start_site = |SiteServers { name, servers }| {
             if name == self.context.config.site_name {
-                return self.inspect_own_site(inspection.clone(), servers);
+                return self.inspect_own_site(job.clone(), servers);
             }
             let candidates = servers.sample(&mut rand::rng(), MAX_ATTEMPTS);
             let request = PeerRequest {
                 network: self.context.network.clone(),
                 candidates: candidates.map(|server| server.endpoint).collect(),
                 request: InspectionRequest {
-                    inspection: inspection.clone(),
+                    job: job.clone(),
                     site_servers: Some(servers),
                 },
                 connect_deadline: connect_deadline.clone(),
@@ -207,15 +213,13 @@ impl Inspector {
             request.start_request()
         };
         let parts = sites.into_iter().map(start_site).collect();
-        spawn_producer(
-            |sender| async move { merge_updates(&inspection.task, parts, &sender).await },
-        )
+        spawn_producer(|sender| async move { merge_updates(&job, parts, &sender).await })
     }
 
-    /// Runs `inspection` on `servers`, and on the live ones that the asker's directory lacks.
+    /// Runs `job` on `servers`, and on the live ones that the asker's directory lacks.
     pub(super) fn inspect_own_site(
         &self,
-        inspection: Inspection,
+        job: Job,
         mut servers: Vec<NamedServer>,
     ) -> mpsc::Receiver<Update> {
         let inspector = self.clone();
@@ -249,7 +253,7 @@ impl Inspector {
                     network: context.network.clone(),
                     candidates: vec![endpoint],
                     request: InspectionRequest {
-                        inspection: inspection.clone(),
+                        job: job.clone(),
                         site_servers: None,
                     },
                     connect_deadline: [&absent_deadline, &live_deadline][usize::from(is_live)]
@@ -260,8 +264,8 @@ impl Inspector {
                 request.start_request()
             };
             let mut parts: Vec<_> = servers.into_iter().map(start_server).collect();
-            parts.push(inspector.inspect_server(inspection.clone()));
-            merge_updates(&inspection.task, parts, &sender).await
+            parts.push(inspector.start_job(job.clone()));
+            merge_updates(&job, parts, &sender).await
         })
     }
 }

@@ -1,4 +1,4 @@
-//! The messages of `top` and of captures. One request is answered by a series of [`Update`]s.
+//! The messages of `top`, captures and reports. One request is answered by a series of [`Update`]s.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use flooddrop_core::{Author, Endpoint, Match, ValueError};
 use flooddrop_inspect::top::{Dimension, TopRows};
 use serde::{Deserialize, Serialize};
 
+use super::report::{ReportPart, ReportTask};
 use crate::confinement::Confinement;
 use crate::history::Note;
 
@@ -122,9 +123,32 @@ pub(crate) struct NamedServer {
     pub(crate) name: String,
 }
 
+/// What a tree of servers works on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Job {
+    Inspection(Box<Inspection>),
+    Report(ReportTask),
+}
+
+impl Job {
+    /// Returns the task, unless the job is a report.
+    pub(crate) fn get_task(&self) -> Option<&Task> {
+        match self {
+            Self::Inspection(inspection) => Some(&inspection.task),
+            Self::Report(_) => None,
+        }
+    }
+}
+
+impl From<Inspection> for Job {
+    fn from(inspection: Inspection) -> Self {
+        Self::Inspection(Box::new(inspection))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct InspectionRequest {
-    pub(crate) inspection: Inspection,
+    pub(crate) job: Job,
     /// If present, the receiver answers for these servers of its site, and for the site's other live
     /// ones. Otherwise it answers for itself.
     pub(crate) site_servers: Option<Vec<NamedServer>>,
@@ -155,7 +179,7 @@ impl Failure {
 /// What an answer covers and lacks.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Coverage {
-    /// The servers that have opened a tap.
+    /// The servers that have opened a tap, or have sent their part of a report.
     pub(crate) server_count: u64,
     /// Those of them that had neither a data plane nor an exporter at the end.
     pub(crate) sourceless_count: u64,
@@ -204,6 +228,8 @@ pub(crate) struct Update {
     pub(crate) packets: Vec<CapturedPacket>,
     /// Only the last update of `top` has rows.
     pub(crate) top: TopRows,
+    /// Only the last update of a report has a part.
+    pub(crate) report: ReportPart,
     /// Whether each of a capture's servers has opened its tap by now, or has failed.
     pub(crate) has_started: bool,
     pub(crate) is_last: bool,

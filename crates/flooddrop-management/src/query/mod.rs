@@ -4,13 +4,14 @@ mod attack_sync;
 mod client;
 mod inspection;
 mod protocol;
+mod report;
 
 pub(crate) use self::attack_sync::{
     Announcement, AttackKey, AttackState, Delivery, SyncReply, SyncRequest,
 };
 pub(crate) use self::client::{HEDGE_DELAY, MAX_ATTEMPTS, QUERY_TIMEOUT, QueryClient};
 pub(crate) use self::inspection::{
-    CaptureTask, CapturedPacket, Coverage, Failure, Inspection, InspectionRequest,
+    CaptureTask, CapturedPacket, Coverage, Failure, Inspection, InspectionRequest, Job,
     MAX_CAPTURE_BYTES, MIN_DURATION, NamedServer, Task, TopTask, Update,
 };
 pub(crate) use self::protocol::{
@@ -18,3 +19,4 @@ pub(crate) use self::protocol::{
     ReplicaReport, ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame,
     encode_query,
 };
+pub(crate) use self::report::{AttackSummary, PROFILE_LENGTH, ReportPart, ReportTask, RuleTotals};

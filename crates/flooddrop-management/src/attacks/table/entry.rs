@@ -277,8 +277,11 @@ impl TrackedAttack {
         if !self.record.matches.is_empty() {
             measured.evidence = std::mem::take(&mut self.record.evidence);
         }
+        let mut timeline = std::mem::take(&mut self.record.progress.timeline);
         self.record = measured;
         self.merge_state(&known);
+        timeline.record_totals(self.record.duration_ms, self.record.get_packet_totals());
+        self.record.progress.timeline = timeline;
         let is_update_due = self
             .announcement
             .is_some_and(|last| last.is_outdated(self.announced_victim, &self.record));

@@ -4,11 +4,11 @@
 //! restarted has its own. Servers exchange [`AttackState`]s, and the ID of the oldest observation wins.
 //! Among observations of about the same age, an announced ID wins, and a provisional one loses.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use flooddrop_core::{Prefix, convert_to_millis};
-use flooddrop_detect::AttackEventKind;
+use flooddrop_detect::{AttackEventKind, AttackStatus};
 
 use super::entry::{
     AttackDetection, AttackStep, LATE_DETECTION_AGE, PEER_STATE_TIMEOUT, PeerState, TrackedAttack,
@@ -75,6 +75,15 @@ impl AttackRecordTable {
             })
             .map(|entry| entry.record.clone())
             .collect()
+    }
+
+    /// Returns the victims of the attacks that this server's detector has.
+    pub(crate) fn list_victims(&self) -> BTreeSet<Prefix> {
+        let is_flood = |entry: &&TrackedAttack| {
+            entry.detection.is_some() && entry.record.status != AttackStatus::RuleHeld
+        };
+        let entries = self.entries.iter().filter(is_flood);
+        entries.map(|entry| entry.record.victim).collect()
     }
 
     fn is_active_at_peer(&self, now: Instant, entry: &TrackedAttack) -> bool {
