@@ -169,7 +169,7 @@ impl LogState {
         difference
     }
 
-    fn needs_update(&self, rule: &Rule, spec: &RuleSpec) -> bool {
+    pub(crate) fn needs_update(&self, rule: &Rule, spec: &RuleSpec) -> bool {
         let changes_expiry = match rule.expires_at_unix_ms.zip(spec.ttl) {
             Some((expiry_ms, ttl)) => {
                 self.is_renewal_due(rule, ttl) || expiry_ms > self.compute_expiry_ms(ttl)

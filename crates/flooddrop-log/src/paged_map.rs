@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 
 const KEYS_PER_PAGE: u64 = u64::BITS as u64;
+/// An insertion that must move slots reserves a sixteenth as many, which is too few for a compaction.
+const GREATER_SLOTS_PER_RESERVED_PAGE: usize = 16 * u64::BITS as usize;
 
 /// The keys that share `key / KEYS_PER_PAGE`.
 #[derive(Clone, Debug)]
@@ -31,7 +33,8 @@ const fn get_bit(key: u64) -> u64 {
 }
 
 /// Two flat arrays, so that a lookup follows no pointer; see `journal/rule-table.md`. Inserting a
-/// new key takes time in proportion to the number of greater keys.
+/// new key takes time in proportion to the number of greater keys, unless keys are inserted in
+/// ascending runs, as the reserved IDs of a long list are.
 #[derive(Clone, Debug)]
 pub(crate) struct PagedMap<Value> {
     /// Ordered by number.
@@ -97,12 +100,47 @@ impl<Value> PagedMap<Value> {
 
     pub(crate) fn insert(&mut self, key: u64, value: Value) -> Option<Value> {
         let index = self.find_slot(key).unwrap_or_else(|index| {
-            self.insert_slot(key, index);
-            index
+            let page_count = (self.slots.len() - index) / GREATER_SLOTS_PER_RESERVED_PAGE;
+            if page_count == 0 {
+                self.insert_slot(key, index);
+                return index;
+            }
+            self.reserve_pages(key, page_count);
+            self.find_slot(key).unwrap_or(index)
         });
         let previous = self.slots[index].replace(value);
         self.length += usize::from(previous.is_none());
         previous
+    }
+
+    /// Gives a slot to every key of `page_count` pages, from that of `first_key` on.
+    fn reserve_pages(&mut self, first_key: u64, page_count: usize) {
+        let (Ok(page_index) | Err(page_index)) = self.find_page(first_key);
+        let mut pages = self.pages.split_off(page_index).into_iter().peekable();
+        let slot_index = (pages.peek()).map_or(self.slots.len(), |page| page.first_slot_index);
+        let mut slots = self.slots.split_off(slot_index).into_iter();
+        for number in (first_key / KEYS_PER_PAGE..=u64::MAX / KEYS_PER_PAGE).take(page_count) {
+            let previous = pages.next_if(|page| page.number == number);
+            let occupancy = previous.map_or(0, |page| page.occupancy);
+            self.pages.push(Page {
+                number,
+                occupancy: u64::MAX,
+                first_slot_index: self.slots.len(),
+            });
+            let take_slot =
+                |key| (occupancy & get_bit(key) != 0).then(|| slots.next().flatten())?;
+            self.slots.extend((0..KEYS_PER_PAGE).map(take_slot));
+        }
+        let mut first_slot_index = self.slots.len();
+        for page in pages {
+            let slot_count = page.occupancy.count_ones() as usize;
+            self.pages.push(Page {
+                first_slot_index,
+                ..page
+            });
+            first_slot_index += slot_count;
+        }
+        self.slots.extend(slots);
     }
 
     fn insert_slot(&mut self, key: u64, slot_index: usize) {
@@ -171,6 +209,19 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn keys_below_many_others_are_inserted_in_order() {
+        let (mut map, mut expected) = (PagedMap::default(), BTreeMap::new());
+        let sparse_keys = (0..9000).step_by(7);
+        for key in (10_000..15_000).chain(sparse_keys).chain(0..9500) {
+            assert_eq!(map.insert(key, key), expected.insert(key, key));
+            let removed_key = key * 31 % 40_000;
+            assert_eq!(map.remove(removed_key), expected.remove(&removed_key));
+        }
+        assert!(map.iter_range(0..=u64::MAX).eq(expected.values()));
+        assert!(expected.keys().all(|key| map.get(*key) == Some(key)));
+    }
 
     #[test]
     fn random_operations_agree_with_a_btree_map() {

@@ -24,6 +24,9 @@ pub enum Effect {
     TokenCreated([u8; 16]),
     /// An import with feeds created this many rules.
     Imported(usize),
+    /// A later command answers the request, in [`crate::AppliedCommand::deferred_replies`]. No
+    /// client receives this.
+    Pending,
 }
 
 /// The result of a saved operation.
@@ -109,3 +112,7 @@ impl From<crate::FormatError> for Refusal {
 
 /// The log's answer to an operation.
 pub type Reply = Result<Outcome, Refusal>;
+
+pub(crate) fn is_pending(reply: &Reply) -> bool {
+    matches!(reply, Ok(outcome) if outcome.effect == Effect::Pending)
+}

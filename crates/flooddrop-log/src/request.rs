@@ -102,7 +102,12 @@ impl RuleSpec {
 
     /// Validates each of `specs`, and names the index of the first invalid one.
     pub(crate) fn validate_all(specs: &[Self]) -> Result<(), Refusal> {
-        specs.iter().enumerate().try_for_each(|(index, spec)| {
+        Self::validate_from(0, specs)
+    }
+
+    /// Like [`Self::validate_all`], for the part of a list that starts at `first_index`.
+    pub(crate) fn validate_from(first_index: usize, specs: &[Self]) -> Result<(), Refusal> {
+        (first_index..).zip(specs).try_for_each(|(index, spec)| {
             spec.validate().map_err(|refusal| {
                 refusal
                     .kind
@@ -335,11 +340,13 @@ pub enum Operation {
     },
     /// Changes the fleet's directory or its invitations.
     Directory(Box<DirectoryOperation>),
+    /// Lets the long lists and the overdue expiries write this many changes. The leader issues it.
+    ContinueLists(usize),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 21;
+    pub(crate) const VARIANT_COUNT: u32 = 22;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -376,7 +383,9 @@ impl Operation {
             {
                 return refuse_feature(feature, FeatureLevel::V4);
             }
-            Self::UploadPart(_) | Self::CommitUpload { .. } if level < FeatureLevel::V4 => {
+            Self::UploadPart(_) | Self::CommitUpload { .. } | Self::ContinueLists(_)
+                if level < FeatureLevel::V4 =>
+            {
                 return refuse_feature("an import in parts", FeatureLevel::V4);
             }
             Self::SetPolicy { policy, .. }

@@ -35,6 +35,19 @@ impl SiteSizes {
     }
 }
 
+/// A long list that is saved, and whose changes are being written.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnfinishedList {
+    /// The ID of the request.
+    pub id: u64,
+    /// The feeds that it changes.
+    pub feeds: BTreeSet<Arc<str>>,
+    /// Whether it changes an allowlist entry.
+    pub changes_allowlist: bool,
+    /// The number of its changes.
+    pub change_count: usize,
+}
+
 /// A change to one of the settings that feature level 2 or a later one added.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Setting {
@@ -60,12 +73,22 @@ pub enum Setting {
     PartsReleased(Arc<[PartId]>),
     /// The directory changed. Needs feature level 4.
     Directory(Arc<DirectoryChange>),
+    /// The changes of this list follow, between those of other writes. Needs feature level 4.
+    ListStarted(Arc<UnfinishedList>),
+    /// The list with this ID is complete. Needs feature level 4.
+    ListFinished(u64),
 }
 
 impl Setting {
-    /// Returns whether the change only prepares an import, so that history omits it.
+    /// Returns whether the change only prepares or delimits an import, so that history omits it.
     pub const fn is_upload(&self) -> bool {
-        matches!(self, Self::PartUploaded(_) | Self::PartsReleased(_))
+        matches!(
+            self,
+            Self::PartUploaded(_)
+                | Self::PartsReleased(_)
+                | Self::ListStarted(_)
+                | Self::ListFinished(_)
+        )
     }
 }
 
@@ -115,6 +138,14 @@ impl fmt::Display for Setting {
                     ids.len()
                 )
             }
+            Self::ListStarted(list) => {
+                write!(
+                    formatter,
+                    "a list of {} changes was saved",
+                    list.change_count
+                )
+            }
+            Self::ListFinished(_) => formatter.write_str("the changes of a list were written"),
             Self::EpochEnded(tail) => write!(
                 formatter,
                 "the recovery kept the changes up to revision {}",
@@ -175,6 +206,7 @@ pub(crate) struct Level4Settings {
     pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
     pub(crate) uploaded_rules: Arc<BTreeMap<PartId, UploadedRules>>,
     pub(crate) directory: Option<Arc<Directory>>,
+    pub(crate) unfinished_lists: Vec<Arc<UnfinishedList>>,
 }
 
 /// The named tokens by name.
@@ -229,6 +261,8 @@ impl ExtendedSettings {
             Setting::Directory(change) => {
                 Arc::make_mut(self.level_4.directory.get_or_insert_default()).apply_change(change);
             }
+            Setting::ListStarted(list) => self.level_4.unfinished_lists.push(Arc::clone(list)),
+            Setting::ListFinished(id) => self.level_4.unfinished_lists.retain(|it| it.id != *id),
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);
                 Arc::make_mut(&mut self.level_3.token_epochs).remove(name);

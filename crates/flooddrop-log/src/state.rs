@@ -18,7 +18,7 @@ use crate::request::upload::{PartId, UploadedRules};
 use crate::settings::Settings;
 use crate::{
     AppliedChange, Blackhole, Change, Cursor, Directory, EncodedRule, RuleTable, SiteSizes,
-    Suppression, TokenTable, TokenVerifier,
+    Suppression, TokenTable, TokenVerifier, UnfinishedList,
 };
 
 /// Few enough that what they access stays in the level 1 cache.
@@ -107,6 +107,11 @@ impl LogState {
 
     pub(crate) fn uploaded_rules(&self) -> &BTreeMap<PartId, UploadedRules> {
         &self.settings.extended.level_4.uploaded_rules
+    }
+
+    /// Returns the long lists of which [`Self::rules`] has only a part so far.
+    pub fn unfinished_lists(&self) -> &[Arc<UnfinishedList>] {
+        &self.settings.extended.level_4.unfinished_lists
     }
 
     /// Returns the named tokens. [`crate::find_token`] looks up a bearer token in them.

@@ -114,6 +114,10 @@ impl RuleFilter {
         }
         let listing = self.fetch_rules(session)?;
         ensure!(!is_held_back(&listing), HELD_BACK_MESSAGE);
+        ensure!(
+            !listing.other_keys.contains_key("has_unfinished_list"),
+            "this server lost the log while a long list was written, and has only a part of that; ask another server"
+        );
         Ok(listing.items)
     }
 }

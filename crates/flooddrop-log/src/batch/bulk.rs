@@ -62,10 +62,10 @@ pub(crate) struct WriteContext {
 /// Consecutive changes, which take one revision each.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum BulkChange {
-    /// Creates the uploaded rules at these indexes, with consecutive IDs.
+    /// Creates the uploaded rules at these indexes, with the IDs `numbers`.
     Create {
         context: WriteContext,
-        first_number: u64,
+        numbers: NumberSet,
         parts: Vec<(PartId, NumberSet)>,
     },
     /// Writes the next version of these rules, with the same action and match.
@@ -123,13 +123,17 @@ impl LogState {
         match bulk {
             BulkChange::Create {
                 context,
-                first_number,
+                numbers,
                 parts,
             } => {
-                let mut rules = Vec::new();
+                let (mut rules, mut numbers) = (Vec::new(), numbers.iter());
                 for (id, indexes) in parts {
-                    let number = first_number.wrapping_add(rules.len() as u64);
-                    rules.append(&mut self.build_uploaded_rules(id, indexes, number, context));
+                    rules.append(&mut self.build_uploaded_rules(
+                        id,
+                        indexes,
+                        &mut numbers,
+                        context,
+                    ));
                 }
                 self.apply_changes(rules.into_iter().map(Change::Create), applied);
             }
@@ -177,7 +181,7 @@ impl LogState {
         &self,
         id: &PartId,
         indexes: &NumberSet,
-        first_number: u64,
+        numbers: impl Iterator<Item = u64>,
         context: &WriteContext,
     ) -> Vec<EncodedRule> {
         let part = self.uploaded_rules().get(id);
@@ -189,15 +193,15 @@ impl LogState {
             .map_while(|index| entries.get(usize::try_from(index).ok()?));
         let mut last_tail: Option<(&RuleTerms, Vec<u8>)> = None;
         EncodedRule::encode_together(
-            selected.zip(0..),
-            |bytes, ((action_and_match, terms), offset)| {
+            selected.zip(numbers),
+            |bytes, ((action_and_match, terms), number)| {
                 last_tail.take_if(|(last_terms, _)| *last_terms != terms);
                 let (_, tail) = last_tail.get_or_insert_with(|| {
                     let template = build_spec(Action::Drop, Match::default(), terms);
                     let rule = self.build_operator_rule(RuleId::Global(0), &template, context);
                     (terms, EncodedRule::encode_tail(&rule))
                 });
-                let id = RuleId::Global(first_number.wrapping_add(offset));
+                let id = RuleId::Global(number);
                 append_value(bytes, &(id, 1_u32, Origin::Operator));
                 bytes.extend_from_slice(action_and_match);
                 bytes.extend_from_slice(tail);
@@ -262,7 +266,7 @@ pub(crate) fn compact_last_entry(entries: &mut Vec<BatchEntry>, number: u64, ite
     let bulk = match *item {
         BulkItem::Create(context, id, index) => BulkChange::Create {
             context: context.clone(),
-            first_number: number,
+            numbers: NumberSet::from_number(number),
             parts: vec![(id, NumberSet::from_number(index))],
         },
         BulkItem::Update(context, spec) => BulkChange::Update {
@@ -279,10 +283,17 @@ impl BulkChange {
     /// Appends the change of the rule `number` if it fits, and returns whether it did.
     fn extend(&mut self, number: u64, item: &BulkItem) -> bool {
         match (self, item) {
-            // Any other creation would be an entry between the two, so the IDs are consecutive.
-            (Self::Create { context, parts, .. }, BulkItem::Create(other, id, index))
-                if context == *other =>
-            {
+            (
+                Self::Create {
+                    context,
+                    numbers,
+                    parts,
+                },
+                BulkItem::Create(other, id, index),
+            ) => {
+                if context != *other || !numbers.push_number(number) {
+                    return false;
+                }
                 let last_part = parts.last_mut().filter(|(last_id, _)| last_id == id);
                 if !last_part.is_some_and(|(_, indexes)| indexes.push_number(*index)) {
                     parts.push((*id, NumberSet::from_number(*index)));

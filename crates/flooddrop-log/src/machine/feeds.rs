@@ -1,10 +1,10 @@
 //! The index of rules by feed, which makes an operation cost as much as its own feed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use flooddrop_core::{Action, Author, Match, Rule};
+use flooddrop_core::{Action, Author, Match, Rule, RuleId};
 
 use super::StateMachine;
 use crate::{
@@ -30,13 +30,36 @@ pub(super) fn build_control_specs(control_allowlist: &[Match]) -> Vec<RuleSpec> 
     control_allowlist.iter().map(build_spec).collect()
 }
 
-/// How many feed rules have each hash of a feed, an action and a match.
+/// The numbers of the feeds' rules, by the hash of their feed, action and match.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct FeedKeys(foldhash::HashMap<u64, u32>);
+pub(super) struct FeedKeys {
+    numbers: foldhash::HashMap<u64, u64>,
+    /// The rules whose hash was taken when they were inserted.
+    collisions: BTreeSet<(u64, u64)>,
+}
+
+impl FeedKeys {
+    fn insert(&mut self, key: u64, number: u64) {
+        if *self.numbers.entry(key).or_insert(number) != number {
+            self.collisions.insert((key, number));
+        }
+    }
+
+    fn remove(&mut self, key: u64, number: u64) {
+        if !self.collisions.remove(&(key, number)) {
+            self.numbers.remove(&key);
+        }
+    }
+
+    fn iter_numbers(&self, key: u64) -> impl Iterator<Item = u64> {
+        let collisions = self.collisions.range((key, 0)..=(key, u64::MAX));
+        (self.numbers.get(&key).copied().into_iter()).chain(collisions.map(|(_, number)| *number))
+    }
+}
 
 impl Hash for FeedKeys {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.len().hash(hasher);
+        self.numbers.len().hash(hasher);
     }
 }
 
@@ -52,14 +75,30 @@ impl StateMachine {
                 .or_default()
                 .insert(rule.id);
             let key = hash_feed_entry(name, rule.action, &rule.matcher);
-            *self.feed_keys.0.entry(key).or_default() += 1;
+            self.feed_keys.insert(key, rule.id.number());
         }
     }
 
     /// Returns whether the feed has a rule with the action and match of `spec`, or their hash.
     pub(super) fn may_have_feed_entry(&self, name: &str, spec: &RuleSpec) -> bool {
         let key = hash_feed_entry(name, spec.action, &spec.matcher);
-        self.feed_keys.0.contains_key(&key)
+        self.feed_keys.iter_numbers(key).next().is_some()
+    }
+
+    /// Returns the feed's rule with the action and match of `spec`, and its encoded length.
+    pub(super) fn find_feed_rule(&self, name: &str, spec: &RuleSpec) -> Option<(Rule, usize)> {
+        let key = hash_feed_entry(name, spec.action, &spec.matcher);
+        self.feed_keys.iter_numbers(key).find_map(|number| {
+            let encoded = self.state.rules().get(RuleId::Global(number))?;
+            let rule = encoded.decode();
+            let entry = (rule.feed.as_deref(), rule.action, &rule.matcher);
+            (entry == (Some(name), spec.action, &spec.matcher))
+                .then(|| (rule, encoded.count_bytes()))
+        })
+    }
+
+    pub(super) fn count_feed_rules(&self, name: &str) -> usize {
+        self.feeds.get(name).map_or(0, BTreeSet::len)
     }
 
     pub(super) fn unindex_feed_rule(&mut self, rule: &Rule) {
@@ -67,9 +106,7 @@ impl StateMachine {
             return;
         };
         let key = hash_feed_entry(name, rule.action, &rule.matcher);
-        if let Some(count @ 2..) = self.feed_keys.0.remove(&key) {
-            self.feed_keys.0.insert(key, count - 1);
-        }
+        self.feed_keys.remove(key, rule.id.number());
         if let Some(ids) = self.feeds.get_mut(name)
             && ids.remove(&rule.id)
             && ids.is_empty()
@@ -108,11 +145,7 @@ impl StateMachine {
             lists.push((Some(name), specs, difference.added));
         }
         let added: Vec<_> = lists.iter().flat_map(|(_, _, added)| added).collect();
-        let specs = added.iter().map(|spec| **spec);
-        let actions = specs.clone().map(|spec| spec.action);
-        self.counts
-            .check_operator_rules(self.state.policy(), actions, None)?;
-        self.check_rule_usage(specs, None, author)?;
+        self.check_new_rules(added.iter().map(|spec| **spec), author)?;
         let mut first_rule = None;
         for (feed, list, added) in &lists {
             first_rule =

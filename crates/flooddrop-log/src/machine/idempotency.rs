@@ -14,14 +14,20 @@ const KEY_RETENTION_MS: u64 = 24 * 3_600_000;
 /// The most keys, and separately the most replies to operations of batches.
 const MAX_KEYS: usize = 500_000;
 
-fn refuse_reused_key() -> Refusal {
+pub(super) fn refuse_reused_key() -> Refusal {
     RefusalKind::IdempotencyConflict
         .with_message("the Idempotency-Key was already used for a different request")
 }
 
+/// Refusals are kept too: an earlier attempt may still be queued in another agent. After a stale
+/// one, the agent checks the request again, and submits it with the same key.
+fn is_final(reply: &Reply) -> bool {
+    !matches!(reply, Err(refusal) if refusal.kind == RefusalKind::Stale)
+}
+
 impl StateMachine {
     /// Returns the fingerprint to store, and that which feature level 2 stored for the same request.
-    fn compute_fingerprints(
+    pub(super) fn compute_fingerprints(
         &self,
         operation: &Operation,
         preconditions: &Preconditions,
@@ -71,22 +77,30 @@ impl StateMachine {
                 reply
             };
         }
+        if self.has_list_key(key) {
+            return Err(refuse_reused_key());
+        }
         if batch_time_ms.is_some_and(|time_ms| self.batch_replies.has_evicted_since(time_ms)) {
             return Err(RefusalKind::Unavailable.with_message(
                 "the log has seen this batch, but no longer has its results; the operation may or may not have been saved",
             ));
         }
         let reply = self.execute_operation(operation, preconditions, submission);
-        // Refusals are kept too: an earlier attempt may still be queued in another agent. After a
-        // stale one, the agent checks the request again, and submits it with the same key.
-        if !matches!(&reply, Err(refusal) if refusal.kind == RefusalKind::Stale) {
-            let cache = match preconditions.batch {
-                Some(_) => &mut self.batch_replies,
-                None => &mut self.replies_by_idempotency_key,
-            };
-            cache.insert(key, fingerprints[0], time_ms, reply.clone());
+        match preconditions.batch {
+            Some(_) if is_final(&reply) => {
+                (self.batch_replies).insert(key, fingerprints[0], time_ms, reply.clone());
+            }
+            _ => self.store_first_reply(key, fingerprints[0], &reply),
         }
         reply
+    }
+
+    /// Stores `reply` under the idempotency key `key`, unless that has one.
+    pub(super) fn store_first_reply(&mut self, key: u64, fingerprint: u64, reply: &Reply) {
+        if is_final(reply) && !self.has_idempotency_key(key) {
+            let time_ms = self.state.time_ms();
+            (self.replies_by_idempotency_key).insert(key, fingerprint, time_ms, reply.clone());
+        }
     }
 
     pub(super) fn evict_idempotency_keys(&mut self) {

@@ -8,6 +8,7 @@ mod derived_rules;
 mod directory;
 mod feeds;
 mod idempotency;
+mod list_jobs;
 mod lost_changes;
 mod operator;
 mod proposal;
@@ -30,6 +31,8 @@ pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
 use self::directory::EnrollmentState;
 pub use self::feeds::check_feed_name;
+use self::list_jobs::ListJob;
+pub(crate) use self::list_jobs::MAX_STEP_CHANGES;
 pub(crate) use self::lost_changes::AbandonedChanges;
 pub use self::lost_changes::{RenewalReport, RenewalSource};
 pub use self::operator::MAX_SUPPRESSIONS;
@@ -41,6 +44,7 @@ use self::upload::{PartLocations, UploadedParts};
 use crate::attestation::Attestation;
 use crate::batch::BatchEntry;
 use crate::batch::bulk::{BulkItem, build_end, compact_last_entry};
+use crate::reply::is_pending;
 use crate::{
     AppliedChange, Change, Command, Effect, EpochTail, Genesis, LogState, Operation, Outcome,
     Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
@@ -52,6 +56,8 @@ const MAX_SUBMISSION_AGE_MS: u64 = 20_000;
 const MAX_CACHED_REPLIES: usize = 1_000_000;
 /// Bounds the reply caches by bytes too.
 const MAX_REFUSAL_BYTES: usize = 320;
+/// More rules are due in a command only when a long list expires. The others then wait for steps.
+const MAX_EXPIRIES_PER_COMMAND: usize = 512;
 
 /// What a command did.
 #[derive(Debug)]
@@ -62,6 +68,8 @@ pub struct AppliedCommand {
     pub changes: Vec<Change>,
     /// The reply to each submission, in order.
     pub replies: Vec<Reply>,
+    /// The replies to submissions that got [`Effect::Pending`], now or in an earlier command.
+    pub deferred_replies: Vec<(Submission, Reply)>,
 }
 
 /// The log's state, and what only replicas need to decide on operations.
@@ -80,6 +88,9 @@ pub struct StateMachine {
     epoch_tail: EpochTail,
     uploaded_parts: UploadedParts,
     enrollment: EnrollmentState,
+    list_jobs: Vec<ListJob>,
+    /// The last of `expiries` that waits for a job.
+    expiry_cursor: Option<(u64, RuleId)>,
     /// Derived from the rules, as are `expiries`, `feeds`, `feed_keys` and `rule_bytes`.
     counts: RuleCounts,
     expiries: BTreeSet<(u64, RuleId)>,
@@ -99,6 +110,7 @@ struct OpenBatch {
     /// What `entries` did.
     changes: Vec<Change>,
     part_locations: PartLocations,
+    deferred_replies: Vec<(Submission, Reply)>,
 }
 
 impl StateMachine {
@@ -161,7 +173,13 @@ impl StateMachine {
         if !self.expiries.is_empty() || !self.state.suppressions().is_empty() {
             self.update_clock_offset();
         }
-        self.expire_rules();
+        // The commands of a restore have no level, and no steps follow them.
+        let is_paced = command.required_level >= FeatureLevel::V4 && self.has_level_4();
+        self.expire_rules(if is_paced {
+            MAX_EXPIRIES_PER_COMMAND
+        } else {
+            usize::MAX
+        });
         self.expire_suppressions();
         self.expire_uploaded_parts();
         self.expire_blackholes();
@@ -171,7 +189,10 @@ impl StateMachine {
             .map(|submission| self.apply_submission(submission, previous.is_empty()))
             .collect();
         let OpenBatch {
-            entries, changes, ..
+            entries,
+            changes,
+            deferred_replies,
+            ..
         } = std::mem::take(&mut self.batch);
         let record = (!changes.is_empty()).then(|| self.state.finish_batch(previous, &entries));
         if record.is_some()
@@ -185,6 +206,7 @@ impl StateMachine {
             record,
             changes,
             replies,
+            deferred_replies,
         }
     }
 
@@ -214,6 +236,7 @@ impl StateMachine {
         if self.has_level_4() {
             self.enrollment.start_epoch();
         }
+        self.renumber_list_jobs();
         let cursor = self.state.cursor();
         self.commit_change(Change::Epoch {
             log_id: cursor.log_id,
@@ -233,15 +256,6 @@ impl StateMachine {
             || first_expiry.is_some_and(|(expiry_ms, _)| *expiry_ms <= command.time_ms)
     }
 
-    fn expire_rules(&mut self) {
-        while let Some(&(expiry_ms, id)) = self.expiries.first()
-            && expiry_ms <= self.state.time_ms()
-        {
-            self.expiries.pop_first();
-            self.commit_end(id, None);
-        }
-    }
-
     fn expire_suppressions(&mut self) {
         let time_ms = self.state.time_ms();
         let suppressions = self.state.suppressions().values();
@@ -257,9 +271,10 @@ impl StateMachine {
         }
         self.check_author(&submission.author)?;
         let (preconditions, operation) = submission.decode_operation()?;
-        // Proposals are idempotent by themselves, so they take no space in the reply cache. An
+        // Proposals and steps are harmless when repeated, so they take no space in the reply cache. An
         // operation in the log's first command cannot be a duplicate.
-        if !operation.needs_operator_token() || is_first_command {
+        let is_step = matches!(operation, Operation::ContinueLists(_));
+        if !operation.needs_operator_token() || is_first_command || is_step {
             return self.execute_operation(&operation, &preconditions, submission);
         }
         let time_ms = self.state.time_ms();
@@ -271,16 +286,21 @@ impl StateMachine {
         if let Some(cached) = cache.get(submission.request_id) {
             return cached.reply.clone();
         }
+        if self.has_list_request(submission.request_id) {
+            return Ok(self.build_pending_outcome());
+        }
         // A diverged agent has seen nothing of this log, and must still be able to adopt it.
         if !matches!(operation, Operation::AdoptLog { .. }) {
             self.check_submission_age(submission)?;
         }
-        let reply = match &operation {
-            Operation::CommitUpload { kind, parts } if self.has_level_4() => {
-                self.commit_upload(kind, parts, &preconditions, submission)
-            }
-            _ => self.execute_once_per_key(&operation, &preconditions, submission),
+        let reply = if self.has_level_4() {
+            self.execute_or_defer(&operation, &preconditions, submission)
+        } else {
+            self.execute_once_per_key(&operation, &preconditions, submission)
         };
+        if is_pending(&reply) {
+            return reply;
+        }
         // Refusals are cached too, or a delayed duplicate could save what the caller saw refused.
         self.replies_by_request_id
             .insert(submission.request_id, 0, time_ms, reply.clone());
@@ -324,12 +344,16 @@ impl StateMachine {
         let mut reply = self
             .check_operation(operation, preconditions, &submission.author)
             .and_then(|()| self.dispatch_operation(operation, preconditions, submission));
-        if let Err(Refusal { message, .. }) = &mut reply
+        self.truncate_refusal(&mut reply);
+        reply
+    }
+
+    fn truncate_refusal(&self, reply: &mut Reply) {
+        if let Err(Refusal { message, .. }) = reply
             && self.has_level_3()
         {
             message.truncate(message.floor_char_boundary(MAX_REFUSAL_BYTES));
         }
-        reply
     }
 
     fn dispatch_operation(
@@ -366,6 +390,10 @@ impl StateMachine {
                 self.import_with_feeds(rules, feeds, author)
             }
             Operation::UploadPart(part) => self.upload_part(part, submission),
+            Operation::ContinueLists(max_change_count) => {
+                self.continue_lists(*max_change_count);
+                Ok(self.build_outcome(None))
+            }
             Operation::CommitUpload { .. } => {
                 Err(RefusalKind::Invalid.with_message("only a replica has the uploaded rules"))
             }
@@ -516,6 +544,7 @@ impl StateMachine {
             let previous = encoded.decode();
             self.rule_bytes -= encoded.count_bytes();
             self.unindex_feed_rule(&previous);
+            self.unplan_rule(&previous, encoded.count_bytes());
             if !matches!(applied.change, Change::Update(_)) {
                 self.derived_rules.remove(&previous.id);
             }

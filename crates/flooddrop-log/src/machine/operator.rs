@@ -7,6 +7,7 @@ use flooddrop_core::{
 };
 
 use super::StateMachine;
+use super::capacity::measure_specs;
 use super::feeds::build_control_specs;
 use crate::batch::bulk::{BulkItem, WriteContext};
 use crate::prefix_map::PrefixMap;
@@ -21,20 +22,13 @@ pub const MAX_SUPPRESSIONS: usize = 10_000;
 impl StateMachine {
     pub(super) fn create_rule(&mut self, spec: &RuleSpec, author: &Author) -> Reply {
         spec.validate()?;
-        self.counts
-            .check_operator_rules(self.state.policy(), [spec.action].into_iter(), None)?;
-        self.check_rule_usage([spec], None, author)?;
+        self.check_new_rules([spec], author)?;
         Ok(self.insert_operator_rule(spec, author))
     }
 
     pub(super) fn import_rules(&mut self, specs: &[RuleSpec], author: &Author) -> Reply {
         RuleSpec::validate_all(specs)?;
-        self.counts.check_operator_rules(
-            self.state.policy(),
-            specs.iter().map(|spec| spec.action),
-            None,
-        )?;
-        self.check_rule_usage(specs, None, author)?;
+        self.check_new_rules(specs, author)?;
         let first_rule = self.insert_listed_rules(specs, specs, None, author);
         Ok(self.build_outcome(first_rule))
     }
@@ -49,16 +43,12 @@ impl StateMachine {
         let difference = self.state.compare_feed(self.iter_feed_rules(name), specs);
         // The operator's rules must not keep the fleet from allowing its own connections.
         if !(self.has_level_3() && **name == *CONTROL_FEED) {
-            let removed = difference.removed.iter().copied();
-            self.counts.check_operator_rules(
-                self.state.policy(),
-                difference.added.iter().map(|spec| spec.action),
-                removed.clone().filter_map(|id| self.get_live_rule(id).ok()),
-            )?;
-            let (added, updated) = (difference.added.iter().copied(), difference.updated.iter());
-            self.check_rule_usage(
-                added.chain(updated.clone().map(|(_, spec)| *spec)),
-                removed.chain(updated.map(|(id, _)| *id)),
+            let added = measure_specs(difference.added.iter().copied(), author);
+            let removed = self.measure_rules(difference.removed.iter().copied(), author);
+            let (ids, specs): (Vec<_>, Vec<_>) = difference.updated.iter().copied().unzip();
+            self.check_usage(
+                added + measure_specs(specs, author).without_limited_counts(),
+                removed + self.measure_rules(ids, author).without_limited_counts(),
                 author,
             )?;
         }
@@ -115,7 +105,11 @@ impl StateMachine {
         first_rule
     }
 
-    fn build_write_context(&self, feed: Option<&Arc<str>>, author: &Author) -> WriteContext {
+    pub(super) fn build_write_context(
+        &self,
+        feed: Option<&Arc<str>>,
+        author: &Author,
+    ) -> WriteContext {
         WriteContext {
             unix_ms: self.get_unix_ms(),
             feed: feed.cloned(),
@@ -133,12 +127,8 @@ impl StateMachine {
     ) -> Reply {
         spec.validate()?;
         let previous = self.get_live_rule(id)?;
-        self.counts.check_operator_rules(
-            self.state.policy(),
-            [spec.action].into_iter(),
-            [previous.clone()],
-        )?;
-        self.check_rule_usage([spec], [id], author)?;
+        let replaced = self.measure_rules([id], author);
+        self.check_usage(measure_specs([spec], author), replaced, author)?;
         let mut rule =
             self.state
                 .build_next_version(&previous, spec, &self.build_write_context(None, author));

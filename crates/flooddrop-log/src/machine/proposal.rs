@@ -162,8 +162,7 @@ impl StateMachine {
         destination: Prefix,
         site: SiteId,
     ) -> Result<(), Refusal> {
-        self.counts
-            .check_automatic_rule(self.state.policy(), site)?;
+        self.check_automatic_rule(site)?;
         if self.counts.count_automatic_rules(destination) >= MAX_RULES_PER_DESTINATION {
             return Err(RefusalKind::RuleLimit.with_message(format!(
                 "dst_addr {destination} has the limit of {MAX_RULES_PER_DESTINATION} automatic rules"

@@ -1,10 +1,12 @@
 //! The encoding of a whole [`StateMachine`].
 
 use bytes::Bytes;
-use flooddrop_core::FeatureLevel;
+use flooddrop_core::{FeatureLevel, RuleId};
 use serde::{Deserialize, Serialize};
 
-use super::{DerivedRules, EnrollmentState, StateMachine, Tombstones, UploadedParts, reply_cache};
+use super::{
+    DerivedRules, EnrollmentState, ListJob, StateMachine, Tombstones, UploadedParts, reply_cache,
+};
 use crate::format::{decode_prefix, encode, strip_version};
 use crate::{EpochTail, FormatError, LogState};
 
@@ -31,6 +33,12 @@ pub struct MachineSnapshot {
     /// Follows `uploaded_parts`.
     #[serde(skip)]
     enrollment: EnrollmentState,
+    /// Follows `enrollment`.
+    #[serde(skip)]
+    list_jobs: Vec<ListJob>,
+    /// Follows `list_jobs`.
+    #[serde(skip)]
+    expiry_cursor: Option<(u64, RuleId)>,
 }
 
 impl MachineSnapshot {
@@ -41,7 +49,14 @@ impl MachineSnapshot {
             (&self.batch_replies, &self.derived_rules, &self.epoch_tail),
         );
         if level >= FeatureLevel::V4 {
-            encode(&(self, level_3, &self.uploaded_parts, &self.enrollment))
+            let list_jobs = (&self.list_jobs, self.expiry_cursor);
+            encode(&(
+                self,
+                level_3,
+                &self.uploaded_parts,
+                &self.enrollment,
+                list_jobs,
+            ))
         } else if level >= FeatureLevel::V3 {
             encode(&(self, level_3))
         } else {
@@ -64,6 +79,8 @@ impl StateMachine {
             epoch_tail: self.epoch_tail.clone(),
             uploaded_parts: self.uploaded_parts.clone(),
             enrollment: self.enrollment.clone(),
+            list_jobs: self.list_jobs.clone(),
+            expiry_cursor: self.expiry_cursor,
         }
     }
 
@@ -87,6 +104,7 @@ impl StateMachine {
         }
         if level >= FeatureLevel::V4 {
             ((snapshot.uploaded_parts, snapshot.enrollment), remainder) = decode_prefix(remainder)?;
+            ((snapshot.list_jobs, snapshot.expiry_cursor), remainder) = decode_prefix(remainder)?;
         }
         if !remainder.is_empty() {
             return Err(FormatError::Malformed(format!(
@@ -104,6 +122,8 @@ impl StateMachine {
             epoch_tail: snapshot.epoch_tail,
             uploaded_parts: snapshot.uploaded_parts,
             enrollment: snapshot.enrollment,
+            list_jobs: snapshot.list_jobs,
+            expiry_cursor: snapshot.expiry_cursor,
             ..Self::index_state(snapshot.state)
         })
     }

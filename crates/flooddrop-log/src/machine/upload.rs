@@ -1,21 +1,24 @@
 //! The parts of imports, from feature level 4 on.
 //!
-//! The commit runs the whole operation at its own revision, like one that was sent whole. What
-//! servers were sent in advance only shortens its batch, so a wrong prediction changes no result.
+//! The commit has the result of an operation that was sent whole. What servers were sent in advance
+//! only shortens its batches, so a wrong prediction changes no result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use flooddrop_core::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
+use super::capacity::RuleUsage;
+use super::list_jobs::ListSource;
 use super::{MAX_SUBMISSION_AGE_MS, StateMachine};
 use crate::batch::bulk::{NumberSet, encode_entries};
 use crate::format::decode;
 use crate::request::upload::{PartId, RulePart, UploadKind, UploadScope, UploadedRules};
 use crate::{
-    Change, Operation, Outcome, Preconditions, Refusal, RefusalKind, Reply, Setting, Submission,
+    Change, Operation, Outcome, Preconditions, Refusal, RefusalKind, Reply, RuleSpec, Setting,
+    Submission,
 };
 
 /// Long enough for several retries of an import that is too long for one request's timeout.
@@ -37,12 +40,24 @@ pub(super) struct UploadedPart {
     /// Only this named token can commit the part.
     token: Option<Arc<str>>,
     expires_at_ms: u64,
+    /// Whether a job is committing the part. It then stays, whatever else happens.
+    is_pinned: bool,
+    feeds: Vec<Arc<str>>,
+    rule_count: usize,
 }
+
+/// A list of a part: its feed, each rule's index in [`UploadedRules`] if it has one, and the rules.
+pub(super) type DecodedList = (Option<Arc<str>>, Vec<Option<u64>>, Vec<RuleSpec>);
 
 pub(super) type UploadedParts = BTreeMap<PartId, UploadedPart>;
 
 /// For each rule of each list that is being committed, its part and its index in [`UploadedRules`].
 pub(super) type PartLocations = BTreeMap<Option<Arc<str>>, Vec<Option<(PartId, u64)>>>;
+
+fn refuse_missing_part() -> Refusal {
+    RefusalKind::Unavailable
+        .with_message("a part of the import has expired, so this request changed no rule; retry")
+}
 
 impl StateMachine {
     /// Returns the outcome of a part that needs no consensus: an earlier attempt has saved it, or
@@ -75,10 +90,19 @@ impl StateMachine {
             uploaded.expires_at_ms = expires_at_ms;
             return Ok(self.build_outcome(None));
         }
+        if let Err(refusal) = self.check_list_lengths(part, submission) {
+            // Another attempt may be on its way, and must get the same outcome.
+            if let UploadScope::Key(key, _) = part.scope
+                && !self.has_list_key(key)
+            {
+                self.store_first_reply(key, part.fingerprint, &Err(refusal.clone()));
+            }
+            return Err(refusal);
+        }
         self.check_upload_room(token.as_ref(), operation.len())?;
         let (mut streamed_indexes, mut specs) = (NumberSet::default(), Vec::new());
         let entries = (part.lists.iter())
-            .flat_map(|(feed, specs)| specs.iter().map(move |spec| (feed, spec)));
+            .flat_map(|((feed, specs), _)| specs.iter().map(move |spec| (feed, spec)));
         for (index, (feed, spec)) in (0..).zip(entries) {
             if !feed
                 .as_ref()
@@ -105,13 +129,23 @@ impl StateMachine {
             streamed_indexes,
             token: token.clone(),
             expires_at_ms,
+            is_pinned: false,
+            feeds: (part.lists.iter().filter_map(|((feed, _), _)| feed.clone())).collect(),
+            rule_count: part.lists.iter().map(|((_, specs), _)| specs.len()).sum(),
         };
         self.uploaded_parts.insert(id, uploaded);
         Ok(self.build_outcome(None))
     }
 
-    fn get_rule_quota(&self, token: Option<&Arc<str>>) -> Option<usize> {
-        Some(self.state.tokens().get(token?)?.spec.get_rule_quota()? as usize)
+    /// Refuses a part of a list that exceeds a limit even if its feed already has some of its rules.
+    fn check_list_lengths(&self, part: &RulePart, submission: &Submission) -> Result<(), Refusal> {
+        part.lists.iter().try_for_each(|((feed, _), length)| {
+            let live_count = feed.as_ref().map_or(0, |name| self.count_feed_rules(name));
+            let [allowlist_count, other_count] = [length.allowlist_count, length.other_count]
+                .map(|count| (count as usize).saturating_sub(live_count));
+            let added = RuleUsage::from_counts(allowlist_count, other_count);
+            self.check_usage(added, RuleUsage::default(), &submission.author)
+        })
     }
 
     fn fits_rule_quota(&self, token: Option<&Arc<str>>, added_count: usize) -> bool {
@@ -157,8 +191,103 @@ impl StateMachine {
         Ok(())
     }
 
+    pub(super) fn decode_part(&self, id: &PartId) -> Result<Vec<DecodedList>, Refusal> {
+        let uploaded = self
+            .uploaded_parts
+            .get(id)
+            .ok_or_else(refuse_missing_part)?;
+        let Operation::UploadPart(part) = decode(&uploaded.operation)? else {
+            return Ok(Vec::new());
+        };
+        let mut streamed = (0..).zip(uploaded.streamed_indexes.iter()).peekable();
+        let mut positions = (0..).map(|index| {
+            let entry = streamed.next_if(|(_, streamed_index)| *streamed_index == index);
+            entry.map(|(position, _)| position)
+        });
+        let lists = part.lists.into_iter().map(|((feed, specs), _)| {
+            (feed, positions.by_ref().take(specs.len()).collect(), specs)
+        });
+        Ok(lists.collect())
+    }
+
+    /// Describes the list of `operation`, if that is a commit or writes a feed.
+    fn find_list_source(
+        &self,
+        operation: &Operation,
+        submission: &Submission,
+    ) -> Result<Option<ListSource>, Refusal> {
+        let (mut rule_count, mut part_ids) = (operation.iter_specs().count(), Vec::new());
+        let (kind, mut feeds): (_, BTreeSet<_>) = match operation {
+            Operation::ReplaceFeed { name, .. } => {
+                (UploadKind::ReplaceFeed(Arc::clone(name)), BTreeSet::new())
+            }
+            Operation::ImportWithFeeds { feeds, .. } => {
+                (UploadKind::ImportWithFeeds, feeds.keys().cloned().collect())
+            }
+            Operation::CommitUpload { kind, parts } => {
+                let (mut feeds, mut seen_ids) = (BTreeSet::new(), BTreeSet::new());
+                for id in parts {
+                    let part = self.uploaded_parts.get(id).filter(|part| {
+                        part.token == submission.author.token
+                            && !part.is_pinned
+                            && seen_ids.insert(id)
+                    });
+                    let part = part.ok_or_else(refuse_missing_part)?;
+                    let names = part.feeds.iter().filter(|it| kind.includes_list(Some(it)));
+                    feeds.extend(names.cloned());
+                    rule_count += part.rule_count;
+                }
+                part_ids.clone_from(parts);
+                (kind.clone(), feeds)
+            }
+            _ => return Ok(None),
+        };
+        if let UploadKind::ReplaceFeed(name) = &kind {
+            feeds.insert(Arc::clone(name));
+        }
+        Ok(Some(ListSource {
+            kind,
+            feeds,
+            rule_count,
+            part_ids,
+        }))
+    }
+
+    /// Runs an operator's `operation` at feature level 4, or leaves it to a job if it is a long list.
+    pub(super) fn execute_or_defer(
+        &mut self,
+        operation: &Operation,
+        preconditions: &Preconditions,
+        submission: &Submission,
+    ) -> Reply {
+        let part_ids = match operation {
+            Operation::CommitUpload { parts, .. } => &parts[..],
+            Operation::ReplaceFeed { .. } | Operation::ImportWithFeeds { .. } => &[],
+            _ => return self.execute_once_per_key(operation, preconditions, submission),
+        };
+        self.evict_idempotency_keys();
+        // A repetition gets the first outcome, whose request has used the parts.
+        if (submission.idempotency_key).is_some_and(|key| self.has_idempotency_key(key)) {
+            self.release_parts(part_ids, submission);
+            return self.execute_once_per_key(operation, preconditions, submission);
+        }
+        let [fingerprint, _] = self.compute_fingerprints(operation, preconditions, submission)?;
+        if let Some(reply) = self.join_list_job(submission, fingerprint, part_ids) {
+            return reply;
+        }
+        match (self.find_list_source(operation, submission)?, operation) {
+            (Some(source), _) if self.needs_list_job(&source) => {
+                self.start_list_job(submission, fingerprint, source)
+            }
+            (_, Operation::CommitUpload { kind, parts }) => {
+                self.commit_upload(kind, parts, preconditions, submission)
+            }
+            _ => self.execute_once_per_key(operation, preconditions, submission),
+        }
+    }
+
     /// Runs the operation of `kind` with the rules of the parts `ids`, and removes those parts.
-    pub(super) fn commit_upload(
+    fn commit_upload(
         &mut self,
         kind: &UploadKind,
         ids: &[PartId],
@@ -166,41 +295,31 @@ impl StateMachine {
         submission: &Submission,
     ) -> Reply {
         let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), PartLocations::new());
-        let mut remaining = self.uploaded_parts.clone();
-        // A repetition gets the first outcome, whose request has used the parts.
-        self.evict_idempotency_keys();
-        let is_repetition =
-            (submission.idempotency_key).is_some_and(|key| self.has_idempotency_key(key));
         for id in ids {
-            let uploaded =
-                (remaining.remove(id)).filter(|part| part.token == submission.author.token);
-            if is_repetition {
-                continue;
-            }
-            let uploaded = uploaded.ok_or_else(|| {
-                RefusalKind::Unavailable.with_message(
-                    "a part of the import has expired, so this request changed no rule; retry",
-                )
-            })?;
-            let Operation::UploadPart(part) = decode(&uploaded.operation)? else {
-                continue;
-            };
-            let mut streamed = (0..).zip(uploaded.streamed_indexes.iter()).peekable();
-            let mut part_locations = (0..).map(|index| {
-                let entry = streamed.next_if(|(_, streamed_index)| *streamed_index == index);
-                entry.map(|(position, _)| (*id, position))
-            });
-            for (feed, mut specs) in part.lists {
-                let list_locations = locations.entry(feed.clone()).or_default();
-                list_locations.extend(part_locations.by_ref().take(specs.len()));
+            for (feed, positions, mut specs) in self.decode_part(id)? {
+                let part_locations = positions.into_iter().map(|position| Some((*id, position?)));
+                (locations.entry(feed.clone()).or_default()).extend(part_locations);
                 lists.entry(feed).or_default().append(&mut specs);
             }
         }
         self.batch.part_locations = locations;
         let reply = self.execute_once_per_key(&kind.join_lists(lists), preconditions, submission);
         self.batch.part_locations.clear();
-        self.remove_uploaded_parts(|id, _| !remaining.contains_key(id));
+        self.release_parts(ids, submission);
         reply
+    }
+
+    pub(super) fn set_parts_pinned(&mut self, ids: &[PartId], is_pinned: bool) {
+        for id in ids {
+            (self.uploaded_parts.entry(*id)).and_modify(|part| part.is_pinned = is_pinned);
+        }
+    }
+
+    /// Removes those of the parts `ids` that belong to the token of `submission`.
+    pub(super) fn release_parts(&mut self, ids: &[PartId], submission: &Submission) {
+        let ids: BTreeSet<_> = ids.iter().collect();
+        let token = &submission.author.token;
+        self.remove_uploaded_parts(|id, part| part.token == *token && ids.contains(id));
     }
 
     pub(super) fn expire_uploaded_parts(&mut self) {
@@ -211,7 +330,7 @@ impl StateMachine {
     fn remove_uploaded_parts(&mut self, is_removed: impl Fn(&PartId, &UploadedPart) -> bool) {
         let removed = self
             .uploaded_parts
-            .extract_if(.., |id, part| is_removed(id, part));
+            .extract_if(.., |id, part| !part.is_pinned && is_removed(id, part));
         let streamed_ids: Arc<[_]> = removed
             .map(|(id, _)| id)
             .filter(|id| self.state.uploaded_rules().contains_key(id))

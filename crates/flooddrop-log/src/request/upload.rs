@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flooddrop_core::Action;
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, RuleSpec};
@@ -42,7 +43,28 @@ pub struct RulePart {
     /// With `index`, it gives equal rules of different requests or positions different IDs.
     pub(crate) scope: UploadScope,
     index: usize,
-    pub(crate) lists: Vec<RuleList>,
+    /// The [`crate::Preconditions::fingerprint`] of the whole request.
+    pub(crate) fingerprint: u64,
+    pub(crate) lists: Vec<(RuleList, ListLength)>,
+}
+
+/// The rules of a list in all of its parts, by which the log can refuse it at the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ListLength {
+    pub(crate) allowlist_count: u32,
+    pub(crate) other_count: u32,
+}
+
+impl ListLength {
+    fn new(specs: &[RuleSpec]) -> Self {
+        let allowlist_count = specs.iter().filter(|it| it.action == Action::Allow).count();
+        let [allowlist_count, other_count] = [allowlist_count, specs.len() - allowlist_count]
+            .map(|count| u32::try_from(count).unwrap_or(u32::MAX));
+        Self {
+            allowlist_count,
+            other_count,
+        }
+    }
 }
 
 /// The rules of a part that every server holds: those that the commit will probably create.
@@ -86,6 +108,15 @@ impl UploadKind {
         })
     }
 
+    /// Returns whether an operation of this kind has a list for `feed`.
+    pub(crate) fn includes_list(&self, feed: Option<&Arc<str>>) -> bool {
+        match self {
+            Self::Import => feed.is_none(),
+            Self::ImportWithFeeds => true,
+            Self::ReplaceFeed(name) => feed == Some(name),
+        }
+    }
+
     /// Reverses [`Self::split_operation`]. Lists that this kind does not have are ignored.
     pub(crate) fn join_lists(
         &self,
@@ -110,9 +141,14 @@ impl UploadKind {
 }
 
 /// Cuts `lists` into parts. Equal arguments give equal parts, so a retry finds those of its predecessor.
-pub(crate) fn build_parts(scope: &UploadScope, lists: Vec<RuleList>) -> Vec<RulePart> {
+pub(crate) fn build_parts(
+    scope: &UploadScope,
+    fingerprint: u64,
+    lists: Vec<RuleList>,
+) -> Vec<RulePart> {
     let (mut parts, mut byte_count) = (Vec::<RulePart>::new(), PART_BYTES);
     for (name, specs) in lists {
+        let length = ListLength::new(&specs);
         let mut specs = specs.into_iter().peekable();
         loop {
             if byte_count >= PART_BYTES {
@@ -120,6 +156,7 @@ pub(crate) fn build_parts(scope: &UploadScope, lists: Vec<RuleList>) -> Vec<Rule
                 parts.push(RulePart {
                     scope: scope.clone(),
                     index,
+                    fingerprint,
                     lists,
                 });
                 byte_count = 0;
@@ -131,7 +168,7 @@ pub(crate) fn build_parts(scope: &UploadScope, lists: Vec<RuleList>) -> Vec<Rule
                 list.push(spec);
             }
             if let Some(part) = parts.last_mut() {
-                part.lists.push((name.clone(), list));
+                part.lists.push(((name.clone(), list), length));
             }
             if specs.peek().is_none() {
                 break;

@@ -163,7 +163,7 @@ impl Latencies {
         (commit_latency.max(oldest_command_age) + delivery_latency).max(MIN_ROUND_TRIP)
     }
 
-    fn get_min_commit_latency(&self) -> Duration {
+    pub(super) fn get_min_commit_latency(&self) -> Duration {
         self.commit.minimum.unwrap_or(INITIAL_COMMIT_LATENCY)
     }
 

@@ -143,6 +143,7 @@ impl LogServer {
             }
             self.state().check_control_entry(&operation)?;
         }
+        let is_list = matches!(operation, Operation::CommitUpload { .. });
         let mut pending_rule = None;
         let mut kind = match (priority, &operation) {
             (Priority::Urgent, _) => WriteKind::Urgent,
@@ -180,6 +181,11 @@ impl LogServer {
         self.admission
             .admit_request(now, address, kind, submission)?;
         self.pacer.record_arrival(now, kind);
+        if is_list {
+            self.list_pacer.record_list(request_id);
+        } else if kind != WriteKind::Import {
+            self.list_pacer.record_write(now);
+        }
         if let Some(rule) = pending_rule {
             self.pending_rules.insert_request(now, request_id, *rule);
         }

@@ -1,13 +1,14 @@
 //! Rules, operations and a state machine for the tests.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
     Action, Author, Family, FeatureLevel, Match, Policy, Prefix, RuleId, ServerId, SiteId,
 };
 use flooddrop_log::{
-    AppliedChange, AppliedRecord, Command, Genesis, LogState, Operation, Proposal, RefusalKind,
-    Reply, RuleSpec, StateMachine, Submission,
+    AppliedChange, AppliedRecord, Command, Effect, Genesis, LogState, Operation, Proposal,
+    RefusalKind, Reply, RuleSpec, StateMachine, Submission,
 };
 
 pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -75,6 +76,8 @@ pub(crate) struct TestLog {
     subscriber: LogState,
     /// What the subscriber applied for the last command.
     pub(crate) last_changes: Vec<AppliedChange>,
+    /// The replies to lists that took several commands, by request ID.
+    pub(crate) deferred_replies: BTreeMap<u64, Reply>,
     request_count: u64,
 }
 
@@ -88,6 +91,7 @@ impl TestLog {
             machine: StateMachine::default(),
             subscriber: LogState::default(),
             last_changes: Vec::new(),
+            deferred_replies: BTreeMap::new(),
             request_count: 0,
         };
         log.apply_command(&Command::create_log(
@@ -117,7 +121,25 @@ impl TestLog {
         assert!(
             StateMachine::decode(&self.machine.build_snapshot().encode()).unwrap() == self.machine
         );
+        let deferred = applied.deferred_replies.into_iter();
+        (self.deferred_replies).extend(deferred.map(|(it, reply)| (it.request_id, reply)));
         applied.replies
+    }
+
+    /// Lets the long lists write as many changes as the leader's longest step does.
+    pub(crate) fn run_step(&mut self) {
+        self.execute_operation(&Operation::ContinueLists(usize::MAX))
+            .unwrap();
+    }
+
+    /// Runs steps until the request `request_id` has its reply.
+    pub(crate) fn finish_list(&mut self, request_id: u64) -> Reply {
+        loop {
+            match self.deferred_replies.remove(&request_id) {
+                Some(reply) => return reply,
+                None => self.run_step(),
+            }
+        }
     }
 
     pub(crate) fn advance_time_ms(&mut self, elapsed_ms: u64) {
@@ -139,11 +161,16 @@ impl TestLog {
     }
 
     pub(crate) fn apply_submission(&mut self, submission: &Submission) -> Reply {
-        self.apply_command(&Command {
+        let mut replies = self.apply_command(&Command {
             submissions: vec![submission.clone()],
             ..Command::default()
-        })
-        .remove(0)
+        });
+        match replies.remove(0) {
+            Ok(outcome) if outcome.effect == Effect::Pending => {
+                self.finish_list(submission.request_id)
+            }
+            reply => reply,
+        }
     }
 
     pub(crate) fn execute_at_site(&mut self, site: u16, operation: &Operation) -> Reply {

@@ -53,6 +53,7 @@ pub(crate) struct Agent {
     pub(crate) client: LogClient,
     pub(crate) replies: BTreeMap<RequestId, Reply>,
     pub(crate) snapshot_count: usize,
+    pub(crate) max_batch_length: usize,
     pub(crate) barrier_cursor: Option<Cursor>,
     cursor: Cursor,
     ended_rules: BTreeSet<RuleId>,
@@ -66,6 +67,7 @@ impl Agent {
                 ClientEvent::Batch {
                     cursor, changes, ..
                 } => {
+                    self.max_batch_length = self.max_batch_length.max(changes.len());
                     for applied in changes {
                         self.cursor.revision = self.cursor.revision.next();
                         assert_eq!(applied.revision, self.cursor.revision);
@@ -302,6 +304,7 @@ impl Fleet {
             client,
             replies: BTreeMap::new(),
             snapshot_count: 0,
+            max_batch_length: 0,
             barrier_cursor: None,
             cursor,
             ended_rules: BTreeSet::new(),

@@ -403,7 +403,13 @@ fn an_import_above_the_quota_is_not_streamed_and_its_room_is_bounded() {
     let reply = execute_with_token(&mut fleet, build_import(90_000));
     assert_eq!(get_refusal_kind(reply), RefusalKind::RuleLimit);
     assert!(fleet.leader_state().revision().0 <= revision.0 + 3);
-    let refusal = execute_with_token(&mut fleet, build_import(200_000)).unwrap_err();
+    // A list of few rules passes the check of its length.
+    let long_spec = RuleSpec {
+        sites: (20_000..21_024).map(flooddrop_core::SiteId).collect(),
+        ..build_drop_spec(0)
+    };
+    let import = Operation::Import(vec![long_spec; 1000]);
+    let refusal = execute_with_token(&mut fleet, import).unwrap_err();
     assert!(
         refusal.message.contains("2097152 bytes for this token"),
         "{refusal}"

@@ -139,12 +139,17 @@ pub(super) async fn list_feeds(
     _: NoParameters,
 ) -> ApiResult<Json<Value>> {
     api.require_log_state().await?;
-    let feeds = api
-        .scan_log_state(move |state| {
-            state.list_feeds(|rule| reader.confinement.includes_rule(rule))
-        })
-        .await?;
-    Ok(Json(json!({"feeds": feeds})))
+    let list_feeds = || {
+        let confinement = reader.confinement.clone();
+        api.scan_log_state(move |state| state.list_feeds(|rule| confinement.includes_rule(rule)))
+    };
+    let (feeds, has_unfinished_list) =
+        (api.read_between_lists(|list| !list.feeds.is_empty(), list_feeds)).await?;
+    let mut body = json!({"feeds": feeds});
+    if has_unfinished_list {
+        body["has_unfinished_list"] = true.into();
+    }
+    Ok(Json(body))
 }
 
 pub(super) async fn replace_feed(

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Extension, State};
 use flooddrop_core::{Origin, Prefix, Revision, RuleId};
+use flooddrop_log::UnfinishedList;
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -78,6 +79,14 @@ impl ListParameters {
         Ok(terms)
     }
 
+    /// Returns false only if `list` changes none of the selected rules.
+    fn may_select_list(&self, list: &UnfinishedList) -> bool {
+        self.scope != Some(Scope::Local)
+            && self.origin != Some(Origin::Automatic)
+            && (list.changes_allowlist || self.action.as_deref() != Some("allow"))
+            && (self.feed.as_deref()).is_none_or(|name| list.feeds.contains(name))
+    }
+
     /// The cursor is the last ID of the previous page. IDs are ordered and never reused, so under
     /// any churn a rule that lives throughout a listing appears exactly once.
     fn parse_cursor(&self) -> ApiResult<Option<RuleId>> {
@@ -94,6 +103,8 @@ struct RulePage {
     revision: Revision,
     rules: Vec<RuleRow>,
     next_cursor: Option<RuleId>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_unfinished_list: bool,
 }
 
 pub(super) async fn list_rules(
@@ -126,7 +137,9 @@ pub(super) async fn list_rules(
     let (local_ids, modes) = read.await?;
     // One rule past the page tells whether it is the last.
     let limit = page_length + 1 + local_ids.len();
-    let (revision, mut rules) = search_rules(&api.context, after, &terms, limit).await?;
+    let search = || async { Ok(search_rules(&api.context, after, &terms, limit).await?) };
+    let ((revision, mut rules), has_unfinished_list) =
+        (api.read_between_lists(|list| parameters.may_select_list(list), search)).await?;
     let grouped_ids: HashSet<_> = local_ids.values().collect();
     rules.retain(|entry| !grouped_ids.contains(&entry.rule.decode_id()));
     let (data_plane, modes) = (&*api.context.data_plane, ModeIndex::new(modes));
@@ -145,6 +158,7 @@ pub(super) async fn list_rules(
         revision,
         rules: rows.collect(),
         next_cursor,
+        has_unfinished_list,
     };
     api.listings.build_response(page.rules.len(), page).await
 }

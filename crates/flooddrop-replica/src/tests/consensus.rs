@@ -39,33 +39,38 @@ async fn leader_stays_while_all_replicas_apply_a_slow_command() {
     panic!("each slow command caused an election");
 }
 
-/// A list is committed by one command, on the thread that also applies every other write.
+/// Counts writes instead of timing them, so that a busy machine changes nothing.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an allowlist entry waited")]
-async fn known_bug_allowlist_entry_does_not_wait_for_the_commit_of_a_feed() {
-    const MAX_LATENCY: Duration = Duration::from_millis(50);
+async fn allowlist_entry_does_not_wait_for_the_commit_of_a_feed() {
+    const FEED_LENGTH: u64 = 90_000;
     let cluster = Cluster::start(1).await;
     let feed = Operation::ReplaceFeed {
         name: "bots".into(),
-        rules: (0..90_000).map(build_rule).collect(),
+        rules: (0..FEED_LENGTH).map(build_rule).collect(),
     };
     let importer = cluster.agent.clone();
     let import = tokio::spawn(async move { importer.submit_operation(feed).await });
-    // The commit comes last, so it falls into the last two writes.
-    let mut latencies = [Duration::ZERO; 2];
+    let mut revisions = Vec::new();
     while !import.is_finished() {
         let entry = Operation::Create(RuleSpec {
             action: Action::Allow,
             ..build_rule(rand::random())
         });
-        let start = std::time::Instant::now();
-        drop(cluster.agent.submit_operation(entry).await);
-        latencies = [latencies[1], start.elapsed()];
+        revisions.push(
+            cluster
+                .agent
+                .submit_operation(entry)
+                .await
+                .unwrap()
+                .revision
+                .0,
+        );
     }
-    let latency = latencies[0].max(latencies[1]);
+    import.await.unwrap().unwrap();
+    let max_gap = revisions.windows(2).map(|pair| pair[1] - pair[0]).max();
     assert!(
-        latency < MAX_LATENCY,
-        "an allowlist entry waited {latency:?}"
+        revisions.last() > Some(&(FEED_LENGTH / 2)) && max_gap < Some(FEED_LENGTH / 2),
+        "an allowlist entry waited for {max_gap:?} changes"
     );
 }
 

@@ -52,18 +52,25 @@ impl Upload {
     }
 
     /// Adds the progress to a timeout. The command line retries for as long as that advances.
-    fn explain_refusal(&self, refusal: Refusal, is_commit_sent: bool) -> Refusal {
+    fn explain_refusal(&self, state: &LogState, refusal: Refusal, is_commit_sent: bool) -> Refusal {
         if refusal.kind != RefusalKind::Unavailable {
             return refusal;
         }
-        let outcome = match (is_commit_sent, self.saved_count == self.part_count) {
-            (true, true) => return refusal,
-            (true, false) => "the write may or may not have been saved",
-            (false, _) => "this request changed no rule",
-        };
         let retry = match self.scope {
             UploadScope::Key(..) => "with the same Idempotency-Key",
             UploadScope::Request(_) => "through the same agent",
+        };
+        let outcome = match (is_commit_sent, self.saved_count == self.part_count) {
+            (true, true) if state.unfinished_lists().is_empty() => return refusal,
+            (true, true) => {
+                return refusal.kind.with_message(format!(
+                    "the rule log is still writing a long list, at revision {}; the write may or \
+                     may not have been saved, and a retry {retry} waits for it",
+                    state.revision()
+                ));
+            }
+            (true, false) => "the write may or may not have been saved",
+            (false, _) => "this request changed no rule",
         };
         refusal.kind.with_message(format!(
             "only {} of the list's {} parts reached the rule log in time, so {outcome}; \
@@ -98,7 +105,7 @@ impl PendingRequests {
         };
         // The log takes the same fingerprint of a request that is sent whole.
         let fingerprint = xxh3_64(&encoded);
-        (request.preconditions.fingerprint).get_or_insert(fingerprint);
+        let request_fingerprint = *(request.preconditions.fingerprint).get_or_insert(fingerprint);
         if request.preconditions.refusal.is_some() {
             lists.clear();
         }
@@ -109,7 +116,7 @@ impl PendingRequests {
             None => self.build_keyless_scope(id, fingerprint, token_name.as_deref()),
         };
         let (mut parts, mut unanswered_parts) = (Vec::new(), BTreeSet::new());
-        for operation in build_parts(&scope, lists)
+        for operation in build_parts(&scope, request_fingerprint, lists)
             .into_iter()
             .map(Operation::UploadPart)
         {
@@ -230,7 +237,7 @@ impl PendingRequests {
         reply: Reply,
     ) -> Option<Reply> {
         if upload.pending_commit_id == Some(id) {
-            return Some(reply.map_err(|refusal| upload.explain_refusal(refusal, true)));
+            return Some(reply.map_err(|refusal| upload.explain_refusal(state, refusal, true)));
         }
         if upload.unanswered_parts.remove(&id) {
             upload.saved_count += usize::from(reply.is_ok());
@@ -243,7 +250,7 @@ impl PendingRequests {
             return None;
         }
         if let Some(refusal) = upload.refusal.take() {
-            return Some(Err(upload.explain_refusal(refusal, false)));
+            return Some(Err(upload.explain_refusal(state, refusal, false)));
         }
         if !upload.unanswered_parts.is_empty() {
             return None;
