@@ -43,8 +43,9 @@ impl fmt::Display for FeatureLevel {
 /// An `Option` with a third tag, which also carries the fields that level 2 added to its struct.
 /// In postcard, the first two variants have exactly the bytes of `None` and `Some`.
 #[doc(hidden)]
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub enum ExtendedOption<T, Extension> {
+    #[default]
     None,
     Some(T),
     V2(Option<T>, Extension),
@@ -83,6 +84,9 @@ pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 /// The `added` fields travel inside the carrier, and only if one of them differs from its default.
 /// So a value that uses no new field keeps its level 1 bytes, and the first release refuses any
 /// other value instead of ignoring a field. `as` names a newtype that encodes a field.
+///
+/// The fields of `level_4` travel in the same way inside a second `Option` field, which level 2
+/// added before those of `added`.
 #[macro_export]
 macro_rules! implement_extended_serde {
     (
@@ -91,6 +95,7 @@ macro_rules! implement_extended_serde {
         carrier: $carrier:ident,
         trailing: [$($trailing:ident $(as $newtype:ident)?),*],
         added: [$($added:ident),+]
+        $(, level_4: [$($later:ident),+] in $later_carrier:ident)?
     ) => {
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -98,8 +103,15 @@ macro_rules! implement_extended_serde {
                 if serializer.is_human_readable() {
                     return Self::serialize(self, serializer);
                 }
-                let is_extended = $(!is_default(&self.$added))||+;
-                let extension = is_extended.then_some(($(&self.$added,)+));
+                let is_extended = $(!is_default(&self.$added))||+
+                    $(|| self.$later_carrier.is_some() $(|| !is_default(&self.$later))+)?;
+                let extension = is_extended.then_some((
+                    $(ExtendedOption::new(
+                        self.$later_carrier.as_ref(),
+                        ($(!is_default(&self.$later))||+).then_some(($(&self.$later,)+)),
+                    ),)?
+                    $(&self.$added,)+
+                ));
                 let carrier = ExtendedOption::new(self.$carrier.as_ref(), extension);
                 let fields = ($(&self.$leading,)* carrier, $($($newtype)?(&self.$trailing),)*);
                 serde::Serialize::serialize(&fields, serializer)
@@ -114,9 +126,14 @@ macro_rules! implement_extended_serde {
                 }
                 let ($($leading,)* carrier, $($($newtype)?($trailing),)*) =
                     serde::Deserialize::deserialize(deserializer)?;
-                let ($carrier, ($($added,)+)) =
+                let ($carrier, ($($later_carrier,)? $($added,)+)) =
                     $crate::feature_level::ExtendedOption::into_parts(carrier);
-                Ok(Self { $($leading,)* $carrier, $($trailing,)* $($added,)+ })
+                $(let ($later_carrier, ($($later,)+)) =
+                    $crate::feature_level::ExtendedOption::into_parts($later_carrier);)?
+                Ok(Self {
+                    $($leading,)* $carrier, $($trailing,)* $($added,)+
+                    $($later_carrier, $($later,)+)?
+                })
             }
         }
     };

@@ -62,6 +62,16 @@ impl RuleId {
         matches!(self, Self::Local(_))
     }
 
+    /// Returns the ID of a rule that lasts only for one probe of the reaction test.
+    pub const fn from_probe_hash(hash: u64) -> Self {
+        Self::Local(hash | u64::MAX << 32)
+    }
+
+    /// Returns whether the ID is a result of [`Self::from_probe_hash`], as one in 2^32 other local IDs is.
+    pub fn is_probe(self) -> bool {
+        self == Self::from_probe_hash(self.number())
+    }
+
     /// Returns the number, which is unique within the scope.
     pub const fn number(self) -> u64 {
         let (Self::Global(number) | Self::Local(number)) = self;

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::feature_level::is_default;
 use crate::number::{count, deserialize_optional_count, seconds};
 use crate::{FeatureLevel, Match, Prefix, SiteId, ValueError, implement_extended_serde};
 
@@ -23,6 +25,31 @@ pub enum Mode {
     /// Rules only count what they would drop.
     #[serde(alias = "Observe", alias = "OBSERVE")]
     Observe,
+}
+
+/// The automatic rules that a site releases if their senders react to drops as clients do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReactionScope {
+    /// Those for IP tunnels and for the replies of servers. No bot can wait for such a victim's answer.
+    #[default]
+    Peers,
+    /// None.
+    Off,
+    /// Also those for a service's clients. That ends false rules on TCP and QUIC in about a second, but
+    /// also releases bots with real stacks, which breaks P4, so it is not the default. Select it where
+    /// a false rule costs more than such bots do. See `journal/reaction-test.md`.
+    All,
+}
+
+/// The default adds nothing, so that a policy without the setting has the hash that it has in
+/// release 0.3.0, whose records a run of an upgrade compares.
+impl Hash for ReactionScope {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        if !is_default(self) {
+            state.write_u8(*self as u8);
+        }
+    }
 }
 
 /// Settings that differ at one site. An omitted setting is inherited.
@@ -101,6 +128,9 @@ pub struct Policy {
     /// The operator's load balancers. For IPIP and GUE packets from them, the inner header counts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tunnel_sources: Vec<Prefix>,
+    /// The rules that the reaction test may release.
+    #[serde(skip_serializing_if = "is_default")]
+    pub reaction_test: ReactionScope,
 }
 
 implement_extended_serde!(
@@ -111,7 +141,8 @@ implement_extended_serde!(
         overload_pps, rule_limit, rule_ttl as Milliseconds, suppress_duration as Milliseconds,
         mode, site_overrides, prefix_overrides
     ],
-    added: [fleet_threshold_pps, tunnel_sources]
+    added: [tunnel_sources],
+    level_4: [reaction_test] in fleet_threshold_pps
 );
 
 /// The binary form of a duration.
@@ -144,6 +175,7 @@ impl Default for Policy {
             prefix_overrides: Vec::new(),
             fleet_threshold_pps: None,
             tunnel_sources: Vec::new(),
+            reaction_test: ReactionScope::default(),
         }
     }
 }
@@ -252,7 +284,9 @@ impl Policy {
 
     /// Returns the lowest feature level that can store this policy.
     pub const fn get_required_level(&self) -> FeatureLevel {
-        if self.rule_limit > Self::MAX_LEVEL_3_RULE_LIMIT {
+        if self.rule_limit > Self::MAX_LEVEL_3_RULE_LIMIT
+            || !matches!(self.reaction_test, ReactionScope::Peers)
+        {
             return FeatureLevel::V4;
         }
         FeatureLevel::select_v2_if(

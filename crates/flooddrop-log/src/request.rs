@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use flooddrop_core::{
     Action, ConnectionSet, Evidence, FeatureLevel, Field, Match, Mode, PacketHeader, Policy,
-    Revision, RuleId, ServerId, SiteId, implement_extended_serde, protocol,
+    ReactionScope, Revision, RuleId, ServerId, SiteId, implement_extended_serde, protocol,
 };
 use serde::{Deserialize, Serialize};
 
@@ -260,7 +260,7 @@ impl Proposal {
     }
 }
 
-/// One atomic request. All but `Propose` need the operator's token.
+/// One atomic request. All but `Propose` and `Retract` need the operator's token.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     /// Creates or renews an automatic rule.
@@ -342,15 +342,17 @@ pub enum Operation {
     Directory(Box<DirectoryOperation>),
     /// Lets the long lists and the overdue expiries write this many changes. The leader issues it.
     ContinueLists(usize),
+    /// Ends an automatic rule after [`crate::RETRACTION_DELAY`], unless a site renews it meanwhile.
+    Retract(RuleId),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 22;
+    pub(crate) const VARIANT_COUNT: u32 = 23;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
-        !matches!(self, Self::Propose(_))
+        !matches!(self, Self::Propose(_) | Self::Retract(_))
     }
 
     /// Refuses an operation that uses a feature which a log at `level` lacks.
@@ -377,6 +379,9 @@ impl Operation {
             Self::AddBlackhole { .. } | Self::RemoveBlackhole(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a blackhole", FeatureLevel::V4);
             }
+            Self::Retract(_) if level < FeatureLevel::V4 => {
+                return refuse_feature("a retraction", FeatureLevel::V4);
+            }
             Self::CreateToken(spec)
                 if level < FeatureLevel::V4
                     && let Some(feature) = spec.find_level_4_feature() =>
@@ -391,7 +396,12 @@ impl Operation {
             Self::SetPolicy { policy, .. }
                 if level < FeatureLevel::V4 && policy.get_required_level() == FeatureLevel::V4 =>
             {
-                let feature = format!("a rule_limit above {}", Policy::MAX_LEVEL_3_RULE_LIMIT);
+                let feature = match policy.reaction_test {
+                    ReactionScope::Peers => {
+                        format!("a rule_limit above {}", Policy::MAX_LEVEL_3_RULE_LIMIT)
+                    }
+                    _ => "a reaction_test other than peers".to_owned(),
+                };
                 return refuse_feature(&feature, FeatureLevel::V4);
             }
             _ if level >= FeatureLevel::V2 => None,
@@ -429,7 +439,7 @@ impl Operation {
             spec.action == Action::Allow && index < MAX_URGENT_SPECS
         };
         match self {
-            Self::Propose(_) => Priority::Automatic,
+            Self::Propose(_) | Self::Retract(_) => Priority::Automatic,
             Self::UploadPart(_) => Priority::Upload,
             Self::CommitUpload { .. } => Priority::Routine,
             // It only carries an agent's refusal to the log.

@@ -13,6 +13,7 @@ mod lost_changes;
 mod operator;
 mod proposal;
 mod reply_cache;
+mod retraction;
 mod snapshot;
 mod tombstone;
 mod upload;
@@ -38,6 +39,7 @@ pub use self::lost_changes::{RenewalReport, RenewalSource};
 pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
+pub use self::retraction::RETRACTION_DELAY;
 pub use self::snapshot::MachineSnapshot;
 use self::tombstone::Tombstones;
 use self::upload::{PartLocations, UploadedParts};
@@ -365,6 +367,7 @@ impl StateMachine {
         let author = &submission.author;
         match operation {
             Operation::Propose(proposal) => self.apply_proposal(proposal, submission),
+            Operation::Retract(id) => self.retract_rule(*id, submission),
             Operation::Create(spec) => self.create_rule(spec, author),
             Operation::Update(id, spec) => {
                 self.update_rule(*id, spec, preconditions.keeps_expiry, author)

@@ -130,7 +130,11 @@ impl StateMachine {
             })
     }
 
-    fn check_proposal_age(&self, submission: &Submission, ttl: Duration) -> Result<(), Refusal> {
+    pub(super) fn check_proposal_age(
+        &self,
+        submission: &Submission,
+        ttl: Duration,
+    ) -> Result<(), Refusal> {
         let ttl_ms = self.state.compute_expiry_ms(ttl) - self.state.time_ms();
         let max_age_ms = ttl_ms.clamp(MIN_PROPOSAL_AGE_LIMIT_MS, MAX_PROPOSAL_AGE_MS);
         self.is_recent(submission, max_age_ms)
@@ -191,7 +195,7 @@ impl StateMachine {
         }
     }
 
-    fn renew_rule(&mut self, mut rule: Rule, expiry_ms: u64) -> Rule {
+    pub(super) fn renew_rule(&mut self, mut rule: Rule, expiry_ms: u64) -> Rule {
         rule.version = rule.version.saturating_add(1);
         rule.expires_at_unix_ms = Some(expiry_ms);
         if self.has_level_2() {

@@ -167,3 +167,35 @@ fn a_rule_that_was_updated_at_level_2_is_suppressed_only_if_it_matches_its_flood
         );
     }
 }
+
+#[test]
+fn a_retracted_rule_expires_unless_a_site_renews_it() {
+    for is_renewed in [false, true] {
+        let mut log = TestLog::new(build_policy());
+        let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
+        log.execute_operation(&Operation::Retract(id)).unwrap();
+        log.advance_time_ms(900);
+        // A second retraction does not postpone the expiry.
+        log.execute_operation(&Operation::Retract(id)).unwrap();
+        if is_renewed {
+            let reply = log.execute_at_site(7, &build_proposal(NARROW_MATCH));
+            assert_eq!(get_rule_id(reply), id);
+        }
+        log.advance_time_ms(200);
+        assert_eq!(log.state().rules().get(id).is_some(), is_renewed);
+        assert!(log.state().suppressions().is_empty());
+    }
+}
+
+#[test]
+fn a_retraction_changes_no_operators_rule_and_no_log_below_level_4() {
+    let mut log = TestLog::new(build_policy());
+    let id = get_rule_id(log.execute_operation(&build_create(1)));
+    let revision = log.state().revision();
+    log.execute_operation(&Operation::Retract(id)).unwrap();
+    assert_eq!(log.state().revision(), revision);
+
+    let mut log = TestLog::with_level(build_policy(), FeatureLevel::V3);
+    let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
+    log.execute_operation(&Operation::Retract(id)).unwrap_err();
+}
