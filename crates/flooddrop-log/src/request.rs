@@ -73,6 +73,12 @@ impl RuleSpec {
                 self.matcher
             )));
         }
+        if let (Action::Allow, Some(condition)) = (self.action, find_deferred_name(&self.matcher)) {
+            return Err(RefusalKind::Invalid.with_message(format!(
+                "{condition} does not apply to action allow, because an allowlist entry must \
+                 decide by the header alone"
+            )));
+        }
         if self.action == (Action::RateLimit { pps: 0 }) {
             return Err(RefusalKind::Invalid.with_message("pps is 0, but must be at least 1"));
         }
@@ -124,11 +130,20 @@ impl RuleSpec {
         sites
     }
 
+    fn find_level_4_feature(&self) -> Option<&'static str> {
+        find_deferred_name(&self.matcher)
+    }
+
     fn find_level_2_feature(&self) -> Option<&'static str> {
         let is_staged = self.mode == Mode::Observe || !self.sites.is_empty();
         find_level_2_feature(self.action, &self.matcher)
             .or(is_staged.then_some("a rule with sites or mode"))
     }
+}
+
+/// Returns the name of a condition of `matcher` that a header does not decide.
+pub(crate) fn find_deferred_name(matcher: &Match) -> Option<&'static str> {
+    matcher.get_deferred().iter_payload_fields().next()
 }
 
 fn find_level_2_feature(action: Action, matcher: &Match) -> Option<&'static str> {
@@ -403,6 +418,18 @@ impl Operation {
                     _ => "a reaction_test other than peers".to_owned(),
                 };
                 return refuse_feature(&feature, FeatureLevel::V4);
+            }
+            _ if level < FeatureLevel::V4
+                && let Some(feature) =
+                    self.iter_specs().find_map(RuleSpec::find_level_4_feature) =>
+            {
+                return refuse_feature(feature, FeatureLevel::V4);
+            }
+            Self::Propose(Proposal { matcher, .. }) | Self::Suppress(_, matcher)
+                if let Some(condition) = find_deferred_name(matcher) =>
+            {
+                return Err(RefusalKind::Invalid
+                    .with_message(format!("an automatic rule cannot have {condition}")));
             }
             _ if level >= FeatureLevel::V2 => None,
             Self::Propose(proposal) => find_level_2_feature(proposal.action, &proposal.matcher),

@@ -95,6 +95,40 @@ fn new_features_are_refused_until_the_level_is_raised() {
 }
 
 #[test]
+fn deferred_conditions_need_level_4_and_an_operator_rule_that_is_no_allowlist_entry() {
+    for condition in ["payload=8:c0ffee", "dns_name=example"] {
+        let terms = format!("dst_addr=198.18.0.1 {condition}");
+        let build_import =
+            |action| Operation::Import(vec![RuleSpec::new(action, terms.parse().unwrap())]);
+        for (level, operation, expected) in [
+            (
+                FeatureLevel::V3,
+                build_import(Action::Drop),
+                Some("needs feature level 4"),
+            ),
+            (FeatureLevel::V4, build_import(Action::Drop), None),
+            (
+                FeatureLevel::V4,
+                build_import(Action::Allow),
+                Some("action allow"),
+            ),
+            (
+                FeatureLevel::V4,
+                build_proposal(&terms),
+                Some("an automatic rule"),
+            ),
+        ] {
+            let reply = TestLog::with_level(build_policy(), level).execute_operation(&operation);
+            match (reply, expected) {
+                (Ok(_), None) => {}
+                (Err(refusal), Some(text)) if refusal.message.contains(text) => {}
+                (reply, _) => panic!("{operation:?} at level {level}: {reply:?}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn a_rule_limit_above_a_million_needs_level_4() {
     let mut log = TestLog::with_level(build_policy(), FeatureLevel::V3);
     let set_limit = |log: &mut TestLog, rule_limit| {

@@ -1,6 +1,7 @@
 //! The operator's commands against a running local fleet, and `analyze`.
 
 mod blackholes;
+mod conditions;
 mod exporters;
 mod files;
 mod imports;
