@@ -14,10 +14,10 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} has excess traffic that is not dropped, or that saturates it"
       - alert: FlooddropReceiveLoss
-        expr: sum by (site) (flooddrop_alert{code="receive_loss"}) > 0
+        expr: sum by (site, code) (flooddrop_alert{code=~"load_shedding|receive_loss"}) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Servers of {{ $labels.site }} that lose packets before the filter: {{ $value }}"
+          summary: "Servers of {{ $labels.site }} with {{ $labels.code }}, because a receive queue is overloaded: {{ $value }}"
       - alert: FlooddropUplinkFull
         expr: max by (site) (flooddrop_alert{code="uplink_full"}) == 1
         labels: { severity: critical }
@@ -143,7 +143,7 @@ groups:
           summary: "{{ $labels.instance }} abandoned an attack notification"
       # Every code that has no rule of its own, except observe_mode, which is a choice.
       - alert: FlooddropServerAlert
-        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|receive_loss|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|uplink_full|webhook_failing"}) > 0
+        expr: sum by (site, code) (flooddrop_alert{code!~"collateral_hold|load_shedding|log_disconnected|log_diverged|no_data_plane|observe_mode|override_set|overrides_lost|receive_loss|rules_held_back|rules_not_enforced|storage_failing|suppressed_flood|uplink_full|webhook_failing"}) > 0
         for: 1m
         labels: { severity: warning }
         annotations:

@@ -38,6 +38,9 @@ pub(crate) fn open_data_plane(config: &AgentConfig) -> io::Result<Arc<dyn DataPl
         let path = path.display();
         tracing::warn!(%error, "cannot mount a BPF file system at {path}, so dropping stops whenever the agent does");
     }
+    if let Some(error) = data_plane.get_shedding_error() {
+        tracing::warn!(%error, "admission control is off, because the kernel refuses to read a thread's state");
+    }
     Ok(Arc::new(data_plane))
 }
 
@@ -70,6 +73,7 @@ fn build_xdp_config(config: &AgentConfig) -> XdpConfig {
         pin_directory: Some(get_pin_directory(config)),
         next_program: xdp.next_program.clone(),
         is_multi_buffer: xdp.multi_buffer,
+        has_admission_control: xdp.admission_control,
         ..XdpConfig::default()
     }
 }

@@ -36,6 +36,9 @@ pub struct XdpSettings {
     pub next_program: Option<PathBuf>,
     /// Whether the filter accepts frames of several buffers. Chained programs must agree on this.
     pub multi_buffer: bool,
+    /// Whether an overloaded receive queue sheds its excess, with no rule. That keeps known clients
+    /// served in a flood. It is off until its cost to a crowd is measured (journal/admission-control.md).
+    pub admission_control: bool,
 }
 
 impl Default for XdpSettings {
@@ -45,6 +48,7 @@ impl Default for XdpSettings {
             lease_s: 30,
             next_program: None,
             multi_buffer: true,
+            admission_control: false,
         }
     }
 }

@@ -18,7 +18,7 @@ pub enum FilterChange {
     },
     /// Removes a rule, if present.
     Remove(RuleId),
-    /// Removes every rule, the allowlist included. Modes and tunnel sources stay.
+    /// Removes every rule, the allowlist included. Modes, tunnel sources and protected prefixes stay.
     Clear,
     /// Sets the mode of every destination. No packet to an observed destination is dropped.
     SetModes {
@@ -29,4 +29,6 @@ pub enum FilterChange {
     },
     /// Sets the sources whose IPIP and GUE packets are classified by their inner header.
     SetTunnelSources(Vec<Prefix>),
+    /// Sets the destinations whose packets a data plane may shed under overload. At first there are none.
+    SetProtectedPrefixes(Vec<Prefix>),
 }

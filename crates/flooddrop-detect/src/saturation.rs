@@ -9,10 +9,12 @@ use crate::rules::NewRule;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::struct_field_names, reason = "the suffix is the unit")]
 pub(crate) struct Saturation {
-    /// The packets per second that reach the filters of the saturated servers: their capacity.
+    /// The packets per second that reach the filters of the saturated servers.
     pub(crate) received_pps: u64,
     /// The packets per second that those servers lose.
     pub(crate) lost_pps: u64,
+    /// The part of `received_pps` that they shed. The rest is their capacity.
+    pub(crate) shed_pps: u64,
     /// The highest threshold that a server keeps from earlier rounds.
     pub(crate) held_threshold_pps: u64,
 }
@@ -21,6 +23,7 @@ impl Saturation {
     pub(crate) fn merge(&mut self, other: Self) {
         self.received_pps = self.received_pps.saturating_add(other.received_pps);
         self.lost_pps = self.lost_pps.saturating_add(other.lost_pps);
+        self.shed_pps = self.shed_pps.saturating_add(other.shed_pps);
         self.held_threshold_pps = self.held_threshold_pps.max(other.held_threshold_pps);
     }
 }

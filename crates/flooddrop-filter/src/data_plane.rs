@@ -113,6 +113,11 @@ pub trait DataPlane: Send + Sync {
         LossCounter::default()
     }
 
+    /// Returns the dropped packets that admission control has shed. Their samples count as passed.
+    fn get_shed_packet_count(&self) -> u64 {
+        0
+    }
+
     /// Makes the data plane's own samples, dense ones too, stand for `factor` times the received
     /// packets in all. Only those of the queues that overflow get a higher weight.
     fn set_loss_factor(&self, _factor: f64) {}

@@ -104,6 +104,11 @@ impl IndexView {
         &self.snapshot.observed_destinations
     }
 
+    /// Returns the destinations whose packets may be shed, unless they are observed.
+    pub fn get_protected_destinations(&self) -> &Arc<AddressSet> {
+        &self.snapshot.protected_destinations
+    }
+
     /// Returns the sources whose IPIP and GUE packets are classified by their inner header.
     pub fn get_tunnel_sources(&self) -> &Arc<AddressSet> {
         &self.snapshot.tunnel_sources

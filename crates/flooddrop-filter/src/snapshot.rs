@@ -20,6 +20,7 @@ pub(crate) struct Snapshot {
     pub(crate) index: Index,
     pub(crate) observed_destinations: Arc<AddressSet>,
     pub(crate) tunnel_sources: Arc<AddressSet>,
+    pub(crate) protected_destinations: Arc<AddressSet>,
     /// Changes with each committed replacement, which may restore entries that were removed meanwhile.
     pub(crate) lineage: u64,
 }
@@ -88,5 +89,6 @@ impl Snapshot {
         self.observed_destinations = Arc::clone(&source.observed_destinations);
         self.lineage = source.lineage;
         self.tunnel_sources = Arc::clone(&source.tunnel_sources);
+        self.protected_destinations = Arc::clone(&source.protected_destinations);
     }
 }

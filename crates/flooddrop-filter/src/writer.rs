@@ -216,6 +216,10 @@ impl<'a> Transaction<'a> {
                 self.snapshot.observed_destinations =
                     Arc::new(AddressSet::new(*default == Mode::Observe, prefixes));
             }
+            FilterChange::SetProtectedPrefixes(prefixes) => {
+                let prefixes = prefixes.iter().map(|&prefix| (prefix, true));
+                self.snapshot.protected_destinations = Arc::new(AddressSet::new(false, prefixes));
+            }
             FilterChange::SetTunnelSources(prefixes) => {
                 let prefixes = prefixes.iter().map(|&prefix| (prefix, true));
                 self.snapshot.tunnel_sources = Arc::new(AddressSet::new(false, prefixes));

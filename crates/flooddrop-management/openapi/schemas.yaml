@@ -245,6 +245,7 @@ Attack:
     passed_packets: { $ref: "#/components/schemas/OptionalCount" }
     observed_packets: { $ref: "#/components/schemas/OptionalCount" }
     lost_packets: { $ref: "#/components/schemas/OptionalCount" }
+    shed_packets: { $ref: "#/components/schemas/OptionalCount" }
     missing_evidence: { type: array, items: { type: string } }
     suggested_match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }] }
 AttackList:
@@ -450,6 +451,7 @@ Status:
     override_count: { $ref: "#/components/schemas/Count" }
     packets_passed: { $ref: "#/components/schemas/Count" }
     packets_dropped: { $ref: "#/components/schemas/Count" }
+    packets_shed: { $ref: "#/components/schemas/Count" }
     site_member_count: { $ref: "#/components/schemas/Count" }
     last_event_sequence: { $ref: "#/components/schemas/Count" }
     sample_sources: { type: array, items: { $ref: "#/components/schemas/SampleSource" } }

@@ -43,12 +43,14 @@ pub(crate) struct Circumstances {
     pub(crate) has_ended: bool,
 }
 
-/// What a site now loses before its filters.
+/// What a site now loses before its filters, or sheds in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Saturation {
     /// The share of the offered packets that its servers' receive queues discard.
     pub(crate) lost_ppm: u32,
     pub(crate) is_uplink_full: bool,
+    /// The packets per second that its filters shed.
+    pub(crate) shed_pps: u64,
 }
 
 impl Saturation {
@@ -60,6 +62,7 @@ impl Saturation {
         Self {
             lost_ppm: share_ppm.try_into().unwrap_or(u32::MAX),
             is_uplink_full,
+            shed_pps: 0,
         }
     }
 
@@ -115,6 +118,8 @@ pub(crate) struct AttackTotals {
     pub(crate) observed_packets: u64,
     /// The victim's packets that never reached a filter. The other totals include them.
     pub(crate) lost_packets: u64,
+    /// The site's shed packets, up to the victim's rate. See [`Self::get_shed_packets`].
+    shed_packets: u64,
     pub(crate) uplink_full_ms: u64,
     /// The time in each of [`STATUSES`].
     status_durations_ms: [u64; STATUSES.len()],
@@ -135,6 +140,7 @@ impl AttackTotals {
             (&mut self.passed_packets, other.passed_packets),
             (&mut self.observed_packets, other.observed_packets),
             (&mut self.lost_packets, other.lost_packets),
+            (&mut self.shed_packets, other.shed_packets),
             (&mut self.uplink_full_ms, other.uplink_full_ms),
         ];
         let durations = self
@@ -159,9 +165,20 @@ impl AttackTotals {
         let lost_pps = victim_pps.saturating_mul(saturation.lost_ppm.into()) / Saturation::PPM;
         let lost_packets = lost_pps.saturating_mul(elapsed_ms) / 1000;
         self.lost_packets = self.lost_packets.saturating_add(lost_packets);
+        let shed_packets = victim_pps
+            .min(saturation.shed_pps)
+            .saturating_mul(elapsed_ms)
+            / 1000;
+        self.shed_packets = self.shed_packets.saturating_add(shed_packets);
         if saturation.is_uplink_full {
             self.uplink_full_ms = self.uplink_full_ms.saturating_add(elapsed_ms);
         }
+    }
+
+    /// Returns the part of `passed_packets` that was shed. A victim whose flood has a rule thus gets
+    /// none of what another victim's flood makes the site shed.
+    pub(crate) fn get_shed_packets(&self) -> u64 {
+        self.shed_packets.min(self.passed_packets)
     }
 
     fn sum_durations_ms(&self) -> u64 {

@@ -71,6 +71,8 @@ pub struct Status {
     pub packets_passed: u64,
     /// The packets dropped since the process started.
     pub packets_dropped: u64,
+    /// The part of those that admission control has shed.
+    pub packets_shed: u64,
     /// The site's servers that were heard recently, this one included.
     pub site_member_count: usize,
     /// The site as of its last round.
@@ -129,6 +131,7 @@ impl Status {
             override_count,
             packets_passed: totals.passed.packets,
             packets_dropped: totals.dropped.packets,
+            packets_shed: context.data_plane.get_shed_packet_count(),
             site_member_count,
             site_status: node.site,
             data_planes: data_planes.map(|source| source.name.clone()).collect(),

@@ -82,6 +82,8 @@ pub struct DestinationModes {
     pub prefixes: Vec<(Prefix, Mode)>,
     /// In a tunnel from these sources, the inner packet and its destination count.
     pub tunnel_sources: Vec<Prefix>,
+    /// Only packets to these destinations may be shed.
+    pub protected_prefixes: Vec<Prefix>,
 }
 
 impl DestinationModes {
@@ -211,10 +213,12 @@ impl Event {
                 default,
                 prefixes,
                 tunnel_sources,
+                protected_prefixes,
             } = modes.clone();
             [
                 FilterChange::SetModes { default, prefixes },
                 FilterChange::SetTunnelSources(tunnel_sources),
+                FilterChange::SetProtectedPrefixes(protected_prefixes),
             ]
         });
         let entries = snapshot.into_iter().flat_map(SnapshotRules::iter);

@@ -15,8 +15,8 @@ const READ_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_WINDOW: Duration = Duration::from_millis(80);
 /// Fewer lost packets per second are the noise of a counter that also has unknown protocols.
 const MIN_LOST_PPS: u64 = 100;
-/// A server is saturated once it has lost this share for [`LASTING_LOSS_DURATION`].
-const MIN_LASTING_LOSS: f64 = 0.01;
+/// A server is saturated once it has lost this share for `LASTING_LOSS_DURATION`.
+pub const MIN_LASTING_LOSS: f64 = 0.01;
 /// Several windows, so that one stall of a core or one microburst is not saturation.
 const LASTING_LOSS_DURATION: Duration = Duration::from_millis(400);
 /// A server that loses this share of one window is saturated at once.
@@ -31,7 +31,9 @@ pub struct ReceiveLoss {
     pub received_pps: u64,
     /// The packets per second that do not.
     pub lost_pps: u64,
-    /// Whether the loss is heavy or lasting.
+    /// The part of `received_pps` that the filter sheds.
+    pub shed_pps: u64,
+    /// Whether the loss, with the shed packets, is heavy or lasting.
     pub is_saturated: bool,
 }
 
@@ -39,6 +41,12 @@ impl ReceiveLoss {
     /// Returns the lost share of the offered packets, from 0 to 1.
     pub fn get_ratio(self) -> f64 {
         self.lost_pps as f64 / (self.lost_pps as f64 + self.received_pps as f64).max(1.0)
+    }
+
+    /// Returns the share of the offered packets that are lost or shed, from 0 to 1.
+    pub fn get_excess_ratio(self) -> f64 {
+        (self.lost_pps as f64 + self.shed_pps as f64)
+            / (self.lost_pps as f64 + self.received_pps as f64).max(1.0)
     }
 
     /// Returns the offered packets per received one.
@@ -68,6 +76,8 @@ pub struct LossReading {
     pub received_packets: u64,
     /// The packets that did not.
     pub lost_packets: u64,
+    /// The part of `received_packets` that the filter shed.
+    pub shed_packets: u64,
 }
 
 /// Derives the [`ReceiveLoss`] from successive readings.
@@ -103,9 +113,10 @@ impl LossMeter {
         self.loss = ReceiveLoss {
             received_pps: compute_rate(reading.received_packets, first.received_packets),
             lost_pps: if lost_pps < MIN_LOST_PPS { 0 } else { lost_pps },
+            shed_pps: compute_rate(reading.shed_packets, first.shed_packets),
             is_saturated: false,
         };
-        let ratio = self.loss.get_ratio();
+        let ratio = self.loss.get_excess_ratio();
         self.loss_start_time =
             (ratio >= MIN_LASTING_LOSS).then(|| self.loss_start_time.unwrap_or(now));
         self.loss.is_saturated = ratio >= MIN_HEAVY_LOSS
@@ -131,6 +142,7 @@ mod tests {
                 time: MonotonicTime::from_millis(time_ms),
                 received_packets: 7_000_000 + 100 * time_ms,
                 lost_packets: 9000 + count_lost_packets(time_ms - time_ms % update_ms.max(1)),
+                shed_packets: 0,
             };
             meter.add_reading(reading, Duration::from_millis(update_ms));
             meter.get_loss()

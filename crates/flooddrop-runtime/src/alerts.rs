@@ -59,6 +59,7 @@ define_alert_codes! {
     RouteRefused = "route_refused",
     BgpFailing = "bgp_failing",
     DetectorBehind = "detector_behind",
+    LoadShedding = "load_shedding",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

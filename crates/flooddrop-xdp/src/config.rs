@@ -40,6 +40,8 @@ pub struct XdpConfig {
     /// Whether the programs accept frames of several buffers, which native XDP needs for jumbo
     /// frames. Programs that call each other must agree on this.
     pub is_multi_buffer: bool,
+    /// Whether an overloaded receive queue sheds its excess. That needs a `packet_weight` of 1.
+    pub has_admission_control: bool,
     /// Further global rules are reported and not enforced. Allowlist entries and local rules always fit.
     pub max_rule_count: usize,
 }
@@ -55,6 +57,7 @@ impl Default for XdpConfig {
             pin_directory: None,
             next_program: None,
             is_multi_buffer: true,
+            has_admission_control: true,
             max_rule_count: 5 << 18,
         }
     }

@@ -23,6 +23,7 @@ use crate::fast_path::flow_summary::SUMMARY_BYTES;
 use crate::fast_path::repeats::{LOG_BYTES, RepeatMap};
 use crate::layout::{
     ADMISSION_ACTION, Budget, ConnectionMap, FILTER_PROGRAM, OnsetMap, ReceiveQueue, SampleRecord,
+    Statistics,
 };
 use crate::loaded_filter::{LoadedFilter, check_table_count};
 use crate::loss_attribution::LossAttribution;
@@ -30,6 +31,7 @@ use crate::program::XDP_PASS;
 use crate::receive_loss::LossMonitor;
 use crate::sample_ring::{RING_BYTES, SampleRing};
 use crate::setup::KernelObjects;
+use crate::shedding::{self, SheddingMap};
 use crate::socket_list::SocketList;
 use crate::tap::KernelTap;
 use crate::{XdpConfig, sys};
@@ -41,6 +43,7 @@ const MIN_SYN_BUDGET: u64 = 50;
 const FIXED_MAP_BYTES: usize = size_of::<ConnectionMap>()
     + size_of::<OnsetMap>()
     + size_of::<RepeatMap>()
+    + size_of::<SheddingMap>()
     + SUMMARY_BYTES
     + (RING_BYTES + LOG_BYTES) as usize;
 
@@ -64,6 +67,7 @@ pub struct XdpDataPlane {
     admissions: Mutex<AdmissionQueue>,
     loss_monitor: LossMonitor,
     loss_attribution: Mutex<LossAttribution>,
+    shedding_error: Option<io::Error>,
 }
 
 fn refill_budget(balance: &AtomicU64, min_balance: u64) {
@@ -79,7 +83,12 @@ impl XdpDataPlane {
     /// [`DataPlane::synchronize_rules`] on. Until then, the rules that a previous process has
     /// pinned stay in force, within that process's lease.
     pub fn attach(filter: Filter, config: &XdpConfig) -> io::Result<Self> {
+        let is_shedding_expected = config.has_admission_control && config.packet_weight <= 1;
+        let shedding_error = is_shedding_expected
+            .then(|| shedding::check_kernel_support(config).err())
+            .flatten();
         let config = XdpConfig {
+            has_admission_control: is_shedding_expected && shedding_error.is_none(),
             sample_rate: config.sample_rate.max(1),
             packet_weight: config.packet_weight.max(1),
             ..config.clone()
@@ -92,6 +101,7 @@ impl XdpDataPlane {
             admissions: Mutex::default(),
             loss_monitor: LossMonitor::start(config.interfaces.clone())?,
             loss_attribution: Mutex::default(),
+            shedding_error,
             tuner: Mutex::new(Tuner::new(Arc::clone(&loaded), clock)),
             loaded,
             has_taken_over: AtomicBool::new(false),
@@ -102,6 +112,11 @@ impl XdpDataPlane {
             bound_sockets: SocketList::open().ok().map(Mutex::new),
             objects,
         })
+    }
+
+    /// Returns why admission control is off although it is configured.
+    pub const fn get_shedding_error(&self) -> Option<&io::Error> {
+        self.shedding_error.as_ref()
     }
 
     fn extend_lease(&self, loaded: &LoadedFilter) {
@@ -229,7 +244,8 @@ impl DataPlane for XdpDataPlane {
                     .get_row(record.slot)
                     .filter(|row| row.generation == record.generation)
                     .map(|row| row.id),
-                verdict: if record.action == XDP_PASS {
+                // A shed packet has no rule, and its flood still needs one.
+                verdict: if record.action == XDP_PASS || record.generation == 0 {
                     Verdict::Pass
                 } else {
                     Verdict::Drop
@@ -289,6 +305,10 @@ impl DataPlane for XdpDataPlane {
         let mut counter = self.loss_monitor.get_counter();
         counter.packets *= u64::from(self.config.packet_weight);
         counter
+    }
+
+    fn get_shed_packet_count(&self) -> u64 {
+        (self.objects.statistics).sum_field(0, offset_of!(Statistics, shed_packet_count))
     }
 
     fn set_loss_factor(&self, factor: f64) {

@@ -56,7 +56,7 @@ impl AttachedInterface {
             ),
             _ => error,
         }).add_context(format_args!("cannot attach to the network interface {name:?}"))?;
-        let program = build_egress_program(interface.attachment.mode != GENERIC_LINK.0);
+        let program = build_egress_program(interface.attachment.mode != GENERIC_LINK.0, config);
         let egress = &sys::load_program(&program, Hook::Egress, &objects.get_maps())?;
         // Links for traffic control exist since Linux 6.6.
         if interface

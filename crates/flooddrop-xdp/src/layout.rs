@@ -43,6 +43,8 @@ pub(crate) enum MapIndex {
     Repeats,
     /// A ring buffer of [`RefusalBatch`]es.
     RefusalLog,
+    /// Has a `SheddingMap`.
+    Shedding,
     /// Has a [`RuleCounter`] for each slot and processor.
     Counters,
     /// Has an [`ArenaHeader`], and then the rules and their index.
@@ -106,6 +108,7 @@ define_records! {
         /// For each family, the `u128` boundaries of an address set.
         observed_destinations: [Span; 2],
         tunnel_sources: [Span; 2],
+        protected_destinations: [Span; 2],
         /// The offset of the `HotList`. It alone can change while searches read this root.
         hot_list: u32,
         /// Whether each of the two kinds of set has any boundary.
@@ -197,7 +200,10 @@ define_records! {
     struct Statistics {
         totals: Totals,
         random_state: u64,
+        /// The number of further packets whose receive queue may be shedding.
+        attention_count: u64,
         lost_sample_count: u64,
+        shed_packet_count: u64,
         /// For each [`Budget`], the packets that have asked for it.
         budget_request_counts: [u64; 3],
         /// The packets that a rule has matched only because their port is `closed`.

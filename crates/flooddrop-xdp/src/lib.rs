@@ -41,6 +41,7 @@ mod records;
 mod sample_ring;
 mod setup;
 mod shared_memory;
+mod shedding;
 mod socket_list;
 mod sys;
 mod tap;

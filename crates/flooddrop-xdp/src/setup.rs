@@ -21,6 +21,7 @@ use crate::onset_map::OnsetMemory;
 use crate::pins::Pins;
 use crate::sample_ring::RING_BYTES;
 use crate::shared_memory::{PerCpuArray, SharedMemory};
+use crate::shedding::SheddingMap;
 use crate::sys::{self, MapType};
 use crate::tap::TapMaps;
 use crate::{AttachMode, XdpConfig, netlink, program};
@@ -34,6 +35,7 @@ pub(crate) struct KernelObjects {
     pub(crate) samples: OwnedFd,
     pub(crate) onset: OnsetMemory,
     pub(crate) taps: Arc<TapMaps>,
+    pub(crate) shedding: SharedMemory,
     pub(crate) entry: OwnedFd,
     interfaces: Mutex<Vec<AttachedInterface>>,
     pins: Mutex<Pins>,
@@ -73,6 +75,7 @@ impl KernelObjects {
                 .add_context("cannot create the ring buffer")?,
             onset: OnsetMemory::create()?,
             taps: Arc::new(TapMaps::create()?),
+            shedding: SharedMemory::create("flooddrop_shed", size_of::<SheddingMap>(), 1)?,
             summary: Arc::new(FlowSummary::open(&pins)?),
             repeats: Arc::new(RepeatLog::create()?),
             interfaces: Mutex::default(),
@@ -176,7 +179,7 @@ impl KernelObjects {
     }
 
     /// Returns the maps in the order of `MapIndex`.
-    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 10] {
+    pub(crate) fn get_maps(&self) -> [BorrowedFd<'_>; 11] {
         [
             &self.programs,
             &self.connections.map,
@@ -188,6 +191,7 @@ impl KernelObjects {
             &self.summary.0.map,
             &self.repeats.memory.map,
             &self.repeats.ring,
+            &self.shedding.map,
         ]
         .map(AsFd::as_fd)
     }

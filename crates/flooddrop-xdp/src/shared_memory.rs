@@ -3,7 +3,7 @@
 use std::io;
 use std::marker::PhantomData;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::Pod;
 use rustix::mm::ProtFlags;
@@ -96,11 +96,22 @@ impl<T: Pod> PerCpuArray<T> {
         self.cpu_count * self.length * size_of::<T>()
     }
 
-    /// Returns the sum, over the processors, of the `u64` at `offset` of the value at `index`.
+    /// Returns each processor's `u64` at `offset` of the value at `index`.
+    pub(crate) fn iter_fields(
+        &self,
+        index: usize,
+        offset: usize,
+    ) -> impl Iterator<Item = &AtomicU64> {
+        let starts =
+            (0..self.cpu_count).map(move |cpu| (cpu * self.length + index) * size_of::<T>());
+        starts.map(move |start| self.memory.mapping.get_u64(start + offset))
+    }
+
+    /// Returns the sum of [`Self::iter_fields`].
     pub(crate) fn sum_field(&self, index: usize, offset: usize) -> u64 {
-        let starts = (0..self.cpu_count).map(|cpu| (cpu * self.length + index) * size_of::<T>());
-        let fields = starts.map(|start| self.memory.mapping.get_u64(start + offset));
-        fields.map(|field| field.load(Relaxed)).sum()
+        self.iter_fields(index, offset)
+            .map(|field| field.load(Relaxed))
+            .sum()
     }
 
     /// Returns each processor's value, or none if `index` is outside the array.

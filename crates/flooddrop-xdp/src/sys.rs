@@ -201,7 +201,7 @@ pub(crate) fn load_program(
             .add_words(&[program_type])
             .add_length(program.instructions.len())
             .add_pointer(program.instructions.as_ptr())
-            .add_pointer(c"Apache-2.0".as_ptr())
+            .add_pointer(c"Dual BSD/GPL".as_ptr())
             .add_length(log.len().min(1)) // log_level
             .add_length(log.len())
             .add_pointer(if log.is_empty() {
@@ -216,8 +216,15 @@ pub(crate) fn load_program(
             .add_length(size_of::<[u32; 2]>())
             .add_pointer(program.function_info.as_ptr())
             .add_length(program.function_info.len())
-            .add_words(&[0; 7]) // line_info_rec_size to core_relo_cnt
-            .add_pointer(maps.as_ptr());
+            .add_words(&[0; 6]) // line_info_rec_size to attach_prog_fd
+            .add_length(program.relocations.len())
+            .add_pointer(maps.as_ptr())
+            .add_pointer(if program.relocations.is_empty() {
+                std::ptr::null()
+            } else {
+                program.relocations.as_ptr()
+            })
+            .add_length(size_of::<[u32; 4]>());
         // SAFETY: the command writes at most `log.len()` bytes to `log`, and only reads the rest.
         unsafe { attributes.create_object(Command::ProgLoad) }
     };

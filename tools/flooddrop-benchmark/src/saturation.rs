@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use flooddrop_core::Policy;
+use flooddrop_core::number::round_to_u64;
 use flooddrop_testbed::kernel::FloodVector::{Ack, BareSyn, DnsQuery, RandomUdp, Syn};
 use flooddrop_testbed::kernel::saturation::{Load, Trial, TrialReport};
 
@@ -14,6 +15,7 @@ use crate::report::{Report, Series};
 const RULE_TARGET_MS: f64 = 250.0;
 /// The target for an alert, and for an operator's rule.
 const SECOND_MS: f64 = 1000.0;
+const CALIBRATION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -31,6 +33,12 @@ pub(crate) struct Arguments {
     /// Run no agents, to show what the clients get without a defense
     #[arg(long)]
     without_defense: bool,
+    /// Run the agents with `admission_control = false`
+    #[arg(long)]
+    without_admission_control: bool,
+    /// Poll in software interrupts, as most hosts do. The agents then cannot count the lost packets
+    #[arg(long)]
+    softirq: bool,
 }
 
 /// Returns each case with its name.
@@ -40,12 +48,14 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
         server_count: 1,
         capacity_pps: 50_000,
         load: Load::Flood(BareSyn),
-        load_factor: 5,
+        load_percent: 500,
         duration,
         threshold_pps: 20_000,
         overload_pps: None,
         sample_rate: const { NonZeroU32::new(20).unwrap() },
         has_operator: false,
+        has_admission_control: true,
+        is_polled_in_softirq: false,
     };
     let site = Trial {
         server_count: 3,
@@ -73,7 +83,7 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
         add_case("pulses of 50 ms", &|trial| {
             trial.load = Load::Pulses(Duration::from_millis(50));
         });
-        add_case("SYN at 2x", &|trial| trial.load_factor = 2);
+        add_case("SYN at 2x", &|trial| trial.load_percent = 200);
         add_case("SYN below the threshold", &|trial| {
             trial.threshold_pps = defaults.threshold_pps;
         });
@@ -88,12 +98,49 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
             trial.load = Load::Flood(DnsQuery);
             trial.overload_pps = Some(u64::from(trial.capacity_pps) * 6 / 10);
         });
-        add_case("crowd at 2x", &|trial| {
-            (trial.load, trial.load_factor, trial.capacity_pps) = (Load::Crowd, 2, 10_000);
-            (trial.threshold_pps, trial.sample_rate) = (defaults.threshold_pps, server.sample_rate);
-        });
+        for (name, load, percentages) in [
+            ("crowd", Load::Crowd, [90, 100, 125, 200]),
+            (
+                "first-time queries",
+                Load::Flood(DnsQuery),
+                [90, 110, 150, 200],
+            ),
+        ] {
+            for load_percent in percentages {
+                add_case(&format!("{name} at {load_percent}%"), &|trial| {
+                    (trial.load, trial.load_percent) = (load, load_percent);
+                    (trial.threshold_pps, trial.sample_rate) =
+                        (defaults.threshold_pps, server.sample_rate);
+                    if let Load::Crowd = load {
+                        trial.capacity_pps = 10_000;
+                    }
+                });
+            }
+        }
     }
     cases
+}
+
+/// Makes the `load_percent` of `trial` count the usual clients too, and refer to what a saturated
+/// server really receives. That is less than `capacity_pps`, which leaves out the stack's own time.
+fn calibrate_load(trial: &mut Trial) -> Result<()> {
+    let measure_rate = |load_percent| {
+        let duration = CALIBRATION_DURATION;
+        let calibration = Trial {
+            server_count: 1,
+            load_percent,
+            duration,
+            ..*trial
+        };
+        anyhow::Ok(calibration.run(None)?.received_pps)
+    };
+    let (low_pps, half_pps, max_pps) = (measure_rate(1)?, measure_rate(51)?, measure_rate(150)?);
+    let pps_per_percent = (half_pps - low_pps) / 50.0;
+    let expected_pps = max_pps * f64::from(trial.load_percent) / 100.0;
+    trial.load_percent =
+        round_to_u64(1.0 + (expected_pps - low_pps) / pps_per_percent).try_into()?;
+    eprintln!("a saturated server receives {max_pps:.0} packets/s");
+    Ok(())
 }
 
 fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialReport]) {
@@ -123,6 +170,19 @@ fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialRepo
         let times = collect_times(|result| result.operator_rule_time);
         report.add_value(name, "ms to the operator's rule", times.get_median());
         operator_cell = times.format_against(SECOND_MS);
+    }
+    let known = collect_percentages(|result| result.known_on_time_ratio);
+    let shed: Series = results
+        .iter()
+        .map(|result| result.shed_count as f64)
+        .collect();
+    report.add_value(name, "% of known clients on time", known.get_median());
+    report.add_value(name, "packets shed", shed.get_median());
+    let mut crowd_cell = String::new();
+    if let Load::Crowd = trial.load {
+        let crowd = collect_percentages(|result| result.crowd_on_time_ratio);
+        report.add_value(name, "% of the crowd on time", crowd.get_median());
+        crowd_cell = crowd.to_string();
     }
     let expects_rule = !matches!(trial.load, Load::Crowd | Load::Flood(DnsQuery));
     for TrialReport {
@@ -155,6 +215,21 @@ fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialRepo
             format!("{published_count} of {}", results.len()),
         ),
         ("on time, %", on_time.to_string()),
+        ("known, %", known.to_string()),
+        (
+            "first-time, %",
+            collect_percentages(|result| result.first_time_on_time_ratio).to_string(),
+        ),
+        ("crowd, %", crowd_cell),
+        (
+            "received, pps",
+            results
+                .iter()
+                .map(|result| result.received_pps)
+                .collect::<Series>()
+                .to_string(),
+        ),
+        ("shed", shed.to_string()),
         (
             "flood lost, %",
             collect_percentages(|result| result.lost_ratio).to_string(),
@@ -179,7 +254,12 @@ impl Arguments {
             "no case's name contains any of {:?}",
             self.cases
         );
-        for (name, trial) in cases {
+        for (name, mut trial) in cases {
+            trial.has_admission_control = !self.without_admission_control;
+            trial.is_polled_in_softirq = self.softirq;
+            if name.ends_with('%') {
+                calibrate_load(&mut trial)?;
+            }
             let results = (0..self.repetitions).map(|_| trial.run(executable));
             add_rows(report, &name, &trial, &results.collect::<Result<Vec<_>>>()?);
         }

@@ -141,6 +141,53 @@ fn dropped_flood_is_saturated_if_half_of_it_is_lost_before_the_filter() {
     );
 }
 
+/// Reports four fifths of the packets that pass its rules as shed.
+#[derive(Default)]
+struct SheddingDataPlane(Filter);
+
+impl DataPlane for SheddingDataPlane {
+    fn get_filter(&self) -> &Filter {
+        &self.0
+    }
+
+    fn get_shed_packet_count(&self) -> u64 {
+        self.get_totals().passed.packets * 4 / 5
+    }
+}
+
+#[test]
+fn shed_packets_are_in_the_attack_the_status_the_metrics_and_an_alert() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    fleet.stop_agent(0);
+    let data_plane = Arc::new(SheddingDataPlane::default());
+    let agent = Agent::start_with_data_plane(fleet.configs[0].clone(), |_| Ok(data_plane.clone()));
+    fleet.agents[0] = Some(agent.unwrap());
+    let client = fleet.create_client(0);
+    // It keeps the flood from being dropped.
+    set_mode(&client, "observe");
+    let flood_guard = start_flood(&fleet);
+    wait_for_attack(&client, "the flood has passed for 5 s", |attack| {
+        attack["duration_ms"].as_u64() > Some(5000)
+    });
+    drop(flood_guard);
+    let (attack, status) = (wait_for_end(&client), client.get_json("/v1/status"));
+    let expected = &status["packets_shed"];
+    let ratio = attack["shed_packets"].as_f64().unwrap() / expected.as_f64().unwrap();
+    assert!(
+        (0.5..1.5).contains(&ratio),
+        "shed_packets is {ratio} of {expected}"
+    );
+    assert_eq!(
+        *expected,
+        client.read_metric("flooddrop_shed_packets_total")
+    );
+    let alerts = status["alerts"].to_string();
+    assert!(
+        alerts.contains("load_shedding") && !alerts.contains("receive_loss"),
+        "{alerts}"
+    );
+}
+
 #[test]
 fn dropped_flood_is_saturated_if_it_fills_the_uplink() {
     let mut fleet = TestFleet::provision_sites(&[1]);

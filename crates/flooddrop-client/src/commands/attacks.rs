@@ -219,6 +219,10 @@ fn format_attack_details(attack: &Value) -> String {
             format_nonzero_count(&attack["lost_packets"], "before the filter"),
         ),
         (
+            "Packets shed",
+            format_nonzero_count(&attack["shed_packets"], "of those that no rule dropped"),
+        ),
+        (
             "Missing evidence",
             join_items(&attack["missing_evidence"], "\n", format_text),
         ),

@@ -179,6 +179,13 @@ fn format_overview(status: &Value) -> String {
             format!("{count}, whose traffic passes undetected: flooddrop suppression list"),
         ));
     }
+    if status["packets_shed"].as_u64() > Some(0) {
+        let count = format_quantity(&status["packets_shed"]);
+        properties.push((
+            "Packets shed",
+            format!("{count} at this server, while it was overloaded"),
+        ));
+    }
     let server_properties = [
         (
             "This server",

@@ -101,13 +101,14 @@ impl SaturationState {
 }
 
 impl Detector {
-    /// Sets the packets per second that this server receives and loses while it is saturated, or
+    /// Sets the packets per second that this server receives, loses and sheds while it is saturated, or
     /// zeros. The weights of its samples must include the loss.
-    pub const fn set_saturation(&mut self, received_pps: u64, lost_pps: u64) {
+    pub const fn set_saturation(&mut self, received_pps: u64, lost_pps: u64, shed_pps: u64) {
         (
             self.saturation.own.received_pps,
             self.saturation.own.lost_pps,
-        ) = (received_pps, lost_pps);
+            self.saturation.own.shed_pps,
+        ) = (received_pps, lost_pps, shed_pps);
     }
 
     /// Sets how many of the site's servers contributed to the round that is handled next.
@@ -124,6 +125,11 @@ impl Detector {
         self.saturation.site.lost_pps
     }
 
+    /// Returns the packets per second that those servers shed.
+    pub const fn get_site_shed_pps(&self) -> u64 {
+        self.saturation.site.shed_pps
+    }
+
     /// Returns whether saturation has lowered the thresholds.
     pub const fn has_lowered_thresholds(&self) -> bool {
         self.saturation.lowered.is_some()
@@ -133,7 +139,8 @@ impl Detector {
     pub(super) fn follow_saturation(&mut self, round: Round) {
         let (state, site) = (&mut self.saturation, round.merged.extension.saturation);
         state.site = site;
-        let threshold_pps = if site.lost_pps > 0 {
+        let excess_pps = site.lost_pps.saturating_add(site.shed_pps);
+        let threshold_pps = if excess_pps > 0 {
             let held_pps = match site.held_threshold_pps {
                 // That of an earlier, larger flood would hide this one.
                 _ if round.now >= state.settled_time => 0,
@@ -142,11 +149,8 @@ impl Detector {
             };
             (state.hold_end_time, state.settled_time) =
                 (round.now + HOLD_DURATION, round.now + SETTLING_DURATION);
-            let current_pps = (site.received_pps / CAPACITY_DIVISOR).max(scale_count(
-                site.lost_pps,
-                MIN_LOST_PERCENT,
-                100,
-            ));
+            let current_pps = (site.received_pps.saturating_sub(site.shed_pps) / CAPACITY_DIVISOR)
+                .max(scale_count(excess_pps, MIN_LOST_PERCENT, 100));
             round_down(current_pps.max(held_pps).max(MIN_THRESHOLD_PPS))
         } else {
             site.held_threshold_pps

@@ -54,6 +54,7 @@ impl ReferenceFilter {
                 FilterChange::Remove(id) => drop(self.rules.remove(&id)),
                 FilterChange::SetTunnelSources(prefixes) => self.tunnel_sources = prefixes,
                 FilterChange::Clear => self.rules.clear(),
+                FilterChange::SetProtectedPrefixes(_) => {}
                 FilterChange::SetModes { default, prefixes } => {
                     (self.default_mode, self.prefix_modes) = (default, prefixes);
                 }

@@ -222,6 +222,14 @@ function createAttackTiles(attack) {
         "critical",
       ),
     );
+  if (attack.shed_packets)
+    tiles.push(
+      createTile(
+        "Packets shed",
+        formatPackets(attack.shed_packets),
+        "of those that no rule dropped",
+      ),
+    );
   if (attack.matches.length > 0)
     tiles.push(
       createShareTile(

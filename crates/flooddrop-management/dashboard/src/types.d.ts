@@ -73,6 +73,7 @@ export interface Attack {
   passed_packets: number | null;
   observed_packets: number | null;
   lost_packets: number | null;
+  shed_packets: number | null;
   missing_evidence: string[];
   suggested_match: Match | null;
   matches: Match[];

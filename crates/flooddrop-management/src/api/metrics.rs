@@ -69,6 +69,11 @@ pub(super) async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult {
             "Ongoing attacks at this site that pass, wholly or in part, in enforce mode, or saturate it";
     }
     metrics.add_traffic(&context.data_plane.get_totals());
+    metrics.add_counter(
+        "shed_packets",
+        "Dropped packets that admission control shed",
+        status.packets_shed,
+    );
     metrics.add_upstream(context, &collect_report(context).await?);
     metrics.add_node_counters(&node_counters);
     metrics.add_site_counters(&site_counters);

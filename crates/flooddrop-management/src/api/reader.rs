@@ -48,7 +48,7 @@ const CONFINED_ROUTES: [(&str, &[&str]); 24] = [
 ];
 
 /// The keys of an attack and of evidence that are sums over the whole victim.
-const VICTIM_TOTAL_KEYS: [&str; 12] = [
+const VICTIM_TOTAL_KEYS: [&str; 13] = [
     "excess_pps",
     "peak_pps",
     "peak_bps",
@@ -58,6 +58,7 @@ const VICTIM_TOTAL_KEYS: [&str; 12] = [
     "passed_packets",
     "observed_packets",
     "lost_packets",
+    "shed_packets",
     "rate_pps",
     "rate_bps",
     "baseline_pps",

@@ -50,7 +50,7 @@ fn inspect_report(node: &Node, saturation: Saturation, report: &AttackReport) ->
 }
 
 fn measure_saturation(node: &Node, now: MonotonicTime) -> Saturation {
-    match node.get_site_lost_pps() {
+    let saturation = match node.get_site_lost_pps() {
         0 => Saturation::default(),
         lost_pps => {
             let rates = node.get_status(now).site.totals.rates;
@@ -60,6 +60,10 @@ fn measure_saturation(node: &Node, now: MonotonicTime) -> Saturation {
                 false,
             )
         }
+    };
+    Saturation {
+        shed_pps: node.get_site_shed_pps(),
+        ..saturation
     }
 }
 

@@ -163,6 +163,7 @@ mod tests {
             ("10.1.0.0/16", Mode::Enforce),
         ];
         let modes = ModeIndex::new(DestinationModes {
+            protected_prefixes: Vec::new(),
             tunnel_sources: Vec::new(),
             default: Mode::Observe,
             prefixes: prefixes

@@ -137,6 +137,7 @@ impl RuleModes {
             default: Mode::Observe,
             prefixes: Vec::new(),
             tunnel_sources: policy.tunnel_sources.clone(),
+            protected_prefixes: policy.protected_prefixes.clone(),
         };
         if !self.overrides.disables_all() {
             modes.default = policy.resolve_site(self.site).mode;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use flooddrop_core::MonotonicTime;
 use flooddrop_core::number::format_count;
 use flooddrop_net::PathState;
-use flooddrop_node::{LossMeter, LossReading, Node, ReceiveLoss};
+use flooddrop_node::{LossMeter, LossReading, MIN_LASTING_LOSS, Node, ReceiveLoss};
 
 use crate::alerts::AlertCode;
 use crate::context::AgentContext;
@@ -87,13 +87,21 @@ impl LossTracker {
             time,
             received_packets: totals.passed.packets + totals.dropped.packets,
             lost_packets: counter.packets,
+            shed_packets: context.data_plane.get_shed_packet_count(),
         };
         self.meter.add_reading(reading, counter.update_interval);
         let previous = self.lost_packets.replace(counter.packets);
         let new_count = previous.map_or(0, |previous| counter.packets.saturating_sub(previous));
         (context.counters.receive_lost_packets).add_count(new_count.try_into().unwrap_or(0));
         let loss = self.meter.get_loss();
-        if loss.is_saturated {
+        if loss.is_saturated && loss.shed_pps > 0 {
+            let message = format!(
+                "this server shed {}pps of packets without a connection, because a receive queue was overloaded",
+                format_count(loss.shed_pps as f64),
+            );
+            (context.alerts).raise_temporary_alert(AlertCode::LoadShedding, message);
+        }
+        if loss.is_saturated && loss.get_ratio() >= MIN_LASTING_LOSS {
             let message = format!(
                 "this server lost {:.0}% of its packets ({}pps) before the filter, because a receive queue was full",
                 100.0 * loss.get_ratio(),

@@ -150,6 +150,7 @@ mod tests {
     ) -> Vec<EnforcedRule> {
         let modes = Box::new(DestinationModes {
             tunnel_sources: Vec::new(),
+            protected_prefixes: Vec::new(),
             default,
             prefixes: Vec::new(),
         });
@@ -192,6 +193,7 @@ mod tests {
                 rules: [build_entry(id, Action::Drop)].into_iter().collect(),
                 modes: Box::new(DestinationModes {
                     tunnel_sources: Vec::new(),
+                    protected_prefixes: Vec::new(),
                     default: Mode::Enforce,
                     prefixes: Vec::new(),
                 }),

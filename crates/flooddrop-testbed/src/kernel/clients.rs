@@ -1,6 +1,7 @@
 //! Real HTTP and DNS clients, each from an address of its own.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -140,9 +141,14 @@ where
 /// Connects from a random address, and completes one request. The calling thread must be in the
 /// clients' namespace; in any other, binding that address fails.
 pub async fn open_connection() -> io::Result<TcpStream> {
+    let source = draw_source_address(&mut rand::rng());
+    open_connection_from(source).await
+}
+
+pub(super) async fn open_connection_from(source: Ipv4Addr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     SockRef::from(&socket).set_mark(CLIENT_MARK)?;
-    socket.bind((draw_source_address(&mut rand::rng()), 0).into())?;
+    socket.bind((source, 0).into())?;
     let mut stream = socket.connect((SERVICE_ADDRESS, 80).into()).await?;
     send_request(&mut stream).await?;
     Ok(stream)
@@ -156,8 +162,12 @@ pub async fn send_request(stream: &mut TcpStream) -> io::Result<()> {
     check_response(response.starts_with(b"HTTP/1.1 200"))
 }
 
-pub(super) async fn send_dns_query() -> io::Result<()> {
+async fn send_dns_query() -> io::Result<()> {
     let source = draw_source_address(&mut rand::rng());
+    send_dns_query_from(source).await
+}
+
+pub(super) async fn send_dns_query_from(source: Ipv4Addr) -> io::Result<()> {
     let socket = UdpSocket::bind((source, 0)).await?;
     SockRef::from(&socket).set_mark(CLIENT_MARK)?;
     let (id, mut response) = (rand::random::<[u8; 2]>(), [0; 512]);

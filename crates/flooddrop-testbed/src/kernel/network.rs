@@ -4,9 +4,11 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use flooddrop_xdp::testing::Namespace;
+use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
+use rustix::thread::CpuSet;
 
 use crate::{KillOnDrop, wait_until};
 
@@ -31,11 +33,33 @@ pub struct TestNetwork {
     pub clients: Namespace,
     /// Each server has the interface `eth0`.
     pub servers: Vec<Namespace>,
+    /// The namespaces between the router and the servers, if there are any.
+    wires: Vec<Namespace>,
 }
 
 impl TestNetwork {
     /// Creates the router and `server_count` servers.
     pub fn create(server_count: u8) -> Result<Self> {
+        Self::create_with_processors(&vec![None; server_count.into()])
+    }
+
+    /// Like [`Self::create`], but each server's frames interrupt a processor of its own, as a card's
+    /// do. Up to 1,000 wait for it, and the server's loss counters miss the others.
+    pub fn create_with_interrupts(server_count: u8) -> Result<Self> {
+        let allowed = rustix::thread::sched_getaffinity(None)?;
+        let mut processors: Vec<_> = (0..CpuSet::MAX_CPU)
+            .filter(|cpu| allowed.is_set(*cpu))
+            .map(Some)
+            .collect();
+        ensure!(
+            processors.len() > server_count.into(),
+            "{server_count} servers need more processors than that"
+        );
+        processors.shuffle(&mut rand::rng());
+        Self::create_with_processors(&processors[..server_count.into()])
+    }
+
+    fn create_with_processors(processors: &[Option<usize>]) -> Result<Self> {
         let clients = Namespace::create()?;
         clients.run_inside(|| {
             [
@@ -57,17 +81,27 @@ impl TestNetwork {
         let mut network = Self {
             clients,
             servers: Vec::new(),
+            wires: Vec::new(),
         };
-        for index in 0..server_count {
-            network.add_server(index)?;
+        for (index, processor) in (0..).zip(processors) {
+            network.add_server(index, *processor)?;
         }
-        network.route_service(0..server_count)?;
+        network.route_service(0..processors.len().try_into()?)?;
         Ok(network)
     }
 
-    fn add_server(&mut self, index: u8) -> Result<()> {
+    fn add_server(&mut self, index: u8, processor: Option<usize>) -> Result<()> {
         let (server, address) = (Namespace::create()?, Self::get_server_address(index));
-        server.connect_to("eth0", &self.clients, &format!("server{index}"))?;
+        let link = format!("server{index}");
+        match processor {
+            None => server.connect_to("eth0", &self.clients, &link)?,
+            Some(processor) => self.wires.push(server.connect_through_processor(
+                "eth0",
+                &self.clients,
+                &link,
+                processor,
+            )?),
+        }
         server.run_commands(&format!(
             "ip address add {SERVICE_ADDRESS} dev lo
              ip address add {address} peer {CLIENT_ADDRESS} dev eth0

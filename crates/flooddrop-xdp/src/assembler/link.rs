@@ -4,7 +4,7 @@
 //! alone, so its work is the sum over the functions and not the product over nested calls.
 
 use super::function::Definition;
-use super::{Assembler, Function, Instruction, Parameter, Position};
+use super::{Assembler, Function, Instruction, Parameter, Position, TaskField};
 use crate::layout::convert_to_u32;
 
 /// What the kernel needs to load a program.
@@ -14,6 +14,8 @@ pub(crate) struct Program {
     pub(crate) btf: Vec<u8>,
     /// The first instruction and the BTF type of each function.
     pub(crate) function_info: Vec<[u32; 2]>,
+    /// The kernel's `bpf_core_relo` for each offset of a [`TaskField`].
+    pub(crate) relocations: Vec<[u32; 4]>,
 }
 
 fn compute_distance<T: TryFrom<isize>>(from: usize, to: usize) -> T {
@@ -21,10 +23,14 @@ fn compute_distance<T: TryFrom<isize>>(from: usize, to: usize) -> T {
         .unwrap_or_else(|_| panic!("instruction {from} cannot reach instruction {to}"))
 }
 
-/// The index of each call in a function, and its callee.
-type Calls<O> = Vec<(usize, Definition<O>)>;
+/// A function's instructions, with the indexes of those that linking or loading completes.
+struct AssembledFunction<O: 'static> {
+    instructions: Vec<Instruction>,
+    calls: Vec<(usize, Definition<O>)>,
+    relocations: Vec<(usize, TaskField)>,
+}
 
-fn assemble_function<O>(function: &Definition<O>, options: O) -> (Vec<Instruction>, Calls<O>) {
+fn assemble_function<O>(function: &Definition<O>, options: O) -> AssembledFunction<O> {
     let mut code = Assembler {
         options,
         sections: vec![Vec::new()],
@@ -32,6 +38,7 @@ fn assemble_function<O>(function: &Definition<O>, options: O) -> (Vec<Instructio
         labels: Vec::new(),
         jumps: Vec::new(),
         calls: Vec::new(),
+        relocations: Vec::new(),
         stack_bytes: 0,
         scratch_word: None,
         allocated_register_count: 0,
@@ -49,7 +56,13 @@ fn assemble_function<O>(function: &Definition<O>, options: O) -> (Vec<Instructio
         instructions[index].offset = compute_distance(index, target);
     }
     let calls = (code.calls.into_iter()).map(|(position, callee)| (get_index(position), callee));
-    (instructions, calls.collect())
+    let relocations =
+        (code.relocations.into_iter()).map(|(position, field)| (get_index(position), field));
+    AssembledFunction {
+        instructions,
+        calls: calls.collect(),
+        relocations: relocations.collect(),
+    }
 }
 
 /// Assembles `main` and every function that it reaches. `context_type` is the name of the kernel's
@@ -63,18 +76,20 @@ pub(crate) fn link_program<O: Copy + 'static, P>(
     let (name, mut instructions, mut function_info) =
         (main.get_name(), Vec::<Instruction>::new(), Vec::new());
     let (mut types, mut starts) = (TypeTable::default(), foldhash::HashMap::default());
-    let mut pending_calls = vec![(None, main)];
+    let (mut pending_calls, mut relocations) = (vec![(None, main)], Vec::new());
     while let Some((call_index, function)) = pending_calls.pop() {
         let start = *starts.entry(function.path).or_insert_with(|| {
-            let (start, (body, calls)) =
-                (instructions.len(), assemble_function(&function, options));
+            let (start, body) = (instructions.len(), assemble_function(&function, options));
             function_info.push([
                 convert_to_u32(start),
                 types.add_function(&function, context_type),
             ]);
-            instructions.extend(body);
+            instructions.extend(body.instructions);
+            relocations.extend(
+                (body.relocations.into_iter()).map(|(index, field)| (start + index, field)),
+            );
             pending_calls.extend(
-                calls
+                body.calls
                     .into_iter()
                     .map(|(index, callee)| (Some(start + index), callee)),
             );
@@ -87,6 +102,7 @@ pub(crate) fn link_program<O: Copy + 'static, P>(
     Program {
         name,
         instructions,
+        relocations: types.add_relocations(&relocations),
         btf: types.encode_btf(),
         function_info,
     }
@@ -104,21 +120,25 @@ struct TypeTable {
 impl TypeTable {
     const INT: u32 = 1 << 24;
     const PTR: u32 = 2 << 24;
+    const ARRAY: u32 = 3 << 24;
     const STRUCT: u32 = 4 << 24;
     const GLOBAL_FUNC: u32 = 12 << 24 | 1;
     const FUNC_PROTO: u32 = 13 << 24;
     const MAGIC_AND_VERSION: u32 = 0x0001_eb9f;
     const HEADER_BYTES: u32 = 24;
 
+    /// Returns the offset of the new name.
+    fn add_name(&mut self, name: &str) -> u32 {
+        self.names.push(0);
+        self.names.extend(name.bytes());
+        convert_to_u32(self.names.len() - name.len())
+    }
+
     /// Returns the ID of the new type.
     fn add_type(&mut self, name: Option<&str>, words: &[u32]) -> u32 {
-        self.words
-            .push(name.map_or(0, |_| convert_to_u32(self.names.len() + 1)));
+        let name_offset = name.map_or(0, |name| self.add_name(name));
+        self.words.push(name_offset);
         self.words.extend(words);
-        self.names.extend(
-            name.iter()
-                .flat_map(|name| [0].into_iter().chain(name.bytes())),
-        );
         self.type_count += 1;
         self.type_count
     }
@@ -149,6 +169,32 @@ impl TypeTable {
         }
         let prototype = self.add_type(None, &prototype);
         self.add_type(Some(function.get_name()), &[Self::GLOBAL_FUNC, prototype])
+    }
+
+    /// Describes `task_struct`, and returns a record for the instruction at each index of `uses`.
+    fn add_relocations(&mut self, uses: &[(usize, TaskField)]) -> Vec<[u32; 4]> {
+        /// `BPF_CORE_FIELD_BYTE_OFFSET`.
+        const FIELD_OFFSET: u32 = 0;
+        let integer = self.add_type(Some("u64"), &[Self::INT, TaskField::BYTES, 64]);
+        let array = self.add_type(None, &[Self::ARRAY, 0, integer, integer, 1]);
+        let field_count = convert_to_u32(TaskField::ALL.len());
+        let mut words = vec![Self::STRUCT | field_count, field_count * TaskField::BYTES];
+        for field in TaskField::ALL {
+            let field_type = if matches!(field, TaskField::Name) {
+                array
+            } else {
+                integer
+            };
+            let name = self.add_name(field.get_kernel_name());
+            words.extend([name, field_type, 8 * field.get_local_offset()]);
+        }
+        let task = self.add_type(Some("task_struct"), &words);
+        let build_record = |&(index, field): &(usize, TaskField)| {
+            let access_path = self.add_name(&format!("0:{}", field as u8));
+            let offset = convert_to_u32(index * size_of::<Instruction>());
+            [offset, task, access_path, FIELD_OFFSET]
+        };
+        uses.iter().map(build_record).collect()
     }
 
     fn encode_btf(mut self) -> Vec<u8> {

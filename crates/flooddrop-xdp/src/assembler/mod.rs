@@ -8,6 +8,7 @@ mod encode;
 mod expression;
 mod function;
 mod link;
+mod task_field;
 
 pub(crate) use encode::Instruction;
 pub(crate) use expression::{
@@ -15,6 +16,7 @@ pub(crate) use expression::{
 };
 pub(crate) use function::{Argument, Function, Parameter};
 pub(crate) use link::{Program, link_program};
+pub(crate) use task_field::TaskField;
 
 use bytemuck::Zeroable;
 use encode::{ATOMIC_ADD, CALL, EXIT, JUMP, LOCAL_FUNCTION, STORE, encode_size};
@@ -37,10 +39,12 @@ pub(crate) enum Helper {
     GetSmpProcessorId = 8,
     TailCall = 12,
     SkbLoadBytes = 26,
+    GetCurrentTask = 35,
     SkLookupUdp = 85,
     SkRelease = 86,
     SkcLookupTcp = 99,
     XdpAdjustTail = 65,
+    ProbeReadKernel = 113,
     Jiffies64 = 118,
     RingbufOutput = 130,
     RingbufReserve = 131,
@@ -69,6 +73,7 @@ pub(crate) struct Assembler<O: 'static> {
     labels: Vec<Position>,
     jumps: Vec<(Position, Label)>,
     calls: Vec<(Position, function::Definition<O>)>,
+    relocations: Vec<(Position, TaskField)>,
     allocated_register_count: u8,
     stack_bytes: i16,
     scratch_word: Option<Memory<u32>>,
@@ -148,6 +153,12 @@ impl<O> Assembler<O> {
             memory.offset,
             0,
         );
+    }
+
+    /// Sets `register` to the offset of `field` in the running kernel's `task_struct`.
+    pub(crate) fn load_task_offset(&mut self, register: Register, field: TaskField) {
+        self.relocations.push((self.get_position(), field));
+        self.set(register, field.get_local_offset());
     }
 
     /// Copies a value whose size is a multiple of 8 bytes.

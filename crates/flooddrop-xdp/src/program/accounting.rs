@@ -20,7 +20,7 @@ pub(super) const RANDOM_MULTIPLIER: u64 = 6_364_136_223_846_793_005;
 const RECORDED_PACKETS_PER_TICK: u32 = 256;
 const RECORDING_INTERVAL: u32 = 16;
 /// The offsets of `ingress_ifindex` and `rx_queue_index` in `xdp_md`.
-const RECEIVE_QUEUE_OFFSETS: [usize; 2] = [12, 16];
+pub(super) const RECEIVE_QUEUE_OFFSETS: [usize; 2] = [12, 16];
 /// `BPF_RB_NO_WAKEUP`. The ring buffer is polled, and only an alarm wakes its reader.
 pub(super) const NO_WAKEUP: u32 = 1;
 

@@ -183,7 +183,7 @@ fn classify_icmp_error(code: &mut Code, context: Context, packet: Memory<Packet>
 }
 
 /// Returns the state of a TCP or UDP packet.
-fn classify_flow(
+pub(super) fn classify_flow(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,

@@ -9,6 +9,7 @@ use super::flow_table::{
 };
 use super::next_hop::record_router;
 use super::parse::parse_frame;
+use super::served_sources::record_served_source;
 use super::vlan::record_vlan_tag;
 use super::{Code, Context, Packet};
 use crate::assembler::{
@@ -96,6 +97,15 @@ pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
     TC_ACT_UNSPEC.into()
 }
 
+/// Tells admission control of the packet's peer, if its flow has no `credit` yet.
+fn record_new_peer(code: &mut Code, packet: Memory<Packet>, credit: Memory<u16>) {
+    if code.options.has_admission_control {
+        code.run_if(credit.is_zero(), |code| {
+            code.call(record_served_source, arguments![packet]);
+        });
+    }
+}
+
 fn record_udp_reply(
     code: &mut Code,
     context: Context,
@@ -127,6 +137,7 @@ fn record_udp_reply(
     code.jump_if(is_error, done);
     let flow = locate_flow(code, packet, Lookup::OrInsertSent, [flow, now], done);
     refresh_udp_flow(code, flow, now);
+    record_new_peer(code, packet, at!(flow.credit));
     // With segmentation offload this is many datagrams, and the peer may acknowledge each.
     let segment_count = context.get_field(GSO_SEGMENTS_OFFSET);
     code.set(RESULT, at!(flow.credit) + CREDIT_PER_REPLY + segment_count);
@@ -161,7 +172,10 @@ fn record_tcp_segment(
         flags.has_any_bit(tcp_flags::SYN),
         has_accepted_data,
     ]);
-    code.set_if(is_open, state, TcpFlowState::Open as u8);
+    code.run_if(is_open, |code| {
+        record_new_peer(code, packet, state);
+        code.set(state, TcpFlowState::Open as u8);
+    });
     code.set_if(
         flags.has_any_bit(tcp_flags::FIN),
         state,

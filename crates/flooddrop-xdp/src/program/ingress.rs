@@ -16,6 +16,7 @@ use super::prefilter::search_fast_path;
 use super::probe::probe_closed_port;
 use super::repeats::{accrue_budget, locate_balance, pass_if_repeated};
 use super::search::{improve_match, run_if_member, search_index};
+use super::shedding::shed_excess;
 use super::tap::tap_packet;
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{
@@ -76,10 +77,8 @@ pub(super) fn flooddrop_rules(code: &mut Code, context: Context) -> Expression {
             });
             classify_packet(code, context, packet, registers, done);
         });
-        // After a stall across two batches of changes, the rules that were read may have been overwritten.
         let header = locate_header(code, RESULT);
-        let distance = (at!(header.version) - at!(packet.version)).truncate();
-        code.run_rarely_if(distance.is_above(2), |code| {
+        code.run_rarely_if(is_version_stale(header, packet), |code| {
             try_tail_call(code, context, FILTER_PROGRAM);
             code.jump(is_passed);
         });
@@ -91,6 +90,13 @@ pub(super) fn flooddrop_rules(code: &mut Code, context: Context) -> Expression {
     });
     try_tail_call(code, context, NEXT_PROGRAM);
     XDP_PASS.into()
+}
+
+/// After a stall across two batches of changes, the rules that were read may have been overwritten.
+pub(super) fn is_version_stale(header: Memory<ArenaHeader>, packet: Memory<Packet>) -> Condition {
+    (at!(header.version) - at!(packet.version))
+        .truncate()
+        .is_above(2)
 }
 
 pub(super) fn locate_header(code: &mut Code, register: Register) -> Memory<ArenaHeader> {
@@ -299,6 +305,9 @@ fn handle_packet(
     code.run_if(is_enforced, |code| {
         enforce_rule(code, context, packet, statistics, [rank, action]);
     });
+    if code.options.has_admission_control {
+        shed_excess(code, context, packet, statistics, [rank, action]);
+    }
     code.set(at!(packet.action), action);
     tap_packet(code, context, packet, action);
     account_packet(code, context, packet, statistics, rank);

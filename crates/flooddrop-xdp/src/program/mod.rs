@@ -15,12 +15,15 @@ mod flow_table;
 mod ingress;
 mod next_hop;
 mod onset;
+mod overload;
 mod parse;
 mod prefilter;
 mod probe;
 mod repeats;
 mod reply;
 mod search;
+mod served_sources;
+mod shedding;
 mod tap;
 mod tunnel_fragments;
 mod vlan;
@@ -57,6 +60,7 @@ struct Options {
     dense_threshold: Option<u64>,
     /// False for generic XDP, which keeps a stripped tag when it transmits the frame.
     needs_vlan_tags: bool,
+    has_admission_control: bool,
     /// How long the delay program holds each frame.
     delay_ns: u32,
 }
@@ -81,22 +85,29 @@ pub(crate) fn build_filter_program(
         packet_weight: config.packet_weight,
         sample_threshold: compute_threshold(config.sample_rate),
         dense_threshold: config.get_dense_weight().map(compute_threshold),
+        has_admission_control: config.has_admission_control,
         ..Options::default()
     };
     link_program(ingress::flooddrop_rules, "xdp_md", options)
 }
 
 /// Returns the program that records the host's own packets.
-pub(crate) fn build_egress_program(needs_vlan_tags: bool) -> Program {
+pub(crate) fn build_egress_program(needs_vlan_tags: bool, config: &XdpConfig) -> Program {
     link_program(
         egress::flooddrop_flows,
         "__sk_buff",
         Options {
             data_field_offset: SK_BUFF_DATA_OFFSET,
             needs_vlan_tags,
+            has_admission_control: config.has_admission_control,
             ..Options::default()
         },
     )
+}
+
+/// Returns a program that loads only if admission control would.
+pub(crate) fn build_thread_test_program() -> Program {
+    link_program(overload::flooddrop_test, "xdp_md", Options::default())
 }
 
 define_records! {

@@ -137,6 +137,8 @@ impl Machine {
         match (address >> 32, address as u32) {
             (CONTEXT, 0) => FRAME << 32,
             (CONTEXT, 4) => FRAME << 32 | self.frame.len() as u64,
+            // The interface is the loopback, as in a test run.
+            (CONTEXT, 12) => 1,
             (CONTEXT, _) => 0,
             _ => (0..byte_count)
                 .map(|index| u64::from(self.access_byte(address + index, None)) << (8 * index))

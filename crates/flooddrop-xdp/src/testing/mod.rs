@@ -5,6 +5,7 @@
 
 mod fast_path;
 mod interpreter;
+mod shedding;
 mod trace;
 
 use std::fs::File;
@@ -24,6 +25,7 @@ pub use self::fast_path::{
     set_hot_rules, start_refusal_log,
 };
 pub use self::interpreter::{InstructionCount, count_instructions};
+pub use self::shedding::{get_busy_period, set_backlog};
 pub use self::trace::{FrameTrace, TraceRunner};
 use crate::arena::Arena;
 use crate::assembler::Program;
@@ -105,8 +107,12 @@ impl Namespace {
 
     /// Moves the receive poll of `interface` to a kernel thread, so that its queue can overflow.
     pub fn enable_threaded_napi(&self, interface: &str) -> io::Result<()> {
+        self.write_interface_file(interface, "threaded", "1")
+    }
+
+    fn write_interface_file(&self, interface: &str, file: &str, value: &str) -> io::Result<()> {
         let script =
-            format!("mount -t sysfs sysfs /sys; echo 1 >/sys/class/net/{interface}/threaded");
+            format!("mount -t sysfs sysfs /sys; echo {value} >/sys/class/net/{interface}/{file}");
         let arguments = ["--mount", "sh", "-ec", &script];
         match self.run_inside(|| Command::new("unshare").args(arguments).status())? {
             status if status.success() => Ok(()),
@@ -151,6 +157,34 @@ impl Namespace {
             namespace.run_command(&format!("ip link set {name} up"))?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::connect_to`], but through the returned namespace, which hands the frames from
+    /// `peer` to `processor`. That polls `interface` in software interrupts, as it would poll a card.
+    pub fn connect_through_processor(
+        &self,
+        interface: &str,
+        peer: &Self,
+        peer_interface: &str,
+        processor: usize,
+    ) -> io::Result<Self> {
+        let wire = Self::create()?;
+        self.connect_to(interface, &wire, "inner")?;
+        wire.connect_to("outer", peer, peer_interface)?;
+        wire.run_command("ethtool --features outer gro off")?;
+        for (from, to) in [("outer", "inner"), ("inner", "outer")] {
+            wire.run_commands(&format!(
+                "tc qdisc add dev {from} clsact
+                 tc filter add dev {from} ingress u32 match u32 0 0 action mirred egress redirect dev {to}"
+            ))?;
+        }
+        let mask = format!(
+            "{:x}{}",
+            1_u32 << (processor % 32),
+            ",00000000".repeat(processor / 32)
+        );
+        wire.write_interface_file("outer", "queues/rx-0/rps_cpus", &mask)?;
+        Ok(wire)
     }
 }
 

@@ -76,7 +76,11 @@ impl FrameTrace {
     /// Returns a runner of the program that records the sent packets for `data_plane`.
     pub fn load_egress(&self, data_plane: &XdpDataPlane) -> io::Result<TraceRunner> {
         let maps = data_plane.objects.get_maps();
-        let program = sys::load_program(&build_egress_program(true), Hook::Egress, &maps)?;
+        let program = sys::load_program(
+            &build_egress_program(true, &data_plane.config),
+            Hook::Egress,
+            &maps,
+        )?;
         self.load_driver(&program, Hook::Egress)
     }
 

@@ -114,7 +114,7 @@ fn generate_other_rules(rng: &mut SmallRng) -> Vec<FilterChange> {
 
 /// Asserts the mean cost of `frames`, and returns the share that has passed.
 #[track_caller]
-fn check_cost(
+pub(crate) fn check_cost(
     data_plane: &XdpDataPlane,
     case: &str,
     frames: Vec<Vec<u8>>,

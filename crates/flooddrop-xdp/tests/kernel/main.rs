@@ -14,6 +14,7 @@ mod onset;
 mod payloads;
 mod receive_loss;
 mod reference;
+mod shedding;
 mod tap;
 
 use flooddrop_core::frame::build_ethernet;

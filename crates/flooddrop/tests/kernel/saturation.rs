@@ -12,12 +12,14 @@ const TRIAL: Trial = Trial {
     server_count: 2,
     capacity_pps: 10_000,
     load: Load::Flood(FloodVector::BareSyn),
-    load_factor: 5,
+    load_percent: 500,
     duration: MAX_TIME_TO_DROP,
     threshold_pps: 50_000,
     overload_pps: None,
     sample_rate: NonZeroU32::new(10).unwrap(),
     has_operator: false,
+    has_admission_control: false,
+    is_polled_in_softirq: false,
 };
 
 #[test]

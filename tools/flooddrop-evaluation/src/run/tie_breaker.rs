@@ -42,7 +42,9 @@ impl TieBreaker {
             }
             FilterChange::Remove(id) => self.remove_rule(*id),
             FilterChange::Clear => self.ids_by_destination.clear(),
-            FilterChange::SetModes { .. } | FilterChange::SetTunnelSources(_) => {}
+            FilterChange::SetModes { .. }
+            | FilterChange::SetTunnelSources(_)
+            | FilterChange::SetProtectedPrefixes(_) => {}
         }
     }
 

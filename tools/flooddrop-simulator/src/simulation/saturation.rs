@@ -58,6 +58,7 @@ impl Simulation {
                 time,
                 received_packets: queue.received_packets,
                 lost_packets: queue.lost_packets,
+                shed_packets: 0,
             };
             queue.meter.add_reading(reading, Duration::ZERO);
             agent.node.set_receive_loss(time, queue.meter.get_loss());

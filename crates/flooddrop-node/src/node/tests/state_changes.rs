@@ -3,6 +3,7 @@
 mod batches;
 mod cleared_overrides;
 mod rule_parts;
+mod shedding;
 
 use flooddrop_log::{AppliedRecord, ClientEvent, RuleSpec};
 

@@ -15,24 +15,28 @@ use anyhow::{Context, Result};
 use flooddrop_config::{AgentSettings, XdpSettings};
 use flooddrop_core::Policy;
 use flooddrop_net::host::read_system_unix_ms;
-use flooddrop_xdp::testing::{FrameSocket, PinDirectory};
-use rand::SeedableRng;
+use flooddrop_xdp::testing::{FrameSocket, Namespace, PinDirectory};
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use serde_json::Value;
 
-use self::requests::{RequestKind, create_runtime, send_requests, start_services};
+use self::requests::{ClientKind, RequestKind, create_runtime, send_requests, start_services};
 use super::network::draw_source_address;
 use super::{FloodVector, KernelFleet, TestNetwork};
 
 /// The usual clients run for this long before the load, which gives the site a baseline.
 const WARM_UP_DURATION: Duration = Duration::from_secs(7);
+/// Without agents, they only need to open their connections.
+const CONNECTING_DURATION: Duration = Duration::from_millis(500);
 /// Each kind of the usual clients, with its requests per second for every 1,000 packets/s of the
 /// site's capacity. They use about a tenth of it.
-const CLIENT_RATES: [(RequestKind, u32); 3] = [
-    (RequestKind::KeptAlive, 20),
-    (RequestKind::NewConnection, 5),
-    (RequestKind::DnsQuery, 20),
+const CLIENT_RATES: [(RequestKind, ClientKind, u32); 5] = [
+    (RequestKind::KeptAlive, ClientKind::Returning, 20),
+    (RequestKind::NewConnection, ClientKind::Returning, 2),
+    (RequestKind::NewConnection, ClientKind::FirstTime, 3),
+    (RequestKind::DnsQuery, ClientKind::Returning, 10),
+    (RequestKind::DnsQuery, ClientKind::FirstTime, 10),
 ];
 /// The packets that a server receives for one request on a new connection.
 const PACKETS_PER_CONNECTION: u32 = 5;
@@ -83,8 +87,8 @@ pub struct Trial {
     pub capacity_pps: u32,
     /// What saturates the servers.
     pub load: Load,
-    /// The load's packet rate, as a multiple of the capacity.
-    pub load_factor: u32,
+    /// The load's packet rate, in percent of the capacity.
+    pub load_percent: u32,
     /// How long the load lasts.
     pub duration: Duration,
     /// The policy's `threshold_pps`.
@@ -95,6 +99,10 @@ pub struct Trial {
     pub sample_rate: NonZeroU32,
     /// Whether an operator adds a rule at the first server during the load.
     pub has_operator: bool,
+    /// The agents' `admission_control`.
+    pub has_admission_control: bool,
+    /// Whether the servers poll in software interrupts and `ksoftirqd`, and not with threaded NAPI.
+    pub is_polled_in_softirq: bool,
 }
 
 /// What one trial measured. A time is that of the slowest server, and `None` if it never came.
@@ -102,6 +110,16 @@ pub struct Trial {
 pub struct TrialReport {
     /// The share of the usual clients' requests during the load that were served within 100 ms.
     pub on_time_ratio: f64,
+    /// The same for the kept-alive and returning clients among them, and for the others.
+    pub known_on_time_ratio: f64,
+    /// See `known_on_time_ratio`.
+    pub first_time_on_time_ratio: f64,
+    /// The same for a crowd. Not a number without one.
+    pub crowd_on_time_ratio: f64,
+    /// The packets per second that left one server's queue during the load.
+    pub received_pps: f64,
+    /// The packets that the servers have shed.
+    pub shed_count: u64,
     /// The share of a flood's frames that found their queue full.
     pub lost_ratio: f64,
     /// From the start of the load to the first local rule, if that came before its end.
@@ -112,7 +130,7 @@ pub struct TrialReport {
     pub first_rule: Value,
     /// Whether the log got an automatic rule.
     pub is_published: bool,
-    /// From the start of the load to the alert `receive_loss` at the first server.
+    /// From the start of the load to the alert `receive_loss` or `load_shedding` at the first server.
     pub alert_time: Option<Duration>,
     /// From the operator's request to its rule.
     pub operator_rule_time: Option<Duration>,
@@ -144,17 +162,31 @@ fn find_slowest_time(
     })
 }
 
-/// Returns when the first server showed the alert `receive_loss`, if that was before `end_time`.
+/// Returns when the first server showed an alert of saturation, if that was before `end_time`.
 fn wait_for_alert(fleet: &KernelFleet, end_time: Instant) -> Result<Option<Instant>> {
     while Instant::now() < end_time {
         let status = fleet.send_request(0, "GET", "/v1/status", "")?;
         let mut alerts = status["alerts"].as_array().into_iter().flatten();
-        if alerts.any(|alert| alert["code"] == "receive_loss") {
+        if alerts.any(|alert| alert["code"] == "receive_loss" || alert["code"] == "load_shedding") {
             return Ok(Some(Instant::now()));
         }
         thread::sleep(STATUS_POLL_INTERVAL);
     }
     Ok(None)
+}
+
+fn compute_on_time_ratio<'a>(outcomes: impl Iterator<Item = &'a (Instant, bool)>) -> f64 {
+    let (request_count, on_time_count) = outcomes.fold((0, 0), |counts, (_, is_on_time)| {
+        (counts.0 + 1, counts.1 + u32::from(*is_on_time))
+    });
+    f64::from(on_time_count) / f64::from(request_count)
+}
+
+fn read_received_count(server: &Namespace) -> Result<f64> {
+    let table = server.run_inside(|| std::fs::read_to_string("/proc/thread-self/net/dev"))?;
+    let counters = table.split_once("eth0:").unwrap_or_default().1;
+    let count = counters.split_whitespace().nth(1);
+    Ok(count.context("/proc/net/dev has no eth0")?.parse()?)
 }
 
 /// Adds the operator's rule at `time`, and returns that time on the wall clock.
@@ -170,14 +202,18 @@ fn add_operator_rule(fleet: &KernelFleet, time: Instant) -> u64 {
 impl Trial {
     /// Runs the trial with agents of the flooddrop at `executable`, or without any defense.
     pub fn run(&self, executable: Option<&Path>) -> Result<TrialReport> {
-        let (network, pins) = (
-            Arc::new(TestNetwork::create(self.server_count)?),
-            PinDirectory::create()?,
-        );
+        let network = if self.is_polled_in_softirq {
+            TestNetwork::create_with_interrupts(self.server_count)?
+        } else {
+            TestNetwork::create(self.server_count)?
+        };
+        let (network, pins) = (Arc::new(network), PinDirectory::create()?);
         let delay_program = pins.pin_delay_program(1_000_000_000 / self.capacity_pps)?;
         let mut services = Vec::new();
         for server in &network.servers {
-            server.enable_threaded_napi("eth0")?;
+            if !self.is_polled_in_softirq {
+                server.enable_threaded_napi("eth0")?;
+            }
             services.push(start_services(server)?);
             if executable.is_none() {
                 let path = delay_program.display();
@@ -188,6 +224,7 @@ impl Trial {
             sample_rate: self.sample_rate,
             xdp: XdpSettings {
                 next_program: Some(delay_program),
+                admission_control: self.has_admission_control,
                 ..XdpSettings::default()
             },
             ..AgentSettings::default()
@@ -212,24 +249,24 @@ impl Trial {
             create_runtime(&network.clients, 2)?,
             create_runtime(&network.clients, 4)?,
         );
-        let start_time = Instant::now() + WARM_UP_DURATION;
+        let warm_up_duration = fleet.map_or(CONNECTING_DURATION, |_| WARM_UP_DURATION);
+        let start_time = Instant::now() + warm_up_duration;
         let end_time = start_time + self.duration;
-        let sessions = CLIENT_RATES.map(|(kind, rate)| {
-            clients.spawn(send_requests(
-                kind,
+        let sessions = CLIENT_RATES.map(|(kind, client, rate)| {
+            let requests = send_requests(
+                (kind, client),
                 rate * site_pps / 1000,
                 Instant::now()..end_time,
-            ))
+            );
+            (client, clients.spawn(requests))
         });
-        if let Load::Crowd = self.load {
-            let rate = site_pps * self.load_factor / PACKETS_PER_CONNECTION;
-            crowd.spawn(send_requests(
-                RequestKind::NewConnection,
-                rate,
-                start_time..end_time,
-            ));
-        }
+        let crowd_session = matches!(self.load, Load::Crowd).then(|| {
+            let rate = site_pps * self.load_percent / 100 / PACKETS_PER_CONNECTION;
+            let kinds = (RequestKind::NewConnection, ClientKind::FirstTime);
+            crowd.spawn(send_requests(kinds, rate, start_time..end_time))
+        });
         sleep_until(start_time);
+        let start_count = read_received_count(&network.servers[0])?;
         let (start_unix_ms, mut report) = (read_system_unix_ms(), TrialReport::default());
         let operator_unix_ms = thread::scope(|scope| {
             let floods: Vec<_> = (0..self.server_count)
@@ -241,25 +278,46 @@ impl Trial {
             if let Some(fleet) = fleet {
                 report.alert_time = wait_for_alert(fleet, end_time)?.map(|time| time - start_time);
             }
+            sleep_until(end_time);
+            let received_count = read_received_count(&network.servers[0])? - start_count;
+            report.received_pps = received_count / self.duration.as_secs_f64();
             for flood in floods {
                 let lost_ratio = flood.join().ok().context("a generator panicked")??;
                 report.lost_ratio += lost_ratio / f64::from(self.server_count);
             }
             anyhow::Ok(operator.and_then(|operator| operator.join().ok()))
         })?;
-        let mut outcomes = Vec::new();
-        for session in sessions {
-            outcomes.extend(clients.block_on(session)?);
+        let mut outcomes = [Vec::new(), Vec::new()];
+        for (client, session) in sessions {
+            let during_load = (clients.block_on(session)?.into_iter())
+                .filter(|(due_time, _)| *due_time >= start_time);
+            outcomes[client as usize].extend(during_load);
         }
-        outcomes.retain(|(due_time, _)| *due_time >= start_time);
-        let on_time_count = outcomes
-            .iter()
-            .filter(|(_, is_on_time)| *is_on_time)
-            .count();
-        report.on_time_ratio = on_time_count as f64 / outcomes.len() as f64;
-        let Some(fleet) = fleet else {
-            return Ok(report);
-        };
+        report.on_time_ratio = compute_on_time_ratio(outcomes.iter().flatten());
+        [report.known_on_time_ratio, report.first_time_on_time_ratio] =
+            outcomes.map(|outcomes| compute_on_time_ratio(outcomes.iter()));
+        let crowd_outcomes = crowd_session
+            .map(|session| crowd.block_on(session))
+            .transpose()?;
+        report.crowd_on_time_ratio = compute_on_time_ratio(crowd_outcomes.iter().flatten());
+        if let Some(fleet) = fleet {
+            self.read_agents(fleet, start_unix_ms, operator_unix_ms, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    /// Adds the agents' rules and counters to `report`.
+    fn read_agents(
+        &self,
+        fleet: &KernelFleet,
+        start_unix_ms: u64,
+        operator_unix_ms: Option<u64>,
+        report: &mut TrialReport,
+    ) -> Result<()> {
+        for server in 0..self.server_count.into() {
+            let status = fleet.send_request(server, "GET", "/v1/status", "")?;
+            report.shed_count += status["packets_shed"].as_u64().unwrap_or_default();
+        }
         let servers = (0..self.server_count.into())
             .map(|server| list_created_rules(fleet, server))
             .collect::<Result<Vec<_>>>()?;
@@ -281,7 +339,7 @@ impl Trial {
                 report.actions.push(action);
             }
         }
-        Ok(report)
+        Ok(())
     }
 
     /// Floods `server` until `end_time`, and returns the share of frames that found its queue full.
@@ -293,7 +351,7 @@ impl Trial {
         // A full send buffer would slow the flood down to the server's pace.
         set_socket_send_buffer_size_force(&socket, SEND_BUFFER_BYTES)?;
         let mut random = SmallRng::from_rng(&mut rand::rng());
-        let interval = Duration::from_secs(1) / (self.capacity_pps * self.load_factor);
+        let interval = Duration::from_secs(100) / (self.capacity_pps * self.load_percent);
         let (mut due_time, mut sent_count, mut lost_count) = (Instant::now(), 0, 0);
         // A sleep would leave the queue to the clients, and then send a burst.
         while let now = Instant::now()
@@ -302,7 +360,9 @@ impl Trial {
             if now >= due_time
                 && let Some(vector) = self.load.select_vector(now + self.duration - end_time)
             {
-                due_time += interval + (now - due_time).saturating_sub(MAX_GENERATOR_LAG);
+                // Independent senders make the gaps exponential.
+                let gap = interval.mul_f64(-(1.0 - random.random::<f64>()).ln());
+                due_time += gap + (now - due_time).saturating_sub(MAX_GENERATOR_LAG);
                 let frame = vector.build_frame(draw_source_address(&mut random), &mut random)?;
                 lost_count += 1 - socket.send_frames(&[frame])?;
                 sent_count += 1;

@@ -1,10 +1,14 @@
 //! Minimal HTTP and DNS servers, and open-loop clients that time each request.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use flooddrop_xdp::testing::Namespace;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustix::net::sockopt::set_socket_recv_buffer_size_force;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::runtime::{Builder, Runtime};
@@ -12,12 +16,18 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use crate::kernel::SERVICE_ADDRESS;
-use crate::kernel::clients::{open_connection, send_dns_query, send_request};
+use crate::kernel::clients::{open_connection_from, send_dns_query_from, send_request};
+use crate::kernel::network::draw_source_address;
 
 /// A request is on time if its response arrives within this time.
 const MAX_LATENCY: Duration = Duration::from_millis(100);
 /// Long enough for one retransmission of a SYN.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// What NSD sets. With the default, the DNS server loses queries whenever it is preempted for 6 ms.
+const QUERY_BUFFER_BYTES: usize = 1 << 20;
+/// The number of returning clients. Each makes several requests before the load starts.
+const RETURNING_ADDRESS_COUNT: u64 = 64;
 
 /// Returns a runtime whose threads, and so its sockets, are in `namespace`.
 pub(super) fn create_runtime(namespace: &Namespace, thread_count: usize) -> io::Result<Runtime> {
@@ -39,9 +49,9 @@ pub(super) fn start_services(namespace: &Namespace) -> io::Result<Runtime> {
                 }
             }
         });
-        tokio::spawn(answer_queries(
-            UdpSocket::bind((SERVICE_ADDRESS, 53)).await?,
-        ));
+        let socket = UdpSocket::bind((SERVICE_ADDRESS, 53)).await?;
+        set_socket_recv_buffer_size_force(&socket, QUERY_BUFFER_BYTES)?;
+        tokio::spawn(answer_queries(socket));
         io::Result::Ok(())
     }))??;
     Ok(runtime)
@@ -70,24 +80,45 @@ async fn answer_queries(socket: UdpSocket) {
 pub(super) enum RequestKind {
     /// One HTTP request on a connection that is open and idle, or else on a new one.
     KeptAlive,
-    /// One HTTP request on a new connection, from a new address.
+    /// One HTTP request on a new connection.
     NewConnection,
-    /// One DNS query from a new address.
+    /// One DNS query from a new port.
     DnsQuery,
+}
+
+/// Whether the servers have seen a client's address before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ClientKind {
+    Returning,
+    FirstTime,
+}
+
+impl ClientKind {
+    fn draw_address(self) -> Ipv4Addr {
+        let seed = match self {
+            Self::Returning => rand::random_range(0..RETURNING_ADDRESS_COUNT),
+            Self::FirstTime => rand::random(),
+        };
+        draw_source_address(&mut SmallRng::seed_from_u64(seed))
+    }
 }
 
 type IdleConnections = Arc<Mutex<Vec<TcpStream>>>;
 
-async fn send_one_request(kind: RequestKind, idle: IdleConnections) -> io::Result<()> {
+async fn send_one_request(
+    kind: RequestKind,
+    source: Ipv4Addr,
+    idle: IdleConnections,
+) -> io::Result<()> {
     let lock_idle = || idle.lock().unwrap_or_else(PoisonError::into_inner);
     match kind {
-        RequestKind::NewConnection => open_connection().await.map(drop),
-        RequestKind::DnsQuery => send_dns_query().await,
+        RequestKind::NewConnection => open_connection_from(source).await.map(drop),
+        RequestKind::DnsQuery => send_dns_query_from(source).await,
         RequestKind::KeptAlive => {
             let reused = lock_idle().pop();
             let stream = match reused {
                 Some(mut stream) => send_request(&mut stream).await.map(|()| stream),
-                None => open_connection().await,
+                None => open_connection_from(source).await,
             }?;
             lock_idle().push(stream);
             Ok(())
@@ -98,7 +129,7 @@ async fn send_one_request(kind: RequestKind, idle: IdleConnections) -> io::Resul
 /// Starts `rate` requests per second during `interval`, however long the earlier ones take.
 /// Returns when each was due, and whether it was on time.
 pub(super) async fn send_requests(
-    kind: RequestKind,
+    (kind, client): (RequestKind, ClientKind),
     rate: u32,
     interval: std::ops::Range<Instant>,
 ) -> Vec<(Instant, bool)> {
@@ -109,7 +140,10 @@ pub(super) async fn send_requests(
             break;
         }
         sleep_until(due_time.into()).await;
-        let request = timeout(REQUEST_TIMEOUT, send_one_request(kind, Arc::clone(&idle)));
+        let request = timeout(
+            REQUEST_TIMEOUT,
+            send_one_request(kind, client.draw_address(), Arc::clone(&idle)),
+        );
         requests.spawn(async move {
             let is_served = matches!(request.await, Ok(Ok(())));
             (due_time, is_served && due_time.elapsed() <= MAX_LATENCY)

@@ -1,0 +1,3 @@
+# Admission control
+
+The measurements are not complete, so `admission_control` is off by default.
