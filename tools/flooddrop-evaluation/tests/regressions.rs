@@ -95,12 +95,6 @@ fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
 }
 
 #[test]
-#[should_panic(expected = "NoFalseRule")]
-fn known_bug_proxies_with_5000_connections_each_get_no_rule() {
-    assert_case_passes("files tests/known-bugs/proxies-with-large-pools.toml");
-}
-
-#[test]
 fn dozens_of_floods_below_every_site_are_dropped_within_3_s() {
     assert_case_passes(
         "files tests/many-victims/dozens-of-victims.toml --seed 1 --count 4 --threads 4",

@@ -3,11 +3,11 @@
 use flooddrop_core::{Field, PacketHeader};
 use itertools::Itertools;
 
-use super::sample::{VectorSample, multiply_strengths};
+use super::sample::{VectorSample, count_pairs, multiply_strengths};
 use crate::parameters::PARAMETERS;
 use crate::protocols::{self, PacketKind};
 use crate::randomness::{has_random_lengths, have_same_distribution};
-use crate::statistics::{count_headers, find_mode, get_percent};
+use crate::statistics::{count_headers, count_values, find_mode, get_percent};
 
 impl VectorSample<'_> {
     /// The headers hold both the opening or closing of connections, and their data.
@@ -136,15 +136,31 @@ impl VectorSample<'_> {
         100 * u64::from(is_generated)
     }
 
+    /// Returns whether each sender has more connections than a pool on a common stack. Repeated flows
+    /// show only a pool of up to 2,000. But no sender has more connections than all have ports, and
+    /// those of a pool are few, or in the ephemeral range.
+    fn rules_out_connection_pools(&self) -> bool {
+        let is_random = |equal_count: u64, pair_count: u64| {
+            equal_count <= pair_count / PARAMETERS.score.pairs_per_random_collision
+        };
+        let has_random_ports = || {
+            let ports = count_values(self.headers.iter().map(|header| header.src_port));
+            let equal_count = ports.iter().map(|(count, _)| count_pairs(*count)).sum();
+            let low_percent = get_percent(self.headers, |header| {
+                header.src_port < protocols::FIRST_EPHEMERAL_PORT
+            });
+            is_random(equal_count, count_pairs(self.headers.len()))
+                && PARAMETERS.score.low_port_share.scale_value(low_percent) == 100
+        };
+        self.senders.source_pair_count >= PARAMETERS.score.min_source_pair_count
+            && is_random(self.senders.flow_pair_count, self.senders.source_pair_count)
+            && has_random_ports()
+    }
+
     /// Each segment is a whole message outside TLS, and all have one length and one window. A transfer
-    /// pushes only the last segment of each write. The sample is large enough to show a connection pool,
-    /// and shows none.
+    /// pushes only the last segment of each write.
     pub(super) fn measure_repeated_message(&self) -> u64 {
-        let pair_count = self.senders.source_pair_count;
-        if pair_count < PARAMETERS.score.min_source_pair_count
-            || self.senders.flow_pair_count
-                > pair_count / PARAMETERS.score.pairs_per_random_collision
-        {
+        if !self.rules_out_connection_pools() {
             return 0;
         }
         let get_shape = |header: &PacketHeader| (header.length, header.tcp_window);

@@ -20,6 +20,11 @@ pub(super) fn multiply_strengths<const N: usize>(strengths: [u64; N]) -> u64 {
         .fold(100, |product, strength| product * strength / 100)
 }
 
+/// Returns the number of pairs among `count` headers.
+pub(super) const fn count_pairs(count: usize) -> u64 {
+    (count * count.saturating_sub(1) / 2) as u64
+}
+
 /// How often the sources and the flows of a sample repeat.
 #[derive(Default)]
 pub(super) struct Senders<'a> {
@@ -52,7 +57,6 @@ impl<'a> Senders<'a> {
                 security_index,
             )
         };
-        let count_pairs = |group: &Headers| (group.len() * (group.len() - 1) / 2) as u64;
         let sorted = headers
             .iter()
             .copied()
@@ -67,8 +71,8 @@ impl<'a> Senders<'a> {
             senders.sources.push(source[index % source.len()]);
             if source.len() > 1 {
                 let flows = source.chunk_by(|left, right| get_flow(left) == get_flow(right));
-                let pair_count: u64 = flows.map(count_pairs).sum();
-                senders.source_pair_count += count_pairs(source);
+                let pair_count: u64 = flows.map(|flow| count_pairs(flow.len())).sum();
+                senders.source_pair_count += count_pairs(source.len());
                 senders.flow_pair_count += pair_count;
                 senders.repeated_source_count += 1;
                 senders.persistent_source_count += u64::from(pair_count > 0);
