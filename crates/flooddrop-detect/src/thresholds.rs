@@ -1,6 +1,7 @@
 //! The policy as it applies to one site.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use flooddrop_core::{AddressRange, EffectivePolicy, Family, Policy, Prefix, SiteId};
 use itertools::Itertools;
@@ -44,10 +45,41 @@ fn is_exceeded(excess: Volume, limits: &EffectivePolicy) -> bool {
             >= PARAMETERS.rule_load_deviations * (harmless_count.isqrt() + 1)
 }
 
+/// The union of the policy's protected prefixes, which also knows their boundaries.
+#[derive(Clone, Debug)]
+pub(crate) struct ProtectedPrefixes {
+    union: PrefixSet,
+    listed: BTreeSet<Prefix>,
+}
+
+impl ProtectedPrefixes {
+    fn new(prefixes: &[Prefix]) -> Self {
+        Self {
+            union: prefixes.to_vec().into(),
+            listed: prefixes.iter().copied().collect(),
+        }
+    }
+
+    /// Returns whether `prefix` is protected, and has no smaller protected prefix inside.
+    pub(crate) fn is_undivided(&self, prefix: Prefix) -> bool {
+        let mut later = self.listed.range((Excluded(prefix), Unbounded));
+        self.union.intersect_prefix(prefix).eq([prefix])
+            && later.next().is_none_or(|other| !prefix.covers(other))
+    }
+}
+
+impl std::ops::Deref for ProtectedPrefixes {
+    type Target = PrefixSet;
+
+    fn deref(&self) -> &PrefixSet {
+        &self.union
+    }
+}
+
 /// Answers which destinations are protected, and from what rate.
 #[derive(Clone, Debug)]
 pub(crate) struct Thresholds {
-    pub(crate) protected: PrefixSet,
+    pub(crate) protected: ProtectedPrefixes,
     /// The packet threshold that saturation has set. Only [`Self::get_highest_load_percent`] uses it.
     pub(crate) saturation_pps: Option<u64>,
     site_limits: EffectivePolicy,
@@ -65,7 +97,7 @@ impl Thresholds {
     pub(crate) fn new(site: SiteId, policy: &Policy) -> Self {
         let site_limits = policy.resolve_site(site);
         let mut thresholds = Self {
-            protected: policy.protected_prefixes.clone().into(),
+            protected: ProtectedPrefixes::new(&policy.protected_prefixes),
             saturation_pps: None,
             site_limits,
             lowest: site_limits,

@@ -95,6 +95,17 @@ fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
 }
 
 #[test]
+fn carpet_with_smaller_carpets_inside_gets_no_list_of_addresses() {
+    for seed in [1017, 2007, 2011] {
+        let output = run_evaluation(&format!("floods carpet-bombing --seed {seed} --json"));
+        let run: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(run["report"]["floods"][0]["outcome"], "dropped");
+        let rule_count = run["report"]["automatic_rules"].as_array().unwrap().len();
+        assert!(rule_count <= 20, "seed {seed} has {rule_count} rules");
+    }
+}
+
+#[test]
 fn dozens_of_floods_below_every_site_are_dropped_within_3_s() {
     assert_case_passes(
         "files tests/many-victims/dozens-of-victims.toml --seed 1 --count 4 --threads 4",

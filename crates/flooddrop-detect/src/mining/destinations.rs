@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use flooddrop_core::Prefix;
+use flooddrop_core::{Match, MonotonicTime, Prefix};
 use itertools::Itertools;
 
 use super::Miner;
+use super::specificity::{EIGHTH_BITS, has_victim_in_each_part};
 use crate::candidate::{Candidate, MAX_RULES_PER_CANDIDATE};
 use crate::memory::RememberedVector;
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::{PrefixSet, get_block, get_host_prefix, join_prefixes};
+use crate::prefix_set::{PrefixSet, cover_addresses, get_block, get_host_prefix, join_prefixes};
 use crate::statistics::{Headers, count_values};
 
 /// A prefix of up to this many blocks is no large part of the address space, and needs no test.
@@ -31,6 +32,9 @@ const MAX_LISTING_DURATION_S: f64 = 2.0;
 /// A site's table holds 8,192 active rules. One flood may have half of them, or all if it needs each.
 const MAX_LISTED_COUNT: usize = 4096;
 const MAX_SPREAD_PREFIX_COUNT: usize = 8000;
+/// Each destination leaks until it is sampled, so a list of this many passes as many packets as a
+/// flood of 20 Mpps before its first rule.
+const MAX_QUICKLY_LISTED_COUNT: f64 = 512.0;
 /// After this long, a flood whose destinations can be listed in time repeats most of those that remain.
 const MAX_SPREAD_DURATION: Duration = Duration::from_secs(1);
 
@@ -83,11 +87,28 @@ impl Frequencies {
         let unseen_count = self.single_count.powi(2) / (2.0 * double_count.max(min_divisor));
         self.distinct_count + unseen_count
     }
+
+    /// Returns a number of values that the population exceeds, except once in about 50 samples.
+    fn estimate_min_population(&self) -> f64 {
+        // The upper confidence limit of a Poisson count, which holds for a count of 0 too.
+        let double_count = (self.double_count.sqrt() + 1.0).powi(2) + 3.0;
+        self.distinct_count + self.single_count.powi(2) / (2.0 * double_count)
+    }
 }
 
 fn count_blocks(prefix: Prefix) -> f64 {
     let block_length = get_block(Prefix::new(prefix.family(), 0, u8::MAX)).length();
     2_f64.powi(block_length.saturating_sub(prefix.length()).into())
+}
+
+fn is_wide(prefix: &Prefix) -> bool {
+    count_blocks(*prefix) > MAX_UNTESTED_BLOCK_COUNT
+}
+
+/// Returns whether the site is in the middle of listing the destinations of `vector`.
+fn is_being_listed(vector: &RememberedVector, now: MonotonicTime) -> bool {
+    vector.candidate.selector.destinations.len() >= PARAMETERS.min_sample_count
+        && vector.is_spreading(now)
 }
 
 /// Estimates the density of a flood inside `prefix` from its sampled `blocks`.
@@ -103,6 +124,14 @@ fn estimate_density(prefix: Prefix, blocks: &Frequencies) -> Density {
     } else {
         Density::Unknown
     }
+}
+
+/// Returns whether most `blocks` of the sorted `hosts` are there once, and the others repeat at different
+/// addresses. Those may be small carpets inside a large one, which then only looks sparse.
+fn may_have_hot_spots(hosts: &[Prefix], blocks: &Frequencies) -> bool {
+    let host_count = hosts.iter().dedup().count() as f64;
+    2.0 * blocks.single_count > blocks.distinct_count
+        && host_count - blocks.distinct_count > blocks.header_count - host_count
 }
 
 /// Returns a prefix for each of `parts`, or shorter ones if a candidate cannot list them. The unprotected
@@ -172,18 +201,47 @@ impl Miner<'_> {
         parts.len() <= MAX_SPREAD_PREFIX_COUNT && !self.can_list(population.min(parts.len() as f64))
     }
 
-    /// Returns destinations for the further `hosts` of `vector`, unless its list does not converge.
-    pub(super) fn extend_list(
+    /// Returns whether `flood` has so many `hosts` throughout `prefix` that a list would leak far more
+    /// than one rule, and that rule would harm no address that is not attacked.
+    fn is_harmless_carpet(
         &self,
-        vector: &RememberedVector,
+        prefix: Prefix,
         hosts: &[Prefix],
-    ) -> Option<PrefixSet> {
+        signature: &Match,
+        flood: &Headers,
+    ) -> bool {
+        let blocks = Frequencies::new(hosts.iter().map(|host| get_block(*host)));
+        blocks.estimate_min_population() > MAX_QUICKLY_LISTED_COUNT
+            && self.protected.is_undivided(prefix)
+            && has_victim_in_each_part(prefix, EIGHTH_BITS, hosts)
+            && self.matches_no_service(signature, flood, prefix)
+    }
+
+    /// Returns destinations for the further `hosts` of `vector`, unless its list does not converge.
+    fn extend_list(&self, vector: &RememberedVector, hosts: &[Prefix]) -> Option<PrefixSet> {
         let known = &vector.candidate.selector.destinations;
         let is_unbounded = vector.get_spread_duration(self.now) >= MAX_SPREAD_DURATION
             && hosts.len() >= PARAMETERS.min_sample_count
             && hosts.iter().all_unique();
         (!is_unbounded && known.len() < MAX_LISTED_COUNT)
             .then(|| self.select_reached(cover_blocks(hosts, known), hosts))
+    }
+
+    /// Returns destinations for the further headers of `vector` in `flood`, unless they may fill a wide
+    /// prefix. A list of their addresses would then never end.
+    pub(super) fn list_further_destinations(
+        &self,
+        vector: &RememberedVector,
+        flood: &Headers,
+    ) -> Option<PrefixSet> {
+        let addresses = flood.iter().map(|header| header.dst_addr).collect();
+        let cover = cover_addresses(flood.first()?.family(), addresses).into_iter();
+        let cover: PrefixSet = cover.map(|(prefix, _)| prefix).collect();
+        if is_being_listed(vector, self.now) || !cover.iter().any(is_wide) {
+            return self.extend_list(vector, &sort_hosts(flood));
+        }
+        (self.confine_cover(&cover, &vector.candidate.signature, flood))
+            .filter(|destinations| !destinations.iter().any(is_wide))
     }
 
     /// Returns the further destinations of `flood`, if the site is listing them. The listed ones no longer
@@ -195,8 +253,7 @@ impl Miner<'_> {
                 signature,
                 ..
             } = &vector.candidate;
-            selector.destinations.len() >= PARAMETERS.min_sample_count
-                && vector.is_spreading(self.now)
+            is_being_listed(vector, self.now)
                 && flood.iter().all(|header| signature.may_match(header))
                 && flood.iter().any(|header| selector.matches(header))
         })?;
@@ -207,8 +264,12 @@ impl Miner<'_> {
     }
 
     /// Returns the protected parts of `cover` that `flood` has reached, or `None` if that takes more headers.
-    pub(super) fn confine_cover(&self, cover: &PrefixSet, flood: &Headers) -> Option<PrefixSet> {
-        let is_wide = |prefix: &Prefix| count_blocks(*prefix) > MAX_UNTESTED_BLOCK_COUNT;
+    pub(super) fn confine_cover(
+        &self,
+        cover: &PrefixSet,
+        signature: &Match,
+        flood: &Headers,
+    ) -> Option<PrefixSet> {
         if cover.iter().any(is_wide)
             && let Some(destinations) = self.continue_list(flood)
         {
@@ -232,15 +293,25 @@ impl Miner<'_> {
                     continue;
                 }
                 let blocks = Frequencies::new(inside.iter().map(|host| get_block(*host)));
+                let can_grow = blocks.header_count < 2.0 * CONCLUSIVE_HEADER_COUNT;
                 match estimate_density(*part, &blocks) {
                     _ if inside.is_empty() => {}
+                    _ if self.is_harmless_carpet(*part, inside, signature, flood) => {
+                        prefixes.push(*part);
+                    }
+                    Density::Sparse
+                        if can_grow
+                            && self.can_list(blocks.estimate_population(0.0))
+                            && may_have_hot_spots(inside, &blocks) =>
+                    {
+                        undecided_count += inside.len();
+                    }
                     Density::Sparse if self.can_list(blocks.estimate_population(0.0)) => {
                         scattered.extend(inside);
                     }
                     // The estimate may be too high by chance.
                     Density::Sparse
-                        if self.can_list(blocks.estimate_population(-2.0))
-                            && blocks.header_count < 2.0 * CONCLUSIVE_HEADER_COUNT =>
+                        if can_grow && self.can_list(blocks.estimate_population(-2.0)) =>
                     {
                         undecided_count += inside.len();
                     }

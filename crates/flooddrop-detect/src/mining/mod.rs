@@ -9,6 +9,7 @@ mod import;
 mod prediction;
 mod recall;
 mod shape;
+mod specificity;
 
 use flooddrop_core::{
     Connection, Field, Fragment, Match, MonotonicTime, OPENING_PACKETS, PacketHeader, Prefix, Rule,
@@ -37,6 +38,7 @@ use crate::protocols::{
 };
 use crate::score::{MixClass, Score, Signal, select_mix_class};
 use crate::statistics::{Headers, count_headers, find_mode, get_percent, thin_evenly};
+use crate::thresholds::ProtectedPrefixes;
 use crate::vectors::{Baseline, Vector, group_services, is_discovery_reply};
 use crate::volume::PPM;
 
@@ -46,7 +48,7 @@ pub(crate) const MAX_MINED_VECTOR_COUNT: usize = 16;
 /// What mining knows besides the shared headers.
 pub(crate) struct Miner<'a> {
     pub(crate) baseline: &'a Baseline<'a>,
-    pub(crate) protected: &'a PrefixSet,
+    pub(crate) protected: &'a ProtectedPrefixes,
     /// Baseline samples of other servers, which earlier candidates matched.
     pub(crate) counterexamples: Vec<&'a PacketHeader>,
     /// The signature and victim of each recently refused candidate.
@@ -178,8 +180,8 @@ impl Miner<'_> {
             destinations = vec![victim].into();
         }
         let predicted = is_lenient.then(|| self.predict_destinations(flood, &signature, victim));
-        let destinations =
-            (predicted.flatten()).or_else(|| self.confine_cover(&destinations, flood))?;
+        let destinations = (predicted.flatten())
+            .or_else(|| self.confine_cover(&destinations, &signature, flood))?;
         let counted_service =
             select_counted_service(vector).filter(|_| !self.is_foreign_reply(vector));
         let mut candidate = Candidate {

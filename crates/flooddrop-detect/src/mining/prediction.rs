@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Connection, Family, Field, Match, Prefix, ValueRange};
+use flooddrop_core::{Connection, Family, Field, Match, Prefix};
 use itertools::Itertools;
 
 use super::Miner;
 use super::destinations::sort_hosts;
 use super::shape::ORDERED_FIELDS;
+use super::specificity::{EIGHTH_BITS, QUARTER_BITS, has_victim_in_each_part, is_specific};
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::pool::MitigatedVector;
@@ -26,13 +27,6 @@ const fn get_min_hop_lengths(family: Family) -> (u8, u8) {
     }
 }
 
-/// Returns whether `signature` has a constant source port, length or payload. Any new service may match another.
-fn is_specific(signature: &Match) -> bool {
-    [Field::SrcPort, Field::Length, Field::PayloadPrefix]
-        .into_iter()
-        .any(|field| signature.get_range(field).is_some_and(ValueRange::is_exact))
-}
-
 /// Returns whether the destinations move in every part of `flood`. A second victim moves them once.
 fn is_swept(flood: &Headers) -> bool {
     let (older, newer) = flood.split_at(flood.len() / 2);
@@ -41,13 +35,6 @@ fn is_swept(flood: &Headers) -> bool {
         && [older, newer]
             .iter()
             .all(|half| Dimension::Destination.is_drifting(half))
-}
-
-/// Returns whether each quarter of `prefix` has one of `victims`.
-fn has_victim_in_each_quarter(prefix: Prefix, victims: &[Prefix]) -> bool {
-    let inside = victims.iter().filter(|victim| prefix.covers(victim));
-    let quarters = inside.map(|victim| victim.truncate(prefix.length() + 2));
-    quarters.unique().count() >= 4
 }
 
 /// Returns the fields in which `signature` differs from `former`, if nothing else differs.
@@ -108,14 +95,27 @@ impl Miner<'_> {
         let fast_hop = (min_fast_length..min_length)
             .filter(|_| is_specific(signature) && latest.len() >= 2)
             .map(|length| Prefix::new(victim.family(), hosts[0].bits(), length))
-            .find(|prefix| prefix.covers(&victim) && has_victim_in_each_quarter(*prefix, &visited));
+            .find(|prefix| {
+                prefix.covers(&victim) && has_victim_in_each_part(*prefix, QUARTER_BITS, &visited)
+            });
+        let all = former.iter().map(|(prefix, _)| *prefix).chain([victim]);
+        let all = all.collect_vec();
+        let distant_hop = (0..min_length.min(victim.length()))
+            .take_while(|_| former.len() >= 2)
+            .map(|length| victim.truncate(length))
+            .filter(|prefix| self.protected.is_undivided(*prefix))
+            .find(|prefix| {
+                latest.len() >= 2 && has_victim_in_each_part(*prefix, QUARTER_BITS, &visited)
+                    || has_victim_in_each_part(*prefix, EIGHTH_BITS, &all)
+            })
+            .filter(|prefix| self.matches_no_service(signature, flood, *prefix));
         let prefix = if is_swept(flood) {
             common.truncate(
                 common
                     .length()
                     .saturating_sub(PARAMETERS.mining.sweep_margin_bits),
             )
-        } else if let Some(prefix) = fast_hop {
+        } else if let Some(prefix) = distant_hop.or(fast_hop) {
             prefix
         } else if nearby.len() >= 2 {
             common.truncate(

@@ -10,7 +10,6 @@ use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
 use super::Miner;
-use super::destinations::sort_hosts;
 use super::shape::{ORDERED_FIELDS, estimate_hull};
 use crate::candidate::Candidate;
 use crate::dimension::Dimension;
@@ -182,8 +181,7 @@ impl Miner<'_> {
         // That excused a change in the first victim's service, and says nothing about this one's.
         candidate.score.set_strength(Signal::SeparateSenders, 0);
         let selector = &mut candidate.selector;
-        let hosts = sort_hosts(&flood);
-        selector.destinations = self.extend_list(vector, &hosts)?;
+        selector.destinations = self.list_further_destinations(vector, &flood)?;
         selector.set_shapes(selector.shapes.clone());
         let victim = selector.destinations.get_covering_prefix()?;
         // A wider rule must be fitted to the services that it covers.

@@ -187,3 +187,50 @@ fn list_of_two_thousand_victims_is_completed_without_a_wide_rule() {
         .map(|prefix| prefix.length());
     assert!(lengths.min() >= Some(22));
 }
+
+/// Returns a site that protects 10.0.0.0/8.
+fn create_wide_site() -> TestSite {
+    let policy = toml::from_str("protected_prefixes = ['10.0.0.0/8', '198.18.0.0/15']").unwrap();
+    let mut site = TestSite::with_web_baseline(4, Policy::default());
+    for detector in &mut site.detectors {
+        detector.set_policy(&policy);
+    }
+    site
+}
+
+#[test]
+fn thousands_of_scattered_victims_get_one_rule_only_if_no_service_could_match_it() {
+    for (fields, is_wide) in [
+        ("src_port = 123; length = 468", true),
+        ("connection = 'closed'; dst_port = 7777", true),
+        ("protocol = 'tcp'; tcp_flags = 'S'; length = 40", true),
+        ("src_port = 1900; length = '280-380'", false),
+        ("protocol = 'gre'; length = 500", false),
+    ] {
+        let mut site = create_wide_site();
+        let pool = "dst_addr = { over = '10.0.0.0/8', count = 1500 }";
+        let flood = override_fields(RANDOM_UDP, &format!("{fields}; {pool}"));
+        site.add_flow(2e7, &flood);
+        site.run_for(if is_wide { 200 } else { 1500 });
+        site.assert_dropped(&flood);
+        let min_length = list_destinations(&site).iter().map(Prefix::length).min();
+        assert_eq!(min_length < Some(22), is_wide, "{fields}");
+    }
+}
+
+#[test]
+fn flood_that_hops_through_a_whole_prefix_gets_it_only_if_no_service_could_match() {
+    for (fields, is_wide) in [
+        ("src_port = 123; length = 468", true),
+        ("protocol = 'gre'; length = 500", false),
+    ] {
+        let mut site = create_wide_site();
+        let flood = override_fields(RANDOM_UDP, &format!("{fields}; dst_addr = '10.0.0.0'"));
+        site.add_flow(5e6, &flood).modify = |header, time_ms| {
+            header.dst_addr += u128::from((time_ms / 200).wrapping_mul(0x9e37_79b9) >> 8) << 96;
+        };
+        site.run_for(2500);
+        let min_length = list_destinations(&site).iter().map(Prefix::length).min();
+        assert_eq!(min_length, Some(if is_wide { 8 } else { 32 }), "{fields}");
+    }
+}
