@@ -16,7 +16,7 @@ use crate::{DropRule, ServerView};
 /// Enough for 32 headers of each of 128 floods.
 const CAPACITY: usize = 4096;
 /// Bounds the work of a round: the rules that are looked up, each for one destination block.
-const MAX_GROUP_COUNT: usize = 64;
+const MAX_CHUNK_COUNT: usize = 64;
 /// An sFlow exporter may send once a second.
 const WINDOW: Duration = Duration::from_secs(1);
 /// A full queue covers at least this long, even if its samples arrived in one batch.
@@ -65,7 +65,12 @@ pub(crate) struct RuleSample {
 pub(crate) struct RuleSamples(VecDeque<RuleSample>);
 
 /// Returns the parts of `rule` that are in `block`, and in one of the widest `protected` prefixes each.
-fn list_protected_parts(rule: &DropRule, block: Prefix, protected: &[Prefix]) -> Vec<DropRule> {
+/// Each comes with the part of `block` that its prefix has.
+fn list_protected_parts(
+    rule: &DropRule,
+    block: Prefix,
+    protected: &[Prefix],
+) -> Vec<(DropRule, Prefix)> {
     let [destination, source] = rule.matcher.get_address_ranges();
     let [first, last] = destination.unwrap_or(block.into()).bounds();
     let build_part = |prefix: Prefix| {
@@ -77,7 +82,7 @@ fn list_protected_parts(rule: &DropRule, block: Prefix, protected: &[Prefix]) ->
         )?;
         let mut part = rule.clone();
         part.matcher.set_address_ranges([Some(destination), source]);
-        Some(part)
+        Some((part, prefix))
     };
     // A prefix sorts after those that cover it.
     (protected.iter().filter(|prefix| prefix.overlaps(&block)))
@@ -144,39 +149,59 @@ impl RuleSamples {
     }
 
     /// Returns the heaviest drop rules of `samples`, each within one protected prefix, with their rates.
+    /// If they are more than `free_route_count`, those groups that `may_join` replace their members.
     pub(crate) fn list_candidates(
         &self,
         now: MonotonicTime,
         mut samples: Vec<&RuleSample>,
+        free_route_count: usize,
+        may_join: impl Fn(&DropRule) -> bool,
         view: &impl ServerView,
     ) -> BTreeMap<Match, (DropRule, u64)> {
-        samples.sort_unstable_by_key(|sample| {
-            (sample.rule, sample.header.family(), sample.header.dst_addr)
-        });
         let get_block = |sample: &RuleSample| {
             let host = Prefix::from(sample.header.destination());
-            (sample.rule, host.truncate(get_min_length(host.family())))
+            host.truncate(get_min_length(host.family()))
         };
-        let groups = (samples.chunk_by(|left, right| get_block(left) == get_block(right)))
-            .map(|group| (self.measure_rate(now, group).bps, group))
-            .k_largest_by_key(MAX_GROUP_COUNT, |(rate_bps, _)| *rate_bps);
-        let mut candidates = BTreeMap::new();
-        for (_, group) in groups {
-            let (id, block) = get_block(group[0]);
+        let get_key = |sample: &RuleSample| (get_block(sample), sample.rule);
+        samples.sort_by_cached_key(|sample| get_key(sample));
+        let chunks = samples.chunk_by(|left, right| get_key(left) == get_key(right));
+        let lacks_routes = chunks.clone().count() > free_route_count;
+        let chunks = (chunks.map(|chunk| (self.measure_rate(now, chunk).bps, chunk)))
+            .k_largest_by_key(MAX_CHUNK_COUNT, |(rate_bps, _)| *rate_bps);
+        // The rule can have been edited since it matched.
+        let measure_rule = |rule: &DropRule, samples: &[&RuleSample]| {
+            let inside = (samples.iter()).filter(|sample| rule.matcher.may_match(&sample.header));
+            self.measure_rate(now, &inside.copied().collect_vec()).bps
+        };
+        let mut candidates = BTreeMap::<Match, (DropRule, u64)>::new();
+        for (_, chunk) in chunks {
+            let (block, id) = get_key(chunk[0]);
             let Some(rule) = view.find_drop_rule(id) else {
                 continue;
             };
-            for part in list_protected_parts(&rule, block, view.get_protected_prefixes()) {
-                // The rule can have been edited since it matched.
-                let inside =
-                    (group.iter().copied()).filter(|sample| part.matcher.may_match(&sample.header));
-                let rate_bps @ 1.. = self.measure_rate(now, &inside.collect_vec()).bps else {
+            for (part, protected) in
+                list_protected_parts(&rule, block, view.get_protected_prefixes())
+            {
+                let mut others = candidates.values();
+                if others.any(|(other, _)| other.is_group && other.is_enforced_by(&part.matcher)) {
                     continue;
+                }
+                let group = lacks_routes.then(|| part.build_group(protected, view));
+                let (rule, rate_bps) = if let Some(group) = group.flatten().filter(&may_join) {
+                    let rest =
+                        &samples[samples.partition_point(|other| get_block(other) < block)..];
+                    let length = rest.partition_point(|other| get_block(other) == block);
+                    let rate_bps = measure_rule(&group, &rest[..length]);
+                    (group, rate_bps)
+                } else {
+                    let rate_bps = measure_rule(&part, chunk);
+                    (part, rate_bps)
                 };
-                candidates
-                    .entry(part.matcher.clone())
-                    .or_insert((part, 0))
-                    .1 += rate_bps;
+                if rate_bps > 0 {
+                    (candidates.entry(rule.matcher.clone()))
+                        .or_insert((rule, 0))
+                        .1 += rate_bps;
+                }
             }
         }
         candidates

@@ -13,7 +13,7 @@ use itertools::Itertools;
 pub use self::decision::RoundOutcome;
 use crate::candidates::{RuleSample, RuleSamples};
 use crate::link::{LinkMeter, LinkRates, compute_rate, count_link_bits};
-use crate::plan::{ExportKey, Plan};
+use crate::plan::{ExportKey, MAX_EXPORT_COUNT, Plan};
 use crate::query::Query;
 use crate::routes::RouteTable;
 use crate::speakers::{SpeakerReport, Speakers};
@@ -258,7 +258,19 @@ impl Exporter {
     ) {
         let samples = self.iter_unexported_samples(now).collect_vec();
         summary.unexported = self.samples.measure_rate(now, &samples);
-        summary.candidates = self.samples.list_candidates(now, samples, view);
+        let is_due = |rule: &DropRule| {
+            let deferred = self.deferred_rules.get(&rule.matcher);
+            deferred.is_none_or(|deferred| deferred.retry_time <= now)
+        };
+        let exports = &self.plan.exports;
+        // Exporting the rest of a grouped flood one by one would take a round for every three rules.
+        let free_route_count = if exports.iter().any(|export| export.rule.is_group) {
+            0
+        } else {
+            (self.config.max_routes.min(MAX_EXPORT_COUNT)).saturating_sub(exports.len())
+        };
+        summary.candidates =
+            (self.samples).list_candidates(now, samples, free_route_count, is_due, view);
         summary
             .candidates
             .retain(|_, (rule, _)| !view.get_rule_state(rule).enforcing_ids.is_empty());
@@ -267,10 +279,7 @@ impl Exporter {
             .values()
             .map(|(_, rate_bps)| rate_bps)
             .sum();
-        summary.candidates.retain(|matcher, _| {
-            let deferred = self.deferred_rules.get(matcher);
-            deferred.is_none_or(|deferred| deferred.retry_time <= now)
-        });
+        summary.candidates.retain(|_, (rule, _)| is_due(rule));
     }
 
     fn add_tally(

@@ -6,6 +6,7 @@
 //! | step | module | what happens |
 //! | --- | --- | --- |
 //! | Rank | `candidates` | One round sums the sampled bit rate of each drop rule |
+//! | Group | `group` | With more rules than routes, those of one vector in a /20 or /44 become one |
 //! | Widen | `region` | The rule loses the conditions that FlowSpec lacks |
 //! | Count | `query` | The next round counts the result against every server's baseline |
 //! | Narrow | `narrowing` | If legitimate samples match, they are cut out, and the count repeats |
@@ -18,6 +19,7 @@
 mod candidates;
 mod exclusion;
 mod exporter;
+mod group;
 mod link;
 mod narrowing;
 mod plan;

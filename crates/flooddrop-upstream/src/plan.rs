@@ -17,7 +17,7 @@ use crate::region::Region;
 /// Holds 128 IPv6 exports, and leaves the detector 20 KB of the largest summary.
 const MAX_PLAN_BYTES: usize = 26_000;
 /// Each export adds its counters to every round.
-const MAX_EXPORT_COUNT: usize = 128;
+pub(crate) const MAX_EXPORT_COUNT: usize = 128;
 /// A route passes at least this multiple of its rule's legitimate traffic, which therefore stays
 /// below the half of the limit that would keep the route forever.
 const COLLATERAL_LIMIT_FACTOR: u64 = 4;
@@ -56,7 +56,7 @@ impl Export {
     pub(crate) fn adds_packet(&self, header: &PacketHeader) -> bool {
         self.victim.contains(header.family(), header.dst_addr)
             && self.region.matches(header)
-            && !self.rule.matcher.may_match(header)
+            && !self.rule.drops_header(header)
     }
 
     pub(crate) fn new(
@@ -117,8 +117,8 @@ impl Plan {
         }
     }
 
-    /// Adds `export`, and returns whether it fits. In a full plan, it displaces the smallest export
-    /// that `may_displace` and that has under half its rate.
+    /// Adds `export`, and returns whether it fits. A group replaces its members. In a full plan, an
+    /// export displaces the smallest one that `may_displace` and that has under half its rate.
     pub(crate) fn add_export(
         &mut self,
         round: u64,
@@ -126,6 +126,12 @@ impl Plan {
         max_routes: usize,
         may_displace: impl Fn(&Export) -> bool,
     ) -> bool {
+        let group = &export.rule;
+        self.remove_exports(round, |old| {
+            group.is_group
+                && old.victim.length() > export.victim.length()
+                && group.is_enforced_by(&old.rule.matcher)
+        });
         if self.exports.len() >= max_routes.min(MAX_EXPORT_COUNT)
             || encode_value(&self.exports).len() > MAX_PLAN_BYTES
         {

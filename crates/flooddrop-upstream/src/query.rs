@@ -36,17 +36,26 @@ pub struct CollateralLimits {
     pub service_ppm: u64,
 }
 
-/// A drop rule, or its part within one protected prefix.
+/// A drop rule, its part within one protected prefix, or a group of rules there.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DropRule {
     /// The packets that the servers drop.
     pub matcher: Match,
     /// The rule that samples named. Another that covers `matcher` may replace it.
     pub id: RuleId,
+    /// Whether `matcher` joins several rules, and so also has destinations at which nothing is dropped.
+    pub is_group: bool,
     /// The estimated share of the victim's legitimate packets that the rule itself matches.
     pub collateral_ppm: u32,
     /// Their rate.
     pub collateral_pps: u32,
+}
+
+impl DropRule {
+    /// Returns whether the servers would drop `header` without any route.
+    pub(crate) fn drops_header(&self, header: &PacketHeader) -> bool {
+        !self.is_group && self.matcher.may_match(header)
+    }
 }
 
 /// A protocol, a destination port, and the flags that open or close a connection. A route that
@@ -200,7 +209,7 @@ impl Query {
                 continue;
             }
             // The servers drop what the rule matches in any case, the flood's first packets included.
-            let is_matched = self.region.matches(header) && !self.rule.matcher.may_match(header);
+            let is_matched = self.region.matches(header) && !self.rule.drops_header(header);
             let was_matched = is_exported(header);
             tally.site.matched += u64::from(is_matched && !was_matched);
             let counts = Counts {
@@ -247,8 +256,8 @@ impl Query {
         let service_ppms: Vec<_> = (services.iter())
             .filter_map(|service| Some(tally.services.get(service)?.get_ppm()))
             .collect();
-        let is_within_limits = victim_ppm.saturating_add(self.rule.collateral_ppm.into())
-            <= limits.victim_ppm
+        let is_within_limits = !self.rule.is_group
+            && victim_ppm.saturating_add(self.rule.collateral_ppm.into()) <= limits.victim_ppm
             && site_ppm.saturating_add(spent_ppm) <= limits.site_ppm
             && service_ppms.iter().all(|ppm| *ppm <= limits.service_ppm);
         let has_all_counts = service_ppms.len() == services.len();

@@ -10,7 +10,7 @@ use crate::DropRule;
 /// The rules that stand for one exported rule at this server.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RuleState {
-    /// The drop rules that cover it and are not only observed. An automatic one is renewed.
+    /// The drop rules with [`DropRule::is_enforced_by`] that are not only observed. An automatic one is renewed.
     pub enforcing_ids: Vec<RuleId>,
     /// The drop rules that may count its packets, since a filter counts one rule for each packet.
     pub counting_ids: Vec<RuleId>,

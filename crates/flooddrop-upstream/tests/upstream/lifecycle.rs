@@ -129,7 +129,8 @@ fn cap_keeps_the_heaviest_floods_and_displaces_only_old_routes() {
         },
     );
     let start_flood = |site: &mut Site, host: u64| {
-        let flow = format!("dst_addr=198.18.0.{host} protocol=udp src_port=123");
+        // Floods of one vector would share a route.
+        let flow = format!("dst_addr=198.18.0.{host} protocol=udp src_port={host}");
         site.start_flood(&flow, &flow, UPLINK_BPS / 10 * host);
     };
     let list_victims = |site: &Site| -> Vec<_> {
@@ -156,7 +157,9 @@ fn many_ipv6_floods_share_the_trickle_and_fit_in_a_summary() {
     let mut site = Site::new(4);
     site.legitimate_bps = UPLINK_BPS;
     for host in 0..120 {
-        let flow = format!("dst_addr=2001:db8::1:{host} protocol=udp src_port=53 length=1200-1400");
+        // Victims in one /44 would share a route.
+        let victim = format!("2001:db8:{host}0::1:1");
+        let flow = format!("dst_addr={victim} protocol=udp src_port=53 length=1200-1400");
         site.start_flood(&flow, &format!("{flow} ttl=0-255"), UPLINK_BPS / 2);
     }
     site.run_for_ms(4000);

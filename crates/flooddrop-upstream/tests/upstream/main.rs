@@ -1,6 +1,7 @@
 //! The exporters of one site, in memory and in virtual time.
 
 mod allowlist;
+mod groups;
 mod lifecycle;
 mod site;
 mod speakers;

@@ -94,6 +94,7 @@ impl ServerView for View {
         Some(DropRule {
             matcher: self.rules.get(&id)?.clone(),
             id,
+            is_group: false,
             collateral_ppm: 0,
             collateral_pps: 0,
         })
@@ -103,7 +104,7 @@ impl ServerView for View {
         let covering = self
             .rules
             .iter()
-            .filter(|(_, matcher)| matcher.covers(&rule.matcher));
+            .filter(|(_, matcher)| rule.is_enforced_by(matcher));
         let ids: Vec<_> = covering.map(|(id, _)| *id).collect();
         RuleState {
             enforcing_ids: ids.clone(),

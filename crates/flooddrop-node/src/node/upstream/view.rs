@@ -75,7 +75,7 @@ impl UpstreamView<'_> {
         self.enforcement.view_rules(self.state).find_rule(id)
     }
 
-    /// Returns the drop rules that share a packet with `rule`, and whether each covers it.
+    /// Returns the drop rules that share a packet with `rule`, and whether each enforces it.
     fn list_overlapping_rules(&self, rule: &DropRule) -> Vec<(EncodedRule, bool)> {
         let local_rules = self.enforcement.local_rules.iter_overlapping(&rule.matcher);
         let global_rules = self.state.rules().iter_overlapping(&rule.matcher);
@@ -88,7 +88,7 @@ impl UpstreamView<'_> {
         }
         let compare_rule = |other: EncodedRule| {
             let (action, matcher) = other.decode_match();
-            (action == Action::Drop).then(|| (other, matcher.covers(&rule.matcher)))
+            (action == Action::Drop).then(|| (other, rule.is_enforced_by(&matcher)))
         };
         (ids.into_iter().filter_map(|id| self.find_rule(id)))
             .filter_map(compare_rule)
@@ -172,6 +172,7 @@ impl ServerView for UpstreamView<'_> {
         is_exportable.then(|| DropRule {
             matcher: rule.matcher,
             id,
+            is_group: false,
             collateral_ppm,
             collateral_pps: rate_pps.try_into().unwrap_or(u32::MAX),
         })
@@ -185,10 +186,10 @@ impl ServerView for UpstreamView<'_> {
                     .is_none_or(|prefix| self.get_mode(&prefix) == Mode::Observe),
             ..RuleState::default()
         };
-        for (other, is_covering) in self.list_overlapping_rules(rule) {
+        for (other, is_enforcing) in self.list_overlapping_rules(rule) {
             let id = other.decode_id();
             state.counting_ids.push(id);
-            if is_covering {
+            if is_enforcing {
                 state.is_disabled |= modes.overrides.disables_rule(id, &other);
                 if !modes.attach_mode(other).is_observed {
                     state.enforcing_ids.push(id);
