@@ -86,3 +86,33 @@ One run was newly over a collateral limit, in a case that fails a third of its s
 - **Estimating the density again after the first hosts had rules.** Those no longer repeat in the sample, so the rest looked like a carpet and got the /8 after all.
 - **Joining all of over 32 overdue vectors** changed one of four seeds with 200 vectors. The cause was rounds with one or two candidates, which spent the burst.
 - **Recalling a slow sweep's known neighbors** kept its former victims active, and delayed its wide rule from 0.7 to 2.1 s.
+
+## Carpets and hops
+
+Confining rules made three kinds of flood worse than in 0.3.0. All figures are in virtual time, at 6 servers.
+
+**True carpets were listed.** 5 of 60 generated carpets (`floods carpet-bombing --seed 2000 --count 60`) got from 404 to over 1,000 rules, and one missed the 3 s. No case set had shown it.
+
+| cause | change | runs with over 200 rules |
+| --- | --- | --: |
+| | | 5 |
+| A remembered vector listed its new addresses without the test of density | It takes that test, unless its list is in progress | not measured alone |
+| A small carpet inside a large one makes blocks repeat, so the large one looks sparse | If blocks repeat but addresses do not, the test waits for 640 headers | 1, with no address repeated |
+| The same, with a /24 inside, whose addresses do repeat | Addresses need only repeat less than blocks do | 0 |
+
+**A list has a floor.** Each address passes until it is sampled, which takes 1,000 packets: 3 million for 3,000 addresses. The list took 4 to 5.3 million, so tuning it
+could not come near the 0.6 million of one wide rule. But confinement protects other customers' services, and some matches cannot match one: a closed port, invalid flags,
+a SYN without options or window, or an amplifier's port with one length or payload. Such a match now gets a prefix that it has reached throughout, if no other protected prefix lies inside.
+
+| flood in a /8, one seed: packets leaked in millions, time-to-drop | 0.3.0 | confined | now |
+| --- | --- | --- | --- |
+| 20 Mpps of NTP at 3,000 addresses; closed SSDP and SYNs without options are alike | 0.62, 31 ms | 5.26, 850 ms | 0.27, 13 ms |
+| The same at 400 addresses, which are still listed | 0.62, 31 ms | 0.55, 102 ms | 0.55, 102 ms |
+| GRE at 3,000 addresses, which a tunnel could match | 0.63, 31 ms | 4.02, 825 ms | unchanged |
+| 6 Mpps of NTP for 15 s, moving ten times a second | 0.95, 340 ms | 15.5, never | 1.06, 906 ms |
+| Twice a second | 0.92, 1.5 s | 1.29, never | 0.43, 4.0 s |
+| Once a second | 0.92, 3.05 s | 0.67, never | 0.67, not within 15 s |
+| GRE, moving twice a second | 8.1, never | 1.29, never | unchanged |
+
+0.3.0 covered the /8 after the third victim. Waiting for a victim in each quarter takes 8 moves on average, and in each eighth 22, so a slow hop leaks less than it did but is scored as late.
+My first version also covered adjacent protected prefixes, which the detector merges; `list_of_two_thousand_victims_is_completed_without_a_wide_rule` caught that.

@@ -96,5 +96,19 @@ The subtraction still runs on every server's control thread; `bugs/allowlist-cha
 
 ## After each victim got its own rule
 
-The 210 generated floods now make 4,399 rules, of which 2,002 (45.5%) are exported and 923 are over the route cap. Routes match 90% of the bytes in 182 of 209 runs.
-The likely cause is the few floods with hundreds of victims, which had one wide rule each. That was not traced, and neither was why the other 1,474 rules have no route.
+The 210 generated floods made 4,399 rules, where 0.3.0 makes 562, and 2,002 (45.5%) were exported. 0.3.0 gives a flood at 100 to 400 addresses one rule for
+the whole protected prefix, so the count itself is as designed: one for each vector and victim. Twelve runs had all but 41 of the rules without a route.
+
+| cause | rules without a route | change |
+| --- | --: | --- |
+| A carpet over a /36 was listed address by address | about 750 | A fault of the detector, in [many-victims.md](many-victims.md#carpets-and-hops) |
+| Hundreds of IPv4 victims, for 100 routes and three counts a round | about 1,050 | Groups |
+| Hundreds of IPv6 victims, each in another /44 | 283 | None: a route may be no wider |
+| One run's challenges, one for each victim | 276 | None: a router cannot challenge |
+
+With both changes, 3,068 of 3,653 (84.0%) are exported, and routes match 90% of the bytes in 190 of 209 runs instead of 182. The share still rests on
+about a dozen runs.
+
+A group is the common prefix of one vector's rules in a /20 or /44. Each server derives it from its rule table, not from its samples, so that all propose the same one.
+I rejected merging routes after their export: 400 rules would still take 134 counts, and the plan holds 128. Counting a group against the usual limits
+would let one quiet neighbor lose everything within 0.8% of the block, so it may match no baseline sample; if it does, its members are tried one by one.

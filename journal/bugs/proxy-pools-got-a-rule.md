@@ -7,11 +7,17 @@ Such a pool has one pair of one flow in 2,000, so many samples had none, and the
 
 **Fix.** The test needs 15,000 pairs, with at most one of one flow in 12,000. A full mining window has about 19,000 from 40 sources.
 
-| 16 seeds, virtual time | result |
-| --- | --- |
-| 2,000 connections each | No rule. Before, 2 of 3 seeds had one |
-| 5,000 connections each | 14 get a rule, and none of 3 did in 0.3.0 (`known_bug_proxies_with_5000_connections_each_get_no_rule`) |
-| The flood | Dropped in a median of 252 ms, and at worst 807 ms. Before, seed 1 took 60 ms |
+That spared pools of 2,000, but 14 of 16 seeds with 5,000 still got a rule. Telling 5,000 from every port takes about 100,000 pairs, and a site shares headers for 20,000.
 
-Larger pools need more headers than a site shares. With every ephemeral port in use, proxies and bots have the same packets,
-and both get rules that name them (`tests/undecidable.rs`). Computed: with more than about 50 sources the window has too few pairs, and such a flood gets only an alert, as in 0.3.0.
+**Second fix.** No sender has more connections than the whole vector has source ports, and all pairs of headers show that number: 40 times as many.
+The signal now also needs over 12,000 ports in all, of which 35% are below the ephemeral range, where no common stack opens connections by default.
+
+| 40 senders, 10 seeds, virtual time | seeds with a rule before | now |
+| --- | --: | --: |
+| 5,000 ephemeral ports | 9 | 0 |
+| 20,000, or every ephemeral port | 10 | 0 |
+| 5,000 common ports out of 1024-65535, or 20000-24999 | 9, 8 | 0 |
+| Bots on every unprivileged port, at worst after 317 ms | 10 | 10 |
+
+Bots that use only ephemeral ports get an alert again, as in 0.3.0. Proxies that are tuned to use every unprivileged port, each with thousands of connections
+of its own, have the packets of the last row, and both get rules that name them (`tests/undecidable.rs`). Computed: with more than about 50 sources the window has too few pairs, and such a flood gets only an alert.
