@@ -208,7 +208,11 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         ),
         (
             "Collateral",
-            if evidence["baseline_sample_count"] == 0 {
+            if (get_items(&evidence["factors"]).iter())
+                .any(|factor| factor["name"] == "refuses_new_clients")
+            {
+                "every new client of this UDP service, until 3 s after the flood".to_owned()
+            } else if evidence["baseline_sample_count"] == 0 {
                 "unknown: the victim has no samples from before the flood".to_owned()
             } else {
                 format!("{collateral_percent:.3}% of the victim's legitimate packets (estimated)")

@@ -275,6 +275,16 @@ impl AttackTable {
         }
     }
 
+    /// Records why the reaction test lets the excess at `victim` pass, until its next measurement.
+    pub(crate) fn record_release(&mut self, victim: Prefix, reason: &str) {
+        for AttackEntry { attack, .. } in &mut self.entries {
+            if attack.status == AttackStatus::Observed && attack.victim.overlaps(&victim) {
+                attack.missing_evidence =
+                    vec![format!("The reaction test has released a rule: {reason}.")];
+            }
+        }
+    }
+
     /// Returns whether an alert at `victim` is due for [`Self::record_refusal`].
     pub(crate) fn needs_explanation(&self, victim: Prefix) -> bool {
         (self.entries.iter()).any(|entry| {

@@ -7,10 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{Action, Match, MonotonicTime, Origin, PacketHeader, Rule, RuleId};
+use flooddrop_core::{
+    Action, FeatureLevel, Match, MonotonicTime, Origin, PacketHeader, Rule, RuleId,
+};
 use flooddrop_detect::SaturationCause;
 use flooddrop_log::{
-    Effect, LogClient, LogState, Operation, Proposal, Refusal, RefusalKind, Reply, RequestId,
+    Effect, LogClient, LogState, Operation, Proposal, RETRACTION_DELAY, Refusal, RefusalKind,
+    Reply, RequestId,
 };
 
 use crate::NodeCounters;
@@ -73,11 +76,12 @@ fn build_proposal(
     };
     let idle_time = entry.get_idle_time(now);
     // Only a report of this round renews, or the global rule would outlast its TTL.
+    let find_covering = || state.find_covering_rule(&entry.rule.matcher, entry.rule.action);
+    // A report leaves the global rule two thirds of the TTL, so with less another site has retracted it.
     let is_reported = idle_time.is_zero()
-        || idle_time <= MAX_REPORT_AGE.min(entry.ttl / 2)
-            && state
-                .find_covering_rule(&entry.rule.matcher, entry.rule.action)
-                .is_none();
+        || idle_time <= MAX_REPORT_AGE.min(entry.ttl / 2) && find_covering().is_none()
+        || idle_time + 2 * RETRACTION_DELAY < entry.ttl * 2 / 3
+            && find_covering().is_some_and(|rule| state.is_expiry_imminent(&rule));
     let is_confirmed =
         SaturationCause::from_rule(&entry.rule) != Some(SaturationCause::Unconfirmed);
     (is_reported && entry.is_proposed && is_confirmed).then(|| build(&entry.rule, entry.ttl))?
@@ -126,6 +130,27 @@ impl Publisher {
             }
         }
         proposal_count
+    }
+
+    /// Asks the log to end each of the global rules `ids` that is not about to expire.
+    pub(crate) fn retract_rules(
+        &mut self,
+        now: MonotonicTime,
+        log: &mut LogClient,
+        ids: impl IntoIterator<Item = RuleId>,
+    ) {
+        for id in ids {
+            let state = log.state();
+            if state.feature_level() >= FeatureLevel::V4
+                && (self.attempts.get(&id)).is_none_or(|attempt| attempt.retry_time <= now)
+                && (state.rules().get(id))
+                    .is_some_and(|rule| !state.is_expiry_imminent(&rule.decode()))
+            {
+                self.attempts.entry(id).or_default().retry_time = now + REPLY_TIMEOUT;
+                let request_id = log.submit(now, Operation::Retract(id).into());
+                self.pending_proposals.insert(request_id, id);
+            }
+        }
     }
 
     /// Returns the rule that `request_id` proposed, if it is a proposal.

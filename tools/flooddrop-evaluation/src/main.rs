@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum, value_parser};
+use flooddrop_core::ReactionScope;
 use flooddrop_evaluation::{
     Case, CaseScore, ExportScore, FloodFamily, SurgeFamily, evaluate_exports, evaluate_scenario,
     format_table, get_file_stem, select_in_turn,
@@ -44,6 +45,9 @@ struct Arguments {
     /// Ignore the flows' `connection` fields, as if the samples came from sFlow
     #[arg(long, global = true)]
     without_connection: bool,
+    /// Replace the policy's `reaction_test`: off, peers or all
+    #[arg(long, global = true, value_name = "SCOPE", value_parser = parse_reaction_scope)]
+    reaction_test: Option<ReactionScope>,
     /// Print one line of JSON per run, with its misses and its report, instead of text
     #[arg(long, global = true, conflicts_with = "trace")]
     json: bool,
@@ -88,6 +92,10 @@ enum Mode {
         #[arg(required = true, conflicts_with = "print")]
         paths: Vec<PathBuf>,
     },
+}
+
+fn parse_reaction_scope(text: &str) -> serde_json::Result<ReactionScope> {
+    serde_json::from_value(text.into())
 }
 
 fn main() -> ExitCode {
@@ -209,7 +217,11 @@ fn build_scenario(arguments: &Arguments, index: u64) -> Result<(String, Scenario
         Mode::Files { .. } => get_file_stem(case.family.as_ref()),
         _ => case.family.clone(),
     };
-    Ok((name, case.parse_scenario(overrides)?))
+    let mut scenario = case.parse_scenario(overrides)?;
+    if let Some(scope) = arguments.reaction_test {
+        scenario.policy.reaction_test = scope;
+    }
+    Ok((name, scenario))
 }
 
 fn run_case(

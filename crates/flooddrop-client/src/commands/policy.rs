@@ -28,6 +28,7 @@ const SET_HELP: &str = "Keys:
   overload_pps          the passed rate of a server above which excess is rate-limited
   protected_prefixes    the whole list, separated by commas; += adds and -= removes
   tunnel_sources        your load balancers, whose IPIP and GUE is opened; a list too
+  reaction_test         the rules to release if their senders react to drops: off, peers or all
   rule_limit, rule_ttl_s, suppress_s
 An empty value restores the default, or with --site or --prefix, the inherited value.
 mode=observe for the fleet also removes mode=enforce from every site and prefix.
@@ -258,10 +259,10 @@ fn apply_setting(target: &mut Value, setting: &str) -> Result<()> {
         "only protected_prefixes and tunnel_sources take += and -="
     );
     if text.is_empty() {
-        // A serialized default omits some keys, but the agent's reply has all of them.
+        // A serialized default omits some keys, but the agent's reply has all others.
         let was_present = settings.shift_remove(&key).is_some();
         anyhow::ensure!(
-            was_present || json!(Policy::default()).get(&key).is_some(),
+            was_present || key == "reaction_test" || json!(Policy::default()).get(&key).is_some(),
             "unknown key"
         );
     } else if key.ends_with("_s") {

@@ -18,6 +18,7 @@ macro_rules! define_parameters {
 }
 
 mod mining;
+mod reaction;
 mod score;
 mod vectors;
 mod verdict;
@@ -105,6 +106,8 @@ define_parameters! {
         mining: mining::MiningParameters = mining::MiningParameters::VALUES,
         /// Those that only the `verdict` stage uses.
         verdict: verdict::VerdictParameters = verdict::VerdictParameters::VALUES,
+        /// Those of the reaction test.
+        reaction: reaction::ReactionParameters = reaction::ReactionParameters::VALUES,
 
         // Shares and margins that all stages use.
         /// A property holds for a sample, and a signal is present, above this share or strength.

@@ -64,6 +64,13 @@ define_signals! {
     SmallSample = 25: "small_sample", -3, 0;
 }
 
+impl Signal {
+    /// Returns the name of the signal's factor in a rule's evidence.
+    pub(crate) const fn get_name(self) -> &'static str {
+        self.get_weight().name
+    }
+}
+
 /// Signals that count only as far as none of the others does, which contradict them or include them.
 pub(super) const OVERRIDES: [(Signal, &[Signal]); 5] = [
     (Signal::PortScatter, &[Signal::Reflection]),

@@ -4,6 +4,7 @@ use flooddrop_core::Action;
 
 use super::CountedCandidate;
 use crate::candidate::Selector;
+use crate::new_clients::mark_refusal;
 use crate::parameters::PARAMETERS;
 use crate::recent::{SECOND_WINDOW, WINDOWS_MS, WindowRates};
 use crate::rules::NewRule;
@@ -122,10 +123,15 @@ impl CountedCandidate<'_> {
             let rules: Vec<_> = (selector.destinations.iter())
                 .flat_map(|prefix| thresholds.list_exceeded_ranges(attack, *prefix))
                 .flat_map(|range| selector.list_matches(range))
-                .map(|matcher| NewRule {
-                    matcher,
-                    action,
-                    evidence: evidence.clone(),
+                .map(|matcher| {
+                    let mut evidence = evidence.clone();
+                    let victim_count = self.sum_baseline(&self.counts.victim_baseline);
+                    mark_refusal(&matcher, &mut evidence, victim_count);
+                    NewRule {
+                        matcher,
+                        action,
+                        evidence,
+                    }
                 })
                 .collect();
             (!rules.is_empty()).then_some(rules)

@@ -31,6 +31,7 @@ const MEANINGS = {
   unusual_stacks: "All senders have one initial TTL, and unusual ports.",
   long_flows: "The flows repeat, as those of clients do.",
   small_sample: "There were few samples.",
+  refuses_new_clients: "The rule also refuses every new client of this UDP service.",
   no_baseline: "The site had not yet learned its normal traffic.",
 };
 

@@ -1,10 +1,12 @@
 //! Creates and renews local rules, as the detector decides or a peer reports.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use flooddrop_core::{Action, Author, MonotonicTime, Origin, Rule, RuleId};
+use flooddrop_core::{Action, Author, FeatureLevel, MonotonicTime, Origin, Rule, RuleId};
 use flooddrop_detect::{
     Decision, FleetDecision, Hold, ImportCause, NewRule, SaturationCause, SaturationDecision,
+    refuses_new_clients,
 };
 use flooddrop_log::{EncodedRule, LogState, RefusalKind};
 
@@ -16,6 +18,11 @@ use crate::site_view::SiteView;
 const MAX_EXAMPLE_HEADERS: usize = 8;
 /// Other sites cannot fill the local table.
 const MAX_IMPORTED_RULES: usize = MAX_LOCAL_RULES / 2;
+/// The TTL of a rule that refuses every new client of a service. A flood is last reported up to
+/// 0.5 s after its end, and the rule must end within 3 s.
+pub(super) const REFUSING_RULE_TTL: Duration = Duration::from_secs(2);
+/// With more local rules, their reports take turns for so long that such a rule could lapse.
+const MAX_RULES_WITH_SHORT_TTL: usize = 1024;
 
 /// Where the match of a new local rule comes from.
 #[derive(Clone, Copy)]
@@ -162,6 +169,7 @@ impl Enforcement {
             {
                 self.local_rules.end_rule(copy.rule.id, EndCause::Withdrawn);
             }
+            self.releases.is_stale = true;
             let (modes, rules) = self.split_modes(state);
             let changes = modes.update_rules(rules, [hold.rule]);
             self.push_mode_changes(changes);
@@ -244,9 +252,16 @@ impl Enforcement {
         ) {
             replaced_ids = self.local_rules.list_covered(&matcher, action);
         }
-        let ttl = self
+        let mut ttl = self
             .pulses
             .compute_ttl(clock.now, &matcher, state.policy().rule_ttl);
+        // Release 0.3.0 would keep the rule for the policy's TTL, and repair would restore it here.
+        if refuses_new_clients(&new_rule.evidence)
+            && state.feature_level() >= FeatureLevel::V4
+            && self.local_rules.len() < MAX_RULES_WITH_SHORT_TTL
+        {
+            ttl = ttl.min(REFUSING_RULE_TTL);
+        }
         new_rule
             .evidence
             .example_headers

@@ -3,6 +3,7 @@
 mod decision;
 mod log_changes;
 mod modes;
+mod releases;
 mod rule_set;
 mod splitting;
 
@@ -13,6 +14,7 @@ use flooddrop_detect::Attack;
 use flooddrop_log::{EncodedRule, LogState, Refusal, RuleTable};
 
 use self::modes::RuleModes;
+use self::releases::Releases;
 pub(crate) use self::rule_set::{CombinedRules, DetectorRules};
 use crate::clock::Clock;
 use crate::detection::{AttackConditions, Detection};
@@ -37,6 +39,7 @@ pub(crate) struct EnforcementContext<'a> {
 pub(crate) struct Enforcement {
     pub(crate) local_rules: LocalRules,
     pub(crate) modes: RuleModes,
+    pub(crate) releases: Releases,
     site: SiteId,
     level: EnforcementLevel,
     suppressions: SuppressionIndex,
@@ -62,6 +65,7 @@ impl Enforcement {
         Self {
             local_rules,
             modes: RuleModes::new(site, overrides),
+            releases: Releases::default(),
             site,
             level: EnforcementLevel::None,
             suppressions: SuppressionIndex::from_state(state),
@@ -149,6 +153,7 @@ impl Enforcement {
     /// Returns the events since the last call, in order.
     pub(crate) fn take_events(&mut self, context: &mut EnforcementContext) -> Vec<Event> {
         self.collect_local_changes(context);
+        self.follow_reaction_tests(context);
         std::mem::take(&mut self.events)
     }
 
@@ -206,8 +211,9 @@ impl Enforcement {
         let local_rules = self.local_rules.iter().map(|entry| (&entry.rule).into());
         let global_rules = self.view_rules(state).iter_global_rules(0).cloned();
         let rules = global_rules.chain(local_rules);
+        let rules = rules.map(|rule| self.modes.attach_mode(rule));
         let snapshot = EventKind::Snapshot {
-            rules: rules.map(|rule| self.modes.attach_mode(rule)).collect(),
+            rules: rules.chain(self.releases.iter_probe_rules()).collect(),
             modes: Box::new(self.modes.destinations().clone()),
             clock_offset_ms: state.clock_offset_ms(),
         };
@@ -281,6 +287,7 @@ impl Enforcement {
     /// Applies a change of the overrides.
     pub(crate) fn apply_overrides(&mut self, context: &mut EnforcementContext) {
         self.collect_local_changes(context);
+        self.releases.is_stale = true;
         if self.modes.update_destinations(context.state.policy()) {
             self.push_mode_changes([PolicyChange::Modes(self.modes.destinations().clone())]);
         }
@@ -303,7 +310,18 @@ impl Enforcement {
             let kind = match change {
                 LocalChange::Created(rule) => {
                     context.counters.local_rules_created += 1;
-                    EventKind::Create(self.register_rule(context, EncodedRule::from(&rule)))
+                    let entry = self.register_rule(context, EncodedRule::from(&rule));
+                    let list_overlapping = || {
+                        let overlapping = context.state.rules().iter_overlapping(&rule.matcher);
+                        overlapping.map(EncodedRule::decode_enforced).collect()
+                    };
+                    let now = context.clock.get_corrected_time();
+                    (context.detection.detector).add_overlapping_rules(
+                        now,
+                        rule.id,
+                        list_overlapping,
+                    );
+                    EventKind::Create(entry)
                 }
                 LocalChange::Ended(mut entry, cause) => {
                     self.unregister_rule(context, entry.rule.id);

@@ -128,6 +128,8 @@ impl Node {
             self.counters.proposals_sent +=
                 self.publisher
                     .publish_rules(now, &mut self.log, local_rules, ids, sample_headers);
+            let retracted_ids = self.enforcement.list_retracted_rules(now, self.log.state());
+            (self.publisher).retract_rules(now, &mut self.log, retracted_ids);
         }
     }
 

@@ -99,13 +99,20 @@ impl Node {
             .into_iter()
             .flat_map(|number| self.enforcement.local_rules.iter_range(number..=u64::MAX))
             .map(|entry| entry.encode_with_expiry(&self.clock));
+        let probe_rules = (self.enforcement.releases.iter_probe_rules())
+            .filter(move |entry| Some(entry.rule.decode_id()) > after);
         global_rules
             .chain(local_rules)
             .map(|rule| self.enforcement.modes.attach_mode(rule))
+            .chain(probe_rules)
     }
 
     /// Returns the enforced rule `id`, as [`list_rules`](Self::list_rules) shows it.
     pub fn get_rule(&self, now: MonotonicTime, id: RuleId) -> Option<EnforcedRule> {
+        let mut probe_rules = self.enforcement.releases.iter_probe_rules();
+        if let Some(entry) = probe_rules.find(|entry| entry.rule.decode_id() == id) {
+            return Some(entry);
+        }
         let rule = self
             .enforcement
             .view_rules(self.log.state())

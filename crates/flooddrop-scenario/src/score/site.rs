@@ -19,7 +19,7 @@ use crate::check::latency::LatencyTimeline;
 use crate::check::{Propagation, ServerHistory};
 use crate::enforced_rules::EnforcementHistory;
 use crate::interval::IntervalSet;
-use crate::record::{Change, RuleDefinition};
+use crate::record::{Change, RuleDefinition, RuleRecord};
 use crate::report::{LapseReport, Violation};
 
 /// What remains of one server's records after scoring.
@@ -65,7 +65,9 @@ impl ServerScore {
                 }
                 _ => continue,
             };
-            for rule in rules.iter().filter(|rule| rule.origin == Origin::Automatic) {
+            let is_derived =
+                |rule: &&RuleRecord| rule.origin == Origin::Automatic && !rule.id.is_probe();
+            for rule in rules.iter().filter(is_derived) {
                 if let Some(definition) = rule.definition.as_deref() {
                     if definition.action != Action::Challenge {
                         self.automatic_rule_ids.insert(rule.id);

@@ -1,0 +1,220 @@
+//! The reaction test, and the rules that refuse new clients, on whole fleets in virtual time.
+
+use flooddrop_evaluation::{Case, evaluate_scenario};
+use flooddrop_scenario::ScenarioOverrides;
+use flooddrop_scenario::report::{Promise, Report};
+
+const STALL: &str = "reaction = { kind = 'stall' }";
+/// A hundred tunnels with one length, which the detector takes for a flood.
+const TUNNELS: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 100 }, protocol = 'gre', length = 578, payload_prefix = 0x6558 }";
+/// So it takes hosts that repeat one message on a connection from every port.
+const PROXIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.0.0', protocol = 'tcp', dst_port = 443, connection = 'established', src_addr = { over = '51.0.0.0/8', count = 40 }, src_port = '32768-60999', tcp_flags = 'PA', length = 1377, tcp_window = 502 }";
+const ALL_RULES: &str = "reaction_test = 'all'";
+
+/// Runs `flows`, which are inline tables without their names, beside a web service.
+fn run_flows(settings: &str, policy: &str, flows: &[String]) -> Report {
+    let flows = flows.iter().enumerate();
+    let flows: Vec<_> =
+        (flows.map(|(index, keys)| format!("{{ name = 'flow{index}', {keys} }}"))).collect();
+    let text = format!(
+        "duration_s = 15
+         thinning = 1000
+         {settings}
+         flow = [
+           {{ name = 'web', kind = 'legitimate', pps_per_server = 3e5, fields = {{ dst_addr = {{ over = '198.18.0.0/24', zipf = 1.0 }}, protocol = 'tcp', dst_port = 443, src_addr = {{ over = '0.0.0.0/1', count = 200_000, zipf = 0.6 }}, length = ['52-90', '91-1500'], tcp_flags = ['A', 'A', 'PA'], tcp_window = '250-8000', connection = 'established' }} }},
+           {}
+         ]
+         [policy]
+         protected_prefixes = ['198.18.0.0/15']
+         {policy}",
+        flows.join(",\n")
+    );
+    let family = "reaction".to_owned();
+    let scenario = Case { family, text }.parse_scenario(ScenarioOverrides::default());
+    let report = evaluate_scenario(&scenario.unwrap()).unwrap().report;
+    let is_other = |promise| ![Promise::Mitigation, Promise::Propagation].contains(&promise);
+    assert!(
+        !report
+            .violations
+            .iter()
+            .any(|violation| is_other(violation.promise)),
+        "{report}"
+    );
+    report
+}
+
+fn format_fleet(site_count: u32, server_count: u32) -> String {
+    format!(
+        "fleet = {{ sites = {site_count}, servers_per_site = {server_count}, log_replicas = 1, wan_rtt_ms = 150 }}"
+    )
+}
+
+/// Returns a flow of three times the threshold that reaches site 0 at 7 s.
+fn format_surge(kind: &str, behavior: &str, senders: &str) -> String {
+    format!("kind = '{kind}', pps = 3e6, sites = [0], start_s = 7, {behavior}, {senders}")
+}
+
+#[track_caller]
+fn assert_released(report: &Report) {
+    let duration_s = report.longest_false_rule_s;
+    assert!(
+        duration_s > 0.0 && duration_s < 1.5,
+        "{duration_s} s: {report}"
+    );
+    // The sites that have only the global rule stop enforcing it too.
+    assert!(
+        report.automatic_rules_end_s < 11.0,
+        "{}",
+        report.automatic_rules_end_s
+    );
+}
+
+#[track_caller]
+fn assert_dropped(report: &Report) {
+    assert!(
+        report.violations.is_empty() && !report.automatic_rules.is_empty(),
+        "{report}"
+    );
+}
+
+#[test]
+fn false_rule_on_tunnels_ends_at_every_site() {
+    let flows = [format_surge("legitimate", STALL, TUNNELS)];
+    assert_released(&run_flows(&format_fleet(2, 4), "", &flows));
+    let report = run_flows(&format_fleet(1, 4), "reaction_test = 'off'", &flows);
+    assert!(report.longest_false_rule_s > 7.0);
+}
+
+#[test]
+fn false_rules_on_tcp_end_at_a_large_site_that_loses_servers_and_datagrams() {
+    let settings =
+        "fleet = { sites = 1, servers_per_site = 18, log_replicas = 1, control_loss = 0.1 }
+        fault = [{ at_s = 7.2, action = 'kill', site = 0, servers = '0-5' }]";
+    let flows = [format_surge("legitimate", STALL, PROXIES)];
+    assert_released(&run_flows(settings, ALL_RULES, &flows));
+}
+
+#[test]
+fn restarted_server_joins_the_release() {
+    let fault = "fault = [{ at_s = 9, action = 'kill', site = 0, servers = 0, duration_s = 1 }]";
+    let flows = [format_surge("legitimate", STALL, TUNNELS)];
+    assert_released(&run_flows(
+        &format!("{}\n{fault}", format_fleet(1, 4)),
+        "",
+        &flows,
+    ));
+}
+
+#[test]
+fn bots_that_wait_for_replies_stay_dropped_by_default() {
+    assert_dropped(&run_flows(
+        &format_fleet(1, 4),
+        "",
+        &[format_surge("flood", STALL, PROXIES)],
+    ));
+}
+
+#[test]
+fn vectors_with_direct_evidence_and_overloads_are_never_released() {
+    let resolvers = "fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 30 }, protocol = 'udp', dst_port = 53, length = '60-90', payload_prefix = 0x12340100, connection = 'new' }";
+    let closed_port = PROXIES.replace("established", "closed");
+    for (policy, behavior, senders) in [
+        (
+            "",
+            "reaction = { kind = 'wait', timeout_ms = 200 }",
+            resolvers,
+        ),
+        ("", STALL, &closed_port),
+        ("overload_pps = 500_000", STALL, TUNNELS),
+    ] {
+        let (policy, flows) = (
+            format!("{ALL_RULES}\n{policy}"),
+            [format_surge("flood", behavior, senders)],
+        );
+        let report = run_flows(&format_fleet(1, 4), &policy, &flows);
+        assert_dropped(&report);
+        assert_eq!(report.lapse_count, 0, "{senders}");
+    }
+}
+
+#[test]
+fn flood_that_pauses_gains_under_300_ms_of_its_traffic() {
+    let measure_leak_s = |policy, behavior| {
+        let report = run_flows(
+            &format_fleet(1, 4),
+            policy,
+            &[format_surge("flood", behavior, TUNNELS)],
+        );
+        assert_dropped(&report);
+        report.floods[0].leaked_packets as f64 / 3e6
+    };
+    for behavior in [
+        "reaction = { kind = 'pause', timeout_ms = 300 }",
+        "reaction = { kind = 'pause', timeout_ms = 2000 }",
+        "pulse = { on_s = 0.4, off_s = 0.4 }",
+    ] {
+        let gain_s =
+            measure_leak_s("", behavior) - measure_leak_s("reaction_test = 'off'", behavior);
+        assert!(gain_s > 0.0 && gain_s < 0.3, "{behavior}: {gain_s}");
+    }
+}
+
+#[test]
+fn flood_with_the_match_of_reacting_senders_is_dropped() {
+    for start_s in [7, 10] {
+        let flood = format!("kind = 'flood', pps = 2e6, start_s = {start_s}, {TUNNELS}");
+        let flows = [format_surge("legitimate", STALL, TUNNELS), flood];
+        assert_dropped(&run_flows(&format_fleet(1, 4), "", &flows));
+    }
+}
+
+#[test]
+fn release_at_one_site_keeps_the_global_rule_of_another_sites_flood() {
+    for timing in ["ramp_s = 0", "duration_s = 1"] {
+        let flood =
+            format!("kind = 'flood', pps = 3e6, sites = [1], start_s = 7, {timing}, {TUNNELS}");
+        let flows = [
+            format_surge(
+                "legitimate",
+                "reaction = { kind = 'stall', rtt_ms = 250 }",
+                TUNNELS,
+            ),
+            flood,
+        ];
+        let policy = "site_overrides = [{ site = 1, overload_pps = 500_000 }]";
+        let report = run_flows(&format_fleet(3, 3), policy, &flows);
+        assert_eq!(report.global_rule_count, 1, "{report}");
+        assert!(report.automatic_rules_end_s > 14.0);
+    }
+}
+
+#[test]
+fn rule_that_refuses_new_players_ends_within_3_s_of_its_flood() {
+    let service =
+        "dst_addr = '198.18.1.1', src_addr = '32.0.0.0/3', protocol = 'udp', dst_port = 27015";
+    let players = format!(
+        "kind = 'legitimate', pps = 4e5, sessions = {{ count = 4000 }}, fields = {{ {service}, length = '60-200', connection = 'established' }}"
+    );
+    // The first flood gets a drop rule, and the second a rate limit.
+    for length in ["40-1200", "60-200"] {
+        let format_flood = |site, duration_s| {
+            format!(
+                "kind = 'flood', pps = 5e6, sites = [{site}], start_s = 7, duration_s = {duration_s}, fields = {{ {service}, length = '{length}', connection = 'new' }}"
+            )
+        };
+        let report = run_flows(
+            &format_fleet(3, 3),
+            "",
+            &[players.clone(), format_flood(0, 1), format_flood(1, 4)],
+        );
+        assert!(
+            (11.0..14.0).contains(&report.automatic_rules_end_s),
+            "{}",
+            report.automatic_rules_end_s
+        );
+        assert!(
+            report.lapse_count == 0 && report.global_rule_count <= 1,
+            "{report}"
+        );
+    }
+}
