@@ -14,6 +14,7 @@ use flooddrop_runtime::{
 };
 
 use crate::kernel::open_data_plane;
+use crate::key_renewal::KeyRenewal;
 
 /// Delays the start of an agent with stored rules until it has its site's overrides, so that neither
 /// its workers nor its API see the empty filter of that time.
@@ -66,8 +67,11 @@ impl Agent {
         )?;
         executor.block_on(wait_for_site_overrides(&runtime));
         let management = Management::new(Arc::clone(runtime.context()), &inputs);
-        let tasks = management.run_tasks(inputs, listener, credentials.token_hashes.clone());
-        runtime.spawn_executor("api", executor, tasks)?;
+        let tasks = management.run_tasks(inputs, listener);
+        let renewal = KeyRenewal::new(Arc::clone(runtime.context()), credentials);
+        runtime.spawn_executor("api", executor, async {
+            tokio::join!(tasks, renewal.run_loop());
+        })?;
         let node = &runtime.context().config.node;
         tracing::info!(
             name = node.name,

@@ -17,6 +17,7 @@
 
 mod agent;
 mod kernel;
+mod key_renewal;
 
 pub use agent::{Agent, AgentHandle, run_agent};
 pub use flooddrop_config::AgentConfig;

@@ -2,6 +2,7 @@
 
 mod address_list;
 mod agent_clock;
+mod application;
 mod arguments;
 mod client;
 mod commands;
@@ -16,6 +17,7 @@ mod query;
 mod rule_file;
 mod wait;
 
+pub use application::send_application;
 pub use arguments::UsageError;
 pub use commands::ClientCommand;
 pub use connection::{ConnectionOptions, PROTECT_DIRECTORY};

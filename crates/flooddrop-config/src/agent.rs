@@ -119,21 +119,21 @@ impl AgentSettings {
             policy.threshold_bps,
         )
     }
+}
 
-    pub(crate) fn check_interfaces(&self) -> Result<(), String> {
-        let is_valid = |byte: u8| byte.is_ascii_graphic() && !b"/:".contains(&byte);
-        for (index, name) in self.interfaces.iter().enumerate() {
-            if !(1..=MAX_INTERFACE_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_valid)
-            {
-                return Err(format!(
-                    "interfaces: {name:?} must be 1 to {MAX_INTERFACE_NAME_BYTES} ASCII characters, without spaces, '/' or ':'"
-                ));
-            } else if self.interfaces[..index].contains(name) {
-                return Err(format!("interfaces: {name:?} is listed twice"));
-            }
+/// Checks the names of [`AgentSettings::interfaces`].
+pub fn check_interfaces(interfaces: &[String]) -> Result<(), String> {
+    let is_valid = |byte: u8| byte.is_ascii_graphic() && !b"/:".contains(&byte);
+    for (index, name) in interfaces.iter().enumerate() {
+        if !(1..=MAX_INTERFACE_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_valid) {
+            return Err(format!(
+                "interfaces: {name:?} must be 1 to {MAX_INTERFACE_NAME_BYTES} ASCII characters, without spaces, '/' or ':'"
+            ));
+        } else if interfaces[..index].contains(name) {
+            return Err(format!("interfaces: {name:?} is listed twice"));
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn deserialize_positive_count<'de, D: Deserializer<'de>>(
@@ -223,9 +223,7 @@ impl AgentConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = read_toml_file(path)?;
         config.node.resolve_and_validate(path, Role::Agent)?;
-        config
-            .agent
-            .check_interfaces()
+        check_interfaces(&config.agent.interfaces)
             .and_then(|()| config.agent.check_upstream())
             .map_err(|cause| ConfigError::new(path, cause))?;
         resolve_path(path, &mut config.directory_file);

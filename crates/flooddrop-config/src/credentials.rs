@@ -6,8 +6,8 @@ use std::path::Path;
 use flooddrop_core::{PeerIdentity, Role, ServerId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::file::check_format_version;
-use crate::{ConfigError, read_toml_file};
+use crate::file::{FORMAT_VERSION, check_format_version};
+use crate::{ConfigError, HostKey, derive_host_token, read_toml_file, write_file_durably};
 
 /// The domain of the names in certificates. It is reserved, and never resolves.
 pub(crate) const DNS_DOMAIN: &str = "flooddrop.invalid";
@@ -69,7 +69,7 @@ pub struct Credentials {
     pub(crate) format_version: u32,
     /// The certificates of the fleet's authorities, in PEM.
     pub authority_pem: String,
-    /// The node's certificate, in PEM. It is also valid for the node's IP addresses.
+    /// The node's certificate and any intermediate's, in PEM. It is also valid for the node's IP addresses.
     pub certificate_pem: String,
     /// The key of `certificate_pem`.
     pub private_key_pem: String,
@@ -93,6 +93,36 @@ impl Credentials {
         let credentials: Self = read_toml_file(path)?;
         check_format_version(path, credentials.format_version)?;
         Ok(credentials)
+    }
+
+    /// Creates credentials that only open connections.
+    pub fn from_certificate(authority_pem: String, certificate_pem: String, key: &HostKey) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            authority_pem,
+            certificate_pem,
+            private_key_pem: key.format_pem(),
+            site_keys: Vec::new(),
+            request_keys: Vec::new(),
+            stream_signing_key: None,
+            stream_public_keys: Vec::new(),
+            stream_server_key: Key([0; 32]),
+            token_hashes: TokenHashes::default(),
+        }
+    }
+
+    /// Durably replaces the file at `path`, or the target of that symbolic link.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string(self).map_err(|error| ConfigError::new(path, error))?;
+        let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        write_file_durably(&target, text.as_bytes(), 0o600)
+    }
+
+    /// Returns `token_hashes`, with the host's own token among the read-only ones.
+    pub fn build_token_hashes(&self) -> TokenHashes {
+        let mut hashes = self.token_hashes.clone();
+        (hashes.read_only).push(TokenHashes::hash_token(&derive_host_token(self)));
+        hashes
     }
 }
 

@@ -1,11 +1,13 @@
 //! The files that configure a node, and [`provision()`], which writes them for a fleet.
 
 mod agent;
+mod certificate;
 mod control_allowlist;
 mod credentials;
 mod directory;
 mod error;
 mod file;
+mod issuer;
 mod list_digest;
 mod node;
 mod provision;
@@ -24,11 +26,15 @@ pub use file::{
     parse_toml, read_json_file, read_text, read_text_file, read_toml_file, write_file_atomically,
     write_file_durably,
 };
+pub use issuer::{
+    EnrollmentSettings, HostKey, ISSUER_FILE, Issuer, OlderGeneration, check_public_key,
+};
 pub use list_digest::compute_list_digest;
 pub use node::{Emulation, NodeConfig, derive_host_token};
 pub use provision::{
-    FIRST_START_FILE, FleetPlan, HostPlan, InitOptions, ProvisionedFleet, ProvisionedHost,
-    RotationStep, SiteLock, SitePlan, provision, provision_inventory,
+    AGENT_API_PORT, AGENT_PEER_PORT, EnrolledHost, FIRST_START_FILE, FleetPlan, HostPlan,
+    InitOptions, ProvisionedFleet, ProvisionedHost, RotationStep, SiteLock, SitePlan,
+    choose_site_id, provision, provision_inventory, select_seeds, write_enrolled_agent,
 };
 pub use replica::*;
 pub use upstream::{BgpKey, BgpPeer};

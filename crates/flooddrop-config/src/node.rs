@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use flooddrop_core::{Endpoint, PeerIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, Credentials, TokenHashes, read_toml_file};
+use crate::{ConfigError, Credentials, read_toml_file};
 
 /// Emulated network and clock conditions, for test fleets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,12 +96,9 @@ impl NodeConfig {
         )
     }
 
-    /// Reads `credentials_file`, and adds the host's token to the read-only ones.
+    /// Reads `credentials_file`.
     pub fn load_credentials(&self) -> Result<Credentials, ConfigError> {
-        let mut credentials = Credentials::load(&self.credentials_file)?;
-        let hash = TokenHashes::hash_token(&derive_host_token(&credentials));
-        credentials.token_hashes.read_only.push(hash);
-        Ok(credentials)
+        Credentials::load(&self.credentials_file)
     }
 
     /// Returns the path of the [`FleetDirectory`](crate::FleetDirectory) beside `credentials_file`.

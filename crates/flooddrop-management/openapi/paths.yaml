@@ -533,6 +533,90 @@ paths:
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/invitations:
+    post:
+      operationId: createInvitation
+      summary: Create the token with which one host joins a site
+      parameters:
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [site]
+              properties:
+                site: { type: string }
+                ttl_s: { type: number, default: 1800, maximum: 604800 }
+      responses:
+        "201":
+          description: Saved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, site, is_new_site, ttl_s]
+                properties:
+                  token: { type: string }
+                  site: { type: string }
+                  is_new_site: { type: boolean }
+                  ttl_s: { type: integer }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/keys:
+    get:
+      operationId: getKeyProgress
+      summary: List the agents that lack the keys of the last rotation step
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [step, key_generation, agent_count, pending_count, pending_hosts]
+                properties:
+                  step: { enum: [introduce, activate, retire] }
+                  key_generation: { type: integer }
+                  agent_count: { type: integer }
+                  pending_count: { type: integer }
+                  pending_hosts: { type: array, items: { type: string } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/revocations/sites/{site}:
+    put:
+      operationId: revokeSite
+      summary: Revoke every agent and invitation of another site
+      parameters:
+        - { name: site, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision, site, hosts]
+                properties:
+                  revision: { type: integer }
+                  site: { type: string }
+                  hosts: { type: array, items: { type: string } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/revocations/{host}:
     put:
       operationId: revokeServer

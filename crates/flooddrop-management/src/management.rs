@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use flooddrop_config::TokenHashes;
 use flooddrop_core::{Endpoint, FeatureLevel};
 use flooddrop_net::Connection;
 use flooddrop_net::host::read_system_unix_ms;
@@ -88,12 +87,11 @@ impl Management {
         &self,
         inputs: ManagementInputs,
         listener: TcpListener,
-        token_hashes: TokenHashes,
     ) -> impl Future<Output = ()> + use<> {
         let responder = Arc::clone(&self.0);
         async move {
             tokio::join!(
-                serve_api(listener, Arc::clone(&responder), token_hashes),
+                serve_api(listener, Arc::clone(&responder)),
                 responder.serve_connections(inputs.queries),
                 responder.attacks.run_tasks(inputs.attacks),
                 responder.history.record_events(),

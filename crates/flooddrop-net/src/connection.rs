@@ -49,12 +49,25 @@ pub(crate) struct Session {
     pub(crate) protocol: Vec<u8>,
     pub(crate) transport: Transport,
     pub(crate) is_inbound: bool,
+    /// The oldest key generation that this node accepted at the start of the handshake.
+    pub(crate) oldest_generation: u32,
+}
+
+/// What the certificate of an agent that asks for keys shows besides its identity.
+#[derive(Debug, Default)]
+pub struct PeerCertificate {
+    /// Its generation, if no other service accepts that any more.
+    pub retired_generation: Option<u32>,
+    /// Its public key, if an intermediate has signed it.
+    pub issued_public_key: Option<Vec<u8>>,
 }
 
 /// An authenticated connection. Its halves can move to different tasks; it closes when both drop.
 pub struct Connection {
     /// The identity that the peer proved.
     pub peer: PeerIdentity,
+    /// Set on an inbound connection of the Enrollment service.
+    pub peer_certificate: Option<Box<PeerCertificate>>,
     /// The protocol that the frames belong to.
     pub service: Service,
     /// Whether the peer lacks the latest version of `service`.
@@ -91,6 +104,7 @@ impl Connection {
         network: &Network,
         peer: PeerIdentity,
         service: Service,
+        oldest_generation: u32,
         stream: TlsStream<CountingStream<TcpStream>>,
     ) -> Self {
         let (socket, tls) = stream.get_ref();
@@ -100,6 +114,7 @@ impl Connection {
             protocol: tls.alpn_protocol().unwrap_or_default().to_vec(),
             transport: Transport::Tcp,
             is_inbound: matches!(stream, TlsStream::Server(_)),
+            oldest_generation,
         };
         Self::new(
             network,
@@ -135,6 +150,7 @@ impl Connection {
             protocol,
             transport,
             is_inbound,
+            oldest_generation,
         } = session;
         let is_peer_outdated = protocol != service.alpn_names()[0];
         let (read_half, write_half) = tokio::io::split(stream);
@@ -145,9 +161,11 @@ impl Connection {
             body: Vec::new(),
             network: network.clone(),
             peer,
+            oldest_generation,
         };
         Self {
             peer,
+            peer_certificate: None,
             service,
             is_peer_outdated,
             transport,
@@ -224,6 +242,7 @@ pub(crate) struct FrameReader {
     body: Vec<u8>,
     network: Network,
     peer: PeerIdentity,
+    oldest_generation: u32,
 }
 
 impl FrameReader {
@@ -239,6 +258,10 @@ impl FrameReader {
             self.body.reserve_exact(unread_length);
             let mut unread = (&mut self.body).limit(unread_length);
             check_read_length(self.stream.read_buf(&mut unread).await?)?;
+        }
+        if self.oldest_generation < self.network.get_oldest_generation() {
+            let message = "the connection may have been authenticated with a retired key";
+            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, message));
         }
         self.header_length = 0;
         Ok(std::mem::take(&mut self.body).into())
@@ -301,6 +324,7 @@ impl FrameReceiver {
             && error.kind() == io::ErrorKind::InvalidData
         {
             let FrameReader { network, peer, .. } = &self.reader;
+            network.check_certificate_failure(error);
             network
                 .failures
                 .log_failure("a peer connection failed", peer, error);

@@ -21,7 +21,7 @@ mod stalled_paths;
 mod tests;
 mod tls;
 
-pub use connection::{Connection, FrameReceiver, FrameSender, Transport};
+pub use connection::{Connection, FrameReceiver, FrameSender, PeerCertificate, Transport};
 pub use driver::LinkDriver;
 pub use emulation::{
     Conditions, Cut, Direction, Emulator, Location, Region, Selector, iter_site_placements,
@@ -33,4 +33,4 @@ pub use quic::{PathState, QuicInput};
 pub use repeater::Repeater;
 pub use signed_datagram::SignedDatagram;
 pub use socket::bind_tcp;
-pub use tls::KeyGenerations;
+pub use tls::{KeyGenerations, parse_certificates};

@@ -95,7 +95,7 @@ impl Listener {
 
     fn accept_quic(&mut self, socket: UdpSocket) -> io::Result<(QuicEndpoint, QuicInput)> {
         let socket = self.udp_socket.insert(socket.into());
-        let (endpoint, input) = QuicEndpoint::new(&self.network.tls, socket)?;
+        let (endpoint, input) = QuicEndpoint::new(&self.network.tls.load(), socket)?;
         let (network, sender) = (self.network.clone(), self.connection_sender.clone());
         (self.quic_tasks).spawn(endpoint.clone().accept_connections(network, sender));
         Ok((endpoint, input))

@@ -2,27 +2,35 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use flooddrop_config::{ConfigError, Credentials, NodeConfig, format_dns_name};
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use flooddrop_config::{
+    Access, ConfigError, Credentials, NodeConfig, OlderGeneration, format_dns_name,
+};
 use flooddrop_core::{Endpoint, PeerIdentity, Role};
 use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::Acceptor;
 use rustls::{AlertDescription, Error as TlsError, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::counting_stream::CountingStream;
 use crate::failure_log::FailureLog;
 use crate::quic::{PathState, QuicEndpoint};
 use crate::socket::{connect_tcp, raise_priority};
 use crate::stalled_paths::StalledPaths;
-use crate::tls::{KeyGenerations, TlsConfigs, get_certificate_identity};
-use crate::{Connection, Emulator, Listener};
+use crate::tls::{
+    KeyGenerations, TlsConfigs, build_api_server, get_certificate_identity, get_issued_public_key,
+};
+use crate::{Connection, Emulator, Listener, PeerCertificate};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// While QUIC is preferred, TCP starts this much later, unless the peer left the last handshake
@@ -43,15 +51,19 @@ pub enum Service {
     Revocations,
     /// The exchange of suspected floods between sites.
     Exchange,
+    /// An agent's requests to the leader for a certificate and keys. It also accepts a certificate of
+    /// a retired generation.
+    Enrollment,
 }
 
 impl Service {
-    pub(crate) const ALL: [Self; 5] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::Log,
         Self::Raft,
         Self::Query,
         Self::Revocations,
         Self::Exchange,
+        Self::Enrollment,
     ];
 
     /// Returns the service's ALPN names, the latest first.
@@ -64,6 +76,7 @@ impl Service {
             // Version 3 says that the agent supports feature level 4.
             Self::Revocations => &[b"flooddrop-revocations/3", b"flooddrop-revocations/2"],
             Self::Exchange => &[b"flooddrop-exchange/1"],
+            Self::Enrollment => &[b"flooddrop-enrollment/1"],
         }
     }
 }
@@ -87,7 +100,11 @@ fn explain_version_mismatch(error: io::Error) -> io::Error {
 pub struct Network {
     identity: PeerIdentity,
     source_address: IpAddr,
-    pub(crate) tls: Arc<TlsConfigs>,
+    pub(crate) tls: Arc<ArcSwap<TlsConfigs>>,
+    api_server: Arc<ServerConfig>,
+    /// The intermediates that may have signed the certificate in a datagram.
+    pub(crate) intermediates: Arc<ArcSwap<Vec<CertificateDer<'static>>>>,
+    certificate_failure: Arc<Notify>,
     /// Set once the node listens on a UDP socket.
     pub(crate) quic: Arc<OnceLock<QuicEndpoint>>,
     pub(crate) path_state: watch::Sender<PathState>,
@@ -100,15 +117,33 @@ pub struct Network {
 impl Network {
     /// Checks `credentials` against the identity of `node`, and prepares TLS.
     pub fn new(node: &NodeConfig, credentials: &Credentials) -> Result<Self, ConfigError> {
-        let tls = TlsConfigs::new(node.identity, credentials)
-            .map_err(|error| ConfigError::new(&node.credentials_file, error))?;
+        let (address, conditions) = (
+            node.peer_address.ip(),
+            node.emulation.conditions_file.clone(),
+        );
+        Self::from_identity(node.identity, address, conditions, credentials)
+            .map_err(|error| ConfigError::new(&node.credentials_file, error))
+    }
+
+    /// Like [`Self::new`], for a host that has no configuration yet.
+    pub fn from_identity(
+        identity: PeerIdentity,
+        source_address: IpAddr,
+        conditions_file: Option<PathBuf>,
+        credentials: &Credentials,
+    ) -> io::Result<Self> {
+        let tls = TlsConfigs::new(identity, credentials, &[]).map_err(io::Error::other)?;
+        let tls = Arc::new(ArcSwap::from_pointee(tls));
         Ok(Self {
-            identity: node.identity,
-            source_address: node.peer_address.ip(),
-            tls: Arc::new(tls),
+            identity,
+            source_address,
+            api_server: build_api_server(Arc::clone(&tls)).map_err(io::Error::other)?,
+            tls,
+            intermediates: Arc::default(),
+            certificate_failure: Arc::default(),
             quic: Arc::default(),
             path_state: watch::Sender::default(),
-            emulator: Emulator::new(node.identity, node.emulation.conditions_file.clone()),
+            emulator: Emulator::new(identity, conditions_file),
             refused_count: Arc::default(),
             stalled_paths: Arc::default(),
             failures: Arc::default(),
@@ -121,8 +156,54 @@ impl Network {
     }
 
     /// Returns which of the fleet's keys the node uses and accepts.
-    pub fn key_generations(&self) -> &KeyGenerations {
-        &self.tls.key_generations
+    pub fn key_generations(&self) -> KeyGenerations {
+        self.tls.load().key_generations.clone()
+    }
+
+    /// Returns the certificates of the accepted authorities, in DER.
+    pub fn list_authorities(&self) -> Vec<Vec<u8>> {
+        self.tls.load().authorities.clone()
+    }
+
+    /// Returns what `token` permits, if it is a shared API token or this host's own.
+    pub fn get_token_access(&self, token: &str) -> Option<Access> {
+        self.tls.load().token_hashes.get_access(token)
+    }
+
+    /// Uses `credentials` for every later handshake, datagram and API request. Once a generation is retired, each
+    /// connection that was opened while it was accepted fails at its next frame.
+    pub fn replace_credentials(
+        &self,
+        credentials: &Credentials,
+        older_generations: &[OlderGeneration],
+    ) -> io::Result<()> {
+        let tls = TlsConfigs::new(self.identity, credentials, older_generations);
+        (self.tls).store(tls.map_err(io::Error::other)?.into());
+        Ok(())
+    }
+
+    /// Sets the certificates, in DER, of the intermediates that sign those of enrolled agents.
+    pub fn set_intermediates(&self, certificates: &[Bytes]) {
+        let certificates = certificates.iter().map(|der| der.to_vec().into());
+        self.intermediates.store(Arc::new(certificates.collect()));
+    }
+
+    /// Completes once this node or a peer has refused the other's certificate, since the last call.
+    pub async fn wait_for_certificate_failure(&self) {
+        self.certificate_failure.notified().await;
+    }
+
+    pub(crate) fn check_certificate_failure(&self, error: &io::Error) {
+        if let Some(
+            TlsError::InvalidCertificate(_) | TlsError::AlertReceived(AlertDescription::UnknownCA),
+        ) = error.get_ref().and_then(|cause| cause.downcast_ref())
+        {
+            self.certificate_failure.notify_one();
+        }
+    }
+
+    pub(crate) fn get_oldest_generation(&self) -> u32 {
+        self.tls.load().key_generations.get_oldest_generation()
     }
 
     /// Returns the link emulator, which the node also applies to its datagrams.
@@ -132,7 +213,7 @@ impl Network {
 
     /// Returns the TLS configuration for the HTTP API, which asks for no client certificate.
     pub fn get_api_tls_config(&self) -> Arc<ServerConfig> {
-        self.tls.api_server.clone()
+        Arc::clone(&self.api_server)
     }
 
     /// Returns the number of connections refused for a failed handshake or an oversized frame.
@@ -195,7 +276,8 @@ impl Network {
     ) -> io::Result<Connection> {
         let name =
             ServerName::try_from(format_dns_name(endpoint.identity)).map_err(io::Error::other)?;
-        let connector = TlsConnector::from(self.tls.clients[service as usize].clone());
+        let oldest_generation = self.get_oldest_generation();
+        let connector = TlsConnector::from(self.tls.load().clients[service as usize].clone());
         let handshake = async {
             self.emulator.wait_for_handshake(endpoint.identity).await;
             let has_small_mtu = self.stalled_paths.contains_address(endpoint.address);
@@ -221,6 +303,7 @@ impl Network {
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
             .map_err(explain_version_mismatch)
             .inspect_err(|error| {
+                self.check_certificate_failure(error);
                 let peer = format_args!("{} ({})", endpoint.identity, endpoint.address);
                 self.failures
                     .log_failure("cannot connect to a peer", peer, error);
@@ -229,14 +312,20 @@ impl Network {
             self,
             endpoint.identity,
             service,
+            oldest_generation,
             stream.into(),
         ))
     }
 
     pub(crate) async fn accept_socket(&self, socket: TcpStream) -> io::Result<Connection> {
-        let acceptor = TlsAcceptor::from(self.tls.peer_server.clone());
-        let socket = CountingStream::from(socket);
-        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))
+        let oldest_generation = self.get_oldest_generation();
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Acceptor::default(), CountingStream::from(socket));
+            let start = start.await?;
+            let (server, retired_generation) = self.tls.load().select_server(&start.client_hello());
+            Ok((start.into_stream(server).await?, retired_generation))
+        };
+        let (stream, retired_generation) = timeout(HANDSHAKE_TIMEOUT, handshake)
             .await?
             .map_err(explain_version_mismatch)?;
         let session = stream.get_ref().1;
@@ -246,7 +335,14 @@ impl Network {
         if service == Service::Raft {
             raise_priority(&stream.get_ref().0.socket)?;
         }
-        Ok(Connection::from_tls(self, peer, service, stream.into()))
+        let certificate = (service == Service::Enrollment).then(|| PeerCertificate {
+            retired_generation,
+            issued_public_key: session.peer_certificates().and_then(get_issued_public_key),
+        });
+        Ok(Connection {
+            peer_certificate: certificate.map(Box::new),
+            ..Connection::from_tls(self, peer, service, oldest_generation, stream.into())
+        })
     }
 
     /// Sends the `result` of a handshake with `address` to `sender`, or reports its failure.
@@ -278,8 +374,7 @@ pub(crate) fn authorize_peer(
         .into_iter()
         .find(|service| service.alpn_names().contains(&protocol))
         .filter(|service| {
-            matches!(service, Service::Log | Service::Query | Service::Exchange)
-                || peer.role == Role::Replica
+            !matches!(service, Service::Raft | Service::Revocations) || peer.role == Role::Replica
         })
         .ok_or_else(|| io::Error::other(format!("{peer} asked for no service that it may use")))?;
     Ok((peer, service))

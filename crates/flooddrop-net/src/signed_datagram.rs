@@ -42,9 +42,10 @@ impl<'a> SignedDatagram<'a> {
 impl Network {
     /// Returns a datagram with `body`, signed by this node.
     pub fn sign_datagram(&self, body: &[u8]) -> Result<Vec<u8>, Box<dyn Error>> {
-        let signature = (self.tls.signer).sign(&[SIGNATURE_CONTEXT, body].concat())?;
+        let tls = self.tls.load();
+        let signature = (tls.signer).sign(&[SIGNATURE_CONTEXT, body].concat())?;
         let datagram = SignedDatagram {
-            certificate: &self.tls.certificate,
+            certificate: tls.certified_key.end_entity_cert()?,
             signature: &signature,
             body,
         };
@@ -58,7 +59,13 @@ impl Network {
     pub fn verify_datagram(&self, datagram: &SignedDatagram) -> Option<PeerIdentity> {
         let message = [SIGNATURE_CONTEXT, datagram.body].concat();
         let certificate = CertificateDer::from(datagram.certificate);
-        (self.tls).verify_signature(&certificate, &message, datagram.signature)?;
+        let intermediates = self.intermediates.load();
+        (self.tls.load()).verify_signature(
+            &certificate,
+            &intermediates,
+            &message,
+            datagram.signature,
+        )?;
         datagram.peek_sender()
     }
 }

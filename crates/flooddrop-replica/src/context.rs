@@ -3,24 +3,21 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use flooddrop_config::{ReplicaConfig, TokenHashes};
-use flooddrop_core::{RequestKey, StreamSigner};
+use flooddrop_config::ReplicaConfig;
 use flooddrop_net::Network;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
+use crate::files::ReplicaFiles;
 use crate::health::Health;
-use crate::inventory::InventoryState;
 use crate::storage::{Disk, HighWaterMark};
 use crate::transport::Peers;
 
 /// What the parts of a replica share for its whole life.
 pub(crate) struct ReplicaContext {
     pub(crate) config: ReplicaConfig,
-    pub(crate) token_hashes: TokenHashes,
-    pub(crate) request_keys: Vec<RequestKey>,
-    pub(crate) inventory: InventoryState,
+    pub(crate) files: watch::Sender<Arc<ReplicaFiles>>,
     pub(crate) health: Health,
-    pub(crate) signer: Arc<dyn StreamSigner>,
     pub(crate) network: Network,
     pub(crate) peers: Peers,
     /// Runs handshakes and the connections of agents.
@@ -35,6 +32,10 @@ pub(crate) struct ReplicaContext {
 }
 
 impl ReplicaContext {
+    pub(crate) fn get_files(&self) -> Arc<ReplicaFiles> {
+        Arc::clone(&self.files.borrow())
+    }
+
     pub(crate) fn count_refusal(&self) {
         self.refused_peer_count.fetch_add(1, Ordering::Relaxed);
     }

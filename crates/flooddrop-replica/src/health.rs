@@ -22,7 +22,12 @@ pub(crate) struct ReplicaAlert {
 impl ReplicaAlert {
     pub(crate) const CORRUPT_LOG: &str = "corrupt_log";
     pub(crate) const DISK_STALLED: &str = "disk_stalled";
-    pub(crate) const CODES: [&str; 2] = [Self::CORRUPT_LOG, Self::DISK_STALLED];
+    pub(crate) const INVENTORY_CONFLICT: &str = "inventory_conflict";
+    pub(crate) const CODES: [&str; 3] = [
+        Self::CORRUPT_LOG,
+        Self::DISK_STALLED,
+        Self::INVENTORY_CONFLICT,
+    ];
 }
 
 #[derive(Default)]

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use flooddrop_config::{ControlAllowlist, FleetDirectory, ReplicaConfig};
 use flooddrop_core::{Action, Match, Role, ServerId};
-use flooddrop_log::{Genesis, RuleSpec, SiteSizes};
+use flooddrop_enrollment::build_log_directory;
+use flooddrop_log::{
+    Directory, DirectoryOperation, Genesis, KeyState, LogServer, RuleSpec, SiteSizes,
+};
 
 /// Returns the content of a new log.
 pub(crate) fn build_genesis(config: &ReplicaConfig) -> Genesis {
@@ -19,15 +22,24 @@ pub(crate) fn build_genesis(config: &ReplicaConfig) -> Genesis {
     }
 }
 
+pub(crate) fn build_control_allowlist(directory: &FleetDirectory) -> Vec<Match> {
+    if directory.is_local {
+        return Vec::new();
+    }
+    ControlAllowlist::new(directory).entries
+}
+
 /// What a leader commits from its `directory.json`, unless the log has that of a later version.
 pub(crate) struct InventoryState {
-    pub(crate) site_sizes: SiteSizes,
-    pub(crate) agents: Vec<ServerId>,
-    pub(crate) control_allowlist: Vec<Match>,
+    pub(crate) directory: Arc<Directory>,
+    control_allowlist: Vec<Match>,
+    /// This and `agents` are for a log below feature level 4.
+    site_sizes: SiteSizes,
+    agents: Vec<ServerId>,
 }
 
 impl InventoryState {
-    pub(crate) fn new(directory: &FleetDirectory) -> Self {
+    pub(crate) fn new(directory: &FleetDirectory, keys: KeyState) -> Self {
         let mut site_sizes = SiteSizes {
             generation: directory.version,
             ..SiteSizes::default()
@@ -38,16 +50,26 @@ impl InventoryState {
                 .entry(agent.identity.site)
                 .or_default() += 1;
         }
-        let control_allowlist = if directory.is_local {
-            Vec::new()
-        } else {
-            ControlAllowlist::new(directory).entries
-        };
         let agents = directory.iter_endpoints(Role::Agent);
         Self {
             site_sizes,
             agents: agents.map(|agent| agent.identity.server).collect(),
-            control_allowlist,
+            control_allowlist: build_control_allowlist(directory),
+            directory: build_log_directory(directory, keys).into(),
+        }
+    }
+
+    pub(crate) fn apply_to_server(&self, server: &mut LogServer) {
+        server.set_inventory(Arc::clone(&self.directory));
+        server.set_control_allowlist(self.control_allowlist.clone());
+        server.set_site_sizes(self.site_sizes.clone());
+        server.set_agents(self.agents.clone());
+    }
+
+    pub(crate) fn build_merge(self) -> DirectoryOperation {
+        DirectoryOperation::MergeInventory {
+            inventory: self.directory,
+            control_allowlist: self.control_allowlist,
         }
     }
 }

@@ -5,6 +5,9 @@
 mod commands;
 mod consensus;
 mod context;
+mod control_feed;
+mod enrollment;
+mod files;
 mod health;
 mod http;
 mod inventory;

@@ -5,8 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context;
-use flooddrop_config::{FleetDirectory, ReplicaConfig};
-use flooddrop_core::RequestKey;
+use flooddrop_config::ReplicaConfig;
 use flooddrop_net::host::register_termination_signals;
 use flooddrop_net::{Connection, Listener, Network, Service, bind_tcp};
 use tokio::runtime::{Builder, Handle};
@@ -15,9 +14,10 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::context::ReplicaContext;
+use crate::enrollment::serve_enrollment;
+use crate::files::{ReplicaFiles, watch_files};
 use crate::health::Health;
 use crate::http::{Status, serve_api};
-use crate::inventory::InventoryState;
 use crate::recovery::{Lifecycle, Supervisor, monitor_admission, monitor_epochs, monitor_quorum};
 use crate::storage::{DataDirectory, Disk, HighWaterMark};
 use crate::transport::{Peer, Peers, serve_connection};
@@ -91,14 +91,9 @@ impl Replica {
         link_runtime: Handle,
     ) -> anyhow::Result<Self> {
         let node = &config.node;
-        let credentials = node.load_credentials()?;
-        let network = Network::new(node, &credentials)?;
-        let signer = credentials.build_stream_signer().with_context(|| {
-            format!(
-                "{} lacks stream_signing_key",
-                node.credentials_file.display()
-            )
-        })?;
+        let files = ReplicaFiles::load(node)?;
+        let network = Network::new(node, &files.credentials)?;
+        files.apply_to_network(&network)?;
         let peers = Peers::new(&network, &config);
         peers.get_peer(node.identity.server)?;
         let is_coordinator = peers
@@ -124,16 +119,9 @@ impl Replica {
             )
         })?;
         let context = Arc::new(ReplicaContext {
-            inventory: InventoryState::new(&FleetDirectory::load(&node.get_directory_file())?),
+            files: watch::Sender::new(files.into()),
             health: Health::default(),
             config,
-            token_hashes: credentials.token_hashes,
-            request_keys: credentials
-                .request_keys
-                .iter()
-                .map(|key| RequestKey(key.0))
-                .collect(),
-            signer,
             network,
             peers: peers.clone(),
             link_runtime,
@@ -143,7 +131,7 @@ impl Replica {
             refused_peer_count: AtomicU64::new(0),
             unauthorized_request_count: AtomicU64::new(0),
         });
-        let (supervisor, lifecycle) = Supervisor::start(context).await?;
+        let (supervisor, lifecycle) = Supervisor::start(Arc::clone(&context)).await?;
         let (shutdown_guard, shutdown) = oneshot::channel();
         let peer_lifecycle = lifecycle.clone();
         let supervisor = tokio::spawn(async move {
@@ -156,6 +144,7 @@ impl Replica {
         });
         let mut tasks = JoinSet::new();
 
+        tasks.spawn(watch_files(context));
         tasks.spawn(serve_api(api_listener, lifecycle.clone()));
         tasks.spawn(monitor_admission(lifecycle.clone(), peers.clone()));
         tasks.spawn(monitor_epochs(lifecycle.clone(), peers.clone()));
@@ -233,7 +222,10 @@ async fn accept_connections(listener: &mut Listener, lifecycle: Lifecycle) {
             Service::Query if query_tasks.len() < MAX_QUERY_CONNECTIONS => {
                 query_tasks.spawn(answer_status_queries(connection, lifecycle.clone()));
             }
-            Service::Query | Service::Revocations | Service::Exchange => {}
+            Service::Enrollment if query_tasks.len() < MAX_QUERY_CONNECTIONS => {
+                query_tasks.spawn(serve_enrollment(connection, lifecycle.clone()));
+            }
+            Service::Query | Service::Revocations | Service::Exchange | Service::Enrollment => {}
         }
     }
 }

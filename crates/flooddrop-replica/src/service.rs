@@ -5,13 +5,16 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::MonotonicTime;
-use flooddrop_log::{LogServer, ServerConfig, StateMachine};
+use flooddrop_core::{Author, MonotonicTime};
+use flooddrop_log::{
+    LogServer, Operation, RefusalKind, Reply, ServerConfig, StateMachine, Submission,
+};
 use flooddrop_net::{Connection, LinkDriver, Service};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::ReplicaContext;
 use crate::inventory::build_genesis;
@@ -22,6 +25,10 @@ const MAX_QUEUED_JOBS: usize = 64;
 const MAX_QUEUED_CONNECTIONS: usize = 4096;
 /// Link events handled before the next command is due. Requests that arrive together share an entry.
 const MAX_EVENTS_PER_ITERATION: usize = 256;
+/// A fraction of a commit between continents.
+const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A request that takes longer was refused for overload, or lost with the leadership.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Job = Box<dyn FnOnce(&mut LogServer, MonotonicTime) + Send>;
 
@@ -73,6 +80,42 @@ impl ServiceHandle {
             .map_err(|_| io::Error::other("the log service has stopped"))
     }
 
+    /// On the leader, commits an operation of this replica itself, and returns its reply.
+    pub(crate) async fn save_operation(
+        &self,
+        context: &ReplicaContext,
+        operation: Operation,
+        reason: &str,
+    ) -> Reply {
+        let identity = context.config.node.identity;
+        let author = Author {
+            reason: Some(reason.into()),
+            ..Author::new(identity.site, identity.server)
+        };
+        let request_id = rand::random();
+        let save = async {
+            let queued = self.run_job(move |server, now| {
+                let submission = Submission::new(request_id, author, server.state(), &operation);
+                server.queue_own_submission(now, operation, &submission);
+            });
+            queued.await?;
+            loop {
+                sleep(REPLY_POLL_INTERVAL).await;
+                let reply = self.run_job(move |server, _| server.find_reply(request_id));
+                if let Some(reply) = reply.await? {
+                    return io::Result::Ok(reply);
+                }
+            }
+        };
+        match timeout(SAVE_TIMEOUT, save).await {
+            Ok(Ok(reply)) => reply,
+            _ => {
+                Err(RefusalKind::Unavailable
+                    .with_message("the log has not saved the request in time"))
+            }
+        }
+    }
+
     /// Hands over an agent's connection, or closes it if too many are queued.
     pub(crate) fn adopt_connection(&self, connection: Connection) {
         drop(self.connections.try_send(connection));
@@ -90,12 +133,13 @@ pub(crate) struct LogService {
 }
 
 fn build_server_config(context: &ReplicaContext) -> ServerConfig {
+    let files = context.get_files();
     ServerConfig {
         server: context.network.identity().server,
         genesis: build_genesis(&context.config),
         start_unix_ms: context.config.node.emulation.read_unix_ms(),
-        request_keys: context.request_keys.clone(),
-        signer: Arc::clone(&context.signer),
+        request_keys: files.list_request_keys(),
+        signer: Arc::clone(&files.signer),
         history_bytes: ServerConfig::DEFAULT_HISTORY_BYTES,
     }
 }
@@ -111,9 +155,7 @@ impl LogService {
         server.install_snapshot(now, machine);
         server.set_epoch(epoch);
         server.set_replicas(context.config.node.replicas.clone());
-        server.set_site_sizes(context.inventory.site_sizes.clone());
-        server.set_agents(context.inventory.agents.clone());
-        server.set_control_allowlist(context.inventory.control_allowlist.clone());
+        context.get_files().inventory.apply_to_server(&mut server);
         server.set_serving(now, false);
         let (job_sender, jobs) = mpsc::channel(MAX_QUEUED_JOBS);
         let (connection_sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);

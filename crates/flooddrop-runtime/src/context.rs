@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use flooddrop_bgp::SessionStatus;
 use flooddrop_config::AgentConfig;
+use flooddrop_core::Endpoint;
 use flooddrop_filter::{DataPlane, Filter};
+use flooddrop_log::Roster;
 use flooddrop_net::Network;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::alerts::{AlertSet, SiteFlags};
 use crate::control_client::ControlClient;
@@ -46,6 +49,8 @@ pub struct AgentContext {
     pub counters: AtomicCounters,
     /// The alerts that do not follow from the node's status.
     pub alerts: AlertSet,
+    /// The log's directory and revocations with its epoch, at most about a second ago.
+    pub roster: watch::Sender<Option<(Roster, u64)>>,
     pub(crate) samples: SampleQueue,
     pub(crate) taps: TapRegistry,
     pub(crate) onset_monitor: Arc<AgentOnsetMonitor>,
@@ -56,6 +61,19 @@ pub struct AgentContext {
 }
 
 impl AgentContext {
+    /// Returns the replicas that the log lists, and those of the configuration that it does not.
+    /// Either list can be out of date.
+    pub async fn list_replicas(&self) -> Vec<Endpoint> {
+        let listed = self
+            .control
+            .read_node(|node, _| node.log_state().replicas().to_vec());
+        let mut replicas = listed.await.unwrap_or_default();
+        replicas.extend(&self.config.node.replicas);
+        replicas.sort_unstable();
+        replicas.dedup();
+        replicas
+    }
+
     /// Returns this server's session with each of `bgp_peers`. It is idle unless the server is a speaker.
     pub fn list_bgp_sessions(&self) -> Vec<SessionStatus> {
         self.bgp_sessions.lock().clone()

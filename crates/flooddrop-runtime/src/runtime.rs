@@ -93,6 +93,7 @@ impl AgentRuntime {
             meter: crate::TrafficMeter::default(),
             counters: AtomicCounters::default(),
             alerts: AlertSet::default(),
+            roster: watch::Sender::default(),
             samples: SampleQueue::default(),
             taps: TapRegistry::default(),
             has_failed: false.into(),

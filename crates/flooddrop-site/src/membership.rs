@@ -41,6 +41,8 @@ pub(crate) struct Membership {
     /// The ID in `local`, or an alias while another running server has that ID.
     local_server: ServerId,
     seeds: Vec<SocketAddr>,
+    /// The other `seeds` are from the fleet's directory.
+    configured_seed_count: usize,
     /// Members and former members, without the local server.
     peers: BTreeMap<ServerId, Peer>,
     /// Includes the local server.
@@ -59,6 +61,7 @@ impl Membership {
         Self {
             local: config.local,
             local_server: config.local.identity.server,
+            configured_seed_count: seeds.len(),
             seeds,
             peers: BTreeMap::new(),
             member_count: 1,
@@ -66,6 +69,15 @@ impl Membership {
             random: Xoshiro256PlusPlus::seed_from_u64(config.session_seed),
             has_changed: false,
             has_confirmed_members: false,
+        }
+    }
+
+    pub(crate) fn set_listed_seeds(&mut self, listed: &[SocketAddr]) {
+        self.seeds.truncate(self.configured_seed_count);
+        for seed in listed {
+            if *seed != self.local.address && !self.seeds.contains(seed) {
+                self.seeds.push(*seed);
+            }
         }
     }
 

@@ -13,6 +13,7 @@ use flooddrop_testbed::TestbedCommand;
 
 use crate::analyze::AnalyzeCommand;
 use crate::init::InitCommand;
+use crate::join::JoinCommand;
 use crate::protect::ProtectCommand;
 
 pub(crate) const BAD_INPUT_EXIT_CODE: u8 = 2;
@@ -65,6 +66,13 @@ enum Command {
         after_help = "Example:\n  flooddrop init inventory.toml --output fleet --mode observe"
     )]
     Init(InitCommand),
+    /// Enroll this host with an invitation, and write its configuration, keys and systemd unit
+    ///
+    /// The private key is made here. If the command fails, running it again is safe.
+    #[command(
+        after_help = "Example:\n  flooddrop join https://198.18.1.1:7401 --token-file invitation --output host && sudo host/install"
+    )]
+    Join(JoinCommand),
     /// Run the agent of one edge server
     #[command(after_help = "Example:\n  flooddrop agent --config /etc/flooddrop/agent/agent.toml")]
     Agent {
@@ -108,7 +116,9 @@ impl CommandLine {
     /// Returns the exit code for an error: 1 for a failed request, and otherwise 2 for bad input.
     pub(crate) fn get_failure_code(&self) -> ExitCode {
         match self.command {
-            Command::Client(_) | Command::Log(_) | Command::Wait(_) => ExitCode::FAILURE,
+            Command::Client(_) | Command::Join(_) | Command::Log(_) | Command::Wait(_) => {
+                ExitCode::FAILURE
+            }
             _ => BAD_INPUT_EXIT_CODE.into(),
         }
     }
@@ -145,6 +155,7 @@ impl CommandLine {
             Command::Client(command) => command.execute(&self.connection, self.output)?,
             Command::Analyze(command) => command.execute(self.output)?,
             Command::Init(command) => command.execute(self.output)?,
+            Command::Join(command) => command.execute(self.output)?,
             Command::Agent { options, detach } => {
                 let config = AgentConfig::load(&options.config)?;
                 if options.check {
@@ -190,7 +201,8 @@ fn build_parser() -> clap::Command {
         let name = command.get_name().to_owned();
         let is_used = |option: &clap::Arg| {
             ClientCommand::has_subcommand(&name)
-                || (option.get_id() == "json" && ["analyze", "init"].contains(&&*name))
+                || (option.get_id() == "token_file" && name == "join")
+                || (option.get_id() == "json" && ["analyze", "init", "join"].contains(&&*name))
         };
         command.args(hidden_options.iter().filter(|option| !is_used(option)))
     })

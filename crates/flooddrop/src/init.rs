@@ -19,7 +19,7 @@ pub(crate) struct InitCommand {
     /// The mode in which a new fleet starts [default: the previous --mode, or the inventory's]
     #[arg(long, value_parser = ["enforce", "observe"])]
     mode: Option<String>,
-    /// Take this step of the three that replace all keys and tokens. Install every host after each
+    /// Take this step of the three that replace all keys and tokens. Install the replicas after each
     #[arg(long, value_name = "STEP", value_parser = ["introduce", "activate", "retire"])]
     rotate_keys: Option<String>,
 }
@@ -62,24 +62,30 @@ impl InitCommand {
             .count();
         let next_step = match fleet.rotation_step {
             RotationStep::Introduce => {
-                "Key rotation, step 1 of 3: hosts accept the new keys.\nOnce every host runs this and API clients have the new ca.pem, run `init --rotate-keys activate`."
+                "Key rotation, step 1 of 3: hosts accept the new keys.\nOnce `flooddrop host keys --wait introduce` returns and API clients have the new ca.pem, run `init --rotate-keys activate`."
             }
             RotationStep::Activate => {
-                "Key rotation, step 2 of 3: hosts use the new keys.\nOnce every host runs this and API clients have the new tokens, run `init --rotate-keys retire`."
+                "Key rotation, step 2 of 3: hosts use the new keys.\nOnce `flooddrop host keys --wait activate` returns and API clients have the new tokens, run `init --rotate-keys retire`."
             }
             RotationStep::Retire if self.rotate_keys.is_some() => {
-                "Key rotation, step 3 of 3: hosts refuse the old keys and tokens."
+                "Key rotation, step 3 of 3: hosts refuse the old keys and tokens.\n`flooddrop host keys --wait retire` returns once all do."
             }
             RotationStep::Retire if fleet.is_new => {
                 "On the replicas, this first time only, run `install --bootstrap`."
             }
             RotationStep::Retire => {
-                "Existing keys were kept. If hosts have changed, install the replicas first: they update the site sizes and the control allowlist.\nA running log ignores the inventory's [policy] and [[allow]]; use `flooddrop policy set` and `flooddrop allow add`."
+                "Existing keys were kept. If hosts have changed, run `install --reload` on the replicas first: they update the log's directory.\nA running log ignores the inventory's [policy] and [[allow]]; use `flooddrop policy set` and `flooddrop allow add`."
             }
+        };
+        let installation = match self.rotate_keys {
+            Some(_) => {
+                "Copy hosts/NAME to each replica, and run `install --reload` there as root. The agents fetch their keys."
+            }
+            None => "Copy hosts/NAME to each host, and run its `install` there as root.",
         };
         format!(
             "Wrote {} and {} with key generation {} to {directory}/hosts, and the API tokens to {directory}/token and read-token.\n\
-             Copy hosts/NAME to each host, and run its `install` there as root.\n{next_step}",
+             {installation}\n{next_step}",
             format_host_count(agent_count, "agent"),
             format_host_count(fleet.hosts.len() - agent_count, "replica"),
             fleet.key_generation

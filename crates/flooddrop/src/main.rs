@@ -4,6 +4,7 @@ mod allocator;
 mod analyze;
 mod command_line;
 mod init;
+mod join;
 mod protect;
 
 use std::io::{self, IsTerminal};

@@ -34,12 +34,18 @@ fn rule_keeps_a_site_that_has_left_the_directory() {
     let mut rule = build_drop_rule("198.18.0.1");
     rule["sites"] = json!(["site0", "site1"]);
     let path = client.create_rule(&rule);
+    // The replica's file is a link to this one.
     let directory_file = &fleet.configs[0].directory_file;
-    let mut directory: serde_json::Value =
-        flooddrop_config::read_json_file(directory_file).unwrap();
-    let sites = directory["sites"].as_array_mut().unwrap();
-    sites.retain(|site| site["name"] != "site1");
-    std::fs::write(directory_file, directory.to_string()).unwrap();
+    let mut directory = flooddrop_config::FleetDirectory::load(directory_file).unwrap();
+    directory.version += 1;
+    directory.sites.retain(|site| site.name != "site1");
+    std::fs::write(directory_file, json!(directory).to_string()).unwrap();
+    wait_until("the site has left the log's directory", || {
+        !client
+            .get_json("/v1/directory")
+            .to_string()
+            .contains("site1")
+    });
     let update_rule = |rule: &serde_json::Value| client.send_request("PUT", &path, rule);
     update_rule(&rule).expect_error(400, "invalid_request", "site1");
     rule["sites"] = client.get_json(&path)["sites"].take();

@@ -9,10 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::keys::{KeyGeneration, cover_addresses};
 use super::numbering::Numbering;
 use crate::file::{FORMAT_VERSION, check_format_version};
+use crate::issuer::derive_site_key;
 use crate::stream_key::SigningKey;
 use crate::{
-    ConfigError, Credentials, Key, NodeConfig, TokenHashes, read_json_file, write_file_durably,
+    ConfigError, Credentials, EnrollmentSettings, Issuer, Key, NodeConfig, TokenHashes,
+    read_json_file, write_file_durably,
 };
+
+/// A host that is off for more rotations than this needs an invitation.
+const MAX_RETIRED_GENERATIONS: usize = 3;
 
 /// One of the three steps of a key rotation. Nodes of adjacent steps work together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -57,6 +62,9 @@ pub(super) struct Authority {
     pub(super) active: KeyGeneration,
     /// The keys that are accepted, but not used, during a rotation.
     accepted: Option<KeyGeneration>,
+    /// The last retired generations, newest first. An agent that has one can still renew its keys.
+    #[serde(default)]
+    retired: Vec<KeyGeneration>,
 }
 
 impl Authority {
@@ -75,6 +83,7 @@ impl Authority {
             initial_mode: None,
             active: KeyGeneration::generate(1)?,
             accepted: None,
+            retired: Vec::new(),
         })
     }
 
@@ -112,7 +121,11 @@ impl Authority {
             Some(new) if step == RotationStep::Activate => {
                 Some(std::mem::replace(&mut self.active, new))
             }
-            Some(_) => None,
+            Some(old) => {
+                self.retired.insert(0, old.into_retired());
+                self.retired.truncate(MAX_RETIRED_GENERATIONS);
+                None
+            }
         };
         Ok(())
     }
@@ -133,6 +146,40 @@ impl Authority {
         std::iter::once(&self.active).chain(&self.accepted)
     }
 
+    /// Returns certificates of the authorities that permit an intermediate.
+    pub(super) fn issue_enrollment_authorities(&mut self) -> Result<String, rcgen::Error> {
+        std::iter::once(&mut self.active)
+            .chain(&mut self.accepted)
+            .map(|generation| Ok(generation.issue_intermediate()?.authority_pem.as_str()))
+            .collect()
+    }
+
+    /// Returns the content of the [`crate::ISSUER_FILE`] of `replica`.
+    pub(super) fn build_issuer(
+        &mut self,
+        replica: &NodeConfig,
+        settings: EnrollmentSettings,
+    ) -> Result<Issuer, rcgen::Error> {
+        let generation = self.active.number;
+        let certificates = std::iter::once(&mut self.active)
+            .chain(&mut self.accepted)
+            .map(|keys| Ok(keys.issue_intermediate()?.certificate_pem.clone()));
+        let certificates_pem = certificates.collect::<Result<_, rcgen::Error>>()?;
+        let older = self.accepted.iter_mut().chain(&mut self.retired);
+        let older = older.filter(|keys| keys.number < generation);
+        let identities = older.map(|keys| keys.issue_older_identity(replica));
+        Ok(Issuer {
+            format_version: FORMAT_VERSION,
+            generation,
+            older_generations: identities.collect::<Result<_, _>>()?,
+            authority_pem: self.get_authority_pem(),
+            private_key_pem: self.active.issue_intermediate()?.private_key_pem.clone(),
+            certificates_pem,
+            site_secrets: self.iter_generations().map(|it| it.site_secret).collect(),
+            settings,
+        })
+    }
+
     pub(super) fn get_authority_pem(&self) -> String {
         self.iter_generations()
             .map(|generation| generation.authority_pem.as_str())
@@ -150,7 +197,6 @@ impl Authority {
         );
         let derive_keys =
             |derive: &dyn Fn(&KeyGeneration) -> Key| self.iter_generations().map(derive).collect();
-        let site = node.identity.site.0.to_le_bytes();
         Ok(Credentials {
             format_version: FORMAT_VERSION,
             authority_pem: self.get_authority_pem(),
@@ -158,7 +204,7 @@ impl Authority {
             private_key_pem,
             site_keys: match node.identity.role {
                 Role::Agent => {
-                    derive_keys(&|keys| Key(blake3::keyed_hash(&keys.site_secret.0, &site).into()))
+                    derive_keys(&|keys| derive_site_key(&keys.site_secret, node.identity.site))
                 }
                 Role::Replica => Vec::new(),
             },

@@ -1,5 +1,6 @@
 //! The operator's list of real hosts, from which `init` provisions a fleet.
 
+use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -8,18 +9,23 @@ use flooddrop_core::number::deserialize_optional_count;
 use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
 use serde::Deserialize;
 
+use super::enrolled::get_default_directory;
 use super::monitoring::write_monitoring_files;
 use super::service::write_service_files;
 use super::{FleetPlan, HostPlan, ProvisionedFleet, RotationStep, SiteLock, SitePlan, provision};
 use crate::{
     AgentSettings, BgpPeer, ConfigError, ControlAllowlist, DIRECTORY_FILE, Emulation,
-    FleetDirectory, read_toml_file, write_file_atomically,
+    EnrollmentSettings, FleetDirectory, check_interfaces, read_toml_file, write_file_atomically,
 };
 
-const AGENT_API_PORT: u16 = 7401;
-const AGENT_PEER_PORT: u16 = 7400;
+/// The default port of an agent's API.
+pub const AGENT_API_PORT: u16 = 7401;
+/// The default port at which an agent listens for other nodes.
+pub const AGENT_PEER_PORT: u16 = 7400;
 const REPLICA_PEER_PORT: u16 = 7410;
 const REPLICA_API_PORT: u16 = 7411;
+/// An agent gets no larger `directory.json`, which it needs only until it has the log's directory.
+const MAX_AGENT_DIRECTORY_BYTES: u64 = 64 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -99,8 +105,15 @@ pub fn provision_inventory(
             Err(error) => format!("cannot record the numbers of renamed sites, so give each its `id` in the inventory: {error}"),
         });
     }
+    let directory_file = output_directory.join(DIRECTORY_FILE);
+    let is_directory_large =
+        fs::metadata(directory_file).is_ok_and(|file| file.len() > MAX_AGENT_DIRECTORY_BYTES);
     for (host, provisioned) in plan.iter_hosts().zip(&fleet.hosts) {
-        write_service_files(host, &provisioned.config_file)?;
+        write_service_files(host, &provisioned.config_file, false)?;
+        if is_directory_large && host.agent.is_some() {
+            let path = provisioned.config_file.with_file_name(DIRECTORY_FILE);
+            fs::remove_file(&path).map_err(|error| ConfigError::new(&path, error))?;
+        }
     }
     write_monitoring_files(&plan, output_directory)?;
     fleet
@@ -150,6 +163,7 @@ impl Inventory {
             .map(|site| self.build_site(site))
             .collect::<Result<_, _>>()?;
         let plan = FleetPlan {
+            enrollment: Some(self.build_enrollment_settings()),
             policy: self.policy,
             initial_mode: options.mode,
             allowlist: self.allow,
@@ -175,13 +189,30 @@ impl Inventory {
             bgp_peers: site.bgp_peers.clone().unwrap_or(defaults.bgp_peers),
             bgp_max_routes: site.bgp_max_routes.or(defaults.bgp_max_routes),
             bgp_dry_run: site.bgp_dry_run.unwrap_or(defaults.bgp_dry_run),
+            interfaces: site.interfaces.clone().unwrap_or(defaults.interfaces),
             ..defaults
+        }
+    }
+
+    fn build_enrollment_settings(&self) -> EnrollmentSettings {
+        let format_settings = |settings: &AgentSettings| toml::to_string(settings).ok();
+        let sites = self.site.iter();
+        let sites = sites.map(|site| (site.name.clone(), self.build_site_settings(site)));
+        let defaults = format_settings(&self.agent);
+        EnrollmentSettings {
+            remote_api: self.remote_api,
+            agent: self.agent.clone(),
+            sites: (sites.filter(|(_, settings)| format_settings(settings) != defaults)).collect(),
         }
     }
 
     fn build_site(&self, site: &Site) -> Result<SitePlan, String> {
         (self.build_site_settings(site).check_upstream())
             .map_err(|cause| format!("site {:?}: {cause}", site.name))?;
+        if site.servers.is_empty() {
+            check_interfaces(&self.build_site_settings(site).interfaces)
+                .map_err(|cause| format!("site {:?}: {cause}", site.name))?;
+        }
         let agents = site.servers.iter().map(|host| (host, Role::Agent));
         let replicas = site.replicas.iter().map(|host| (host, Role::Replica));
         let hosts = agents.chain(replicas).map(|(host, role)| {
@@ -217,10 +248,10 @@ impl Inventory {
         agent.bgp_source_address = host.bgp_source_address.or(agent.bgp_source_address);
         agent.sflow_address = host.sflow_address.unwrap_or(agent.sflow_address);
         agent.ipfix_address = host.ipfix_address.or(agent.ipfix_address);
-        if let Some(interfaces) = host.interfaces.as_ref().or(site.interfaces.as_ref()) {
+        if let Some(interfaces) = &host.interfaces {
             agent.interfaces.clone_from(interfaces);
         }
-        agent.check_interfaces()?;
+        check_interfaces(&agent.interfaces)?;
         Ok(Some(agent))
     }
 
@@ -244,7 +275,7 @@ impl Inventory {
                 Err(format!("{key} contains a control character"))
             }
             Some(path) => Ok(path.clone()),
-            None => Ok(format!("{parent}/flooddrop-{}", role.name()).into()),
+            None => Ok(get_default_directory(parent, role)),
         };
         Ok(HostPlan {
             name: host.name.clone(),

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use flooddrop_core::{Family, Prefix};
-use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
-    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
-};
+use rcgen::{Issuer, KeyPair};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::DNS_DOMAIN;
-use crate::{Key, NodeConfig, format_dns_name};
+use crate::certificate::{
+    build_authority_params, build_host_params, build_issuer_params, generate_key_pair, list_names,
+};
+use crate::{Key, NodeConfig, OlderGeneration};
 
 /// Keeps the browser's certificate under 64 kB, the most that some verifiers parse.
 const MAX_PERMITTED_PREFIXES: usize = 1500;
@@ -38,45 +37,19 @@ pub(super) struct KeyGeneration {
     browser_authority_pem: String,
     #[serde(default)]
     browser_prefixes: BTreeSet<Prefix>,
+    /// Release 0.3.0 wrote none.
+    intermediate: Option<Intermediate>,
 }
 
-/// P-256, because `ring` verifies rcgen's default, P-384, over ten times more slowly.
-fn generate_key_pair() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
-/// Certificates are valid at any time: a wrong clock or a missed renewal must not disconnect a
-/// fleet during a flood. Revocation and rotation end them.
-fn build_params(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
-    let mut params = CertificateParams::new(names)?;
-    params.not_before = date_time_ymd(1970, 1, 1);
-    params
-        .distinguished_name
-        .push(DnType::CommonName, common_name);
-    Ok(params)
-}
-
-/// The authority is valid for no public DNS name. Without `prefixes`, it is valid for any address.
-fn build_authority_params(
-    number: u32,
-    prefixes: &BTreeSet<Prefix>,
-) -> Result<CertificateParams, rcgen::Error> {
-    let mut permitted_subtrees = vec![GeneralSubtree::DnsName(DNS_DOMAIN.to_owned())];
-    permitted_subtrees.extend(prefixes.iter().map(|prefix| {
-        let address = prefix.family().build_address(prefix.bits());
-        GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(address, prefix.length()))
-    }));
-    // Nodes read their key generation from this name.
-    let mut params = build_params(&format!("flooddrop authority {number}"), Vec::new())?;
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    // The default is a hash of the key, but two certificates of one issuer must differ in it.
-    params.serial_number = Some(rand::random::<u64>().into());
-    params.name_constraints = Some(NameConstraints {
-        permitted_subtrees,
-        excluded_subtrees: Vec::new(),
-    });
-    Ok(params)
+/// The key with which replicas sign certificates.
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::struct_field_names, reason = "they are the keys of the file")]
+pub(super) struct Intermediate {
+    pub(super) certificate_pem: String,
+    pub(super) private_key_pem: String,
+    /// A certificate for the authority's key that permits an intermediate, which that of release
+    /// 0.3.0 does not. Nodes ignore that limit, but API clients such as curl do not.
+    pub(super) authority_pem: String,
 }
 
 /// Covers `addresses` with /24s (IPv6: /64s), or with shorter prefixes if those are too many.
@@ -98,7 +71,7 @@ impl KeyGeneration {
     pub(super) fn generate(number: u32) -> Result<Self, rcgen::Error> {
         let key = generate_key_pair()?;
         let params = build_authority_params(number, &BTreeSet::new())?;
-        Ok(Self {
+        let mut generation = Self {
             number,
             authority_pem: params.self_signed(&key)?.pem(),
             authority_key_pem: key.serialize_pem(),
@@ -108,6 +81,63 @@ impl KeyGeneration {
             certificates: BTreeMap::new(),
             browser_authority_pem: String::new(),
             browser_prefixes: BTreeSet::new(),
+            intermediate: None,
+        };
+        generation.create_intermediate(generation.authority_pem.clone())?;
+        Ok(generation)
+    }
+
+    fn build_signer(&self) -> Result<Issuer<'static, KeyPair>, rcgen::Error> {
+        Ok(Issuer::new(
+            build_authority_params(self.number, &BTreeSet::new())?,
+            KeyPair::from_pem(&self.authority_key_pem)?,
+        ))
+    }
+
+    fn create_intermediate(
+        &mut self,
+        authority_pem: String,
+    ) -> Result<&Intermediate, rcgen::Error> {
+        let key = generate_key_pair()?;
+        let certificate =
+            build_issuer_params(self.number)?.signed_by(&key, &self.build_signer()?)?;
+        // The browser's certificate must permit an intermediate too.
+        self.browser_prefixes.clear();
+        Ok(self.intermediate.insert(Intermediate {
+            certificate_pem: certificate.pem(),
+            private_key_pem: key.serialize_pem(),
+            authority_pem,
+        }))
+    }
+
+    /// Returns the intermediate, which it creates for a generation of release 0.3.0.
+    pub(super) fn issue_intermediate(&mut self) -> Result<&Intermediate, rcgen::Error> {
+        if let Some(existing) = self.intermediate.take() {
+            return Ok(self.intermediate.insert(existing));
+        }
+        let params = build_authority_params(self.number, &BTreeSet::new())?;
+        let certificate = params.self_signed(&KeyPair::from_pem(&self.authority_key_pem)?)?;
+        self.create_intermediate(certificate.pem())
+    }
+
+    /// Forgets the hosts' keys, which a retired generation no longer needs.
+    pub(super) fn into_retired(mut self) -> Self {
+        self.certificates.clear();
+        self
+    }
+
+    /// Returns the identity of `replica` under this generation's authority.
+    pub(super) fn issue_older_identity(
+        &mut self,
+        replica: &NodeConfig,
+    ) -> Result<OlderGeneration, rcgen::Error> {
+        let (number, authority_pem) = (self.number, self.authority_pem.clone());
+        let certificate = self.issue_certificate(replica)?;
+        Ok(OlderGeneration {
+            number,
+            authority_pem,
+            certificate_pem: certificate.certificate_pem.clone(),
+            private_key_pem: certificate.private_key_pem.clone(),
         })
     }
 
@@ -135,30 +165,17 @@ impl KeyGeneration {
         &mut self,
         node: &NodeConfig,
     ) -> Result<&HostCertificate, rcgen::Error> {
-        let mut names = vec![
-            format_dns_name(node.identity),
-            node.peer_address.ip().to_string(),
-            node.api_address.ip().to_string(),
-        ];
-        names.dedup();
+        let addresses = [node.peer_address.ip(), node.api_address.ip()];
+        let names = list_names(node.identity, addresses);
         let key = match self.certificates.get(&node.name) {
             Some(existing) if existing.names == names => return Ok(&self.certificates[&node.name]),
             Some(existing) => KeyPair::from_pem(&existing.private_key_pem)?,
             None => generate_key_pair()?,
         };
-        let issuer = Issuer::new(
-            build_authority_params(self.number, &BTreeSet::new())?,
-            KeyPair::from_pem(&self.authority_key_pem)?,
-        );
-        let mut params = build_params(&node.name, names.clone())?;
-        params.use_authority_key_identifier_extension = true;
-        params.extended_key_usages = vec![
-            ExtendedKeyUsagePurpose::ServerAuth,
-            ExtendedKeyUsagePurpose::ClientAuth,
-        ];
+        let params = build_host_params(&node.name, names.clone())?;
         let certificate = HostCertificate {
             names,
-            certificate_pem: params.signed_by(&key, &issuer)?.pem(),
+            certificate_pem: params.signed_by(&key, &self.build_signer()?)?.pem(),
             private_key_pem: key.serialize_pem(),
         };
         self.certificates.insert(node.name.clone(), certificate);

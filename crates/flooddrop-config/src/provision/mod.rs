@@ -2,6 +2,7 @@
 
 mod authority;
 mod changes;
+mod enrolled;
 mod inventory;
 mod keys;
 mod monitoring;
@@ -19,12 +20,15 @@ use serde::Serialize;
 
 use self::authority::Authority;
 pub use self::authority::RotationStep;
-pub use self::inventory::{InitOptions, provision_inventory};
+pub use self::enrolled::{EnrolledHost, write_enrolled_agent};
+pub use self::inventory::{AGENT_API_PORT, AGENT_PEER_PORT, InitOptions, provision_inventory};
+pub use self::numbering::choose_site_id;
 pub use self::plan::{FleetPlan, HostPlan, SitePlan};
 pub use self::site_lock::SiteLock;
 use crate::{
     AgentConfig, ConfigError, Credentials, DIRECTORY_FILE, DirectorySite, Emulation,
-    FleetDirectory, NodeConfig, ReplicaConfig, write_file_atomically, write_file_durably,
+    FleetDirectory, ISSUER_FILE, Issuer, NodeConfig, ReplicaConfig, write_file_atomically,
+    write_file_durably,
 };
 
 /// The file in a replica's data directory that permits it to create a new log.
@@ -86,6 +90,9 @@ pub fn provision(
     authority.initial_mode = plan.initial_mode.or(authority.initial_mode);
     let previous = FleetDirectory::load_if_present(&output_directory.join(DIRECTORY_FILE))?;
     let directory = build_directory(plan, &mut authority, &previous).map_err(build_error)?;
+    let enrollment_pem = authority
+        .issue_enrollment_authorities()
+        .map_err(build_key_error)?;
     let nodes = build_nodes(plan, &directory, &mut authority).map_err(build_key_error)?;
     let addresses = plan
         .iter_hosts()
@@ -96,7 +103,12 @@ pub fn provision(
 
     // No host file may hold a key that the authority has not saved.
     authority.save(&authority_file)?;
-    write_fleet_files(&authority, &directory, browser_pem, output_directory)?;
+    write_fleet_files(
+        &authority,
+        &directory,
+        [enrollment_pem, browser_pem],
+        output_directory,
+    )?;
     let mut hosts = Vec::new();
     for node in nodes {
         if is_new && plan.is_local && node.plan.agent.is_none() {
@@ -156,6 +168,7 @@ struct PreparedNode<'a> {
     plan: &'a HostPlan,
     config: NodeConfig,
     credentials: Credentials,
+    issuer: Option<Issuer>,
 }
 
 fn build_nodes<'a>(
@@ -183,6 +196,9 @@ fn build_nodes<'a>(
             site,
             plan: host,
             credentials: authority.issue_credentials(&config)?,
+            issuer: (host.agent.is_none())
+                .then(|| authority.build_issuer(&config, plan.get_enrollment_settings()))
+                .transpose()?,
             config,
         })
     });
@@ -206,6 +222,9 @@ fn write_host_files(
         &node.credentials,
         0o600,
     )?;
+    if let Some(issuer) = &node.issuer {
+        write_toml_file(&host_directory.join(ISSUER_FILE), issuer, 0o600)?;
+    }
     link_file(
         &output_directory.join(DIRECTORY_FILE),
         &host_directory.join(DIRECTORY_FILE),
@@ -213,7 +232,7 @@ fn write_host_files(
     if let Some(agent) = node.plan.agent.clone() {
         let config = AgentConfig {
             site_name: node.site.name.clone(),
-            seeds: select_seeds(node.site),
+            seeds: select_seeds(node.site.iter_endpoints(Role::Agent)),
             directory_file: DIRECTORY_FILE.into(),
             node: node.config,
             agent,
@@ -231,9 +250,10 @@ fn write_host_files(
     Ok(host)
 }
 
-/// Selects by hash, since hosts that are listed together often share a rack.
-fn select_seeds(site: &DirectorySite) -> Vec<SocketAddr> {
-    let mut agents: Vec<_> = site.iter_endpoints(Role::Agent).collect();
+/// Returns [`AgentConfig::seeds`] for a site with `agents`. It selects by hash, since hosts that are
+/// listed together often share a rack.
+pub fn select_seeds(agents: impl Iterator<Item = Endpoint>) -> Vec<SocketAddr> {
+    let mut agents: Vec<_> = agents.collect();
     agents.sort_by_cached_key(|agent| get_rendezvous_score(u64::MAX, agent.identity.server));
     agents
         .iter()
@@ -246,10 +266,17 @@ fn select_seeds(site: &DirectorySite) -> Vec<SocketAddr> {
 fn write_fleet_files(
     authority: &Authority,
     directory: &FleetDirectory,
-    browser_pem: String,
+    [enrollment_pem, browser_pem]: [String; 2],
     output_directory: &Path,
 ) -> Result<(), ConfigError> {
-    let keys = &authority.active;
+    let (keys, path) = (
+        &authority.active,
+        output_directory.join("enrollment-ca.pem"),
+    );
+    // Only an authority of release 0.3.0 needs it. After a rotation, its users get the new one.
+    if enrollment_pem != authority.get_authority_pem() || path.exists() {
+        write_file_atomically(&path, enrollment_pem.as_bytes(), 0o644)?;
+    }
     for (name, content, mode) in [
         ("token", format!("{}\n", keys.token), 0o600),
         ("read-token", format!("{}\n", keys.read_token), 0o600),

@@ -131,6 +131,20 @@ impl Numbering {
     }
 }
 
+/// Returns all of `numbers`, from the one that is the hash of `name` on.
+fn iter_hashed_numbers(name: &str, numbers: &Range<u32>) -> impl Iterator<Item = u32> + use<> {
+    let hash = blake3::hash(name.to_ascii_lowercase().as_bytes());
+    let Range { start, end } = *numbers;
+    let first = start + u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]) % (end - start);
+    (first..end).chain(start..first)
+}
+
+/// Returns the number that `init` would give the added site `name`, skipping those that `is_used`.
+pub fn choose_site_id(name: &str, is_used: impl Fn(SiteId) -> bool) -> Option<SiteId> {
+    let numbers = iter_hashed_numbers(name, &HASHED_SITE_NUMBERS);
+    (numbers.filter_map(|number| number.try_into().ok().map(SiteId))).find(|id| !is_used(*id))
+}
+
 /// Adds each of `names` that `numbers` lacks. A change of letter case keeps the number.
 fn assign_numbers<'a>(
     numbers: &mut BTreeMap<String, u32>,
@@ -152,13 +166,7 @@ fn assign_numbers<'a>(
             .remove(name)
             .or_else(|| numbers.remove(spellings.get(&key)?))
             .or_else(|| {
-                let hash =
-                    u32::from_le_bytes(blake3::hash(key.as_bytes()).as_bytes().as_chunks().0[0]);
-                let Range { start, end } = *hashed_numbers;
-                let first = start + hash % (end - start);
-                (first..end)
-                    .chain(start..first)
-                    .find(|number| used_numbers.insert(*number))
+                iter_hashed_numbers(name, hashed_numbers).find(|it| used_numbers.insert(*it))
             });
         numbers.insert(
             name.clone(),

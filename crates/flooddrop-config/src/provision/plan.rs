@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
 
-use crate::{AgentSettings, Emulation, RotationStep};
+use crate::{AgentSettings, Emulation, EnrollmentSettings, RotationStep};
 #[cfg(doc)]
 use crate::{FIRST_START_FILE, NodeConfig};
 
@@ -30,6 +30,8 @@ pub struct FleetPlan {
     pub is_local: bool,
     /// The step of a key rotation to take.
     pub rotation_step: Option<RotationStep>,
+    /// The settings of enrolled agents. The default has the first agent's `sample_rate` and `exchange`.
+    pub enrollment: Option<EnrollmentSettings>,
 }
 
 /// One site to provision.
@@ -93,6 +95,17 @@ impl HostPlan {
 impl FleetPlan {
     pub(super) fn iter_hosts(&self) -> impl Iterator<Item = &HostPlan> {
         self.sites.iter().flat_map(|site| &site.hosts)
+    }
+
+    pub(super) fn get_enrollment_settings(&self) -> EnrollmentSettings {
+        self.enrollment.clone().unwrap_or_else(|| {
+            let mut settings = EnrollmentSettings::default();
+            if let Some(first) = self.iter_hosts().find_map(|host| host.agent.as_ref()) {
+                settings.agent.sample_rate = first.sample_rate;
+                settings.agent.exchange = first.exchange;
+            }
+            settings
+        })
     }
 
     /// Returns the first problem of the plan.

@@ -5,7 +5,11 @@ use std::path::Path;
 use crate::{ConfigError, HostPlan, write_file_atomically};
 
 /// Writes the unit and the install script of `host` beside its `config_file`.
-pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result<(), ConfigError> {
+pub(crate) fn write_service_files(
+    host: &HostPlan,
+    config_file: &Path,
+    is_enrolled: bool,
+) -> Result<(), ConfigError> {
     let role = host.get_role().name();
     let directories = [&host.data_directory, &host.runtime_directory];
     // The script puts them between single quotes.
@@ -33,6 +37,7 @@ pub(crate) fn write_service_files(host: &HostPlan, config_file: &Path) -> Result
         let content = template
             .replace("@KERNEL_FILTER@", kernel_filter)
             .replace("@ROLE@", role)
+            .replace("@IS_ENROLLED@", &is_enrolled.to_string())
             .replace(
                 "@PROTECT_HOME@",
                 if uses_home { "read-only" } else { "yes" },

@@ -18,7 +18,7 @@ pub enum DirectoryOperation {
     MergeInventory {
         /// The inventory.
         inventory: Arc<Directory>,
-        /// The entries of [`crate::CONTROL_FEED`], if this creates the directory.
+        /// The entries of [`crate::CONTROL_FEED`], which apply unless hosts have enrolled.
         control_allowlist: Vec<Match>,
     },
     /// Makes [`crate::CONTROL_FEED`] follow a change of the directory.
@@ -145,6 +145,7 @@ impl Directory {
                 };
             }
             DirectoryChange::Enrollment { site, replaced } => {
+                self.has_enrolled_hosts = true;
                 match self.sites.iter_mut().find(|other| other.id == site.id) {
                     Some(existing) => {
                         let hosts = existing.iter_hosts();
@@ -189,6 +190,7 @@ impl Directory {
         sites.retain(|site| self.get_site(site.id) != Some(site));
         let difference = Self {
             sites,
+            has_enrolled_hosts: self.has_enrolled_hosts,
             keys: self.keys.merge(&inventory.keys),
             ..inventory.clone()
         };

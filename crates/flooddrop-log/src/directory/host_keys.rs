@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flooddrop_core::{Digest, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::KeyReport;
+use super::{Host, KeyReport};
 use crate::{Refusal, RefusalKind};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,7 +59,8 @@ impl HostKeys {
         let refuse =
             |cause| Err(RefusalKind::Unauthorized.with_message(format!("server {server} {cause}")));
         let mut entry = self.entries.get(&server).copied().unwrap_or(Entry {
-            is_current: !self.may_lack_entries,
+            // An enrollment makes an entry, so this host is from an earlier log.
+            is_current: !self.may_lack_entries && !Host::has_enrolled_number(server),
             ..Entry::default()
         });
         if report.replacing_step.is_some_and(|step| entry.step >= step) {

@@ -41,9 +41,14 @@ pub struct Host<'a> {
 }
 
 impl Host<'_> {
-    /// Returns whether the host has joined with an invitation, and so is in no inventory.
+    /// Returns whether the host `server` has joined with an invitation, and so is in no inventory.
+    pub fn has_enrolled_number(server: ServerId) -> bool {
+        ENROLLED_SERVERS.contains(&server.0)
+    }
+
+    /// See [`Self::has_enrolled_number`].
     pub fn is_enrolled(&self) -> bool {
-        ENROLLED_SERVERS.contains(&self.server.0)
+        Self::has_enrolled_number(self.server)
     }
 }
 
@@ -138,6 +143,8 @@ pub struct Directory {
     pub inventory_version: u64,
     /// Whether all nodes are on one machine, and so need no control allowlist.
     pub is_local: bool,
+    /// Whether any host has ever been added with an invitation.
+    pub has_enrolled_hosts: bool,
     /// The inventory's sites in its order, and then the others.
     pub sites: Vec<Arc<Site>>,
     /// The hosts that have left the inventory.
@@ -189,6 +196,15 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// Returns whether the hosts are exactly those of the inventory with `version`.
+    pub fn is_inventory(&self, version: u64) -> bool {
+        (
+            self.directory.inventory_version,
+            self.directory.has_enrolled_hosts,
+        ) == (version, false)
+            && self.revoked_servers.is_empty()
+    }
+
     /// Returns whether `state` has this directory and these revoked servers. It may return false
     /// after a snapshot has replaced the state.
     pub fn is_current(&self, state: &LogState) -> bool {

@@ -79,7 +79,12 @@ impl StateMachine {
                 control_allowlist,
             } => {
                 if let Some(change) = self.plan_merge(inventory)? {
-                    if self.state.directory().is_none() {
+                    let current = self.state.directory();
+                    // An earlier log may have renewed the keys of the inventory's hosts.
+                    if current.is_none() && inventory.keys.step > 0 {
+                        self.enrollment.host_keys.mark_outdated();
+                    }
+                    if current.is_none_or(|it| !it.has_enrolled_hosts) {
                         let specs = build_control_specs(control_allowlist);
                         self.replace_feed(&CONTROL_FEED.into(), &specs, author)?;
                     }

@@ -61,8 +61,8 @@ impl LogServer {
             return Some(DirectoryOperation::MergeInventory {
                 inventory: Arc::clone(inventory),
                 control_allowlist: match current {
-                    Some(_) => Vec::new(),
-                    None => self.control_allowlist.clone(),
+                    Some(directory) if directory.has_enrolled_hosts => Vec::new(),
+                    _ => self.control_allowlist.clone(),
                 },
             });
         }

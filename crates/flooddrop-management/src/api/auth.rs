@@ -43,7 +43,7 @@ pub(super) async fn check_token(
     let secret = find_bearer_token(headers).ok_or_else(|| {
         refuse_request("the request needs the header \"Authorization: Bearer TOKEN\"")
     })?;
-    match api.token_hashes.get_access(secret) {
+    match api.context.network.get_token_access(secret) {
         Some(access) if access >= required_access => return Ok((secret.into(), None)),
         Some(_) => {
             return Err(refuse_request(

@@ -10,6 +10,7 @@ mod breadth;
 mod error;
 mod events;
 mod feature_level;
+mod hosts;
 mod imports;
 mod inspection;
 mod log_state;
@@ -37,7 +38,6 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::routing::{delete, get, post, put};
 use axum::{Router, middleware};
-use flooddrop_config::TokenHashes;
 use flooddrop_net::serve_http;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -47,11 +47,7 @@ use self::state::Api;
 use crate::fleet::{FleetClient, Responder};
 
 /// Never returns.
-pub(crate) async fn serve_api(
-    listener: TcpListener,
-    responder: Arc<Responder>,
-    token_hashes: TokenHashes,
-) {
+pub(crate) async fn serve_api(listener: TcpListener, responder: Arc<Responder>) {
     let context = Arc::clone(&responder.context);
     let is_tls = context.config.node.is_api_tls();
     let tls_config = is_tls.then(|| context.network.get_api_tls_config());
@@ -59,7 +55,6 @@ pub(crate) async fn serve_api(
         context,
         fleet: FleetClient::new(Arc::clone(&responder)),
         responder,
-        token_hashes,
         listings: response::ListingStreamer::new(),
         snapshots: snapshot::SnapshotCache::default(),
         inspection_permits: inspection::InspectionPermits::default(),
@@ -147,6 +142,7 @@ fn build_router(api: Arc<Api>) -> Router {
         .route("/metrics/site", get(site_metrics::get_site_metrics))
         .route("/healthz", get(status::check_health))
         .route("/readyz", get(status::check_readiness))
+        .merge(hosts::build_router())
         .merge(assets::build_router())
         .fallback(async |request| refuse_route(ErrorCode::NotFound, &request))
         .method_not_allowed_fallback(async |request| {

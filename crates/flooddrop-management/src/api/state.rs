@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_config::TokenHashes;
 use flooddrop_log::{LogState, REQUEST_TIMEOUT, UnfinishedList};
 use flooddrop_runtime::AgentContext;
 use tokio::sync::Semaphore;
@@ -24,7 +23,6 @@ pub(super) struct Api {
     pub(super) responder: Arc<Responder>,
     pub(super) fleet: FleetClient,
     pub(super) listings: ListingStreamer,
-    pub(super) token_hashes: TokenHashes,
     pub(super) snapshots: SnapshotCache,
     pub(super) inspection_permits: InspectionPermits,
     pub(super) large_body_permits: Arc<Semaphore>,

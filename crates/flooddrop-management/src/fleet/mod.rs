@@ -14,6 +14,8 @@ use std::time::{Duration, SystemTime};
 
 use flooddrop_config::{ConfigError, DirectorySite, FleetDirectory};
 use flooddrop_core::{Endpoint, Role, ServerId, SiteId};
+use flooddrop_enrollment::build_fleet_directory;
+use flooddrop_log::{Directory, Roster};
 use flooddrop_runtime::ControlStopped;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
@@ -43,7 +45,7 @@ const HANDSHAKE_ALLOWANCE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum FleetError {
-    #[error("cannot read the fleet directory: {0}")]
+    #[error("this server has no directory from the rule log yet, and cannot read {0}")]
     Directory(#[from] ConfigError),
     #[error("the fleet directory has no {kind} {name:?}")]
     UnknownName { kind: &'static str, name: String },
@@ -62,7 +64,10 @@ struct Pollers {
 /// What is kept while requests keep arriving.
 struct Cache {
     directory: Arc<FleetDirectory>,
+    /// The source of `directory`. Until the log has one, that is the file.
+    log_directory: Option<Arc<Directory>>,
     modified_at: Option<SystemTime>,
+    created_at: Instant,
     /// From the log, because this server's directory may predate the replacement of a replica.
     log_replicas: Vec<Endpoint>,
     revoked_servers: BTreeSet<ServerId>,
@@ -71,6 +76,23 @@ struct Cache {
 }
 
 impl Cache {
+    /// While hosts keep joining a large fleet, its pollers must not all reconnect for each of them.
+    fn has_directory(
+        &self,
+        in_log: Option<&Arc<Directory>>,
+        modified_at: Option<SystemTime>,
+    ) -> bool {
+        match (&self.log_directory, in_log) {
+            (Some(cached), Some(current)) => {
+                let connection_time = HANDSHAKE_ALLOWANCE.mul_f64(cached.sites.len() as f64);
+                Arc::ptr_eq(cached, current)
+                    || self.pollers.initialized() && self.created_at.elapsed() < connection_time
+            }
+            (None, None) => self.modified_at == modified_at,
+            _ => false,
+        }
+    }
+
     /// Returns the agents that may answer for `site`.
     fn list_agents(&self, site: &DirectorySite) -> Vec<Endpoint> {
         site.iter_endpoints(Role::Agent)
@@ -99,25 +121,40 @@ impl FleetClient {
             .and_then(|metadata| metadata.modified())
             .ok();
         let control = &self.responder.context.control;
-        let (log_replicas, revoked_servers) = control
+        let (log_replicas, revoked_servers, log_directory) = control
             .read_node(|node, _| {
                 let state = node.log_state();
-                (state.replicas().to_vec(), state.revoked_servers().clone())
+                let revoked_servers = state.revoked_servers().clone();
+                (
+                    state.replicas().to_vec(),
+                    revoked_servers,
+                    state.directory().cloned(),
+                )
             })
             .await?;
         let mut slot = self.cache.lock().await;
         if let Some(cache) = slot.upgrade().filter(|cache| {
-            cache.modified_at == modified_at
+            cache.has_directory(log_directory.as_ref(), modified_at)
                 && cache.log_replicas == log_replicas
                 && cache.revoked_servers == revoked_servers
         }) {
             cache.used.notify_one();
             return Ok(cache);
         }
-        let directory = Arc::new(run_blocking(move || FleetDirectory::load(&path)).await?);
+        let roster = log_directory.clone().map(|directory| Roster {
+            directory,
+            revoked_servers: revoked_servers.clone(),
+        });
+        let load_directory = move || match roster {
+            Some(roster) => Ok(build_fleet_directory(&roster)),
+            None => FleetDirectory::load(&path),
+        };
+        let directory = Arc::new(run_blocking(load_directory).await?);
         let cache = Arc::new(Cache {
             directory,
+            log_directory,
             modified_at,
+            created_at: Instant::now(),
             log_replicas,
             revoked_servers,
             pollers: OnceCell::new(),

@@ -87,6 +87,24 @@ fn build_transport_config() -> Arc<TransportConfig> {
     config.into()
 }
 
+fn build_server_config(tls: &TlsConfigs) -> io::Result<ServerConfig> {
+    let crypto = QuicServerConfig::try_from(Arc::clone(&tls.peer_server));
+    let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+    server
+        .transport_config(build_transport_config())
+        .incoming_buffer_size_total(MAX_INCOMING_BYTES)
+        .max_incoming(MAX_CONNECTION_COUNT)
+        .migration(false);
+    Ok(server)
+}
+
+fn build_client_config(tls: &TlsConfigs) -> io::Result<ClientConfig> {
+    let crypto = QuicClientConfig::try_from(Arc::clone(&tls.quic_client));
+    let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
+    client.transport_config(build_transport_config());
+    Ok(client)
+}
+
 /// Opens and accepts connections on one UDP socket.
 #[derive(Clone)]
 pub(crate) struct QuicEndpoint {
@@ -99,27 +117,16 @@ impl QuicEndpoint {
     /// Sends on `socket`, and receives what the returned input is offered.
     pub(crate) fn new(tls: &TlsConfigs, socket: &Arc<UdpSocket>) -> io::Result<(Self, QuicInput)> {
         let (socket, input) = RepeatingSocket::new(Arc::downgrade(socket));
-        let crypto = QuicServerConfig::try_from(Arc::clone(&tls.peer_server));
-        let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
-        server
-            .transport_config(build_transport_config())
-            .incoming_buffer_size_total(MAX_INCOMING_BYTES)
-            .max_incoming(MAX_CONNECTION_COUNT)
-            .migration(false);
-        let crypto = QuicClientConfig::try_from(Arc::clone(&tls.quic_client));
-        let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
-        client.transport_config(build_transport_config());
         let mut config = EndpointConfig::default();
         // That bit tells QUIC from site datagrams.
         config.grease_quic_bit(false);
         let runtime = Arc::new(TokioRuntime);
-        let mut endpoint = quinn::Endpoint::new_with_abstract_socket(
+        let endpoint = quinn::Endpoint::new_with_abstract_socket(
             config,
-            Some(server),
+            Some(build_server_config(tls)?),
             socket.clone(),
             runtime,
         )?;
-        endpoint.set_default_client_config(client);
         let quic = Self {
             endpoint,
             socket,
@@ -169,9 +176,11 @@ impl QuicEndpoint {
     async fn open_connection(&self, network: &Network, peer: Endpoint) -> io::Result<Connection> {
         network.emulator().wait_for_handshake(peer.identity).await;
         self.socket.add_peer(peer.address);
-        let connecting = self
-            .endpoint
-            .connect(peer.address, &format_dns_name(peer.identity));
+        let oldest_generation = network.get_oldest_generation();
+        let config = build_client_config(&network.tls.load())?;
+        let connecting =
+            self.endpoint
+                .connect_with(config, peer.address, &format_dns_name(peer.identity));
         let connection = connecting.map_err(io::Error::other)?.await?;
         let (mut sender, receiver) = connection.open_bi().await?;
         // The peer learns of a stream from its first byte.
@@ -182,6 +191,7 @@ impl QuicEndpoint {
             protocol: get_protocol(&connection),
             transport: Transport::Quic,
             is_inbound: false,
+            oldest_generation,
         };
         Ok(Connection::from_stream(
             network,
@@ -225,7 +235,9 @@ fn get_protocol(connection: &quinn::Connection) -> Vec<u8> {
 }
 
 async fn accept_stream(network: &Network, incoming: Incoming) -> io::Result<Connection> {
-    let connection = incoming.await?;
+    let oldest_generation = network.get_oldest_generation();
+    let config = build_server_config(&network.tls.load())?;
+    let connection = incoming.accept_with(config.into())?.await?;
     let chain =
         (connection.peer_identity()).and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
     let protocol = get_protocol(&connection);
@@ -243,6 +255,7 @@ async fn accept_stream(network: &Network, incoming: Incoming) -> io::Result<Conn
         protocol,
         transport: Transport::Quic,
         is_inbound: true,
+        oldest_generation,
     };
     Ok(Connection::from_stream(
         network,

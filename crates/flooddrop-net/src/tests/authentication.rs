@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::sync::Arc;
 
-use flooddrop_config::RotationStep;
+use flooddrop_config::{ISSUER_FILE, Issuer, RotationStep};
 use flooddrop_core::ServerId;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{connect_pair, create_fleet, provision_fleet, start_listener};
-use crate::{Network, Service};
+use crate::{KeyGenerations, Network, Service};
 
 const ROTATION_STEPS: [RotationStep; 3] = [
     RotationStep::Introduce,
@@ -62,8 +62,13 @@ async fn adjacent_rotation_stages_connect_and_retired_keys_do_not() {
         );
         agents.push(next.agent);
     }
-    let generations = agents.iter().map(Network::key_generations);
-    let generations: Vec<_> = generations
+    let generations = agents
+        .iter()
+        .map(Network::key_generations)
+        .collect::<Vec<_>>();
+    let steps = generations.iter().map(KeyGenerations::get_step);
+    assert_eq!(steps.collect::<Vec<_>>(), [0, 1, 2, 3]);
+    let generations: Vec<_> = (generations.iter())
         .map(|keys| (keys.key_generation, &keys.accepted_key_generations[..]))
         .collect();
     assert_eq!(
@@ -77,6 +82,30 @@ async fn adjacent_rotation_stages_connect_and_retired_keys_do_not() {
             .is_none()
     );
     assert_eq!(agents[3].get_refused_count(), 1);
+}
+
+#[tokio::test]
+async fn retirement_ends_open_connections_and_leaves_old_keys_only_the_enrollment_service() {
+    let (directory, fleet) = create_fleet();
+    let (agent, replica) = (&fleet.agent, &fleet.replica);
+    let (mut client, mut server) = connect_pair(agent, replica, Service::Log).await.unwrap();
+    let issuer_file = directory.path().join("hosts/host2").join(ISSUER_FILE);
+    for (step, is_retired) in ROTATION_STEPS.into_iter().zip([false, false, true]) {
+        let [_, credentials] = provision_fleet(&directory, Some(step)).credentials;
+        let issuer = Issuer::load_if_present(&issuer_file).unwrap().unwrap();
+        (replica.replace_credentials(&credentials, &issuer.older_generations)).unwrap();
+        client.sender.send(b"frame").await.unwrap();
+        assert_eq!(server.receiver.receive().await.is_err(), is_retired);
+        let (_, renewal) = connect_pair(agent, replica, Service::Enrollment)
+            .await
+            .unwrap();
+        let generation = renewal.peer_certificate.unwrap().retired_generation;
+        assert_eq!(generation, is_retired.then_some(1));
+    }
+    for service in [Service::Log, Service::Query, Service::Exchange] {
+        assert!(connect_pair(agent, replica, service).await.is_none());
+    }
+    agent.wait_for_certificate_failure().await;
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! Connects the exchange between sites to the site's rounds and to the detector.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::{FeatureLevel, LinkEvent, MonotonicTime, PeerIdentity};
+use flooddrop_core::{FeatureLevel, LinkEvent, MonotonicTime, PeerIdentity, StreamVerifier};
 use flooddrop_detect::{Finding, KeyState};
-use flooddrop_site::RoundTrigger;
+use flooddrop_site::{RoundTrigger, SiteError, SiteKey};
 
 use super::Node;
 use crate::{FleetLayout, Output};
@@ -21,6 +23,25 @@ impl Node {
         self.detection.detector.set_site_count(layout.site_count());
         self.detection.set_policy(self.log.state().policy());
         self.finish_input();
+    }
+
+    /// Sets the seeds that the fleet's directory gives for this site.
+    pub fn set_listed_seeds(&mut self, seeds: &[SocketAddr]) {
+        self.site.set_listed_seeds(seeds);
+    }
+
+    /// Replaces the site keys and the keys that verify the stream, for a step of a rotation.
+    pub fn set_keys(
+        &mut self,
+        now: MonotonicTime,
+        site_keys: &[SiteKey],
+        verifier: Arc<dyn StreamVerifier>,
+    ) -> Result<(), SiteError> {
+        self.site.set_keys(site_keys)?;
+        self.begin_input(now);
+        self.log.set_verifier(now, verifier);
+        self.finish_input();
+        Ok(())
     }
 
     /// Handles an event of a connection of the Exchange service, inbound or outbound.

@@ -1,5 +1,7 @@
 //! Raises the enforcement level, as the mark, the peers' reports or the log permit.
 
+use std::collections::BTreeSet;
+
 use flooddrop_log::Cursor;
 use flooddrop_site::DatagramSize;
 
@@ -47,9 +49,16 @@ impl Node {
                 .map_or(estimate, SiteSize::Committed);
             let now = self.clock.now;
             let diverged_from = self.log.get_status(now).diverged_from;
-            let level = self
-                .startup
-                .decide_level(now, state.cursor(), diverged_from, site_size);
+            let members = (state.iter_site_members(self.identity.site))
+                .map(|members| members.map(|host| host.server).collect::<BTreeSet<_>>());
+            let is_member = |server| members.as_ref().is_none_or(|it| it.contains(&server));
+            let level = (self.startup).decide_level(
+                now,
+                state.cursor(),
+                diverged_from,
+                site_size,
+                is_member,
+            );
             self.raise_enforcement_level(level);
         }
     }

@@ -20,7 +20,7 @@ use flooddrop_log::Cursor;
 pub(crate) use self::override_wait::OverrideWait;
 pub use self::rule::EnforcementLevel;
 pub(crate) use self::rule::{Mark, SiteSize, StateReport};
-use self::rule::{build_report, decide_level};
+use self::rule::{PeerReport, build_report, decide_level};
 use crate::summary::Position;
 
 /// A quorum decides only after this wait for the other peers, one of which may have a newer state.
@@ -163,10 +163,18 @@ impl Startup {
         cursor: Cursor,
         diverged_from: Option<Cursor>,
         site_size: SiteSize,
+        is_member: impl Fn(ServerId) -> bool,
     ) -> EnforcementLevel {
-        let mut reports = self.list_reports();
+        let reports = self.peers.iter().filter_map(|(server, peer)| {
+            Some(PeerReport {
+                report: peer.report?,
+                is_member: is_member(*server),
+            })
+        });
+        let mut reports: Vec<_> = reports.collect();
+        let member_count = reports.iter().filter(|peer| peer.is_member).count();
         let has_all_reports =
-            matches!(site_size, SiteSize::Committed(count) if reports.len() + 1 >= count);
+            matches!(site_size, SiteSize::Committed(count) if member_count + 1 >= count);
         if !has_all_reports
             && self
                 .first_request_time
@@ -178,7 +186,7 @@ impl Startup {
         let follows_log = |other: &Cursor| {
             diverged_from.is_some_and(|log| other.log_id == log.log_id && other.epoch >= log.epoch)
         };
-        reports.retain(|report| follows_log(&cursor) || !follows_log(&report.cursor));
+        reports.retain(|peer| follows_log(&cursor) || !follows_log(&peer.report.cursor));
         decide_level(build_report(cursor, self.mark), &reports, site_size)
     }
 }

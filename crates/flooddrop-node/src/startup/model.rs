@@ -1,7 +1,8 @@
 //! An exhaustive check of the reboot rule, on the node's own decision functions.
 //!
 //! The log creates a rule at revision 1, withdraws it at 2 and adds an allowlist entry at 3. Every
-//! step is optional, so the states include every partition and every outage of the log.
+//! step is optional, so the states include every partition and every outage of the log. With a
+//! [`Resize`], revision 3 withdraws the rule, after revision 2 has added or revoked servers.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -9,11 +10,12 @@ use flooddrop_core::Revision;
 use flooddrop_log::Cursor;
 
 use super::EnforcementLevel as Level;
-use super::rule::{Mark, SiteSize, StateReport, build_report, decide_level};
+use super::rule::{Mark, PeerReport, SiteSize, StateReport, build_report, decide_level};
 
 const MAX_SERVERS: usize = 5;
 const WITHDRAWAL: u8 = 2;
 const ALLOWLIST_ENTRY: u8 = 3;
+const RESIZE: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PlantedBug {
@@ -26,6 +28,17 @@ enum PlantedBug {
     TakesSizeFromGossip,
     TakesStaleBarrier,
     PassesBarrierEarly,
+    CountsNonMembers,
+    KeepsFirstSize,
+}
+
+/// The members before and from [`RESIZE`]: the servers with a lower index. The others run too, with
+/// an empty disk before they join, and with their marks after they are revoked.
+#[derive(Clone, Copy, Debug)]
+struct Resize {
+    member_counts: [usize; 2],
+    /// Whether a disk is lost only once the resize has reached a majority of the previous members.
+    needs_previous_majority: bool,
 }
 
 /// When a disk may be restored or wiped.
@@ -81,6 +94,7 @@ struct Model {
     disk_loss: DiskLoss,
     last_revision: u8,
     bug: Option<PlantedBug>,
+    resize: Option<Resize>,
 }
 
 fn build_cursor(revision: u8) -> Cursor {
@@ -93,6 +107,19 @@ fn build_cursor(revision: u8) -> Cursor {
 impl Model {
     fn has_bug(self, bug: PlantedBug) -> bool {
         self.bug == Some(bug)
+    }
+
+    fn count_members(self, revision: u8) -> usize {
+        self.resize.map_or(self.server_count, |resize| {
+            resize.member_counts[usize::from(revision >= RESIZE)]
+        })
+    }
+
+    /// Returns whether a majority of the members at `members_revision` has enforced `revision`.
+    fn has_majority(self, state: &State, members_revision: u8, revision: u8) -> bool {
+        let members = &state.servers[..self.count_members(members_revision)];
+        let holders = members.iter().filter(|it| it.enforced_revision >= revision);
+        2 * holders.count() > members.len()
     }
 
     fn is_unconfirmed_copy(self, server: &Server) -> bool {
@@ -118,22 +145,33 @@ impl Model {
     /// Does what the node does after each input: sync, decide, write the mark and enforce.
     fn finish_input(self, server: &mut Server) {
         let own = self.report_state(server);
-        let reports = server.reports.iter().flatten();
+        let member_count = self.count_members(if self.has_bug(PlantedBug::KeepsFirstSize) {
+            1
+        } else {
+            server.revision
+        });
+        let reports = server.reports.iter().enumerate();
         let mut peers: Vec<_> = reports
-            .map(|&(revision, has_mark)| StateReport {
-                cursor: build_cursor(if self.has_bug(PlantedBug::SkipsFetch) {
-                    0
-                } else {
-                    revision
-                }),
-                has_mark: has_mark || self.has_bug(PlantedBug::CountsUnmarkedPeers),
+            .filter_map(|(index, report)| {
+                let (revision, has_mark) = (*report)?;
+                let skips_fetch = self.has_bug(PlantedBug::SkipsFetch);
+                let report = StateReport {
+                    cursor: build_cursor(if skips_fetch { 0 } else { revision }),
+                    has_mark: has_mark || self.has_bug(PlantedBug::CountsUnmarkedPeers),
+                };
+                let is_member = index < member_count || self.has_bug(PlantedBug::CountsNonMembers);
+                Some(PeerReport { report, is_member })
             })
             .collect();
-        peers.extend(own.filter(|_| self.has_bug(PlantedBug::CountsItself)));
+        let own_vote = own.filter(|_| self.has_bug(PlantedBug::CountsItself));
+        peers.extend(own_vote.map(|report| PeerReport {
+            report,
+            is_member: true,
+        }));
         let site_size = if self.has_bug(PlantedBug::TakesSizeFromGossip) {
             peers.len() + 1
         } else {
-            self.server_count
+            member_count
         };
         server.level = server
             .level
@@ -203,12 +241,12 @@ impl Model {
             ..restarted
         };
         let mut results = vec![(restarted, false), (rebooted, false)];
-        let holders = state.servers[..self.server_count].iter();
-        let holder_count = holders
-            .filter(|other| other.enforced_revision >= server.enforced_revision)
-            .count();
-        let is_permitted =
-            self.disk_loss == DiskLoss::AtAnyTime || 2 * holder_count > self.server_count;
+        let enforced = server.enforced_revision;
+        let is_resize_known = self.resize.is_none_or(|resize| {
+            !resize.needs_previous_majority || self.has_majority(state, 1, enforced.min(RESIZE))
+        });
+        let is_permitted = self.disk_loss == DiskLoss::AtAnyTime
+            || self.has_majority(state, enforced, enforced) && is_resize_known;
         if is_permitted && state.remaining_disk_losses > 0 {
             let is_restorable = self.disk_loss != DiskLoss::WipeAfterMajority;
             for revision in (0..server.revision).filter(|revision| is_restorable || *revision == 0)
@@ -267,10 +305,11 @@ impl Model {
             server.revision = newest_revision;
             self.finish_input(server);
         }
+        let member_count = self.count_members(newest_revision);
         let has_state = |server: &Server| newest_revision >= server.mark.map_or(1, |mark| mark.0);
         indexes.clone().any(|index| {
             let (mut server, mut peer_count, mut marked_count) = (state.servers[index], 0, 0);
-            for peer_index in indexes.clone().filter(|other| *other != index) {
+            for peer_index in (0..member_count).filter(|other| *other != index) {
                 self.receive_report(&mut server, &state, peer_index);
                 peer_count += usize::from(
                     has_state(&state.servers[peer_index])
@@ -280,8 +319,8 @@ impl Model {
             }
             self.finish_input(&mut server);
             has_state(&server)
-                && (2 * marked_count >= self.server_count && server.level < Level::Full
-                    || 2 * peer_count >= self.server_count && server.level < Level::Local)
+                && (2 * marked_count >= member_count && server.level < Level::Full
+                    || 2 * peer_count >= member_count && server.level < Level::Local)
         })
     }
 
@@ -289,7 +328,8 @@ impl Model {
         for server in &state.servers[..self.server_count] {
             let has_lost =
                 |revision| server.enforced_revision >= revision && server.revision < revision;
-            if server.level == Level::Full && server.revision > 0 && has_lost(WITHDRAWAL) {
+            let withdrawal = WITHDRAWAL + u8::from(self.resize.is_some());
+            if server.level == Level::Full && server.revision > 0 && has_lost(withdrawal) {
                 return Err(Violation::RuleReturned);
             }
             if server.level > Level::None && has_lost(ALLOWLIST_ENTRY) {
@@ -310,6 +350,8 @@ impl Model {
         order[..self.server_count].sort_by_key(|index| {
             let server = &state.servers[*index];
             (
+                // Only servers with the same membership are interchangeable.
+                [1, RESIZE].map(|revision| *index >= self.count_members(revision)),
                 server.level,
                 server.revision,
                 server.enforced_revision,
@@ -346,8 +388,17 @@ impl Model {
             reports: Default::default(),
             enforced_revision: 1,
         };
+        let new_server = Server {
+            revision: 0,
+            synced_revision: 0,
+            mark: None,
+            level: Level::None,
+            enforced_revision: 0,
+            ..server
+        };
+        let is_new = |index| (self.count_members(1)..self.server_count).contains(&index);
         let initial = State {
-            servers: [server; MAX_SERVERS],
+            servers: std::array::from_fn(|index| if is_new(index) { new_server } else { server }),
             log_revision: 1,
             remaining_faults: self.fault_count,
             remaining_disk_losses: self.disk_loss_count,
@@ -401,6 +452,7 @@ fn check_rule(
                 disk_loss,
                 last_revision,
                 bug,
+                resize: None,
             }
             .check_all_states()
         })
@@ -416,6 +468,9 @@ fn reboot_rule_is_safe_and_live() {
 #[test]
 #[ignore = "takes minutes"]
 fn reboot_rule_is_safe_and_live_with_more_faults() {
+    for member_counts in [[2, 4], [3, 4]] {
+        assert_eq!(check_resize(member_counts, true, None), Ok(()));
+    }
     for (server_count, fault_count) in [(2, 6), (3, 4), (4, 2)] {
         assert_eq!(check_rule(server_count, fault_count, None), Ok(()));
     }
@@ -453,7 +508,52 @@ fn change_that_a_server_and_its_quorum_lack_is_not_recovered() {
             disk_loss,
             last_revision: ALLOWLIST_ENTRY,
             bug: None,
+            resize: None,
         };
         assert_eq!(model.check_all_states(), Err(expected));
     }
+}
+
+fn check_resize(
+    member_counts: [usize; 2],
+    needs_previous_majority: bool,
+    bug: Option<PlantedBug>,
+) -> Result<(), Violation> {
+    let model = Model {
+        server_count: member_counts[0].max(member_counts[1]),
+        fault_count: 1,
+        disk_loss_count: 1,
+        disk_loss: DiskLoss::AfterMajority,
+        last_revision: ALLOWLIST_ENTRY,
+        bug,
+        resize: Some(Resize {
+            member_counts,
+            needs_previous_majority,
+        }),
+    };
+    model.check_all_states()
+}
+
+#[test]
+fn reboot_rule_is_safe_and_live_while_a_site_grows_or_shrinks() {
+    for member_counts in [[1, 3], [2, 3], [3, 1], [3, 2], [4, 2], [4, 3]] {
+        assert_eq!(
+            check_resize(member_counts, true, None),
+            Ok(()),
+            "{member_counts:?}"
+        );
+    }
+    for (member_counts, bug) in [
+        ([2, 3], PlantedBug::CountsNonMembers),
+        ([3, 2], PlantedBug::CountsNonMembers),
+        ([2, 4], PlantedBug::KeepsFirstSize),
+    ] {
+        let result = check_resize(member_counts, true, Some(bug));
+        assert_eq!(result, Err(Violation::RuleReturned), "{bug:?}");
+    }
+    // The exclusion of `docs/guarantees.md`: the previous members see the site as it was.
+    assert_eq!(
+        check_resize([2, 4], false, None),
+        Err(Violation::RuleReturned)
+    );
 }

@@ -66,6 +66,15 @@ pub(crate) struct StateReport {
     pub(crate) has_mark: bool,
 }
 
+/// A peer's report, as one server counts it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PeerReport {
+    pub(crate) report: StateReport,
+    /// Whether the peer is among the servers of the [`SiteSize`]. A quorum of others, such as hosts
+    /// that have joined since, need not include one of a majority of those.
+    pub(crate) is_member: bool,
+}
+
 /// Returns the report of the state at `cursor`, unless that is empty or behind `mark`.
 pub(crate) fn build_report(cursor: Cursor, mark: Option<Mark>) -> Option<StateReport> {
     let has_mark = mark.is_some_and(|mark| mark.is_confirmed);
@@ -77,7 +86,7 @@ pub(crate) fn build_report(cursor: Cursor, mark: Option<Mark>) -> Option<StateRe
 /// reports of distinct other servers, given since its process started.
 pub(crate) fn decide_level(
     own: Option<StateReport>,
-    peers: &[StateReport],
+    peers: &[PeerReport],
     site_size: SiteSize,
 ) -> EnforcementLevel {
     let Some(own) = own else {
@@ -85,12 +94,13 @@ pub(crate) fn decide_level(
     };
     let (SiteSize::Committed(server_count) | SiteSize::Estimated(server_count)) = site_size;
     let quorum = server_count.div_ceil(2).max(1);
-    let has_quorum = peers.len() >= quorum
+    let members = peers.iter().filter(|peer| peer.is_member);
+    let has_quorum = members.clone().count() >= quorum
         && peers
             .iter()
-            .all(|peer| own.cursor.has_reached(&peer.cursor));
+            .all(|peer| own.cursor.has_reached(&peer.report.cursor));
     let has_marked_quorum = matches!(site_size, SiteSize::Committed(_))
-        && peers.iter().filter(|peer| peer.has_mark).count() >= quorum;
+        && members.filter(|peer| peer.report.has_mark).count() >= quorum;
     if own.has_mark || has_quorum && has_marked_quorum {
         EnforcementLevel::Full
     } else if has_quorum {

@@ -31,7 +31,13 @@ fn decide_with_peers(
         startup.record_report(START, server, Some(report));
     }
     let site_size = SiteSize::Committed(peer_epochs.len() + 1);
-    startup.decide_level(now, build_cursor(1), log_epoch.map(build_cursor), site_size)
+    startup.decide_level(
+        now,
+        build_cursor(1),
+        log_epoch.map(build_cursor),
+        site_size,
+        |_| true,
+    )
 }
 
 #[test]

@@ -22,6 +22,8 @@ use self::network::NetworkFactory;
 use self::state_machine::MachineAdapter;
 pub(crate) use self::state_machine::{decode_machine, replay_log};
 use crate::context::ReplicaContext;
+use crate::control_feed::maintain_control_feed;
+use crate::files::forward_files;
 use crate::health::ReplicaAlert;
 use crate::recovery::{LogPosition, Phase, RecoveryReport, monitor_diverged_agents};
 use crate::service::{ConsensusPort, LogService, ServiceHandle};
@@ -245,6 +247,8 @@ impl Member {
             result = self.compact_log(context.min_compaction_bytes) => result,
             result = self.report_outdated_replicas(&context.peers) => result,
             result = monitor_diverged_agents(&self.service, &context.peers, &self.base_tokens) => result,
+            result = forward_files(&self.service, &context) => result,
+            result = maintain_control_feed(&self.service, &context) => result,
             () = self.step_down_when_unreachable(&context.peers) => Ok(()),
             () = self.log_disk_stalls() => Ok(()),
             () = self.promote_learners(&context.peers) => Ok(()),

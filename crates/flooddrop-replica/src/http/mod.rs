@@ -48,7 +48,7 @@ async fn require_token(
     next: Next,
 ) -> Response {
     let access = flooddrop_net::find_bearer_token(request.headers())
-        .and_then(|token| lifecycle.context().token_hashes.get_access(token));
+        .and_then(|token| lifecycle.context().network.get_token_access(token));
     if access.is_some() {
         return next.run(request).await;
     }

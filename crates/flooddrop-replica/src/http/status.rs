@@ -50,7 +50,7 @@ impl Status {
                 .or(status.not_ready_reason);
         }
         status.alerts.extend(context.health.get_corruption_alert());
-        status.keys = context.network.key_generations().clone();
+        status.keys = context.network.key_generations();
         status
     }
 
@@ -62,9 +62,14 @@ impl Status {
                 server.state().cursor(),
                 server.state().rules().len(),
                 server.get_statistics(),
+                server.find_inventory_conflict(),
             )
         });
-        let (cursor, rule_count, server) = inspection.await?;
+        let (cursor, rule_count, server, conflict) = inspection.await?;
+        let inventory_alert = conflict.map(|refusal| ReplicaAlert {
+            code: ReplicaAlert::INVENTORY_CONFLICT,
+            message: format!("the log ignores this replica's directory.json: {refusal}"),
+        });
         let log_connected = has_live_leader(&metrics);
         let disk_alert = member.get_disk_alert();
         let not_ready_reason = match &disk_alert {
@@ -76,7 +81,7 @@ impl Status {
         Ok(Self {
             ready: not_ready_reason.is_none(),
             not_ready_reason,
-            alerts: Vec::from_iter(disk_alert),
+            alerts: disk_alert.into_iter().chain(inventory_alert).collect(),
             keys: KeyGenerations::default(),
             revision: cursor.revision.0,
             log_connected,

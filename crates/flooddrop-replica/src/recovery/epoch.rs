@@ -8,6 +8,7 @@ use flooddrop_net::host::read_system_unix_ms;
 use futures_util::future::{join_all, try_join_all};
 
 use super::decision::{Base, RecoveryReport, choose_base};
+use super::lost_hosts::{add_lost_hosts, discover_agents};
 use super::renewals::fetch_renewals;
 use super::revocations::{
     MissingRevocations, add_revocations, fetch_revocations, find_latest_epoch, list_newer_agents,
@@ -77,12 +78,11 @@ pub(crate) async fn start_epoch(
         .iter()
         .map(|report| peers.get_peer(report.node_id.server))
         .collect::<Result<_, _>>()?;
-    let agents = list_queried_agents(peers.config())?;
+    let mut agents = list_queried_agents(peers.config())?;
     let mut revocations = match choose_base(reports) {
         Some(Base::Empty) => Vec::new(),
         _ => fetch_revocations(peers.network(), &agents).await,
     };
-    let complete_answer_count = revocations.len();
     let reports = suspend_replicas(&participants).await?;
     source.check_reports(&reports)?;
     let exported = match (source, choose_base(&reports)) {
@@ -98,15 +98,15 @@ pub(crate) async fn start_epoch(
         }
         _ => None,
     };
+    let previous_epoch = exported.as_ref().map(|exported| exported.position.epoch);
+    let state = exported.map(|exported| exported.state).unwrap_or_default();
+    let mut machine = decode_machine(&state)?;
+    let directories = discover_agents(peers, &machine, &mut agents, &mut revocations).await;
     let epoch = choose_epoch(
-        exported
-            .as_ref()
-            .map(|exported| exported.position.epoch)
+        previous_epoch
             .max(find_latest_epoch(&revocations))
             .unwrap_or(0),
     );
-    let state = exported.map(|exported| exported.state).unwrap_or_default();
-    let mut machine = decode_machine(&state)?;
     let (cursor, rule_count) = (machine.state().cursor(), machine.state().rules().len());
     mark_forked_answers(&mut revocations, &machine);
     let newer_agents = list_newer_agents(&revocations, &agents, machine.state());
@@ -114,6 +114,7 @@ pub(crate) async fn start_epoch(
     let missing_revocations =
         add_revocations(&mut machine, epoch, &revocations, &renewals, peers.config())?;
     let expired_rule_count = rule_count.saturating_sub(machine.state().rules().len());
+    add_lost_hosts(&mut machine, &directories, peers)?;
     let is_changed = machine.state().cursor() != cursor;
     let state = if is_changed {
         machine.build_snapshot().encode()
@@ -143,7 +144,7 @@ pub(crate) async fn start_epoch(
     Ok(StartedEpoch {
         epoch,
         queried_agent_count: agents.len(),
-        complete_answer_count,
+        complete_answer_count: revocations.len(),
         expired_rule_count,
         missing_revocations,
     })

@@ -5,6 +5,7 @@
 mod decision;
 mod epoch;
 mod lifecycle;
+mod lost_hosts;
 #[cfg(test)]
 mod model;
 mod monitor;

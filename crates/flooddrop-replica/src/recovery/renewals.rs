@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::transport::Peers;
 
 /// A report can have megabytes. With several, one agent cannot hide a renewal.
-const REPORT_COUNT: usize = 3;
+pub(super) const REPORT_COUNT: usize = 3;
 /// Covers the agent's scan of a full table.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -43,7 +43,11 @@ pub(super) async fn fetch_renewals(
     Ok(Vec::new())
 }
 
-async fn fetch_answer(network: &Network, agent: Endpoint, query: &[u8]) -> std::io::Result<Bytes> {
+pub(super) async fn fetch_answer(
+    network: &Network,
+    agent: Endpoint,
+    query: &[u8],
+) -> std::io::Result<Bytes> {
     let mut connection = network.connect(agent, Service::Revocations).await?;
     connection.sender.send(query).await?;
     // The revocations come first.

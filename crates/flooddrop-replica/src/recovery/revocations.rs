@@ -18,8 +18,10 @@ use flooddrop_log::{
 };
 use flooddrop_net::{Network, Service};
 use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::lost_hosts::list_candidates;
 use super::renewals::receive_frame;
 use crate::inventory::build_genesis;
 use crate::service::ServiceHandle;
@@ -32,7 +34,7 @@ const MAX_REPORTED_EPOCH: u64 = 1 << 43;
 /// Nor the revisions that JSON represents exactly.
 const MAX_REPORTED_REVISION: Revision = Revision(1 << 48);
 /// One compromised agent must not be able to revoke others.
-const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
+pub(super) const MIN_INDEPENDENT_CONFIRMATIONS: usize = 2;
 const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATED_QUERY_DELAY: Duration = Duration::from_millis(800);
 
@@ -90,10 +92,36 @@ pub(super) fn list_newer_agents(
 ) -> Vec<Endpoint> {
     let mut newer: Vec<_> = iter_token_voters(answers, base).collect();
     newer.retain(|_| !base.cursor().is_empty());
+    sort_newest_first(newer, agents)
+}
+
+fn sort_newest_first(
+    mut newer: Vec<&AgentRevocations>,
+    agents: &BTreeSet<Endpoint>,
+) -> Vec<Endpoint> {
     newer.sort_by_key(|answer| (answer.cursor.epoch, answer.cursor.revision));
     let find_endpoint = |server| agents.iter().find(|it| it.identity.server == server);
     let endpoints = newer.iter().rev().filter_map(|it| find_endpoint(it.agent));
     endpoints.copied().collect()
+}
+
+/// Like [`list_newer_agents`], but only agents that can have a directory, and for an empty `base` too.
+pub(super) fn list_level_4_agents(
+    answers: &[AgentRevocations],
+    agents: &BTreeSet<Endpoint>,
+    base: &LogState,
+) -> Vec<Endpoint> {
+    let voters = iter_token_voters(answers, base);
+    sort_newest_first(
+        voters.filter(|answer| !answer.is_outdated).collect(),
+        agents,
+    )
+}
+
+/// Returns the servers that any agent lists as revoked.
+pub(super) fn list_reported_revocations(answers: &[AgentRevocations]) -> BTreeSet<ServerId> {
+    let listed = answers.iter().flat_map(|answer| &answer.revoked_servers);
+    listed.copied().collect()
 }
 
 /// Returns the latest epoch that an agent has seen.
@@ -173,8 +201,7 @@ fn select_revocations(
     base: &LogState,
     min_confirmations: usize,
 ) -> MissingRevocations {
-    let listed = answers.iter().flat_map(|answer| &answer.revoked_servers);
-    let servers = &listed.copied().collect::<BTreeSet<_>>() - base.revoked_servers();
+    let servers = &list_reported_revocations(answers) - base.revoked_servers();
     let server_votes = servers.into_iter().map(|server| {
         let voters = answers.iter().filter(|answer| answer.agent != server);
         let result = count_votes(voters, base, min_confirmations, |answer| {
@@ -226,7 +253,11 @@ fn select_lost_tokens(answers: &[AgentRevocations], base: &LogState) -> Option<V
     (!voters.is_empty()).then(|| report_counts.into_keys().collect())
 }
 
-fn build_submission(config: &ReplicaConfig, state: &LogState, operation: &Operation) -> Submission {
+pub(super) fn build_submission(
+    config: &ReplicaConfig,
+    state: &LogState,
+    operation: &Operation,
+) -> Submission {
     let author = Author {
         server: config.node.identity.server,
         reason: Some("revoked before the log was restored".into()),
@@ -324,7 +355,10 @@ pub(crate) async fn monitor_diverged_agents(
         if !is_needed.await? {
             continue;
         }
-        if agents.is_empty() {
+        let state = service.run_job(|server, _| server.state().clone_without_rules());
+        if let Some(roster) = state.await?.copy_roster() {
+            agents = spawn_blocking(move || BTreeSet::from_iter(list_candidates(&roster))).await?;
+        } else if agents.is_empty() {
             match list_queried_agents(config) {
                 Ok(listed) => agents = listed,
                 Err(error) => tracing::warn!(%error, "cannot ask agents for their revocations"),

@@ -91,14 +91,18 @@ fn a_trace_log_omits_the_url_of_the_webhook() {
 #[test]
 fn an_update_keeps_a_site_whose_name_is_the_number_of_another() {
     let fleet = Fleet::start();
+    // The replica's file is a link to this one.
     let directory_file = load_config(&fleet).directory_file;
-    let text = fs::read_to_string(&directory_file).unwrap();
-    fs::write(
-        directory_file,
-        text.replace("\"site0\"", "\"1\"")
-            .replace("\"site1\"", "\"2\""),
-    )
-    .unwrap();
+    let mut directory = flooddrop_config::FleetDirectory::load(&directory_file).unwrap();
+    directory.version += 1;
+    for (site, name) in directory.sites.iter_mut().zip(["1", "2"]) {
+        site.name = name.to_owned();
+    }
+    fs::write(directory_file, json!(directory).to_string()).unwrap();
+    wait_until("the log has the new names", || {
+        let output = fleet.run_command("status --site 2 --server site0-server0");
+        output.status.success()
+    });
     for arguments in [
         "add 192.0.2.1 --site 2 --mode observe",
         "update g1 --mode enforce",

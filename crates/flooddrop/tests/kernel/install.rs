@@ -49,3 +49,27 @@ fn install_refuses_another_number_for_the_same_site() {
                     sed -i 's/^site_name = .*/site_name = "other"/' agent.toml; run_install"#;
     assert_eq!(list_exit_codes(script), ["0", "2", "0"]);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn install_lets_the_agent_replace_only_its_keys_and_keeps_those_of_an_enrolled_one() {
+    let script = r#"run_install; installed=/etc/flooddrop/agent
+        as_agent() { setpriv --reuid 9 --regid 9 --clear-groups sh -c "$1" && echo 0 || echo 1; }
+        as_agent "touch $installed/agent.toml"; as_agent "touch $installed/other"
+        as_agent "cd $installed/keys && echo renewed >new && mv new credentials.toml"
+        sed -i 's/^is_enrolled=.*/is_enrolled=true/' install
+        run_install; cat $installed/credentials.toml
+        sed -i 's/^server = .*/server = 4321/' agent.toml
+        run_install; head -n 1 $installed/credentials.toml"#;
+    let expected = [
+        "0",
+        "1",
+        "1",
+        "0",
+        "0",
+        "renewed",
+        "0",
+        "format_version = 1",
+    ];
+    assert_eq!(list_exit_codes(script), expected);
+}
