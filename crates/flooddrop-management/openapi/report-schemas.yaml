@@ -49,7 +49,7 @@ Report:
         would_drop_packets: { type: array, items: { $ref: "#/components/schemas/Count" } }
     top_sources:
       type: array
-      description: The 20 heaviest sources of the sampled packets to the victims. The totals are lower bounds
+      description: The 10 heaviest sources of the sampled packets to the victims. The totals are lower bounds
       items:
         type: object
         required: [src_addr, dropped_packets, passed_packets]
@@ -59,7 +59,7 @@ Report:
           passed_packets: { $ref: "#/components/schemas/Count" }
     top_passed:
       type: array
-      description: The 20 heaviest ports among those packets that passed, legitimate ones included. A packet counts for each of its ports
+      description: The 10 heaviest ports among those packets that passed, legitimate ones included. A packet counts for each of its ports
       items:
         type: object
         required: [match, passed_packets]
@@ -88,3 +88,23 @@ Report:
     incomplete_sites: { $ref: "#/components/schemas/Top/properties/incomplete_sites" }
     missing_servers: { $ref: "#/components/schemas/Top/properties/missing_servers" }
     warnings: { $ref: "#/components/schemas/Top/properties/warnings" }
+PastExplainRequest:
+  type: object
+  additionalProperties: false
+  required: [packet]
+  properties:
+    packet: { $ref: "#/components/schemas/Match" }
+    at_unix_ms: { $ref: "#/components/schemas/Count", description: "With this or site, the answer comes from the history. The default is now" }
+    site: { type: string, description: The default is this server's }
+PastExplanation:
+  type: object
+  required: [verdict, reason, packet, rule, other_rules, at_unix_ms, site_name, warnings]
+  properties:
+    verdict: { $ref: "#/components/schemas/Verdict" }
+    reason: { $ref: "#/components/schemas/Explanation/properties/reason" }
+    packet: { $ref: "#/components/schemas/Match" }
+    rule: { $ref: "#/components/schemas/Explanation/properties/rule" }
+    other_rules: { type: array, items: { $ref: "#/components/schemas/Rule" }, description: Up to about 1000 other rules of that time for the packet's addresses }
+    at_unix_ms: { $ref: "#/components/schemas/Count" }
+    site_name: { type: string }
+    warnings: { type: array, items: { type: string }, description: Empty if the history of that time is complete }

@@ -10,6 +10,7 @@ use flooddrop_runtime::{AgentContext, ControlStopped};
 use serde::{Deserialize, Serialize};
 
 use crate::confinement::Confinement;
+use crate::history::PastPacket;
 use crate::status::get_enforced_revision;
 
 /// A search takes at most this many rules from the control thread at a time.
@@ -52,6 +53,8 @@ pub(crate) enum Term {
     Global,
     /// A peer of release 0.3.0 refuses this term.
     Confinement(Confinement),
+    /// The rule has the packet's addresses. No query has this term.
+    Packet(PastPacket),
 }
 
 impl Term {
@@ -104,6 +107,7 @@ impl Term {
             Self::Origin(origin) => *origin == rule.decode_origin(),
             Self::Feed(name) => rule.decode().feed.as_deref() == Some(name),
             Self::CreatedBefore { unix_ms } => rule.decode().created_at_unix_ms < *unix_ms,
+            Self::Packet(packet) => packet.has_addresses_of(rule),
             Self::Global => !rule.decode_id().is_local(),
             Self::Confinement(confinement) => confinement.includes_rule(rule),
         }

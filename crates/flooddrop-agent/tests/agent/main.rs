@@ -16,6 +16,7 @@ mod large_batches;
 mod other_sites;
 mod overload;
 mod partial_state;
+mod past_verdicts;
 mod records;
 mod reports;
 mod requests;

@@ -6,9 +6,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Session;
-use super::rule_list::{format_rule_details, format_rule_table};
-use crate::arguments::parse_match_terms;
-use crate::format::{format_fields, format_suppression, format_text, get_items};
+use super::rule_list::{format_rule_details, format_rule_properties, format_rule_table};
+use crate::arguments::{parse_match_terms, parse_time};
+use crate::format::{
+    format_fields, format_rule_line, format_suppression, format_text, format_time, get_items,
+    join_items,
+};
 use crate::query::QueryParameters;
 use crate::rule_file::{ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification};
 
@@ -24,17 +27,32 @@ pub(super) struct ExplainCommand {
     /// name, and `payload=OFFSET:HEX` sets some of its bytes
     #[arg(required = true, value_name = "FIELD=VALUE")]
     terms: Vec<String>,
+    /// Use the rules of this age (2h) or UTC time (2027-01-08T14:30), from the history
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<u128>,
+    /// Use the rules of this site, from its history
+    #[arg(long, value_name = "SITE")]
+    site: Option<String>,
 }
 
 impl ExplainCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
         let packet = parse_match_terms(&self.terms)?;
-        let mut reply = session.client.post_query(
-            "/v1/explain",
-            &QueryParameters::default(),
-            &json!({"packet": packet}),
-        )?;
-        reply["candidate_rules"] = find_candidate_rules(session, &packet, &reply["rule"])?.into();
+        let mut body = json!({"packet": packet});
+        if self.at.is_some() || self.site.is_some() {
+            (body["at_unix_ms"], body["site"]) = (json!(self.at), json!(self.site));
+        }
+        let mut reply =
+            (session.client).post_query("/v1/explain", &QueryParameters::default(), &body)?;
+        reply["candidate_rules"] = match reply["other_rules"].as_array() {
+            Some(rules) => {
+                let is_candidate =
+                    |rule: &&Value| may_take_precedence(rule, &packet, &reply["rule"]);
+                let candidates = rules.iter().filter(is_candidate).take(MAX_CANDIDATE_RULES);
+                candidates.cloned().collect()
+            }
+            None => find_candidate_rules(session, &packet, &reply["rule"])?.into(),
+        };
         let is_decided = get_items(&reply["candidate_rules"]).is_empty()
             && !parse_match(&reply["rule"]).is_some_and(|matcher| {
                 depends_on_omitted_field(&reply["rule"]["action"], &matcher, &packet)
@@ -72,6 +90,15 @@ fn format_explanation(session: &Session, reply: &Value) -> String {
         format_text(&reply["verdict"]),
         format_fields(&reply["packet"])
     )];
+    let is_past = !reply["at_unix_ms"].is_null();
+    sections.extend(is_past.then(|| {
+        let (site, time) = (
+            format_text(&reply["site_name"]),
+            format_time(&reply["at_unix_ms"]),
+        );
+        let warnings = join_items(&reply["warnings"], "", |it| format!(" {}", format_text(it)));
+        format!("These were the rules of {site} at {time}.{warnings}")
+    }));
     let spares_flow = rule["origin"] == "operator"
         && reply["packet"]["protocol"] == "udp"
         && reply["packet"]["connection"] != "closed"
@@ -83,11 +110,22 @@ fn format_explanation(session: &Session, reply: &Value) -> String {
             .iter()
             .map(format_suppression),
     );
-    sections.extend((!rule.is_null()).then(|| format_rule_details(session, rule)));
+    // The history has no counters, and not the renewals of an expiry.
+    sections.extend((!rule.is_null()).then(|| {
+        if is_past {
+            format_rule_properties(session, rule, [])
+        } else {
+            format_rule_details(session, rule)
+        }
+    }));
     if let rules @ [_, ..] = get_items(&reply["candidate_rules"]) {
         sections.push(format!(
             "With other values in the omitted fields, rules such as these decide:\n{}",
-            format_rule_table(rules)
+            if is_past {
+                join_items(&reply["candidate_rules"], "\n", format_rule_line)
+            } else {
+                format_rule_table(rules)
+            }
         ));
     }
     sections.join("\n\n")
@@ -121,17 +159,33 @@ fn depends_on_omitted_field(action: &Value, matcher: &Match, packet: &Match) -> 
         })
 }
 
-/// Returns the rules that agree with the given fields of `packet`, and would take precedence over
+fn get_precedence(rule: &Value) -> Option<usize> {
+    let index = ACTIONS.iter().position(|action| rule["action"] == *action);
+    index.filter(|_| rule["mode"] != "observe")
+}
+
+/// Returns the actions that would change the verdict of `deciding_rule`.
+fn list_preceding_actions(deciding_rule: &Value) -> &'static [&'static str] {
+    // An allowlist entry changes nothing for a packet that passes anyway.
+    get_precedence(deciding_rule).map_or(&ACTIONS[..3], |index| &ACTIONS[index + 1..])
+}
+
+/// Returns whether `rule` agrees with the given fields of `packet`, and would take precedence over
 /// `deciding_rule`.
+fn may_take_precedence(rule: &Value, packet: &Match, deciding_rule: &Value) -> bool {
+    let actions = list_preceding_actions(deciding_rule);
+    get_precedence(rule).is_some_and(|index| actions.contains(&ACTIONS[index]))
+        && parse_match(rule).is_some_and(|matcher| {
+            matcher.overlaps(packet) && depends_on_omitted_field(&rule["action"], &matcher, packet)
+        })
+}
+
+/// Returns the live rules for which [`may_take_precedence`] holds.
 fn find_candidate_rules(
     session: &Session,
     packet: &Match,
     deciding_rule: &Value,
 ) -> Result<Vec<Value>> {
-    let get_precedence = |rule: &Value| {
-        let index = ACTIONS.iter().position(|action| rule["action"] == *action);
-        index.filter(|_| rule["mode"] != "observe")
-    };
     let mut candidates: Vec<Value> = Vec::new();
     let query = QueryParameters::default().with("group", true);
     let select_address = |address| query.clone().with("address", address);
@@ -149,16 +203,8 @@ fn find_candidate_rules(
         [None, Some(given)] => vec![select_address(given), select_field("dst_addr", given)],
         [None, None] => vec![query.clone()],
     };
-    let is_candidate = |rule: &&Value| {
-        get_precedence(rule).is_some()
-            && parse_match(rule).is_some_and(|matcher| {
-                matcher.overlaps(packet)
-                    && depends_on_omitted_field(&rule["action"], &matcher, packet)
-            })
-    };
-    // An allowlist entry changes nothing for a packet that passes anyway.
-    let actions =
-        get_precedence(deciding_rule).map_or(&ACTIONS[..3], |index| &ACTIONS[index + 1..]);
+    let is_candidate = |rule: &&Value| may_take_precedence(rule, packet, deciding_rule);
+    let actions = list_preceding_actions(deciding_rule);
     for (query, action) in queries
         .iter()
         .flat_map(|query| std::iter::repeat(query).zip(actions.iter().rev()))

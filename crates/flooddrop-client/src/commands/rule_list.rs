@@ -243,7 +243,11 @@ fn describe_ended_rule(session: &Session, id: RuleId) -> Option<String> {
         "Its last entry in this server's history: {} at {}\n{}",
         format_text(&entry["type"]),
         format_time(&entry["time_unix_ms"]),
-        format_rule_properties(session, &entry["rule"], [])
+        format_rule_properties(
+            session,
+            &entry["rule"],
+            [("All sites", suggest_report(&entry["rule"]))]
+        )
     ))
 }
 
@@ -315,13 +319,24 @@ pub(super) fn format_rule_details(session: &Session, rule: &Value) -> String {
         rule,
         [
             ("Matched", matched),
+            ("All sites", suggest_report(rule)),
             ("Expires", format_expiry(&rule["expires_at_unix_ms"])),
         ],
     )
 }
 
+/// Returns the command that sums the packets of `rule`, unless it is an allowlist entry.
+fn suggest_report(rule: &Value) -> String {
+    let command = format!("flooddrop report --rule {}", format_text(&rule["id"]));
+    if rule["action"] == "allow" {
+        String::new()
+    } else {
+        command
+    }
+}
+
 /// `live_properties` are those that a rule in the history lacks.
-fn format_rule_properties(
+pub(super) fn format_rule_properties(
     session: &Session,
     rule: &Value,
     live_properties: impl IntoIterator<Item = (&'static str, String)>,

@@ -20,7 +20,7 @@ const [DAY_MS, MINUTE_MS, SECOND_MS] = [86_400_000, 60_000, 1000];
  * Returns the first and the last millisecond of the day, minute or second in a parameter.
  * @param {string} name
  */
-function parseInterval(name) {
+export function parseInterval(name) {
   const text = getParameter(name).trim();
   if (!text) return null;
   const [, date, minute, second] = TIME_PATTERN.exec(text) ?? [];

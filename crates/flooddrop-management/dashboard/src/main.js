@@ -5,6 +5,7 @@
 import { abortReads, ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
 import { loadAttack } from "./attacks.js";
 import { getElement, getTypedElement, updateChildren } from "./dom.js";
+import { explainPacket } from "./explain.js";
 import { formatDuration } from "./format.js";
 import { searchAttacks, searchHistory } from "./history-view.js";
 import { refreshOverview } from "./overview.js";
@@ -42,6 +43,7 @@ const VIEWS = {
       intervalMs: FLEET_SEARCH_INTERVAL_MS,
     },
   ],
+  explain: [{ id: "explain-list", loadContent: explainPacket, intervalMs: REPORT_INTERVAL_MS }],
   suppressions: [
     { id: "suppression-list", loadContent: loadSuppressions, intervalMs: REFRESH_INTERVAL_MS },
   ],
@@ -52,9 +54,13 @@ const VIEWS = {
 };
 
 const dialog = getTypedElement("details", HTMLDialogElement);
-const searchForms = ["top-search", "report-search", "rule-search", "history-search"].map((id) =>
-  getTypedElement(id, HTMLFormElement),
-);
+const searchForms = [
+  "top-search",
+  "report-search",
+  "explain-search",
+  "rule-search",
+  "history-search",
+].map((id) => getTypedElement(id, HTMLFormElement));
 let routeController = new AbortController();
 /** When the agent last answered, and when the overview was last drawn. */
 const refreshTimes = { status: performance.now(), overview: performance.now() };

@@ -25,8 +25,8 @@ function listTerms() {
   return getParameter("match").match(/\S+/g) ?? [];
 }
 
-/** Returns the packets and the servers that the form selects. */
-function buildScope() {
+/** Returns the fields of the parameter `match`. */
+export function parseMatch() {
   /** @type {Map<string, string>} */
   const match = new Map();
   for (const term of listTerms()) {
@@ -35,9 +35,14 @@ function buildScope() {
     if (match.has(field)) throw new ApiError(400, `The match has ${field} twice.`);
     match.set(field, value);
   }
+  return Object.fromEntries(match);
+}
+
+/** Returns the packets and the servers that the form selects. */
+function buildScope() {
   const site = getParameter("site_name").trim() || null;
   const isFleet = site === null && getParameter("scope") !== "server";
-  return { match: Object.fromEntries(match), site, all_sites: isFleet };
+  return { match: parseMatch(), site, all_sites: isFleet };
 }
 
 /**

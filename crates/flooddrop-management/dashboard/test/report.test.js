@@ -95,3 +95,22 @@ test("the report and its page name a site that does not answer", async (context)
   await page.getByRole("row", { name: /198\.18\.0\.1 site0,site1 unmitigated/ }).waitFor();
   await page.locator("svg polygon.would-drop").waitFor();
 });
+
+test("a past verdict names the ended rule, and markup in its reason stays text", async (context) => {
+  const terms = ["dst_addr=198.18.9.9", "src_addr=192.0.2.9"];
+  const { id } = JSON.parse(runCommand("rule", "add", ...terms, "--reason", MARKUP, "--json"));
+  // The form has whole seconds.
+  await sleep(1000);
+  const time = new Date().toISOString().slice(0, 19);
+  runCommand("rule", "withdraw", id);
+  assert.match(runCommand("explain", ...terms, "--at", time), new RegExp(`^drop: rule ${id} `));
+  const page = await openPage(context);
+  await page.goto(`${fleet.apiUrl}/#token=${fleet.readToken}`);
+  await page.getByRole("link", { name: "Explain" }).click();
+  await page.getByLabel("Packet", { exact: true }).fill(terms.join(" "));
+  await page.getByText("this packet passed, because no rule matched").waitFor();
+  await page.getByLabel("Time (UTC)").fill(time);
+  await page.getByText("in site0, this packet was dropped by a rule").waitFor();
+  await page.locator("#explain-list").getByRole("cell", { name: MARKUP }).waitFor();
+  assert.equal(await page.locator("#explain-view img").count(), 0);
+});

@@ -195,6 +195,7 @@ pub(super) async fn search_history(
         before_id,
         limit: page_length + 1,
         confinement: reader.confinement,
+        includes_modes: false,
     };
     let answer = if attack_id.is_some() && server.is_none() {
         search_attack_history(&api, site, search).await?

@@ -1,5 +1,7 @@
 //! What the filter does with given packets, and what a new rule would do with real ones.
 
+mod past_verdict;
+
 use std::sync::Arc;
 
 use axum::Json;
@@ -73,6 +75,8 @@ pub(super) async fn classify_packets(
 #[serde(deny_unknown_fields)]
 pub(super) struct ExplainBody {
     packet: DescribedPacket,
+    at_unix_ms: Option<u64>,
+    site: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -90,10 +94,22 @@ pub(super) async fn explain_packet(
     State(api): State<Arc<Api>>,
     Extension(reader): Extension<Reader>,
     _: NoParameters,
-    JsonBody(ExplainBody { packet }): JsonBody<ExplainBody>,
+    JsonBody(body): JsonBody<ExplainBody>,
+) -> ApiResult {
+    reader.check_headers(&[body.packet.header])?;
+    Ok(if body.at_unix_ms.is_some() || body.site.is_some() {
+        Json(past_verdict::explain_past_packet(&api, &reader, body).await?).into_response()
+    } else {
+        (explain_live_packet(&api, &reader, body.packet).await?).into_response()
+    })
+}
+
+async fn explain_live_packet(
+    api: &Api,
+    reader: &Reader,
+    packet: DescribedPacket,
 ) -> ApiResult<Json<Explanation>> {
     let header = packet.header;
-    reader.check_headers(&[header])?;
     let inspection = api.context.control.call_node(move |node, now| {
         node.list_suppressions(now)
             .filter(|entry| entry.matcher.matches(&header))
@@ -103,7 +119,7 @@ pub(super) async fn explain_packet(
     suppressions.retain(|entry| reader.confinement.includes_match(&entry.matcher));
     let mut ended_id = None;
     while let Some(found) = (api.context.filter).find_packet_rule(&header, packet.get_payload()) {
-        let rule = find_rule(&api, found.id).await?;
+        let rule = find_rule(api, found.id).await?;
         // A rule that ended between the two lookups has left the filter by now, so ask again.
         if rule.is_some() || ended_id.replace(found.id) == Some(found.id) {
             return Ok(Json(Explanation {

@@ -29,7 +29,7 @@ use crate::report::{Incident, TimeSeries, group_attacks};
 use crate::victims::get_severity;
 
 const DEFAULT_INCIDENT_COUNT: usize = 1000;
-const TOP_ROW_COUNT: usize = 20;
+const TOP_ROW_COUNT: usize = 10;
 /// The reports that an agent collects at a time, for tokens without prefixes and for those with them.
 const MAX_REPORT_COUNTS: [usize; 2] = [4, 2];
 /// A further report waits this long for one of those to end.

@@ -109,6 +109,15 @@ impl Responder {
                 }
                 encode_frame(&is_accepted)
             }
+            PeerQuery::PastRules(packet, may_ask_peers) => {
+                let terms = [Term::Packet(packet)];
+                let (_, live_rules) = search_rules(&self.context, None, &terms, usize::MAX).await?;
+                let mut answer = self.history.find_past_rules(packet, live_rules).await;
+                if may_ask_peers {
+                    answer = self.history.complete_past_rules(packet, answer).await;
+                }
+                encode_frame(&answer)
+            }
             PeerQuery::Retired | PeerQuery::Inspect(_) => encode_frame(&None::<()>),
             PeerQuery::SyncAttacks(request) => encode_frame(
                 &(peer.site == identity.site)

@@ -16,13 +16,13 @@ const ARCHIVER_HASH_KEY: u64 = u64::from_be_bytes(*b"archiver");
 const MAX_ARCHIVER_COUNT: usize = 8;
 /// The next few in rank have stood in for archivers that were down.
 const MAX_ASKED_COUNT: usize = 12;
-const CONCURRENT_SEARCH_COUNT: usize = 3;
+pub(super) const CONCURRENT_SEARCH_COUNT: usize = 3;
 /// An archiver that crashed may lack a few changes without knowing it, so all are compared. After
 /// this many answers without omissions, the remaining ones get only [`LATE_ANSWER_TIMEOUT`].
 const MIN_COMPARED_ANSWER_COUNT: usize = 2;
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Below the 8 s for which another site waits for this server.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn rank_members(members: &[Endpoint]) -> Vec<Endpoint> {
     let mut ranking = members.to_vec();
@@ -72,6 +72,14 @@ impl HistoryService {
             || is_archiver(&self.members.borrow(), server)
     }
 
+    /// Returns the other servers that are most likely to have every change.
+    pub(super) fn rank_peers(&self) -> Vec<Endpoint> {
+        let mut peers = rank_members(&self.members.borrow());
+        peers.retain(|peer| peer.identity != self.context.config.node.identity);
+        peers.truncate(MAX_ASKED_COUNT);
+        peers
+    }
+
     /// Returns the most complete of this server's `answer` to `search` and those of the archivers,
     /// with `has_omissions` set.
     pub(crate) async fn complete_answer(
@@ -92,10 +100,7 @@ impl HistoryService {
             before_id: Some(u64::MAX),
             ..search
         });
-        let mut peers = rank_members(&self.members.borrow());
-        let archiver_count = count_archivers(&peers);
-        peers.retain(|peer| peer.identity.server != answer.server);
-        peers.truncate(MAX_ASKED_COUNT);
+        let (peers, archiver_count) = (self.rank_peers(), count_archivers(&self.members.borrow()));
         let fetch_answer = |peer| async move {
             let mut client = QueryClient::new(self.context.network.clone(), vec![peer]);
             (client.fetch_answer::<HistoryAnswer>(query, SEARCH_TIMEOUT)).await

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use flooddrop_core::{Author, Origin, PacketHeader, Policy, Revision};
+use flooddrop_core::{Author, Mode, Origin, PacketHeader, Policy, Prefix, Revision};
 use flooddrop_detect::AttackEventKind;
 use flooddrop_log::EncodedRule;
 use flooddrop_node::{EventKind, PolicyChange};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::note::Note;
+use super::note::{Note, SNAPSHOT_TYPE};
 use super::policy_summary::PolicySummary;
 use crate::attack_record::{AttackRecord, get_event_name};
 use crate::events::{CompressedChanges, Event};
@@ -62,6 +62,8 @@ pub(crate) enum Subject {
     RuleBlock(CompressedChanges),
     /// Only in files. The history has every attack of the site since this entry's time.
     CompletenessMarker,
+    /// Only in files. The default mode and those of prefixes, after the policy and the overrides.
+    Modes(Mode, Vec<(Prefix, Mode)>),
 }
 
 impl Subject {
@@ -78,10 +80,23 @@ impl Subject {
                     "loaded all rules ({}) at once; changes that this server missed are not recorded",
                     rules.len()
                 );
-                Some(Self::Note(Box::new(Note::new("snapshot", message))))
+                Some(Self::Note(Box::new(Note::new(SNAPSHOT_TYPE, message))))
             }
             kind => RuleChange::from_event_kind(kind).map(Self::Rule),
         }
+    }
+
+    /// Returns the entry of the modes that `event` sets, if it sets any.
+    pub(super) fn from_modes(event: &Event) -> Option<Self> {
+        let modes = match &event.kind {
+            EventKind::Snapshot { modes, .. } => modes,
+            EventKind::Policy(change) => match &**change {
+                PolicyChange::Replaced { modes, .. } | PolicyChange::Modes(modes) => modes,
+                _ => return None,
+            },
+            _ => return None,
+        };
+        Some(Self::Modes(modes.default, modes.prefixes.clone()))
     }
 
     pub(super) fn get_category(&self) -> Category {
@@ -94,7 +109,9 @@ impl Subject {
                 Category::Automatic
             }
             Self::Rule(_) | Self::RuleBlock(_) => Category::Operator,
-            Self::Policy(..) | Self::PolicySummary(..) | Self::Note(_) => Category::Policy,
+            Self::Policy(..) | Self::PolicySummary(..) | Self::Note(_) | Self::Modes(..) => {
+                Category::Policy
+            }
             Self::Evidence(..) => Category::Evidence,
         }
     }
@@ -189,7 +206,7 @@ impl Serialize for EntryView {
                 map.serialize_entry("message", &summary.list_changes)?;
                 map.serialize_entry("list_digests", &list_digests)?;
             }
-            Subject::RuleBlock(_) | Subject::CompletenessMarker => {}
+            Subject::RuleBlock(_) | Subject::CompletenessMarker | Subject::Modes(..) => {}
             Subject::Note(note) => {
                 map.serialize_entry("type", &note.entry_type)?;
                 map.serialize_entry("message", &note.message)?;

@@ -4,6 +4,7 @@ mod archivers;
 mod entry;
 mod note;
 mod omissions;
+mod past_rules;
 mod policy_summary;
 mod rule_versions;
 mod search;
@@ -25,9 +26,10 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::entry::{Category, EntryView, StoredEntry, Subject};
 pub(crate) use self::note::Note;
+pub(crate) use self::past_rules::{HistoryGap, PastPacket, PastRules};
 pub(crate) use self::search::HistorySearch;
 pub(crate) use self::segments::{Segment, SegmentLog};
-use self::store::HistoryStore;
+pub(crate) use self::store::HistoryStore;
 use crate::blocking::run_blocking;
 use crate::events::EventBuffer;
 
@@ -257,7 +259,7 @@ impl HistoryService {
     fn mark_lost_entries(&self, store: &mut HistoryStore) {
         if let count @ 1.. = self.unmarked_loss_count.load(Ordering::Relaxed) {
             let note = Note::new(
-                "snapshot",
+                note::SNAPSHOT_TYPE,
                 format!("up to {count} entries could not be written, and are lost"),
             );
             let result = store.append_subject(read_system_unix_ms(), Subject::Note(Box::new(note)));

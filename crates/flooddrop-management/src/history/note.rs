@@ -5,6 +5,11 @@ use flooddrop_log::Setting;
 use flooddrop_node::PolicyChange;
 use serde::{Deserialize, Serialize};
 
+/// The type of an entry before which changes may be missing.
+pub(super) const SNAPSHOT_TYPE: &str = "snapshot";
+/// The end of the message that a rule is enforced, and that it is not.
+const RULE_MODE_NAMES: [&str; 2] = ["enforced", "only observed"];
+
 /// A change of something other than a rule or the policy, such as an override.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Note {
@@ -37,6 +42,12 @@ impl Note {
         self
     }
 
+    /// If the entry changes a rule's mode, returns the rule and whether it now only observes.
+    pub(super) fn parse_rule_mode(&self) -> Option<(RuleId, bool)> {
+        let id = self.rule_id.filter(|_| self.entry_type == "mode")?;
+        Some((id, self.message.ends_with(RULE_MODE_NAMES[1])))
+    }
+
     /// Returns `None` for a new policy, which has an entry type of its own.
     pub(super) fn from_policy_change(change: &PolicyChange) -> Option<Self> {
         Some(match change {
@@ -47,11 +58,7 @@ impl Note {
             }
             PolicyChange::RuleMode(entry) => {
                 let (id, matcher) = (entry.rule.decode_id(), entry.rule.decode_match().1);
-                let state = if entry.is_observed {
-                    "only observed"
-                } else {
-                    "enforced"
-                };
+                let state = RULE_MODE_NAMES[usize::from(entry.is_observed)];
                 Self::new("mode", format!("rule {id} is now {state}")).with_rule(id, Some(matcher))
             }
             PolicyChange::Release(rule, reason) => {

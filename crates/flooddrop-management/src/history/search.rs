@@ -23,6 +23,9 @@ pub(crate) struct HistorySearch {
     /// Travels beside the search, in [`crate::query::PeerQuery::ConfinedHistory`].
     #[serde(skip)]
     pub(crate) confinement: Confinement,
+    /// Set only by a search of this server's own files.
+    #[serde(skip)]
+    pub(crate) includes_modes: bool,
 }
 
 impl HistorySearch {
@@ -31,6 +34,7 @@ impl HistorySearch {
     pub(super) fn matches_entry(&self, entry: &StoredEntry) -> bool {
         let subject = &entry.subject;
         *subject != Subject::CompletenessMarker
+            && (self.includes_modes || !matches!(subject, Subject::Modes(..)))
             && self.before_id.is_none_or(|id| entry.id < id)
             && self
                 .since_unix_ms

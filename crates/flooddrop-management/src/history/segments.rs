@@ -133,6 +133,19 @@ impl SegmentLog {
         std::mem::take(&mut self.unsynced_paths)
     }
 
+    fn sum_bytes(&self) -> u64 {
+        let sizes = self
+            .segments
+            .iter()
+            .map(|it| it.byte_count.max(BLOCK_BYTES));
+        sizes.sum()
+    }
+
+    /// Returns whether segments may have been removed, which leaves the log within two of its limit.
+    pub(super) fn is_full(&self) -> bool {
+        self.sum_bytes() + 2 * self.get_segment_limit() >= self.limit_bytes
+    }
+
     fn get_segment_limit(&self) -> u64 {
         MAX_SEGMENT_BYTES.min(self.limit_bytes / MIN_SEGMENT_COUNT)
     }
@@ -145,11 +158,7 @@ impl SegmentLog {
             self.unsynced_paths.remove(&empty.path);
             fs::remove_file(empty.path)?;
         }
-        let mut total_bytes: u64 = self
-            .segments
-            .iter()
-            .map(|segment| segment.byte_count.max(BLOCK_BYTES))
-            .sum();
+        let mut total_bytes = self.sum_bytes();
         while total_bytes + self.get_segment_limit() > self.limit_bytes
             && let Some(oldest) = self.segments.pop_front()
         {

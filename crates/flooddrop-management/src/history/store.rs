@@ -22,7 +22,7 @@ use crate::events::{BlockPart, EventBlock};
 /// A new log commits its epoch, and then its policy.
 const INITIAL_POLICY_REVISION: Revision = Revision(2);
 
-pub(super) struct HistoryStore {
+pub(crate) struct HistoryStore {
     logs: [SegmentLog; Category::ALL.len()],
     last_id: u64,
     pub(super) omissions: Omissions,
@@ -30,10 +30,12 @@ pub(super) struct HistoryStore {
     pub(super) is_archiver: bool,
     /// `None` if this server may have missed a change of the policy.
     previous_policy: Option<Arc<Policy>>,
+    /// The latest [`Subject::Modes`] that this process has written.
+    previous_modes: Option<Subject>,
 }
 
 impl HistoryStore {
-    pub(super) fn open_directory(directory: &Path, limit_bytes: u64) -> Self {
+    pub(crate) fn open_directory(directory: &Path, limit_bytes: u64) -> Self {
         let logs = Category::ALL.map(|category| {
             SegmentLog::open_directory(
                 &directory.join(category.name()),
@@ -46,11 +48,12 @@ impl HistoryStore {
             omissions: Omissions::open_directory(directory),
             is_archiver: true,
             previous_policy: None,
+            previous_modes: None,
         }
     }
 
     /// Buffers an entry that has no event. Follow it with [`Self::flush_files`].
-    pub(super) fn append_subject(&mut self, time_unix_ms: u64, subject: Subject) -> io::Result<()> {
+    pub(crate) fn append_subject(&mut self, time_unix_ms: u64, subject: Subject) -> io::Result<()> {
         self.last_id += 1;
         let entry = StoredEntry {
             id: self.last_id,
@@ -101,6 +104,13 @@ impl HistoryStore {
                 self.omissions.omit_block(category, times, entry, count)?;
             }
         }
+        for event in &block.other_events {
+            let modes = Subject::from_modes(event);
+            if let Some(modes) = modes.filter(|it| Some(it) != self.previous_modes.as_ref()) {
+                self.append_subject(event.time_unix_ms, modes.clone())?;
+                self.previous_modes = Some(modes);
+            }
+        }
         Ok(())
     }
 
@@ -127,7 +137,7 @@ impl HistoryStore {
     }
 
     pub(super) fn forget_policy(&mut self) {
-        self.previous_policy = None;
+        (self.previous_policy, self.previous_modes) = (None, None);
     }
 
     /// Buffers the policy of a snapshot, which `revision` wrote, unless it is the latest one here.
@@ -182,8 +192,13 @@ impl HistoryStore {
             .find_map(|segment| segment.read_entries().map(|entry| entry.time_unix_ms).min())
     }
 
+    /// Returns whether the size limit may have removed entries of `category`.
+    pub(super) fn is_full(&self, category: Category) -> bool {
+        self.logs[category as usize].is_full()
+    }
+
     /// Flushes every category, even if one fails.
-    pub(super) fn flush_files(&mut self) -> io::Result<()> {
+    pub(crate) fn flush_files(&mut self) -> io::Result<()> {
         let results = self.logs.each_mut().map(SegmentLog::flush_file);
         results.into_iter().collect()
     }

@@ -15,7 +15,7 @@ use super::attack_sync::{SyncRequest, list_totals, set_totals};
 use super::inspection::InspectionRequest;
 use crate::attack_record::{AttackRecord, AttackSearch};
 use crate::confinement::Confinement;
-use crate::history::{HistorySearch, Note, StoredEntry};
+use crate::history::{HistorySearch, Note, PastPacket, StoredEntry};
 use crate::rule_search::Term;
 use crate::status::{Alert, Status};
 use crate::victims::VictimTotals;
@@ -60,6 +60,8 @@ pub(crate) enum PeerQuery {
     Upstream,
     /// Answered with a series of `Update`s, which ends the connection. A peer of release 0.3.0 refuses it.
     Inspect(Box<InspectionRequest>),
+    /// Answered with `PastRules`. With `true`, a server whose history has a gap asks its peers.
+    PastRules(PastPacket, bool),
 }
 
 impl PeerQuery {

@@ -26,7 +26,7 @@ pub(crate) enum EventType {
 pub(crate) struct RuleChange {
     pub(crate) event_type: EventType,
     pub(crate) rule: EncodedRule,
-    is_observed: bool,
+    pub(crate) is_observed: bool,
     merged_into: Option<RuleId>,
     refusal_message: Option<String>,
 }
