@@ -57,6 +57,8 @@ pub(crate) struct ListedRule {
     #[serde(rename = "match")]
     pub(crate) matcher: Match,
     pub(crate) pps: Option<u64>,
+    #[serde(default)]
+    per_source: bool,
     pub(crate) expires_at_unix_ms: Option<u64>,
     pub(crate) version: Option<u32>,
     ttl_s: Option<IgnoredAny>,
@@ -86,6 +88,8 @@ pub(crate) struct RuleSpecification {
         skip_serializing_if = "Option::is_none"
     )]
     pub(crate) pps: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) per_source: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) ttl_s: Option<Number>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -128,6 +132,7 @@ impl From<ListedRule> for RuleSpecification {
             action: Some(rule.action),
             matcher: rule.matcher,
             pps: rule.pps,
+            per_source: rule.per_source,
             ttl_s: remaining.map(|remaining| (remaining.as_secs() + 1).into()),
             mode: rule.rule_mode,
             sites: rule.sites,
@@ -170,7 +175,10 @@ impl RuleSpecification {
                 self.action.as_deref().unwrap_or_default(),
                 self.matcher
             )),
-            self.pps.map(|pps| format!("to {pps} pps per server")),
+            self.pps.map(|pps| {
+                let source = if self.per_source { "source and " } else { "" };
+                format!("to {pps} pps per {source}server")
+            }),
             (self.mode == Some(Mode::Observe)).then(|| "only counting".to_owned()),
             (!sites.is_empty()).then(|| format!("only at {}", sites.join(" and "))),
             Some(ttl.map_or("with no expiry".to_owned(), |ttl| {
@@ -220,7 +228,16 @@ struct RuleFile<'a> {
 
 /// Refuses a key beside `rules` that sets a property of the rules, or that holds further entries.
 fn check_other_keys(text: &str) -> Result<()> {
-    const PROPERTY_WORDS: [&str; 7] = ["action", "match", "pps", "ttl", "mode", "site", "feed"];
+    const PROPERTY_WORDS: [&str; 8] = [
+        "action",
+        "match",
+        "pps",
+        "per_source",
+        "ttl",
+        "mode",
+        "site",
+        "feed",
+    ];
     let values: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
     for (key, value) in &values {
         let (name, value) = (key.to_lowercase(), value.get());

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// What happens to matching packets. `Allow` takes precedence over `Drop`, `Drop` over
-/// `Challenge`, and `Challenge` over `RateLimit`; rules have no other order.
+/// `SourceRateLimit`, that over `Challenge`, and `Challenge` over `RateLimit`; rules have no other order.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -30,6 +30,12 @@ pub enum Action {
     /// Answer a SYN so that only a real client's next SYN is admitted. A data plane that cannot
     /// transmit passes the packet.
     Challenge,
+    /// Drop what exceeds a rate from one source address. The rule decides only those packets, so
+    /// the others meet the remaining rules and the detector.
+    SourceRateLimit {
+        /// The packets per second that each server passes from each source.
+        pps: u64,
+    },
 }
 
 impl Action {
@@ -38,9 +44,22 @@ impl Action {
         match self {
             Self::Allow => "allow",
             Self::Drop => "drop",
-            Self::RateLimit { .. } => "rate_limit",
+            Self::RateLimit { .. } | Self::SourceRateLimit { .. } => "rate_limit",
             Self::Challenge => "challenge",
         }
+    }
+
+    /// Returns the rate of either kind of limit.
+    pub const fn get_pps(self) -> Option<u64> {
+        match self {
+            Self::RateLimit { pps } | Self::SourceRateLimit { pps } => Some(pps),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this is a limit for each source.
+    pub const fn is_per_source(self) -> bool {
+        matches!(self, Self::SourceRateLimit { .. })
     }
 }
 

@@ -2,6 +2,8 @@
 
 use flooddrop_core::{DeferredConditions, PacketHeader, PacketView};
 
+use crate::rank::{ALLOW_RANK, Rank};
+
 /// Returns the available start of the transport payload of the packet at an index.
 pub(crate) type PayloadSource<'a> = &'a dyn Fn(usize) -> &'a [u8];
 
@@ -15,6 +17,8 @@ pub(crate) struct DeferredTester<'a, 'p> {
     get_payload: PayloadSource<'p>,
     /// The packet of each lane, unless that is the lane's own index.
     pub(crate) lane_indices: Option<&'a [u8]>,
+    /// No rule with deferred conditions and a lower rank matches.
+    pub(crate) min_rank: Rank,
     /// The packet that was tested last, with its index. The candidates of a packet are consecutive.
     current: Option<(usize, PacketView<'a>)>,
 }
@@ -25,19 +29,24 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
             first_index,
             get_payload,
             lane_indices: None,
+            min_rank: ALLOW_RANK,
             current: None,
         }
     }
 
-    /// Returns whether the packet in `lane`, which has `header`, meets `conditions`.
+    /// Returns whether the packet in `lane`, which has `header`, meets the `conditions` of a rule with `rank`.
     #[cold]
     #[inline(never)]
     pub(crate) fn test_conditions(
         &mut self,
         lane: usize,
         header: &'a PacketHeader,
+        rank: Rank,
         conditions: &DeferredConditions,
     ) -> bool {
+        if rank < self.min_rank || conditions.is_empty() {
+            return rank >= self.min_rank;
+        }
         let index = self.first_index + self.lane_indices.map_or(lane, |it| it[lane].into());
         self.current.take_if(|current| current.0 != index);
         let create_view = || (index, PacketView::new(header, (self.get_payload)(index)));

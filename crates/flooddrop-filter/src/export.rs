@@ -12,11 +12,12 @@ pub use crate::index::{
 };
 pub use crate::pattern::{Bounds, CLASS_PROTOCOLS, EXTENSION_CLASS, WORD_COUNT};
 pub use crate::rank::{
-    ACK_PASS_INTERVAL, ALLOW_RANK, CHALLENGE_RANK, DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK,
-    RATE_LIMIT_RANK, RESETTABLE_ACK, Rank, VACANT_RANK,
+    ACK_PASS_INTERVAL, ALLOW_RANK, CHALLENGE_RANK, DROP_RANK, OBSERVED_OFFSET, OBSERVED_RANK,
+    PARTIAL_DROP_RANK, RATE_LIMIT_RANK, RESETTABLE_ACK, Rank, SOURCE_LIMIT_RANK, VACANT_RANK,
 };
 pub use crate::rate_limit::{BURST_TICKS, TICKS_PER_NANOSECOND, TICKS_PER_SECOND};
 use crate::snapshot::Snapshot;
+pub use crate::source_limit::{SOURCE_BUCKET_COUNT, SOURCE_BURST_PACKETS, SOURCES_PER_BUCKET};
 pub use crate::store::Slot;
 use std::sync::Arc;
 
@@ -34,6 +35,13 @@ pub struct Row {
     pub bounds: Bounds,
     /// What a packet with such a header must also meet.
     pub deferred: Option<Arc<DeferredConditions>>,
+}
+
+impl Row {
+    /// Returns whether the rule is a limit per source, enforced or observed.
+    pub fn is_source_limit(&self) -> bool {
+        crate::rank::decode_action(self.rank).is_per_source()
+    }
 }
 
 /// The differences between two states of an [`IndexView`].
@@ -85,7 +93,7 @@ impl IndexView {
             rank: rule.rank,
             generation: rule.generation,
             bounds: rule.pattern.compute_bounds(),
-            deferred: rule.pattern.get_deferred().cloned(),
+            deferred: (rule.pattern.get_deferred().filter(|it| !it.is_empty())).cloned(),
         })
     }
 

@@ -34,6 +34,7 @@ mod simd;
 mod slot_array;
 mod slot_map;
 mod snapshot;
+mod source_limit;
 mod store;
 pub mod tap;
 mod tunnel_fragments;
@@ -55,7 +56,7 @@ use deferred::NO_PAYLOADS;
 use rate_limit::RateLimiters;
 pub use rule_state::RuleState;
 pub use simd::InstructionSet;
-use snapshot::Snapshot;
+use snapshot::{Snapshot, SourceLimits};
 use store::{CompiledRule, Slot};
 pub use worker::{Worker, WorkerConfig};
 pub use writer::Replacement;
@@ -66,7 +67,7 @@ use writer::Writer;
 pub struct RuleMatch {
     /// The rule. Among matching rules of equal precedence, it may be any.
     pub id: RuleId,
-    /// The rule's action, as enforced: a rate limit is at most 2 Gpps.
+    /// The rule's action, as enforced: a rate limit is at most 2 Gpps, or 100 Mpps per source.
     pub action: Action,
     /// Whether the rule or the destination is in observe mode.
     pub is_observed: bool,
@@ -199,7 +200,7 @@ impl Filter {
     ) -> Vec<Verdict> {
         let snapshot = self.0.published.load();
         let mut verdicts = Vec::with_capacity(headers.len());
-        snapshot.find_slots(headers, get_payload, |index, slot| {
+        snapshot.find_slots(headers, get_payload, SourceLimits::Decide, |index, slot| {
             let rule = slot.map(|slot| snapshot.describe_match(slot, &headers[index]));
             verdicts.push(rule.map_or(Verdict::Pass, RuleMatch::get_verdict));
         });
@@ -243,7 +244,8 @@ impl Filter {
         let mut counters = self.0.sample_counters.lock();
         let counters = counters.get_or_insert_with(|| self.0.counters.create_writer());
         let (snapshot, mut totals) = (self.0.published.load(), Totals::default());
-        snapshot.find_slots(headers, NO_PAYLOADS, |index, slot| {
+        // Samples do not show the rate of one source, so no limit per source decides them.
+        snapshot.find_slots(headers, NO_PAYLOADS, SourceLimits::Admit, |index, slot| {
             let (header, weight) = (&headers[index], weights[index]);
             let increment = Counter::from_packets(weight, 1, header.length.into());
             let rule = slot.map(|slot| {

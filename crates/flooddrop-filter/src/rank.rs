@@ -14,8 +14,10 @@ pub const DROP_RANK: Rank = 1;
 /// An automatic drop rule for packets without a connection. A flow that has moved from another
 /// server matches it too, so one ACK in [`ACK_PASS_INTERVAL`] passes, and the host resets that flow.
 pub const PARTIAL_DROP_RANK: Rank = 2;
-/// A rate limit of 0 packets per second. The rank of any other limit is higher by its rate.
-pub const RATE_LIMIT_RANK: Rank = 3;
+/// A limit of 0 packets per second for each source. The rank of any other limit is higher by its rate.
+pub const SOURCE_LIMIT_RANK: Rank = 3;
+/// The same for a limit on all matching packets together.
+pub const RATE_LIMIT_RANK: Rank = SOURCE_LIMIT_RANK + MAX_SOURCE_LIMIT_PPS + 1;
 /// A challenge. It ranks after the rate limits, which also apply to the packets that it passes.
 pub const CHALLENGE_RANK: Rank = OBSERVED_RANK - 2;
 /// An observed drop rule. The other observed actions follow, in the order of the enforced ones.
@@ -33,7 +35,15 @@ pub const RESETTABLE_ACK: TcpFlagsMatch = TcpFlagsMatch {
 
 /// A higher rate limit is enforced as this one, which no server reaches.
 const MAX_RATE_LIMIT_PPS: u32 = 2_000_000_000;
-const OBSERVED_OFFSET: Rank = OBSERVED_RANK - DROP_RANK;
+/// The same for one source.
+const MAX_SOURCE_LIMIT_PPS: u32 = 100_000_000;
+const _: () = assert!(RATE_LIMIT_RANK + MAX_RATE_LIMIT_PPS < CHALLENGE_RANK);
+/// The rank of an observed rule exceeds that of the enforced one by this.
+pub const OBSERVED_OFFSET: Rank = OBSERVED_RANK - DROP_RANK;
+
+fn clamp_rate(pps: u64, max_pps: u32) -> u32 {
+    u32::try_from(pps).unwrap_or(u32::MAX).min(max_pps)
+}
 
 pub(crate) fn encode_rank(rule: &Rule, observe: bool) -> Rank {
     let states = rule.matcher.get_connection_set();
@@ -44,12 +54,10 @@ pub(crate) fn encode_rank(rule: &Rule, observe: bool) -> Rank {
         Action::Allow => return ALLOW_RANK,
         Action::Drop if is_partial => PARTIAL_DROP_RANK,
         Action::Drop => DROP_RANK,
-        Action::RateLimit { pps } => {
-            RATE_LIMIT_RANK
-                + u32::try_from(pps)
-                    .unwrap_or(u32::MAX)
-                    .min(MAX_RATE_LIMIT_PPS)
+        Action::SourceRateLimit { pps } => {
+            SOURCE_LIMIT_RANK + clamp_rate(pps, MAX_SOURCE_LIMIT_PPS)
         }
+        Action::RateLimit { pps } => RATE_LIMIT_RANK + clamp_rate(pps, MAX_RATE_LIMIT_PPS),
         Action::Challenge => CHALLENGE_RANK,
     };
     enforced_rank + OBSERVED_OFFSET * u32::from(observe)
@@ -61,6 +69,9 @@ pub(crate) fn decode_action(rank: Rank) -> Action {
         ALLOW_RANK => Action::Allow,
         DROP_RANK | PARTIAL_DROP_RANK => Action::Drop,
         CHALLENGE_RANK => Action::Challenge,
+        rank @ ..RATE_LIMIT_RANK => Action::SourceRateLimit {
+            pps: (rank - SOURCE_LIMIT_RANK).into(),
+        },
         rank => Action::RateLimit {
             pps: (rank - RATE_LIMIT_RANK).into(),
         },

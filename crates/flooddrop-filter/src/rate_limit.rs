@@ -1,10 +1,14 @@
 //! Rate limits that all workers of a filter share, by the generic cell rate algorithm.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use flooddrop_core::PacketHeader;
+
 use crate::simd::prefetch_line;
 use crate::slot_array::SlotArray;
+use crate::source_limit::SourceTable;
 use crate::store::Slot;
 
 /// At 16 ticks per nanosecond, 64 bits last 36 years, and a limit of 100 Mpps is within 0.7%.
@@ -18,6 +22,8 @@ pub(crate) struct RateLimiters {
     epoch: Instant,
     /// The time, in ticks, at which each rule's admitted packets would have passed at its rate.
     next_admissions: SlotArray<AtomicU64>,
+    /// Allocated by the first packet that meets a limit per source.
+    sources: OnceLock<SourceTable>,
 }
 
 impl Default for RateLimiters {
@@ -25,6 +31,7 @@ impl Default for RateLimiters {
         Self {
             epoch: Instant::now(),
             next_admissions: SlotArray::default(),
+            sources: OnceLock::new(),
         }
     }
 }
@@ -46,6 +53,20 @@ impl RateLimiters {
         if let Some(limiter) = self.next_admissions.get(slot) {
             prefetch_line(limiter);
         }
+    }
+
+    /// Like [`Self::admit_packets`], for the source of `header`. `limit` has the rule's generation
+    /// and its packets per second.
+    pub(crate) fn admit_source(
+        &self,
+        limit: (u32, u64),
+        header: &PacketHeader,
+        packet_count: u32,
+        cached_ticks: &mut Option<u64>,
+    ) -> bool {
+        let sources = self.sources.get_or_init(SourceTable::default);
+        let now_ticks = *cached_ticks.get_or_insert_with(|| self.read_ticks());
+        sources.admit_packets(limit, header, packet_count, now_ticks)
     }
 
     /// Returns whether `packet_count` more packets fit the limit of `pps` of the rule in `slot`.

@@ -285,7 +285,8 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
                 let header = &headers[lane];
                 let is_match = rules.matches_remainder(slot, row, header, |conditions| {
                     buffers.mismatches[lane] == 0
-                        && (self.deferred_tester).test_conditions(lane, header, conditions)
+                        && (self.deferred_tester)
+                            .test_conditions(lane, header, row.rank, conditions)
                 });
                 buffers.mismatches[lane] |= u32::from(!is_match);
             }
@@ -345,7 +346,8 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
                     if kernel.compare_key(&rule.head, header) == 0
                         && (rule.head.get_remaining_tests() == 0
                             || rules.matches_remainder(slot, rule, header, |conditions| {
-                                (self.deferred_tester).test_conditions(lane, header, conditions)
+                                (self.deferred_tester)
+                                    .test_conditions(lane, header, rule.rank, conditions)
                             }))
                     {
                         matches.offer_rule(lane, slot, rule);

@@ -8,11 +8,20 @@ use flooddrop_core::PacketHeader;
 use crate::RuleMatch;
 use crate::address_set::AddressSet;
 use crate::chunk::CHUNK_LENGTH;
-use crate::classifier::Classifier;
+use crate::classifier::{Classifier, SourceLimiter};
 use crate::deferred::PayloadSource;
 use crate::index::Index;
 use crate::rank::{ALLOW_RANK, OBSERVED_RANK, Rank, decode_action};
 use crate::store::{RuleStore, Slot};
+
+/// What a search without a worker assumes of the limits per source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SourceLimits {
+    /// They admit every packet.
+    Admit,
+    /// They decide every packet that they match.
+    Decide,
+}
 
 #[derive(Default)]
 pub(crate) struct Snapshot {
@@ -32,6 +41,7 @@ impl Snapshot {
         &self,
         headers: &[PacketHeader],
         get_payload: PayloadSource<'_>,
+        limits: SourceLimits,
         mut consume: impl FnMut(usize, Option<Slot>),
     ) {
         thread_local! {
@@ -40,8 +50,11 @@ impl Snapshot {
         CLASSIFIER.with_borrow_mut(|classifier| {
             for (chunk_index, chunk) in headers.chunks(CHUNK_LENGTH).enumerate() {
                 let first_index = chunk_index * CHUNK_LENGTH;
+                let admit_all: SourceLimiter<'_> = &mut |_, _| true;
+                let limiter = (limits == SourceLimits::Admit).then_some(admit_all);
                 let matches =
-                    (classifier.classify_chunk(self, chunk, first_index, get_payload)).matches;
+                    (classifier.classify_chunk(self, chunk, first_index, get_payload, limiter))
+                        .matches;
                 for index in 0..chunk.len() {
                     consume(first_index + index, matches.get_slot(index));
                 }
@@ -51,9 +64,14 @@ impl Snapshot {
 
     pub(crate) fn find_slot(&self, header: &PacketHeader, payload: &[u8]) -> Option<Slot> {
         let mut found = None;
-        self.find_slots(std::slice::from_ref(header), &|_| payload, |_, slot| {
-            found = slot;
-        });
+        self.find_slots(
+            std::slice::from_ref(header),
+            &|_| payload,
+            SourceLimits::Decide,
+            |_, slot| {
+                found = slot;
+            },
+        );
         found
     }
 

@@ -14,7 +14,7 @@ use crate::snapshot::Snapshot;
 
 pub(crate) struct VerdictWriter {
     counters: ShardWriter,
-    packet_weight: u32,
+    pub(crate) packet_weight: u32,
     selection: PacketList,
     /// The ACKs that rules of [`PARTIAL_DROP_RANK`] have decided. It wraps around.
     ack_count: u32,
@@ -130,7 +130,8 @@ impl VerdictWriter {
                         self.ack_count = self.ack_count.wrapping_add(1);
                         self.ack_count.is_multiple_of(ACK_PASS_INTERVAL)
                     }
-                    Action::Drop => false,
+                    // A limit per source decides only the packets that exceed it.
+                    Action::Drop | Action::SourceRateLimit { .. } => false,
                     Action::RateLimit { pps } => rate_limiters.admit_packets(
                         matches.slots[lane],
                         pps,

@@ -256,11 +256,16 @@ impl KernelTask for Batch<'_, '_> {
         {
             // Loaded for each chunk, so that the writer can soon reuse the previous snapshot.
             let snapshot = shared.published.load();
+            let (weight, mut cached_ticks) = (worker.verdict_writer.packet_weight, None);
+            let mut limiter = |limit, header: &_| {
+                (shared.rate_limiters).admit_source(limit, header, weight, &mut cached_ticks)
+            };
             let classification = worker.classifier.classify_chunk(
                 &snapshot,
                 headers,
                 chunk_index * CHUNK_LENGTH,
                 get_payload,
+                Some(&mut limiter),
             );
             kernel.run_vectorized(
                 #[inline(always)]

@@ -79,7 +79,7 @@ impl RuleSpec {
                  decide by the header alone"
             )));
         }
-        if self.action == (Action::RateLimit { pps: 0 }) {
+        if self.action.get_pps() == Some(0) {
             return Err(RefusalKind::Invalid.with_message("pps is 0, but must be at least 1"));
         }
         let protocols = self.matcher.get_range(Field::Protocol);
@@ -131,7 +131,7 @@ impl RuleSpec {
     }
 
     fn find_level_4_feature(&self) -> Option<&'static str> {
-        find_deferred_name(&self.matcher)
+        find_deferred_name(&self.matcher).or(self.action.is_per_source().then_some("per_source"))
     }
 
     fn find_level_2_feature(&self) -> Option<&'static str> {

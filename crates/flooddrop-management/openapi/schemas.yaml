@@ -49,6 +49,7 @@ RuleSpec:
     match: { $ref: "#/components/schemas/Match" }
     ttl_s: { type: [number, "null"], exclusiveMinimum: 0, description: By default the rule does not expire }
     pps: { $ref: "#/components/schemas/OptionalRate" }
+    per_source: { type: boolean, description: Apply pps to each source address by itself }
     confirm_broad: { type: boolean, description: "Required for a match with no prefix of at least /8 (IPv6: /16), or one that matches a whole protected prefix, the fleet's control traffic or most normal traffic" }
     mode: { $ref: "#/components/schemas/Mode" }
     sites: { type: array, minItems: 1, items: { type: [string, integer] }, description: By default every site }
@@ -92,6 +93,7 @@ Rule:
     origin: { enum: [operator, automatic] }
     action: { $ref: "#/components/schemas/Action" }
     pps: { $ref: "#/components/schemas/Count" }
+    per_source: { const: true }
     match: { $ref: "#/components/schemas/Match" }
     mode: { enum: [enforce, observe, mixed] }
     created_at_unix_ms: { $ref: "#/components/schemas/Count" }

@@ -9,15 +9,17 @@ use std::mem::{self, offset_of};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use bytemuck::Zeroable;
 use flooddrop_core::Family;
 use flooddrop_filter::export::{
-    ALLOW_RANK, AddressSet, Descriptor, IndexChanges, IndexView, Slot, Table,
+    ALLOW_RANK, AddressSet, Descriptor, IndexChanges, IndexView, SOURCE_BUCKET_COUNT,
+    SOURCES_PER_BUCKET, Slot, Table,
 };
 
 use crate::arena::{Arena, ArenaFull, Block, EMPTY_ROW};
 use crate::fast_path::hot_rules::{HotRules, RuleKey};
 use crate::fast_path::prefilter::Prefilter;
-use crate::layout::{ArenaHeader, EntryRecord, Root, Span, convert_to_u32};
+use crate::layout::{ArenaHeader, EntryRecord, Root, SourceEntry, Span, convert_to_u32};
 use crate::records::{RowBounds, encode_row, encode_table};
 
 /// Index 0 of a segment, which only the scan of a whole segment reads.
@@ -155,6 +157,7 @@ pub(crate) struct IndexCopy {
     table_records: Block,
     root: Block,
     limiters: Block,
+    source_table: Block,
     pub(crate) prefilter: Prefilter,
     pub(crate) hot_rules: HotRules,
     hot_list: Block,
@@ -191,6 +194,7 @@ impl IndexCopy {
             table_records: Block::default(),
             root: Block::default(),
             limiters,
+            source_table: Block::default(),
             prefilter,
             hot_rules: HotRules::new([]),
             hot_list: Block::default(),
@@ -303,6 +307,9 @@ impl IndexCopy {
                 continue;
             }
             self.free_row_count -= 1;
+            if self.source_table.is_empty() && row.is_source_limit() {
+                self.create_source_table()?;
+            }
             let bounds = encode_row(&row);
             self.arena.replace_block(
                 &mut self.rows[row.slot as usize],
@@ -322,6 +329,14 @@ impl IndexCopy {
         } else {
             Ok(())
         }
+    }
+
+    fn create_source_table(&mut self) -> Result<(), ArenaFull> {
+        let buckets = vec![[SourceEntry::zeroed(); SOURCES_PER_BUCKET]; SOURCE_BUCKET_COUNT];
+        self.arena.replace_block(&mut self.source_table, &buckets)?;
+        let offset = u64::from(self.source_table.offset);
+        (self.arena.memory).write_values(offset_of!(ArenaHeader, source_table), &[offset]);
+        Ok(())
     }
 
     fn write_tables(

@@ -93,6 +93,14 @@ define_records! {
         limiters: u32,
         /// The balance of [`Budget::LongLivedFlow`]. The pinned [`ConnectionHeader`] has no room for it.
         long_lived_budget: u64,
+        /// The offset of the buckets of [`SourceEntry`]s, once a rule has needed them.
+        source_table: u64,
+    }
+
+    /// One source of a limit per source, as in the in-memory filter.
+    struct SourceEntry {
+        tag: u64,
+        next_admission: u64,
     }
 
     /// An array in the arena.

@@ -17,6 +17,7 @@ use crate::query::QueryParameters;
 const ALLOW: ActionOptions = ActionOptions {
     action: Some(ActionName::Allow),
     pps: None,
+    per_source: None,
 };
 
 #[derive(Debug, clap::Subcommand)]

@@ -10,12 +10,12 @@ use super::rule_list::RuleFilter;
 use super::site_names::SiteNames;
 use crate::rule_file::{ListedRule, RuleSpecification};
 
-/// The action, rate and match.
-type RuleKey = (Option<String>, Option<u64>, Match);
+/// The action, the rate, whether that is per source, and the match.
+type RuleKey = (Option<String>, Option<u64>, bool, Match);
 
 fn build_key(rule: &RuleSpecification) -> RuleKey {
     let action = rule.action.as_deref().map(str::to_ascii_lowercase);
-    (action, rule.pps, rule.matcher.clone())
+    (action, rule.pps, rule.per_source, rule.matcher.clone())
 }
 
 pub(super) struct ExistingRules<'a> {

@@ -74,6 +74,11 @@ fn format_explanation(session: &Session, reply: &Value) -> String {
         }
         Some("drop_rule") => format!("rule {id} matches"),
         Some("allowlisted") => format!("allowlist entry {id} matches"),
+        Some("rate_limited") if rule["per_source"] == true => {
+            format!(
+                "up to the rate limit of rule {id} for its source, and any other limit or challenge"
+            )
+        }
         Some("rate_limited") => format!("up to the rate limit of rule {id}"),
         Some("challenged") => format!("once its sender answers the challenge of rule {id}"),
         Some("observed") => format!("rule {id} matches, but only observes"),

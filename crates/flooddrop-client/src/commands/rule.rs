@@ -41,6 +41,7 @@ Examples:
   flooddrop rule add dst_addr=198.18.0.53 dst_port=53 dns_name=bank.example
   flooddrop rule add 192.0.2.0/24 --ttl 10m --reason 'ticket 42'
   flooddrop rule add dst_addr=198.18.0.0/24 protocol=icmp --pps 20k
+  flooddrop rule add dst_addr=198.18.0.53 dst_port=53 --pps 200 --per-source
   flooddrop rule add 192.0.2.0/24 --site ams --mode observe";
 
 #[derive(Debug, clap::Args)]

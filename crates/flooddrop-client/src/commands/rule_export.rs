@@ -65,7 +65,13 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 fn format_address_list(rules: Vec<ListedRule>) -> Result<String> {
     let (mut text, mut first_effect) = (String::new(), None);
     for rule in rules.into_iter().map(RuleSpecification::from) {
-        let effect = (rule.action, rule.pps, rule.mode, rule.sites);
+        let effect = (
+            rule.action,
+            rule.pps,
+            rule.per_source,
+            rule.mode,
+            rule.sites,
+        );
         ensure!(
             *first_effect.get_or_insert_with(|| effect.clone()) == effect,
             "a list does not record actions, rates, modes or sites, and these rules have several; select with --action, or use --format json"

@@ -39,6 +39,9 @@ pub(super) struct ActionOptions {
     /// Rate-limit to this many packets per second per server, such as 20k
     #[arg(long, value_name = "RATE", value_parser = parse_count)]
     pub(super) pps: Option<u64>,
+    /// Apply the rate limit to each source address by itself. `--per-source=false` undoes that
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub(super) per_source: Option<bool>,
 }
 
 impl ActionOptions {
@@ -86,7 +89,9 @@ impl RuleOptions {
             specification.pps = action
                 .pps
                 .or(specification.pps.filter(|_| name == "rate_limit"));
+            specification.per_source &= name == "rate_limit";
         }
+        specification.per_source = action.per_source.unwrap_or(specification.per_source);
         specification
             .action
             .get_or_insert_with(|| "drop".to_owned());

@@ -3,6 +3,8 @@
 mod page;
 mod slot_allocator;
 
+use std::sync::Arc;
+
 use bytemuck::bytes_of;
 use flooddrop_core::{DeferredConditions, PacketHeader, Rule, RuleId};
 
@@ -41,9 +43,11 @@ pub(crate) struct CompiledRule {
 impl CompiledRule {
     pub(crate) fn new(rule: &Rule, observe: bool, generation: u32) -> Self {
         let pattern = Pattern::compile(&rule.matcher);
+        // A limit per source has a deferred test too, so that a second search can skip it.
+        let empty = rule.action.is_per_source().then(Arc::default);
+        let deferred = rule.matcher.find_deferred().or(empty.as_ref());
         Self {
-            pattern: PackedPattern::new(&pattern, rule.matcher.find_deferred())
-                .with_origin(rule.origin),
+            pattern: PackedPattern::new(&pattern, deferred).with_origin(rule.origin),
             rank: encode_rank(rule, observe),
             generation,
             id: rule.id,

@@ -2,7 +2,7 @@
 
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, PacketView, Verdict};
-use flooddrop_filter::{Filter, WorkerConfig};
+use flooddrop_filter::{Filter, RuleMatch, WorkerConfig};
 use rand::RngExt;
 
 use crate::model::{Generator, ReferenceFilter, generate_changes, get_verdict};
@@ -20,7 +20,7 @@ fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
         let id_count = generator.select_value(&[4, 30, 200]);
         for _ in 0..8 {
             let mut changes = generate_changes(&mut generator, id_count);
-            generator.add_deferred_conditions(&mut changes);
+            generator.add_deferred_conditions(&mut changes, seed % 2 == 0);
             filter.apply(&changes);
             reference.apply_changes(&changes);
             // An empty frame is skipped, which shifts the indices of the others.
@@ -42,20 +42,22 @@ fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
                     reference.find_packet_rules(&PacketView::new(&packet.header, packet.payload));
                 let context = format!("seed {seed}: expected {rules:?} for {frame:02x?}");
                 assert_eq!(verdict, get_verdict(&rules), "{context}");
+                // Without a packet to measure, a limit per source stands for the rules after it.
                 let found = filter.find_packet_rule(&packet.header, packet.payload);
-                assert!(
-                    found.map_or(rules.is_empty(), |rule| rules.contains(&rule)),
-                    "{context}"
-                );
+                let is_expected =
+                    |rule: RuleMatch| rules.contains(&rule) || rule.action.is_per_source();
+                assert!(found.map_or(rules.is_empty(), is_expected), "{context}");
                 if found.is_none_or(|rule| rule.action != Action::Allow) {
                     let id = samples.next().unwrap().rule;
                     let is_expected = |id| rules.iter().any(|rule| rule.id == id);
                     assert!(id.map_or(rules.is_empty(), is_expected), "{context}");
                 }
                 let header_rules = reference.find_deciding_rules(&packet.header);
+                let is_dropped = |rule: &RuleMatch| rule.get_verdict() == Verdict::Drop;
+                let verdicts = filter.classify(&[packet.header]);
                 assert_eq!(
-                    filter.classify(&[packet.header]),
-                    [get_verdict(&header_rules)]
+                    verdicts == [Verdict::Drop],
+                    header_rules.iter().any(is_dropped)
                 );
                 packet_count += 1;
                 deferred_count += usize::from(rules != header_rules);

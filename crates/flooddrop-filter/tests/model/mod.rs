@@ -82,6 +82,8 @@ impl ReferenceFilter {
             .values()
             .filter(|(rule, _)| match rule.action {
                 Action::Allow => rule.matcher.allows(header),
+                // The generator's limits refuse either every packet or none.
+                Action::SourceRateLimit { pps: 1.. } => false,
                 _ => rule.matcher.matches_packet(packet),
             })
             .map(|(rule, observe)| RuleMatch {
@@ -90,8 +92,14 @@ impl ReferenceFilter {
                 is_observed: rule.action != Action::Allow && (*observe || mode == Mode::Observe),
             })
             .collect();
-        let get_precedence =
-            |rule: &RuleMatch| (rule.is_observed, (!rule.is_observed).then_some(rule.action));
+        let get_precedence = |rule: &RuleMatch| {
+            let order = (
+                rule.action > Action::Drop,
+                !rule.action.is_per_source(),
+                rule.action,
+            );
+            (rule.is_observed, (!rule.is_observed).then_some(order))
+        };
         let best = found.iter().map(get_precedence).min();
         found.retain(|rule| Some(get_precedence(rule)) == best);
         found
@@ -123,7 +131,10 @@ impl ReferenceFilter {
 pub(crate) fn get_verdict(deciding_rules: &[RuleMatch]) -> Verdict {
     deciding_rules
         .first()
-        .map_or(Verdict::Pass, |rule| rule.get_verdict())
+        .map_or(Verdict::Pass, |rule| match rule.action {
+            Action::SourceRateLimit { pps: 0 } if !rule.is_observed => Verdict::Drop,
+            _ => rule.get_verdict(),
+        })
 }
 
 /// Returns a batch of changes to rules with IDs below `id_count`.

@@ -60,15 +60,25 @@ impl Generator {
     }
 
     /// Gives half of the rules in `changes` deferred conditions. Many of those get the header
-    /// conditions of the previous rule, so that only the payload separates them.
-    pub(crate) fn add_deferred_conditions(&mut self, changes: &mut [FilterChange]) {
+    /// conditions of the previous rule, so that only the payload separates them. Some become limits
+    /// per source, which admit every packet if `has_open_limits`.
+    pub(crate) fn add_deferred_conditions(
+        &mut self,
+        changes: &mut [FilterChange],
+        has_open_limits: bool,
+    ) {
         let mut previous = Match::default();
         for change in changes {
             let FilterChange::Upsert { rule, observe } = change else {
                 continue;
             };
-            let mut matcher = rule.matcher.clone();
-            if rule.action != Action::Allow && self.rng.random() {
+            let (mut matcher, mut action) = (rule.matcher.clone(), rule.action);
+            if self.rng.random_bool(0.2) {
+                // So that verdicts do not depend on time, a limit admits no packet or all.
+                let pps = if has_open_limits { 100_000_000 } else { 0 };
+                action = Action::SourceRateLimit { pps };
+            }
+            if action != Action::Allow && self.rng.random() {
                 if self.rng.random() {
                     matcher = previous;
                 }
@@ -78,7 +88,7 @@ impl Generator {
                 matcher.replace_deferred(self.generate_deferred());
             }
             previous = matcher.clone();
-            *change = build_upsert(rule.id.number(), matcher, rule.action, *observe);
+            *change = build_upsert(rule.id.number(), matcher, action, *observe);
         }
     }
 

@@ -36,11 +36,12 @@ export function describeCause({ origin, evidence, author }) {
 }
 
 /** @param {Rule} rule */
-export function createActionBadge({ action, mode, rule_mode: ruleMode, pps = 0 }) {
+export function createActionBadge({ action, mode, rule_mode: ruleMode, pps = 0, per_source }) {
   if (ruleMode === "observe") return createBadge("neutral", `${action}, only counting`);
   if (mode === "observe") return createBadge("neutral", `${action}, observed here`);
   if (mode === "mixed") return createBadge("warning", `${action}, partly observed here`);
-  if (action === "rate_limit") return createBadge("warning", `limit ${formatQuantity(pps, "pps")}`);
+  const limit = `limit ${formatQuantity(pps, "pps")}${per_source ? " per source" : ""}`;
+  if (action === "rate_limit") return createBadge("warning", limit);
   return createBadge(action === "allow" ? "good" : "critical", action);
 }
 
@@ -68,7 +69,7 @@ function describeWithdrawal(rule) {
 async function fetchEqualVersion(rule) {
   /** @type {Rule} */
   const current = await fetchJson(`v1/rules/${rule.id}`);
-  const keys = /** @type {const} */ (["origin", "action", "pps", "match", "rule_mode", "sites"]);
+  const keys = /** @type {const} */ (["origin", "action", "pps", "per_source", "match", "rule_mode", "sites"]);
   const isEqual = keys.every((key) => JSON.stringify(current[key]) === JSON.stringify(rule[key]));
   return isEqual ? current.version : null;
 }

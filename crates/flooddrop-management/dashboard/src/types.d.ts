@@ -44,6 +44,7 @@ export interface Rule {
   origin: string;
   action: "allow" | "challenge" | "drop" | "rate_limit";
   pps?: number;
+  per_source?: boolean;
   match: Match;
   mode: string;
   rule_mode?: string;

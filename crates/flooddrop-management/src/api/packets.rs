@@ -145,7 +145,7 @@ const fn get_reason(found: RuleMatch) -> &'static str {
         Action::Allow => "allowlisted",
         _ if found.is_observed => "observed",
         Action::Drop => "drop_rule",
-        Action::RateLimit { .. } => "rate_limited",
+        Action::RateLimit { .. } | Action::SourceRateLimit { .. } => "rate_limited",
         Action::Challenge => "challenged",
     }
 }

@@ -29,6 +29,8 @@ struct RuleFields {
     #[serde(default, deserialize_with = "deserialize_optional_count")]
     pps: Option<u64>,
     #[serde(default)]
+    per_source: bool,
+    #[serde(default)]
     confirm_broad: bool,
     #[serde(default)]
     confirm_mapped: bool,
@@ -94,7 +96,10 @@ impl TryFrom<RuleFields> for ParsedRule {
             ttl: fields.ttl_s.map(|ttl| ttl.0),
             confirm_broad: fields.confirm_broad,
             mode: fields.mode,
-            ..RuleSpec::new(parse_action(&fields.action, fields.pps)?, fields.matcher)
+            ..RuleSpec::new(
+                parse_action(&fields.action, fields.pps, fields.per_source)?,
+                fields.matcher,
+            )
         };
         Ok(Self {
             spec,
@@ -106,7 +111,7 @@ impl TryFrom<RuleFields> for ParsedRule {
     }
 }
 
-fn parse_action(name: &str, pps: Option<u64>) -> Result<Action, String> {
+fn parse_action(name: &str, pps: Option<u64>, is_per_source: bool) -> Result<Action, String> {
     let rate_limit = Action::RateLimit {
         pps: pps.unwrap_or(0),
     };
@@ -120,6 +125,11 @@ fn parse_action(name: &str, pps: Option<u64>) -> Result<Action, String> {
         (true, None) => Err("action rate_limit needs pps".to_owned()),
         (false, Some(_)) => Err(format!(
             "pps applies only to action rate_limit, but action is {}",
+            action.name()
+        )),
+        (true, Some(pps)) if is_per_source => Ok(Action::SourceRateLimit { pps }),
+        _ if is_per_source => Err(format!(
+            "per_source applies only to action rate_limit, but action is {}",
             action.name()
         )),
         _ => Ok(action),

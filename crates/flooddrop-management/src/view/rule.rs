@@ -123,8 +123,11 @@ impl Serialize for RuleJson {
         )?;
         map.serialize_entry("origin", &rule.origin)?;
         map.serialize_entry("action", rule.action.name())?;
-        if let Action::RateLimit { pps } = rule.action {
+        if let Some(pps) = rule.action.get_pps() {
             map.serialize_entry("pps", &pps)?;
+        }
+        if rule.action.is_per_source() {
+            map.serialize_entry("per_source", &true)?;
         }
         map.serialize_entry("match", &rule.matcher)?;
         map.serialize_entry("mode", self.get_mode_name(&rule))?;

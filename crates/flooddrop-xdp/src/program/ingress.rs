@@ -4,8 +4,9 @@ use std::mem::offset_of;
 
 use flooddrop_core::{Connection, tcp_flags};
 use flooddrop_filter::export::{
-    ALLOW_RANK, BURST_TICKS, CHALLENGE_RANK, DROP_RANK, OBSERVED_RANK, PARTIAL_DROP_RANK,
-    RATE_LIMIT_RANK, RESETTABLE_ACK, Rank, TICKS_PER_NANOSECOND, TICKS_PER_SECOND, VACANT_RANK,
+    ALLOW_RANK, BURST_TICKS, CHALLENGE_RANK, DROP_RANK, OBSERVED_OFFSET, OBSERVED_RANK,
+    PARTIAL_DROP_RANK, RATE_LIMIT_RANK, RESETTABLE_ACK, SOURCE_LIMIT_RANK, TICKS_PER_NANOSECOND,
+    TICKS_PER_SECOND, VACANT_RANK,
 };
 
 use super::accounting::account_packet;
@@ -17,6 +18,7 @@ use super::probe::probe_closed_port;
 use super::repeats::{accrue_budget, locate_balance, pass_if_repeated};
 use super::search::{improve_match, run_if_member, search_index};
 use super::shedding::shed_excess;
+use super::source_limit::admit_source;
 use super::tap::tap_packet;
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{
@@ -132,7 +134,7 @@ fn classify_packet(
     done: Label,
 ) {
     let (destination, rank) = (at!(packet.header.dst_addr), at!(packet.rank));
-    let [scratch, value, _] = registers;
+    let [scratch, value, counter] = registers;
     code.set(rank, VACANT_RANK);
     code.run_with_fallback(
         |code, is_incomplete| {
@@ -148,12 +150,18 @@ fn classify_packet(
         code.run_with_fallback(
             |code, needs_lookup| match_unconnected_segment(code, packet, row, value, needs_lookup),
             |code| {
-                apply_states(code, context, packet, ALLOW_RANK, scratch);
+                apply_states(code, context, packet, scratch);
                 code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
                 locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
             },
         );
     });
+    code.run_rarely_if(
+        at!(packet.search.rank).is_above(PARTIAL_DROP_RANK),
+        |code| {
+            apply_source_limits(code, context, packet, [scratch, counter], done);
+        },
+    );
     code.set(rank, at!(packet.search.rank));
     code.set(at!(packet.slot), at!(row.slot));
     code.set(at!(packet.generation), at!(row.generation));
@@ -176,33 +184,70 @@ fn classify_packet(
     code.jump_if(rank.is_below(RATE_LIMIT_RANK).or(!packet.is_syn()), done);
     // A rate limit hides any challenge rule from the first search, and both apply.
     code.run_rarely_if(!rank.equals(CHALLENGE_RANK), |code| {
-        search_index(code, context, packet, CHALLENGE_RANK);
+        find_next_rule(code, context, packet, CHALLENGE_RANK, scratch, done);
         code.jump_if(!at!(packet.search.rank).equals(CHALLENGE_RANK), done);
-        let row = locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
-        code.run_if(
-            (!at!(row.excluded_states).is_zero()).and(at!(packet.states).is_zero()),
-            |code| {
-                code.set(at!(packet.has_no_rival), 0);
-                apply_states(code, context, packet, CHALLENGE_RANK, scratch);
-                code.jump_if(!at!(packet.search.rank).equals(CHALLENGE_RANK), done);
-            },
-        );
     });
     code.set(at!(packet.is_challenged), 1);
 }
 
-/// Looks up the connection for the best match, which is at the address in `scratch` and has a
-/// condition on it. If that spares the packet, it searches again from `min_rank` on.
-fn apply_states(
+/// Finds the best rule from `min_rank` on, and points `scratch` to it, or jumps to `has_no_match`.
+fn find_next_rule(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    min_rank: Rank,
+    min_rank: impl Operand,
     scratch: Register,
+    has_no_match: Label,
 ) {
+    let locate_row = |code: &mut Code| {
+        code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), has_no_match);
+        locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row))
+    };
+    search_index(code, context, packet, min_rank);
+    let row = locate_row(code);
+    code.run_if(
+        (!at!(row.excluded_states).is_zero()).and(at!(packet.states).is_zero()),
+        |code| {
+            code.set(at!(packet.has_no_rival), 0);
+            apply_states(code, context, packet, scratch);
+            locate_row(code);
+        },
+    );
+}
+
+/// If the best match is a limit per source, makes it a drop rule for a packet that exceeds the limit,
+/// and replaces it with the next match for any other packet. That may be an observed limit per source.
+fn apply_source_limits(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    [scratch, counter]: [Register; 2],
+    has_no_match: Label,
+) {
+    let rank = at!(packet.search.rank);
+    let get_mode_offset = || (rank >> OBSERVED_RANK.ilog2()) * OBSERVED_OFFSET;
+    code.run_block(|code, done| {
+        code.repeat(counter, 2, |code, _| {
+            let pps = RESULT;
+            code.set(pps, rank - get_mode_offset() - SOURCE_LIMIT_RANK);
+            code.jump_if(!pps.is_below(RATE_LIMIT_RANK - SOURCE_LIMIT_RANK), done);
+            let is_admitted = code.call(admit_source, arguments![packet, pps]);
+            code.run_if(is_admitted.is_zero(), |code| {
+                code.set(rank, get_mode_offset() + DROP_RANK);
+                code.jump(done);
+            });
+            let min_rank = get_mode_offset() + RATE_LIMIT_RANK;
+            find_next_rule(code, context, packet, min_rank, scratch, has_no_match);
+        });
+    });
+}
+
+/// Looks up the connection for the best match, which is at the address in `scratch` and has a
+/// condition on it. If that spares the packet, it searches again.
+fn apply_states(code: &mut Code, context: Context, packet: Memory<Packet>, scratch: Register) {
     code.run_block(|code, done| {
         let search_row = |code: &mut Code| {
-            search_index(code, context, packet, min_rank);
+            search_index(code, context, packet, at!(packet.search.min_rank));
             code.jump_if(at!(packet.search.rank).equals(VACANT_RANK), done);
             locate_in_arena::<RowRecord>(code, scratch, at!(packet.search.row));
         };

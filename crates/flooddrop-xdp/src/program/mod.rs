@@ -24,6 +24,7 @@ mod reply;
 mod search;
 mod served_sources;
 mod shedding;
+mod source_limit;
 mod tap;
 mod tunnel_fragments;
 mod vlan;

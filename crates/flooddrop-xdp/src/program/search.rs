@@ -57,7 +57,7 @@ pub(super) fn search_index(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
-    min_rank: u32,
+    min_rank: impl Operand,
 ) {
     code.set(at!(packet.search.min_rank), min_rank);
     code.set(at!(packet.search.rank), VACANT_RANK);

@@ -15,6 +15,7 @@ mod payloads;
 mod receive_loss;
 mod reference;
 mod shedding;
+mod source_limits;
 mod tap;
 
 use flooddrop_core::frame::build_ethernet;

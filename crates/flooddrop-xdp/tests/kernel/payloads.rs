@@ -31,7 +31,7 @@ fn rules_and_taps_equal_the_reference_with_conditions_on_the_payload() {
         let mut changes = vec![FilterChange::Clear, FilterChange::SetTunnelSources(sources)];
         for batch_index in 0..6 {
             changes.extend(generate_changes(&mut generator, id_count));
-            generator.add_deferred_conditions(&mut changes);
+            generator.add_deferred_conditions(&mut changes, seed % 2 == 0);
             reference.apply_changes(&changes);
             apply_changes(&data_plane, changes.drain(..));
             if generator.rng.random() {
