@@ -57,9 +57,10 @@ pub(crate) fn format_fields(fields: &Value) -> String {
     terms.strip_prefix(' ').unwrap_or("any").to_owned()
 }
 
-pub(crate) fn format_action(action: &Value, pps: &Value) -> String {
+pub(crate) fn format_action(action: &Value, pps: &Value, per_source: &Value) -> String {
     match pps {
         Value::Null => format_text(action),
+        pps if per_source == true => format!("limit {} pps per source", format_quantity(pps)),
         pps => format!("limit {} pps", format_quantity(pps)),
     }
 }
@@ -140,7 +141,7 @@ pub(crate) fn format_rule_line(rule: &Value) -> String {
     format!(
         "{} {}{}{} {}",
         format_text(&rule["id"]),
-        format_action(&rule["action"], &rule["pps"]),
+        format_action(&rule["action"], &rule["pps"], &rule["per_source"]),
         format_site_scope(&rule["sites"]),
         if rule["rule_mode"] == "observe" {
             " (only counting)"

@@ -25,6 +25,17 @@ impl AddressRange {
         })
     }
 
+    /// Returns the family of the addresses.
+    pub const fn family(&self) -> Family {
+        self.family
+    }
+
+    /// Returns whether the range has more addresses than a /8 (IPv6: a /16).
+    pub fn is_broad(&self) -> bool {
+        let min_length = if self.family == Family::V4 { 8 } else { 16 };
+        (self.last - self.first).leading_zeros() < min_length
+    }
+
     /// Returns the first and the last address. The low 96 bits of an IPv4 address are zero.
     pub const fn bounds(&self) -> [u128; 2] {
         [self.first, self.last]

@@ -1,8 +1,10 @@
 //! The conditions that a packet's header does not decide.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 
 use crate::dns::{DnsQuestion, DnsSuffix};
+use crate::source_set::SourceSets;
 use crate::{PacketHeader, PayloadMatch, protocol};
 
 /// The conditions of a match that a data plane tests only once the header has met all others.
@@ -12,12 +14,15 @@ pub struct DeferredConditions {
     pub payload: Option<PayloadMatch>,
     /// The name that a DNS query asks for.
     pub dns_name: Option<DnsSuffix>,
+    /// The set that has the source address. A missing set has none.
+    pub source_set: Option<Arc<str>>,
 }
 
 /// A packet with the available start of its transport payload, which may be empty.
 pub struct PacketView<'a> {
     header: &'a PacketHeader,
     payload: &'a [u8],
+    sets: Option<&'a SourceSets>,
     /// Parsed once for all conditions.
     question: OnceCell<Option<DnsQuestion<'a>>>,
 }
@@ -28,8 +33,16 @@ impl<'a> PacketView<'a> {
         Self {
             header,
             payload: if header.has_transport() { payload } else { &[] },
+            sets: None,
             question: OnceCell::new(),
         }
+    }
+
+    /// Makes conditions look the source up in `sets`. Otherwise every set is missing.
+    #[must_use]
+    pub const fn with_sets(mut self, sets: &'a SourceSets) -> Self {
+        self.sets = Some(sets);
+        self
     }
 
     /// Returns the header.
@@ -47,11 +60,12 @@ impl DeferredConditions {
     pub const NONE: Self = Self {
         payload: None,
         dns_name: None,
+        source_set: None,
     };
 
     /// Returns whether there is no condition.
     pub const fn is_empty(&self) -> bool {
-        !self.reads_payload()
+        !self.reads_payload() && self.source_set.is_none()
     }
 
     /// Returns whether a condition is on the transport payload.
@@ -65,9 +79,23 @@ impl DeferredConditions {
             .chain(self.dns_name.as_ref().map(|_| "dns_name"))
     }
 
+    /// Returns the name of one of the conditions, for a message.
+    pub fn find_name(&self) -> Option<&'static str> {
+        let set = self.source_set.as_ref().map(|_| "a set in src_addr");
+        self.iter_payload_fields().next().or(set)
+    }
+
     /// Returns whether a packet of the IP protocol `number` can match.
     pub const fn admits_protocol(&self, number: u8) -> bool {
         self.dns_name.is_none() || matches!(number, protocol::TCP | protocol::UDP)
+    }
+
+    pub(crate) fn matches_packet(&self, packet: &PacketView<'_>) -> bool {
+        let is_member = |name| {
+            let set = packet.sets.and_then(|sets| sets.get(name));
+            set.is_some_and(|set| set.contains(packet.header.family(), packet.header.src_addr))
+        };
+        self.source_set.as_ref().is_none_or(is_member) && self.matches_payload(packet)
     }
 
     /// Returns whether `packet` meets the conditions on its payload.
@@ -78,9 +106,12 @@ impl DeferredConditions {
             })
     }
 
-    /// Returns true only if every packet that meets `other` meets these conditions.
+    /// Returns true only if every packet that meets `other` meets these conditions. The
+    /// addresses of a set can change, so it covers only itself, and overlaps every source.
     pub(crate) fn covers(&self, other: &Self) -> bool {
-        (self.payload).is_none_or(|wide| other.payload.is_some_and(|narrow| wide.covers(&narrow)))
+        (self.source_set.is_none() || self.source_set == other.source_set)
+            && (self.payload)
+                .is_none_or(|wide| other.payload.is_some_and(|narrow| wide.covers(&narrow)))
             && (self.dns_name.as_ref())
                 .is_none_or(|wide| (other.dns_name.as_ref()).is_some_and(|it| wide.covers(it)))
     }

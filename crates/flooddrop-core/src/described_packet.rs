@@ -29,6 +29,11 @@ impl TryFrom<Match> for DescribedPacket {
     fn try_from(mut fields: Match) -> Result<Self, ValueError> {
         let description = fields.replace_deferred(DeferredConditions::NONE);
         let mut header = PacketHeader::try_from(&fields)?;
+        if description.source_set.is_some() {
+            return Err(ValueError::new(
+                "src_addr of a packet must be one address, not a set",
+            ));
+        }
         if description.is_empty() {
             return Ok(Self {
                 header,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::source_set::{SourceSet, SourceSets};
 use crate::{Mode, Prefix, Rule, RuleId};
 
 /// One change to a filter. A batch of changes takes effect atomically.
@@ -18,7 +19,7 @@ pub enum FilterChange {
     },
     /// Removes a rule, if present.
     Remove(RuleId),
-    /// Removes every rule, the allowlist included. Modes, tunnel sources and protected prefixes stay.
+    /// Removes every rule, the allowlist included. Modes, tunnel sources, protected prefixes and sets stay.
     Clear,
     /// Sets the mode of every destination. No packet to an observed destination is dropped.
     SetModes {
@@ -31,4 +32,8 @@ pub enum FilterChange {
     SetTunnelSources(Vec<Prefix>),
     /// Sets the destinations whose packets a data plane may shed under overload. At first there are none.
     SetProtectedPrefixes(Vec<Prefix>),
+    /// Replaces the addresses of one set for all of its rules, or removes the set.
+    ReplaceSet(Arc<str>, Option<Arc<SourceSet>>),
+    /// Replaces every set.
+    ReplaceAllSets(SourceSets),
 }

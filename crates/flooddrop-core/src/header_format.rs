@@ -31,7 +31,7 @@ impl TryFrom<&Match> for PacketHeader {
             })
         };
         fields.validate_families()?;
-        if let Some(name) = fields.get_deferred().iter_payload_fields().next() {
+        if let Some(name) = fields.get_deferred().find_name() {
             return Err(ValueError::new(format!(
                 "{name} is not a field of a header"
             )));

@@ -10,6 +10,7 @@ use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::dns::DnsSuffix;
+use crate::source_set::validate_set_name;
 use crate::{
     AddressRange, ConnectionSet, DeferredConditions, Field, Match, PayloadMatch, Prefix, Scalar,
     TcpFlagsMatch, ValueError, ValueRange,
@@ -22,9 +23,10 @@ const CONNECTION_TAG: u8 = 64;
 /// The tag that sets `spares_opening`.
 const SPARE_OPENING_TAG: u8 = 65;
 /// The tags of the byte strings of [`encode_bytes`]. That of a payload has its offset, its value
-/// and its mask, and that of a DNS name has its wire form.
+/// and its mask, that of a DNS name has its wire form, and that of a set its name.
 const PAYLOAD_TAG: u8 = 66;
 const DNS_NAME_TAG: u8 = 67;
+const SOURCE_SET_TAG: u8 = 68;
 /// The first of 8 tags for the 32-bit words of a destination and a source range, high word first.
 const ADDRESS_WORD_TAG: u8 = 128;
 
@@ -38,6 +40,19 @@ impl Match {
     /// Adds the condition on the field called `name` from its text, such as `1024-65535`.
     pub fn parse_field(&mut self, name: &str, text: &str) -> Result<(), ValueError> {
         let is_duplicate = match name {
+            "dst_addr" if text.starts_with('@') => {
+                return Err(ValueError::new(format!(
+                    "dst_addr is {text:.80}, but only src_addr takes a set"
+                )));
+            }
+            "src_addr" if let Some(set_name) = text.strip_prefix('@') => {
+                validate_set_name(set_name)?;
+                let mut deferred = self.get_deferred().clone();
+                let previous = deferred.source_set.replace(set_name.into());
+                self.replace_deferred(deferred);
+                previous.is_some() || self.src_addr.is_some()
+            }
+            "src_addr" if self.get_source_set_name().is_some() => true,
             "dst_addr" | "src_addr" => {
                 let range = text
                     .parse()
@@ -106,7 +121,10 @@ impl Match {
             let name = (deferred.dns_name.as_ref()).map(|name| ("dns_name", name.to_string()));
             payload.into_iter().chain(name)
         });
+        let set = (self.get_source_set_name())
+            .map(|name| ("src_addr", ConditionValue::Text(format!("@{name}"))));
         addresses
+            .chain(set)
             .chain(others.map(|(name, text)| (name, ConditionValue::Other(Scalar(text)))))
             .chain(deferred.map(|(name, text)| (name, ConditionValue::Text(text))))
     }
@@ -279,6 +297,9 @@ fn encode_deferred(deferred: &DeferredConditions) -> Vec<(u8, u32, u32)> {
     if let Some(name) = &deferred.dns_name {
         conditions.extend(encode_bytes(DNS_NAME_TAG, name.as_bytes()));
     }
+    if let Some(name) = &deferred.source_set {
+        conditions.extend(encode_bytes(SOURCE_SET_TAG, name.as_bytes()));
+    }
     conditions
 }
 
@@ -288,7 +309,12 @@ fn decode_deferred(conditions: &[(u8, u32, u32)]) -> Result<DeferredConditions, 
         let (value, mask) = bytes.split_at(bytes.len() / 2);
         PayloadMatch::new((*offset).into(), value, mask)
     };
+    let decode_name = |bytes: Vec<u8>| {
+        let name = String::from_utf8_lossy(&bytes);
+        validate_set_name(&name).map(|()| name.into())
+    };
     Ok(DeferredConditions {
+        source_set: (decode_bytes(SOURCE_SET_TAG, conditions)?.map(decode_name)).transpose()?,
         payload: (decode_bytes(PAYLOAD_TAG, conditions)?.map(decode_payload)).transpose()?,
         dns_name: decode_bytes(DNS_NAME_TAG, conditions)?
             .map(|bytes| DnsSuffix::from_bytes(&bytes))
@@ -335,7 +361,7 @@ fn decode_binary(binary: &BinaryMatch) -> Result<Match, ValueError> {
             decoded.connection = Some(states);
         } else if tag == SPARE_OPENING_TAG {
             decoded.spares_opening = true;
-        } else if (PAYLOAD_TAG..=DNS_NAME_TAG).contains(&tag) {
+        } else if (PAYLOAD_TAG..=SOURCE_SET_TAG).contains(&tag) {
             has_deferred = true;
         } else {
             decoded.has_unknown_field = true;

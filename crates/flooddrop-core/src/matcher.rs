@@ -137,6 +137,12 @@ impl Match {
             .map_or(const { &DeferredConditions::NONE }, Arc::as_ref)
     }
 
+    /// Returns the name of the set that must have the source.
+    #[inline]
+    pub fn get_source_set_name(&self) -> Option<&Arc<str>> {
+        self.find_deferred()?.source_set.as_ref()
+    }
+
     /// Sets the conditions that a header does not decide, and returns the previous ones.
     pub fn replace_deferred(&mut self, conditions: DeferredConditions) -> DeferredConditions {
         let mut swapped = (!conditions.is_empty()).then(|| Arc::new(conditions));
@@ -198,7 +204,7 @@ impl Match {
     /// Returns whether `packet` meets every condition. This is the reference matcher.
     pub fn matches_packet(&self, packet: &PacketView<'_>) -> bool {
         self.matches_header_conditions(packet.header())
-            && self.get_deferred().matches_payload(packet)
+            && self.get_deferred().matches_packet(packet)
     }
 
     /// Returns whether `header` alone shows that its packet matches. It never does if the match has
@@ -384,20 +390,15 @@ impl Match {
     }
 
     /// Returns whether the match has no prefix of at least /8 (IPv6: /16), and no range of at most
-    /// that size. An operator must confirm such a rule.
+    /// that size. A set does not count.
+    pub fn has_only_broad_addresses(&self) -> bool {
+        (self.get_address_ranges().iter().flatten()).all(AddressRange::is_broad)
+    }
+
+    /// Returns whether an operator must confirm a rule with this match. If it has a set, that
+    /// depends on the set instead.
     pub fn is_broad(&self) -> bool {
-        let min_length = if self.get_family() == Some(Family::V4) {
-            8
-        } else {
-            16
-        };
-        self.get_address_ranges()
-            .into_iter()
-            .flatten()
-            .all(|range| {
-                let [first, last] = range.bounds();
-                (last - first).leading_zeros() < min_length
-            })
+        self.has_only_broad_addresses() && self.get_source_set_name().is_none()
     }
 
     /// Checks that the ranges are valid and that some packet can match.
@@ -406,6 +407,9 @@ impl Match {
             return Err(ValueError::new(
                 "the match has a field that this release does not know",
             ));
+        }
+        if self.src_addr.is_some() && self.get_source_set_name().is_some() {
+            return Err(ValueError::new("src_addr is both an address and a set"));
         }
         self.validate_families()?;
         self.iter_ranges()

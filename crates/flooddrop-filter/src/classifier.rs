@@ -173,7 +173,11 @@ impl ClassifyTask<'_, '_, '_> {
             headers,
             header_prefetcher: HeaderPrefetcher::new(&[]),
             buffers: &mut memory.buffers,
-            deferred_tester: DeferredTester::new(self.first_index, self.get_payload),
+            deferred_tester: DeferredTester::new(
+                &self.snapshot.source_sets,
+                self.first_index,
+                self.get_payload,
+            ),
         };
         // No other rule with a lower rank matches these packets, or it would have decided them.
         search.deferred_tester.min_rank = RATE_LIMIT_RANK + rank_offset;
@@ -200,7 +204,11 @@ impl ClassifyTask<'_, '_, '_> {
             headers,
             header_prefetcher: HeaderPrefetcher::new(headers),
             buffers: &mut memory.buffers,
-            deferred_tester: DeferredTester::new(self.first_index, self.get_payload),
+            deferred_tester: DeferredTester::new(
+                &self.snapshot.source_sets,
+                self.first_index,
+                self.get_payload,
+            ),
         };
         search.set_headers(headers);
         let length = DIMENSIONS[LENGTH_DIMENSION];

@@ -1,5 +1,8 @@
 //! Tests the conditions that a header does not decide, for the packets whose header has matched.
 
+use std::sync::Arc;
+
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{DeferredConditions, PacketHeader, PacketView};
 
 use crate::rank::{ALLOW_RANK, Rank};
@@ -10,8 +13,12 @@ pub(crate) type PayloadSource<'a> = &'a dyn Fn(usize) -> &'a [u8];
 /// For packets of which only the headers are known.
 pub(crate) const NO_PAYLOADS: PayloadSource<'static> = &|_| &[];
 
+/// The sets by name. Each has its search tree.
+pub(crate) type SetMap = foldhash::HashMap<Arc<str>, Arc<SourceSet>>;
+
 /// The packets of one search.
 pub(crate) struct DeferredTester<'a, 'p> {
+    sets: &'a SetMap,
     /// The index of the first packet in `get_payload`.
     first_index: usize,
     get_payload: PayloadSource<'p>,
@@ -24,8 +31,13 @@ pub(crate) struct DeferredTester<'a, 'p> {
 }
 
 impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
-    pub(crate) const fn new(first_index: usize, get_payload: PayloadSource<'p>) -> Self {
+    pub(crate) const fn new(
+        sets: &'a SetMap,
+        first_index: usize,
+        get_payload: PayloadSource<'p>,
+    ) -> Self {
         Self {
+            sets,
             first_index,
             get_payload,
             lane_indices: None,
@@ -44,8 +56,13 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
         rank: Rank,
         conditions: &DeferredConditions,
     ) -> bool {
-        if rank < self.min_rank || conditions.is_empty() {
-            return rank >= self.min_rank;
+        let is_member = |name| {
+            (self.sets.get(name)).is_some_and(|set| set.contains(header.family(), header.src_addr))
+        };
+        let is_match =
+            rank >= self.min_rank && conditions.source_set.as_ref().is_none_or(is_member);
+        if !is_match || !conditions.reads_payload() {
+            return is_match;
         }
         let index = self.first_index + self.lane_indices.map_or(lane, |it| it[lane].into());
         self.current.take_if(|current| current.0 != index);

@@ -3,6 +3,7 @@
 //! A search reads one bucket of each [`Table`], skips the entries that the packet's digest
 //! excludes, and tests the [`Row`] of each remaining entry. The lowest [`Rank`] decides.
 
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{DeferredConditions, RuleId};
 
 use crate::Filter;
@@ -59,15 +60,34 @@ pub struct IndexChanges {
 #[derive(Default)]
 pub struct IndexView {
     snapshot: Snapshot,
+    /// Each name that a set or a rule has had keeps its number.
+    set_numbers: foldhash::HashMap<Arc<str>, u32>,
+    /// By number. `None` for a missing set.
+    source_sets: Vec<Option<Arc<SourceSet>>>,
 }
 
 impl IndexView {
     /// Advances to the current state of `filter`, in time proportional to the difference.
     pub fn follow_filter(&mut self, filter: &Filter) -> IndexChanges {
         let (source, mut changes) = (filter.0.published.load(), IndexChanges::default());
-        self.snapshot
-            .rules
-            .replay_changes(&source.rules, |slot, _, _| changes.slots.push(slot));
+        let mut add_name = |name: &Arc<str>| {
+            let number = u32::try_from(self.set_numbers.len()).unwrap_or(u32::MAX);
+            self.set_numbers.entry(Arc::clone(name)).or_insert(number);
+        };
+        (self.snapshot.rules).replay_changes(&source.rules, |slot, _, rule| {
+            changes.slots.push(slot);
+            let deferred = rule.and_then(|rule| rule.pattern.get_deferred());
+            deferred
+                .and_then(|it| it.source_set.as_ref())
+                .map(&mut add_name);
+        });
+        if !Arc::ptr_eq(&self.snapshot.source_sets, &source.source_sets) {
+            source.source_sets.keys().for_each(add_name);
+            self.source_sets = vec![None; self.set_numbers.len()];
+            for (name, set) in source.source_sets.iter() {
+                self.source_sets[self.set_numbers[name] as usize] = Some(Arc::clone(set));
+            }
+        }
         let is_same_lineage = self.snapshot.lineage == source.lineage;
         self.snapshot
             .index
@@ -105,6 +125,18 @@ impl IndexView {
     /// Returns the tables that have an entry.
     pub fn iter_tables(&self) -> impl Iterator<Item = &Table> {
         (self.snapshot.index.iter_tables()).filter(|table| !table.buckets.is_empty())
+    }
+
+    /// Returns the index in [`Self::get_source_sets`] of the set of `conditions`. It may be past the
+    /// end if the set is missing.
+    pub fn get_set_number(&self, conditions: &DeferredConditions) -> u32 {
+        let number = (conditions.source_set.as_ref()).and_then(|name| self.set_numbers.get(name));
+        number.copied().unwrap_or(u32::MAX)
+    }
+
+    /// Returns the sets. An index stands for one name for the life of this view.
+    pub fn get_source_sets(&self) -> &[Option<Arc<SourceSet>>] {
+        &self.source_sets
     }
 
     /// Returns the destinations in observe mode.

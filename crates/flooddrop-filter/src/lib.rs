@@ -46,6 +46,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{Action, FilterChange, Mode, PacketHeader, Rule, RuleId, Sample, Verdict};
 use parking_lot::Mutex;
 
@@ -172,6 +173,11 @@ impl Filter {
         let snapshot = self.0.published.load();
         let slot = writer.slots.find_slot(id);
         slot.is_some_and(|slot| snapshot.rules.get_row(slot).rank == rank::ALLOW_RANK)
+    }
+
+    /// Returns the set called `name`.
+    pub fn find_source_set(&self, name: &str) -> Option<Arc<SourceSet>> {
+        self.0.published.load().source_sets.get(name).cloned()
     }
 
     /// Returns the rule that decides `header`, without sampling or counting. No condition on the

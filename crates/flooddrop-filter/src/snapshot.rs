@@ -9,7 +9,7 @@ use crate::RuleMatch;
 use crate::address_set::AddressSet;
 use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::{Classifier, SourceLimiter};
-use crate::deferred::PayloadSource;
+use crate::deferred::{PayloadSource, SetMap};
 use crate::index::Index;
 use crate::rank::{ALLOW_RANK, OBSERVED_RANK, Rank, decode_action};
 use crate::store::{RuleStore, Slot};
@@ -30,6 +30,7 @@ pub(crate) struct Snapshot {
     pub(crate) observed_destinations: Arc<AddressSet>,
     pub(crate) tunnel_sources: Arc<AddressSet>,
     pub(crate) protected_destinations: Arc<AddressSet>,
+    pub(crate) source_sets: Arc<SetMap>,
     /// Changes with each committed replacement, which may restore entries that were removed meanwhile.
     pub(crate) lineage: u64,
 }
@@ -105,6 +106,7 @@ impl Snapshot {
         self.rules.copy_changes(&source.rules);
         self.index.replay_changes(&source.index, |_| {});
         self.observed_destinations = Arc::clone(&source.observed_destinations);
+        self.source_sets = Arc::clone(&source.source_sets);
         self.lineage = source.lineage;
         self.tunnel_sources = Arc::clone(&source.tunnel_sources);
         self.protected_destinations = Arc::clone(&source.protected_destinations);

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use flooddrop_core::frame::{FrameSection, parse_frame};
 use flooddrop_core::number::round_to_u64;
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{Match, PacketHeader, PacketView};
 
 /// The taps that can be open on one server.
@@ -49,14 +50,17 @@ pub struct TapOptions {
 
 impl TapOptions {
     /// Returns whether the tap takes the packet with `header`. It calls `copy_section` only for a
-    /// condition on the payload.
+    /// condition on the payload. `source_set` is the set of the match, unless that is missing.
     pub fn selects_packet(
         &self,
         header: &PacketHeader,
+        source_set: Option<&SourceSet>,
         copy_section: impl FnOnce() -> Option<FrameSection>,
     ) -> bool {
         let deferred = self.matcher.get_deferred();
         self.matcher.matches_header_conditions(header)
+            && (deferred.source_set.is_none()
+                || source_set.is_some_and(|set| set.contains(header.family(), header.src_addr)))
             && (!deferred.reads_payload()
                 || copy_section().is_some_and(|section| {
                     let payload = find_payload(header, &section).unwrap_or_default();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::Thread;
 use std::time::Duration;
 
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{Action, FilterChange, Mode, Rule, RuleId};
 use rand::RngExt;
 
@@ -204,6 +205,17 @@ impl<'a> Transaction<'a> {
                     self.replace_rule(slot, None);
                 }
             }
+            FilterChange::ReplaceSet(name, Some(set)) => self.insert_set(name, set),
+            FilterChange::ReplaceSet(name, None) => {
+                Arc::make_mut(&mut self.snapshot.source_sets).remove(name);
+            }
+            FilterChange::ReplaceAllSets(sets) => {
+                Arc::make_mut(&mut self.snapshot.source_sets)
+                    .retain(|name, _| sets.contains_key(name));
+                for (name, set) in sets {
+                    self.insert_set(name, set);
+                }
+            }
             FilterChange::Clear => {
                 self.writer.slots = SlotMap::default();
                 self.snapshot.rules = RuleStore::default();
@@ -224,6 +236,14 @@ impl<'a> Transaction<'a> {
                 let prefixes = prefixes.iter().map(|&prefix| (prefix, true));
                 self.snapshot.tunnel_sources = Arc::new(AddressSet::new(false, prefixes));
             }
+        }
+    }
+
+    fn insert_set(&mut self, name: &Arc<str>, set: &Arc<SourceSet>) {
+        if self.snapshot.source_sets.get(name) != Some(set) {
+            // Otherwise a worker would build the tree.
+            set.get_tree();
+            Arc::make_mut(&mut self.snapshot.source_sets).insert(Arc::clone(name), Arc::clone(set));
         }
     }
 

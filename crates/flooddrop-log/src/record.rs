@@ -164,8 +164,12 @@ impl LogState {
         verifier: &dyn StreamVerifier,
     ) -> Result<(), RecordError> {
         let (_variant_index, body): (u32, _) = decode_prefix(strip_version(record)?)?;
-        let (_, remainder): (Settings, _) = decode_prefix(body)?;
-        let tree = DigestTree::new(self, &body[..body.len() - remainder.len()]);
+        let tree = if self.sets().is_empty() {
+            let (_, remainder): (Settings, _) = decode_prefix(body)?;
+            DigestTree::new(self, &body[..body.len() - remainder.len()])
+        } else {
+            DigestTree::new(self, &self.encode_settings())
+        };
         self.attestation()
             .filter(|attestation| attestation.state_digest == tree.compute_root(self))
             .ok_or(RecordError::Unauthenticated)?

@@ -143,7 +143,7 @@ impl RuleSpec {
 
 /// Returns the name of a condition of `matcher` that a header does not decide.
 pub(crate) fn find_deferred_name(matcher: &Match) -> Option<&'static str> {
-    matcher.get_deferred().iter_payload_fields().next()
+    matcher.get_deferred().find_name()
 }
 
 fn find_level_2_feature(action: Action, matcher: &Match) -> Option<&'static str> {
@@ -359,11 +359,15 @@ pub enum Operation {
     ContinueLists(usize),
     /// Ends an automatic rule after [`crate::RETRACTION_DELAY`], unless a site renews it meanwhile.
     Retract(RuleId),
+    /// Creates a set of source addresses, or replaces all of its addresses.
+    ReplaceSet(crate::SetSpec),
+    /// Removes a set that no rule refers to.
+    RemoveSet(Arc<str>),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 23;
+    pub(crate) const VARIANT_COUNT: u32 = 25;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -396,6 +400,9 @@ impl Operation {
             }
             Self::Retract(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a retraction", FeatureLevel::V4);
+            }
+            Self::ReplaceSet(_) | Self::RemoveSet(_) if level < FeatureLevel::V4 => {
+                return refuse_feature("a set", FeatureLevel::V4);
             }
             Self::CreateToken(spec)
                 if level < FeatureLevel::V4
@@ -468,7 +475,7 @@ impl Operation {
         match self {
             Self::Propose(_) | Self::Retract(_) => Priority::Automatic,
             Self::UploadPart(_) => Priority::Upload,
-            Self::CommitUpload { .. } => Priority::Routine,
+            Self::CommitUpload { .. } | Self::ReplaceSet(_) => Priority::Routine,
             // It only carries an agent's refusal to the log.
             Self::Import(specs) if specs.is_empty() => Priority::Routine,
             _ if self.iter_specs().enumerate().all(is_urgent) => Priority::Urgent,

@@ -77,9 +77,20 @@ pub enum Setting {
     ListStarted(Arc<UnfinishedList>),
     /// The list with this ID is complete. Needs feature level 4.
     ListFinished(u64),
+    /// A set was created, or got other addresses. Needs feature level 4.
+    SetReplaced(Box<crate::NamedSet>),
+    /// The set with this name was removed. Needs feature level 4.
+    SetRemoved(Arc<str>),
 }
 
 impl Setting {
+    /// Drops the addresses of a set, which a record of past changes must not keep in memory.
+    pub fn release_content(&mut self) {
+        if let Self::SetReplaced(set) = self {
+            set.content = Arc::default();
+        }
+    }
+
     /// Returns whether the change only prepares or delimits an import, so that history omits it.
     pub const fn is_upload(&self) -> bool {
         matches!(
@@ -110,6 +121,14 @@ impl fmt::Display for Setting {
             }
             Self::Directory(change) => change.fmt(formatter),
             Self::TokenCreated(token) => write!(formatter, "token {} was created", token.spec.name),
+            Self::SetReplaced(set) => {
+                write!(
+                    formatter,
+                    "set {} now has {} entries",
+                    set.name, set.entry_count
+                )
+            }
+            Self::SetRemoved(name) => write!(formatter, "set {name} was removed"),
             Self::TokenRevoked(name) => write!(formatter, "token {name} was revoked"),
             Self::BlackholeAdded(blackhole) => {
                 let ttl_ms =
@@ -204,6 +223,7 @@ pub(crate) struct Level3Settings {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Level4Settings {
     pub(crate) blackholes: BTreeMap<IpAddr, Arc<Blackhole>>,
+    pub(crate) sets: Arc<crate::SetTable>,
     pub(crate) uploaded_rules: Arc<BTreeMap<PartId, UploadedRules>>,
     pub(crate) directory: Option<Arc<Directory>>,
     pub(crate) unfinished_lists: Vec<Arc<UnfinishedList>>,
@@ -263,6 +283,11 @@ impl ExtendedSettings {
             }
             Setting::ListStarted(list) => self.level_4.unfinished_lists.push(Arc::clone(list)),
             Setting::ListFinished(id) => self.level_4.unfinished_lists.retain(|it| it.id != *id),
+            Setting::SetReplaced(set) => {
+                Arc::make_mut(&mut self.level_4.sets)
+                    .insert(Arc::clone(&set.name), (**set).clone());
+            }
+            Setting::SetRemoved(name) => drop(Arc::make_mut(&mut self.level_4.sets).remove(name)),
             Setting::TokenRevoked(name) => {
                 Arc::make_mut(&mut self.tokens).remove(name);
                 Arc::make_mut(&mut self.level_3.token_epochs).remove(name);

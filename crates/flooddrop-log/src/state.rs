@@ -80,6 +80,11 @@ impl LogState {
         &self.settings.extended.level_4.blackholes
     }
 
+    /// Returns the sets of source addresses.
+    pub fn sets(&self) -> &crate::SetTable {
+        &self.settings.extended.level_4.sets
+    }
+
     /// Returns the servers whose credentials are revoked.
     pub const fn revoked_servers(&self) -> &BTreeSet<ServerId> {
         &self.settings.revoked_servers
@@ -341,9 +346,20 @@ impl LogState {
         }
     }
 
+    /// Returns what the state's digest covers of the settings. Each change of them hashes this again,
+    /// so the digests of the sets follow in place of their addresses.
     pub(crate) fn encode_settings(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        append_value(&mut bytes, &self.settings);
+        if self.sets().is_empty() {
+            append_value(&mut bytes, &self.settings);
+            return bytes;
+        }
+        let mut settings = self.settings.clone();
+        let sets = Arc::make_mut(&mut settings.extended.level_4.sets).values_mut();
+        let digests: Vec<_> = sets
+            .map(|set| *std::mem::take(&mut set.content).digest())
+            .collect();
+        append_value(&mut bytes, &(settings, digests));
         bytes
     }
 

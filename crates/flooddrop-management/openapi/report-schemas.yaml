@@ -77,6 +77,7 @@ Report:
           origin: { enum: [operator, automatic, null] }
           action: { enum: [drop, challenge, rate_limit, null] }
           pps: { $ref: "#/components/schemas/Count" }
+          per_source: { const: true }
           match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }], description: Null if every server lost the rule before it recorded the packets }
           sites: { type: array, items: { type: string } }
           first_matched_at_unix_ms: { $ref: "#/components/schemas/Count" }

@@ -24,7 +24,7 @@ Match:
   description: In a rule an omitted field matches anything. In a header each value is a constant, by default zero
   properties:
     dst_addr: { $ref: "#/components/schemas/Addresses" }
-    src_addr: { $ref: "#/components/schemas/Addresses" }
+    src_addr: { type: string, description: "An address, prefix or range, or @NAME for a set. The allowlist takes no set", examples: [192.0.2.0/24, "@scanners"] }
     protocol: { type: [integer, string], examples: [tcp, udp, icmp, icmpv6, gre, esp, 132] }
     src_port: { $ref: "#/components/schemas/Range" }
     dst_port: { $ref: "#/components/schemas/Range" }
@@ -614,6 +614,42 @@ BlackholeReply:
   properties:
     revision: { $ref: "#/components/schemas/Count" }
     mode: { enum: [enforce, observe], description: The address's mode at this server. A site that observes it announces no route }
+SetAddresses:
+  type: object
+  required: [addresses]
+  properties:
+    addresses: { type: array, items: { $ref: "#/components/schemas/Addresses" } }
+SetRequest:
+  type: object
+  additionalProperties: false
+  required: [addresses]
+  properties:
+    addresses: { type: array, minItems: 1, maxItems: 2000000, items: { $ref: "#/components/schemas/Addresses" } }
+    confirm_broad: { type: boolean, description: Required if the addresses make a rule that uses the set broad }
+    dry_run: { type: boolean }
+SetReply:
+  type: object
+  required: [entry_count, range_count]
+  properties:
+    entry_count: { $ref: "#/components/schemas/Count" }
+    range_count: { $ref: "#/components/schemas/Count" }
+    revision: { type: integer, description: Absent in a dry run }
+SetList:
+  type: object
+  required: [sets]
+  properties:
+    sets:
+      type: array
+      items:
+        type: object
+        required: [name, entry_count, range_count, rule_count, updated_at_unix_ms, author]
+        properties:
+          name: { type: string }
+          entry_count: { $ref: "#/components/schemas/Count" }
+          range_count: { type: integer, description: After adjacent entries have been joined }
+          rule_count: { $ref: "#/components/schemas/Count" }
+          updated_at_unix_ms: { $ref: "#/components/schemas/Count" }
+          author: { anyOf: [{ $ref: "#/components/schemas/Author" }, { type: "null" }] }
 BlackholeRequest:
   type: object
   additionalProperties: false

@@ -100,7 +100,10 @@ impl Term {
             Self::Address(address) => names_address(&rule.decode_match().1, address),
             Self::Field { label, value } => {
                 let matcher = rule.decode_match().1;
-                matcher.overlaps(value) && format_terms(&matcher).contains(label)
+                let set_name = value.get_source_set_name();
+                matcher.overlaps(value)
+                    && (set_name.is_none() || set_name == matcher.get_source_set_name())
+                    && format_terms(&matcher).contains(label)
             }
             Self::Text(text) => format_rule(&rule.decode()).contains(text),
             Self::Action(name) => name == rule.decode_match().0.name(),

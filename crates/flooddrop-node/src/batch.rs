@@ -22,7 +22,7 @@ pub enum Atomicity {
 pub enum BatchKind {
     /// Only local rules. It may overtake an incremental batch.
     Local,
-    /// Only single global rules, and settings, which no filter holds. An uploaded list ends with one.
+    /// Only single global rules, and settings, of which a filter holds only the sets. An uploaded list ends with one.
     Incremental(Atomicity),
     /// All rules and modes. The batch is one snapshot event.
     Replacement,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{
     Action, Author, Endpoint, FilterChange, Mode, Origin, Policy, Prefix, Revision, RuleId,
     ServerId,
@@ -18,11 +19,17 @@ pub struct EnforcedRule {
     pub is_observed: bool,
 }
 
-/// All rules of a server at one moment. Clones share their memory.
+/// All rules of a server at one moment, with the sets that they can refer to. Clones share their memory.
 #[derive(Clone, Debug, Default)]
-pub struct SnapshotRules(Arc<(RuleList, Vec<bool>)>);
+pub struct SnapshotRules(Arc<(RuleList, Vec<bool>)>, SourceSets);
 
 impl SnapshotRules {
+    /// Replaces the sets, of which there are none at first.
+    #[must_use]
+    pub fn with_sets(self, sets: SourceSets) -> Self {
+        Self(self.0, sets)
+    }
+
     /// Returns the number of rules.
     pub fn len(&self) -> usize {
         self.0.0.len()
@@ -49,13 +56,13 @@ impl FromIterator<EnforcedRule> for SnapshotRules {
             entry.rule
         };
         let rules = entries.into_iter().map(split_entry).collect();
-        Self(Arc::new((rules, observed_flags)))
+        Self(Arc::new((rules, observed_flags)), SourceSets::new())
     }
 }
 
 impl PartialEq for SnapshotRules {
     fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
+        self.iter().eq(other.iter()) && self.1 == other.1
     }
 }
 
@@ -200,6 +207,13 @@ impl Event {
                 PolicyChange::Replaced { modes, .. } | PolicyChange::Modes(modes) => {
                     new_modes = Some(modes);
                 }
+                PolicyChange::Setting(flooddrop_log::Setting::SetReplaced(set), _) => {
+                    let content = Some(Arc::clone(&set.content));
+                    first_change = Some(FilterChange::ReplaceSet(Arc::clone(&set.name), content));
+                }
+                PolicyChange::Setting(flooddrop_log::Setting::SetRemoved(name), _) => {
+                    first_change = Some(FilterChange::ReplaceSet(Arc::clone(name), None));
+                }
                 PolicyChange::RuleMode(entry) => first_change = Some(entry.build_filter_change()),
                 _ => {}
             },
@@ -223,6 +237,11 @@ impl Event {
         });
         let entries = snapshot.into_iter().flat_map(SnapshotRules::iter);
         let upserts = entries.map(|entry| entry.build_filter_change());
-        first_change.into_iter().chain(new_modes).chain(upserts)
+        let sets = snapshot.map(|rules| FilterChange::ReplaceAllSets(rules.1.clone()));
+        first_change
+            .into_iter()
+            .chain(new_modes)
+            .chain(sets)
+            .chain(upserts)
     }
 }

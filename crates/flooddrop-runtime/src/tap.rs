@@ -10,6 +10,7 @@ use std::time::{Instant, SystemTime};
 use flooddrop_core::PacketHeader;
 use flooddrop_core::frame::FrameSection;
 use flooddrop_core::number::round_to_u64;
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_filter::tap::{
     MAX_TAP_COUNT, Tap, TapOptions, TappedPacket, compute_sampling_exponent, repay_debt,
 };
@@ -73,6 +74,8 @@ struct QueuedPackets {
 struct TapQueue {
     purpose: TapPurpose,
     options: TapOptions,
+    /// The set of the match, as it was when the tap opened.
+    source_set: Option<Arc<SourceSet>>,
     /// See [`compute_sampling_exponent`].
     debt: AtomicU64,
     queued: Mutex<QueuedPackets>,
@@ -120,7 +123,12 @@ impl TapRegistry {
         self.has_open_tap.load(Relaxed)
     }
 
-    fn add_queue(&self, purpose: TapPurpose, options: TapOptions) -> io::Result<Arc<TapQueue>> {
+    fn add_queue(
+        &self,
+        purpose: TapPurpose,
+        options: TapOptions,
+        source_set: Option<Arc<SourceSet>>,
+    ) -> io::Result<Arc<TapQueue>> {
         let mut queues = self.queues.write();
         let count = queues.iter().filter(|it| it.purpose == purpose).count();
         if queues.len() >= MAX_TAP_COUNT || count >= purpose.get_max_count() {
@@ -130,6 +138,7 @@ impl TapRegistry {
         let queue = Arc::new(TapQueue {
             purpose,
             options,
+            source_set,
             debt: 0.into(),
             queued: Mutex::default(),
         });
@@ -171,7 +180,9 @@ impl TapRegistry {
                     break;
                 }
                 if let Some(offered) = get_packet(index)
-                    && options.selects_packet(&offered.header, || copy_section(index))
+                    && options.selects_packet(&offered.header, queue.source_set.as_deref(), || {
+                        copy_section(index)
+                    })
                 {
                     let packet = TappedPacket {
                         header: offered.header,
@@ -209,8 +220,10 @@ impl ServerTap {
         purpose: TapPurpose,
         options: TapOptions,
     ) -> io::Result<Self> {
+        let set_name = options.matcher.get_source_set_name();
+        let source_set = set_name.and_then(|name| context.filter.find_source_set(name));
         let mut tap = Self {
-            queue: context.taps.add_queue(purpose, options)?,
+            queue: context.taps.add_queue(purpose, options, source_set)?,
             context,
             kernel_tap: None,
             drained_at: Instant::now(),
@@ -292,8 +305,12 @@ mod tests {
     fn customers_and_viewers_leave_room_for_a_capture() {
         let registry = TapRegistry::default();
         let open_taps = |purpose| {
-            std::iter::from_fn(|| registry.add_queue(purpose, TapOptions::default()).ok())
-                .collect::<Vec<_>>()
+            std::iter::from_fn(|| {
+                registry
+                    .add_queue(purpose, TapOptions::default(), None)
+                    .ok()
+            })
+            .collect::<Vec<_>>()
         };
         let purposes = [
             TapPurpose::ConfinedTop,
@@ -317,7 +334,7 @@ mod tests {
                 matcher: matcher.parse().unwrap(),
                 max_frame_bytes: 0,
             };
-            registry.add_queue(TapPurpose::Top, options).unwrap()
+            registry.add_queue(TapPurpose::Top, options, None).unwrap()
         });
         assert!(registry.has_open_tap());
         for batch_index in 0..BATCH_COUNT {

@@ -263,7 +263,12 @@ impl DataPlane for XdpDataPlane {
     }
 
     fn open_tap(&self, options: &TapOptions) -> io::Result<Option<Box<dyn Tap>>> {
-        let tap = KernelTap::open(&self.objects.taps, self.config.packet_weight, options)?;
+        let tap = KernelTap::open(
+            &self.objects.taps,
+            self.config.packet_weight,
+            options,
+            &self.view,
+        )?;
         Ok(Some(Box::new(tap)))
     }
 

@@ -17,6 +17,8 @@ use flooddrop_filter::export::{
 };
 
 use crate::arena::{Arena, ArenaFull, Block, EMPTY_ROW};
+use crate::deferred::DeferredRecord;
+use crate::deferred::source_sets::SetCopies;
 use crate::fast_path::hot_rules::{HotRules, RuleKey};
 use crate::fast_path::prefilter::Prefilter;
 use crate::layout::{ArenaHeader, EntryRecord, Root, SourceEntry, Span, convert_to_u32};
@@ -154,6 +156,7 @@ pub(crate) struct IndexCopy {
     observed_destinations: AddressSetCopy,
     tunnel_sources: AddressSetCopy,
     protected_destinations: AddressSetCopy,
+    source_sets: SetCopies,
     table_records: Block,
     root: Block,
     limiters: Block,
@@ -191,6 +194,7 @@ impl IndexCopy {
             observed_destinations: AddressSetCopy::default(),
             tunnel_sources: AddressSetCopy::default(),
             protected_destinations: AddressSetCopy::default(),
+            source_sets: SetCopies::default(),
             table_records: Block::default(),
             root: Block::default(),
             limiters,
@@ -237,6 +241,7 @@ impl IndexCopy {
             tunnel_sources,
             protected_destinations: (self.protected_destinations)
                 .write_set(&mut self.arena, view.get_protected_destinations())?,
+            source_sets: (self.source_sets).write_sets(&mut self.arena, view.get_source_sets())?,
             hot_list: self.hot_list.offset,
             has_observed_destinations: has_boundary(observed_destinations),
             has_tunnel_sources: has_boundary(tunnel_sources),
@@ -311,9 +316,10 @@ impl IndexCopy {
                 self.create_source_table()?;
             }
             let bounds = encode_row(&row);
+            let deferred = (row.deferred.as_ref()).map(|it| DeferredRecord::new(it, view));
             self.arena.replace_block(
                 &mut self.rows[row.slot as usize],
-                &bounds.get_words(row.deferred.as_deref()),
+                &bounds.get_words(deferred.as_ref()),
             )?;
             self.prefilter.add_row(&bounds);
             self.hot_rules.add_row(&bounds);

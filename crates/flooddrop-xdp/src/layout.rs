@@ -117,6 +117,8 @@ define_records! {
         observed_destinations: [Span; 2],
         tunnel_sources: [Span; 2],
         protected_destinations: [Span; 2],
+        /// For the number of each named set, a `TreeRecord` of each family.
+        source_sets: Span,
         /// The offset of the `HotList`. It alone can change while searches read this root.
         hot_list: u32,
         /// Whether each of the two kinds of set has any boundary.

@@ -3,7 +3,7 @@
 use std::array;
 
 use bytemuck::Zeroable;
-use flooddrop_core::{Connection, DeferredConditions, PacketHeader};
+use flooddrop_core::{Connection, PacketHeader};
 use flooddrop_filter::export::{Row, Table};
 
 use crate::deferred::{DeferredRecord, MaskedWord};
@@ -30,12 +30,12 @@ pub(crate) struct RowBounds {
 
 impl RowBounds {
     /// Returns the record, followed by its [`AddressBounds`] if it needs them, and by `deferred`.
-    pub(crate) fn get_words(&self, deferred: Option<&DeferredConditions>) -> Vec<MaskedWord> {
+    pub(crate) fn get_words(&self, deferred: Option<&DeferredRecord>) -> Vec<MaskedWord> {
         let count = 1 + usize::from(self.record.min.has_extension);
         let records = [self.record, bytemuck::cast(self.addresses)];
         let mut words = bytemuck::pod_collect_to_vec(&records[..count]);
-        if let Some(conditions) = deferred {
-            words.extend_from_slice(DeferredRecord::new(conditions).get_used_words());
+        if let Some(record) = deferred {
+            words.extend_from_slice(record.get_used_words());
         }
         words
     }

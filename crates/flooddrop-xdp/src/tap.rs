@@ -11,10 +11,11 @@ use std::time::{Duration, Instant, SystemTime};
 use bytemuck::Zeroable;
 use flooddrop_core::frame::{FrameSection, LinkType};
 use flooddrop_core::{Field, Match, PacketHeader};
+use flooddrop_filter::export::IndexView;
 use flooddrop_filter::tap::{
     MAX_TAP_COUNT, MAX_TAPPED_BYTES, Tap, TapOptions, TappedPacket, repay_debt,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::clock::KernelClock;
 use crate::deferred::DeferredRecord;
@@ -79,7 +80,7 @@ define_records! {
 const _: () = assert!(size_of::<TapRecord>().is_power_of_two());
 
 /// Returns a record that selects the packets of `options`, and the opening packets that its match spares.
-fn encode_tap(options: &TapOptions) -> TapRecord {
+fn encode_tap(options: &TapOptions, deferred: &DeferredRecord) -> TapRecord {
     let matcher = &options.matcher;
     let [destination, source] = (matcher.get_address_ranges())
         .map(|range| range.map_or([0, u128::MAX], |range| range.bounds()));
@@ -112,7 +113,7 @@ fn encode_tap(options: &TapOptions) -> TapRecord {
         connection_set: matcher.get_connection_set().bits().into(),
         min: build_bound(0),
         max: build_bound(1),
-        deferred: DeferredRecord::new(matcher.get_deferred()),
+        deferred: *deferred,
         protocols,
         ..TapRecord::zeroed()
     }
@@ -176,7 +177,9 @@ impl KernelTap {
         maps: &Arc<TapMaps>,
         packet_weight: u32,
         options: &TapOptions,
+        view: &RwLock<IndexView>,
     ) -> io::Result<Self> {
+        let deferred = DeferredRecord::new(options.matcher.get_deferred(), &view.read());
         let ring_map = create_ring(TAP_RING_BYTES)?;
         let (ring, clock) = (
             RingReader::from_map(&ring_map, TAP_RING_BYTES)?,
@@ -194,7 +197,7 @@ impl KernelTap {
             packet_weight,
             drained_at: Instant::now(),
         };
-        (maps.memory).write_values(tap.get_offset(), &[encode_tap(options)]);
+        (maps.memory).write_values(tap.get_offset(), &[encode_tap(options, &deferred)]);
         sys::store_program(&maps.rings, convert_to_u32(index), Some(&ring_map))?;
         maps.get_open_mask().fetch_or(1 << index, Release);
         Ok(tap)

@@ -32,6 +32,8 @@ enum Command {
     Kernel(kernel::Options),
     /// The XDP programs' own time per packet, beside xdp-filter's; it needs root
     KernelCost(kernel::program_cost::Arguments),
+    /// What a set, a condition on the payload or a limit per source adds to a packet; it needs root
+    ConditionCost(kernel::condition_cost::Arguments),
     /// Real agents and clients, with receive queues that overflow; it needs root
     Saturation(saturation::Arguments),
     /// One sFlow stream, sent to flooddrop and to the fastnetmon daemon
@@ -87,6 +89,7 @@ fn main() -> anyhow::Result<()> {
         Command::Filter(options) => options.run_benchmark(report),
         Command::Kernel(options) => options.run_benchmark(report),
         Command::KernelCost(arguments) => arguments.run_benchmark(report),
+        Command::ConditionCost(arguments) => arguments.run_benchmark(report),
         Command::Saturation(arguments) => arguments.run_benchmark(report),
         Command::Detection(arguments) => arguments.run_benchmark(report),
         Command::TimeToDrop(arguments) => arguments.run_benchmark(report),

@@ -55,7 +55,10 @@ impl ReferenceFilter {
                 drop(self.rules.insert(rule.id, (rule, observe)));
             }
             FilterChange::Remove(id) => drop(self.rules.remove(&id)),
-            FilterChange::SetTunnelSources(_) | FilterChange::SetProtectedPrefixes(_) => {}
+            FilterChange::ReplaceSet(..)
+            | FilterChange::ReplaceAllSets(_)
+            | FilterChange::SetTunnelSources(_)
+            | FilterChange::SetProtectedPrefixes(_) => {}
             FilterChange::Clear => self.rules.clear(),
             FilterChange::SetModes { default, prefixes } => {
                 (self.default_mode, self.prefix_modes) = (default, prefixes);

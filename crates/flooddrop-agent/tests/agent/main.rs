@@ -22,6 +22,7 @@ mod reports;
 mod requests;
 mod rule_totals;
 mod rules;
+mod sets;
 mod status;
 mod storage;
 mod upgrade;

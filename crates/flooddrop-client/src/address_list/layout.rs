@@ -48,6 +48,17 @@ pub(crate) struct ListOptions {
     pub(crate) action_name: Option<&'static str>,
 }
 
+impl ListOptions {
+    /// Creates the options for a list of sources in `columns`.
+    pub(crate) fn from_columns(columns: Vec<String>) -> Self {
+        Self {
+            field: (!columns.is_empty()).then_some(AddressField::SrcAddr),
+            columns,
+            action_name: None,
+        }
+    }
+}
+
 const RANGE_END_WORDS: [&str; 3] = ["end", "last", "to"];
 pub(super) const PREFIX_LENGTH_WORDS: [&str; 7] = [
     "prefix",

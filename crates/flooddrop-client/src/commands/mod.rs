@@ -21,6 +21,7 @@ mod rule_import;
 mod rule_list;
 mod rule_options;
 mod rule_withdrawal;
+mod set;
 mod site_names;
 mod status;
 mod suppression;
@@ -93,6 +94,12 @@ pub enum ClientCommand {
         after_help = "Example:\n  flooddrop blackhole add 198.18.0.1 --ttl 15m"
     )]
     Blackhole(blackhole::BlackholeCommand),
+    /// Manage named sets of source addresses, which rules refer to as `src_addr=@NAME`
+    #[command(
+        subcommand,
+        after_help = "Example:\n  flooddrop set import scanners list.txt"
+    )]
+    Set(set::SetCommand),
     /// Show or change thresholds, protected prefixes and the mode
     #[command(
         subcommand,
@@ -166,6 +173,7 @@ impl ClientCommand {
             Self::Upgrade(command) => command.execute(session),
             Self::Allow(command) => command.execute(session),
             Self::Blackhole(command) => command.execute(session),
+            Self::Set(command) => command.execute(session),
             Self::Policy(command) => command.execute(session),
             Self::Suppression(command) => command.execute(session),
             Self::Override(command) => command.execute(session),

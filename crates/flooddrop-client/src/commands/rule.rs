@@ -25,7 +25,7 @@ use crate::rule_file::{ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification, SiteRef
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 
 const ADD_HELP: &str = "Fields:
-  dst_addr, src_addr    an address, prefix or range; a bare one is src_addr
+  dst_addr, src_addr    an address, prefix or range; a bare one is src_addr, which also takes a set: @NAME
   protocol              tcp, udp, icmp, icmpv6, gre, esp or a number
   tcp_flags             letters from FSRPAUEC: exact (S), or value/mask (S/SA)
   fragment              none, first or later

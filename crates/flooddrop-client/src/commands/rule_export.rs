@@ -41,10 +41,15 @@ impl ExportCommand {
             ExportFormat::Json => format_rule_file(rules)?,
             ExportFormat::List => format_address_list(rules)?.into_bytes(),
         };
-        match self.file.filter(|path| path != Path::new("-")) {
-            Some(path) => replace_file(&path, &content),
-            None => Ok(io::stdout().write_all(&content)?),
-        }
+        write_export(self.file, &content)
+    }
+}
+
+/// Writes `content` to `file`, or to standard output for none or `-`.
+pub(super) fn write_export(file: Option<PathBuf>, content: &[u8]) -> Result<()> {
+    match file.filter(|path| path != Path::new("-")) {
+        Some(path) => replace_file(&path, content),
+        None => Ok(io::stdout().write_all(content)?),
     }
 }
 

@@ -45,13 +45,18 @@ pub(super) struct ImportCommand {
     write: WriteOptions,
 }
 
+/// Reads the file at `path`, or standard input for `-`.
+pub(super) fn read_input(path: &Path) -> Result<String> {
+    Ok(if path == Path::new("-") {
+        read_text(io::stdin()).context("standard input")?
+    } else {
+        read_text_file(path)?
+    })
+}
+
 impl ImportCommand {
     pub(super) fn execute(self, session: &Session, action: ActionOptions) -> Result<()> {
-        let text = if self.file == Path::new("-") {
-            read_text(io::stdin()).context("standard input")?
-        } else {
-            read_text_file(&self.file)?
-        };
+        let text = read_input(&self.file)?;
         self.import_text(session, &text, action)
             .with_context(|| format!("cannot import {}", self.file.display()))
     }

@@ -267,6 +267,7 @@ struct RuleRowFields {
     origin: Value,
     action: Value,
     pps: Value,
+    per_source: Value,
     mode: Value,
     rule_mode: Value,
     counters: Value,
@@ -296,7 +297,7 @@ impl From<RuleRowFields> for RuleRow {
 
 impl RuleRowFields {
     fn format_action_with_mode(&self) -> String {
-        format_action(&self.action, &self.pps)
+        format_action(&self.action, &self.pps, &self.per_source)
             + &format_site_scope(&self.sites)
             + match self.mode.as_str() {
                 _ if self.rule_mode == "observe" => " (only counting)",

@@ -1,4 +1,4 @@
-//! Conditions on the payload, compared with the reference matcher.
+//! Conditions on the payload and on sets, compared with the reference matcher.
 
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, PacketView, Verdict};
@@ -8,8 +8,8 @@ use rand::RngExt;
 use crate::model::{Generator, ReferenceFilter, generate_changes, get_verdict};
 
 #[test]
-fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
-    let (mut packet_count, mut deferred_count) = (0, 0);
+fn frames_get_the_reference_verdicts_with_deferred_conditions_and_limits_per_source() {
+    let (mut packet_count, mut match_counts) = (0, [0; 3]);
     for seed in 0..100 {
         let mut generator = Generator::new(seed);
         let (filter, mut reference) = (Filter::new(), ReferenceFilter::default());
@@ -38,8 +38,9 @@ fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
                     assert_eq!(verdict, Verdict::Pass);
                     continue;
                 };
-                let rules =
-                    reference.find_packet_rules(&PacketView::new(&packet.header, packet.payload));
+                let rules = reference.find_packet_rules(
+                    &PacketView::new(&packet.header, packet.payload).with_sets(&reference.sets),
+                );
                 let context = format!("seed {seed}: expected {rules:?} for {frame:02x?}");
                 assert_eq!(verdict, get_verdict(&rules), "{context}");
                 // Without a packet to measure, a limit per source stands for the rules after it.
@@ -60,12 +61,12 @@ fn frames_get_the_reference_verdicts_with_conditions_on_the_payload() {
                     header_rules.iter().any(is_dropped)
                 );
                 packet_count += 1;
-                deferred_count += usize::from(rules != header_rules);
+                reference.count_deferred_matches(&rules, &mut match_counts);
             }
         }
     }
     assert!(
-        deferred_count > packet_count / 25,
-        "the payload decided {deferred_count} of {packet_count} packets"
+        match_counts.iter().all(|count| *count > packet_count / 100),
+        "the conditions decided {match_counts:?} of {packet_count} packets"
     );
 }

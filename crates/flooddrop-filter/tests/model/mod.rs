@@ -6,6 +6,7 @@ mod payloads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{
     Action, Family, FilterChange, Match, Mode, Origin, PacketHeader, PacketView, Prefix, Rule,
     RuleId, Verdict, protocol,
@@ -40,6 +41,7 @@ pub(crate) fn build_header(dst_port: u16) -> PacketHeader {
 pub(crate) struct ReferenceFilter {
     pub(crate) rules: BTreeMap<RuleId, (Arc<Rule>, bool)>,
     pub(crate) tunnel_sources: Vec<Prefix>,
+    pub(crate) sets: SourceSets,
     default_mode: Mode,
     prefix_modes: Vec<(Prefix, Mode)>,
 }
@@ -53,6 +55,9 @@ impl ReferenceFilter {
                 }
                 FilterChange::Remove(id) => drop(self.rules.remove(&id)),
                 FilterChange::SetTunnelSources(prefixes) => self.tunnel_sources = prefixes,
+                FilterChange::ReplaceSet(name, Some(set)) => drop(self.sets.insert(name, set)),
+                FilterChange::ReplaceSet(name, None) => drop(self.sets.remove(&name)),
+                FilterChange::ReplaceAllSets(sets) => self.sets = sets,
                 FilterChange::Clear => self.rules.clear(),
                 FilterChange::SetProtectedPrefixes(_) => {}
                 FilterChange::SetModes { default, prefixes } => {
@@ -65,7 +70,7 @@ impl ReferenceFilter {
     /// Returns the matching rules of the highest precedence. Observed rules are all equal, and a
     /// challenge decides only if no rate limit matches.
     pub(crate) fn find_deciding_rules(&self, header: &PacketHeader) -> Vec<RuleMatch> {
-        self.find_packet_rules(&PacketView::new(header, &[]))
+        self.find_packet_rules(&PacketView::new(header, &[]).with_sets(&self.sets))
     }
 
     /// Like [`Self::find_deciding_rules`], for a packet with a payload.

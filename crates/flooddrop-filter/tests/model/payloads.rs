@@ -1,11 +1,15 @@
-//! Random conditions on the payload, and payloads that meet or nearly meet them.
+//! Random deferred conditions, and packets that meet or nearly meet them.
 
 use flooddrop_core::dns::DnsSuffix;
 use flooddrop_core::frame::{LinkType, build_ip, parse_frame};
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{
-    Action, DeferredConditions, Field, FilterChange, Match, PacketHeader, PayloadMatch, protocol,
+    Action, AddressRange, DeferredConditions, Family, Field, FilterChange, Match, PacketHeader,
+    PayloadMatch, Prefix, protocol,
 };
+use flooddrop_filter::RuleMatch;
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::{Generator, ReferenceFilter, build_upsert};
 
@@ -23,7 +27,64 @@ const LABELS: [&[u8]; 9] = [
     &[b'z'; 63],
 ];
 
+const SET_NAMES: [&str; 3] = ["first", "second", "third"];
+
+impl ReferenceFilter {
+    /// Increments each of `counts` for which the first of `rules` has a condition: `payload`,
+    /// `dns_name` and a set.
+    pub(crate) fn count_deferred_matches(&self, rules: &[RuleMatch], counts: &mut [usize; 3]) {
+        if let Some(found) = rules.first() {
+            let deferred = self.rules[&found.id].0.matcher.get_deferred();
+            counts[0] += usize::from(deferred.payload.is_some());
+            counts[1] += usize::from(deferred.dns_name.is_some());
+            counts[2] += usize::from(deferred.source_set.is_some());
+        }
+    }
+}
+
 impl Generator {
+    fn generate_set(&mut self) -> SourceSet {
+        let mut ranges = Vec::new();
+        for family in [Family::V4, Family::V6] {
+            for _ in 0..self.select_value(&[0, 1, 20, 300, 3000]) {
+                let prefix = self.generate_prefix(family);
+                let length = self
+                    .rng
+                    .random_range(family.bit_count() / 3..=family.bit_count());
+                ranges.push(Prefix::new(family, prefix.bits(), length).into());
+            }
+            let [lowest, highest] =
+                [0, u128::MAX].map(|bits| AddressRange::new(family, bits, bits));
+            ranges.extend(self.select_value(&[lowest, highest, None]));
+        }
+        SourceSet::from_ranges(ranges)
+    }
+
+    fn generate_set_change(&mut self) -> FilterChange {
+        let name = self.select_value(&SET_NAMES).into();
+        match self.rng.random_range(0..10) {
+            0 => FilterChange::ReplaceSet(name, None),
+            1 => FilterChange::ReplaceAllSets([(name, self.generate_set().into())].into()),
+            _ => FilterChange::ReplaceSet(name, Some(self.generate_set().into())),
+        }
+    }
+
+    /// Moves the source of `header` to or beside a bound of one of the ranges of `set`.
+    fn aim_at_set(&mut self, header: &mut PacketHeader, set: &SourceSet) {
+        let ranges = set
+            .iter_ranges()
+            .filter(|range| range.family() == header.family());
+        if let Some(range) = ranges.choose(&mut self.rng) {
+            let (step, [first, last]) = (1 << (128 - range.family().bit_count()), range.bounds());
+            header.src_addr = self.select_value(&[
+                first.wrapping_sub(step),
+                first,
+                last,
+                last.wrapping_add(step),
+            ]);
+        }
+    }
+
     /// Returns the wire form of some labels, without the root.
     fn generate_labels(&mut self) -> Vec<u8> {
         let (count, choices) = self.select_value(&[
@@ -43,7 +104,7 @@ impl Generator {
 
     fn generate_deferred(&mut self) -> DeferredConditions {
         let (has_payload, has_name) =
-            self.select_value(&[(true, false), (false, true), (true, true)]);
+            self.select_value(&[(true, false), (false, true), (true, true), (false, false)]);
         let payload = has_payload.then(|| {
             let length = self.rng.random_range(1..=PayloadMatch::MAX_LENGTH);
             let offset = self.rng.random_range(0..=PayloadMatch::MAX_OFFSET);
@@ -54,19 +115,24 @@ impl Generator {
         });
         let name = has_name.then(|| [self.generate_labels(), vec![0]].concat());
         DeferredConditions {
+            source_set: (!(has_payload || has_name) || self.rng.random_bool(0.1))
+                .then(|| self.select_value(&SET_NAMES).into()),
             payload,
             dns_name: name.map(|bytes| DnsSuffix::from_bytes(&bytes).unwrap()),
         }
     }
 
-    /// Gives half of the rules in `changes` deferred conditions. Many of those get the header
+    /// Adds changes of sets, and gives half of the rules in `changes` deferred conditions. Many of those get the header
     /// conditions of the previous rule, so that only the payload separates them. Some become limits
     /// per source, which admit every packet if `has_open_limits`.
     pub(crate) fn add_deferred_conditions(
         &mut self,
-        changes: &mut [FilterChange],
+        changes: &mut Vec<FilterChange>,
         has_open_limits: bool,
     ) {
+        for _ in 0..self.rng.random_range(0..3) {
+            changes.push(self.generate_set_change());
+        }
         let mut previous = Match::default();
         for change in changes {
             let FilterChange::Upsert { rule, observe } = change else {
@@ -86,6 +152,9 @@ impl Generator {
                     matcher.set_range(field, None);
                 }
                 matcher.replace_deferred(self.generate_deferred());
+                if matcher.get_source_set_name().is_some() {
+                    matcher.set_address_ranges([matcher.get_address_ranges()[0], None]);
+                }
             }
             previous = matcher.clone();
             *change = build_upsert(rule.id.number(), matcher, action, *observe);
@@ -138,6 +207,12 @@ impl Generator {
         let mut header = self.generate_header(&matcher);
         if matcher.get_range(Field::DstPort).is_none() && header.protocol == protocol::TCP {
             header.dst_port = self.select_value(&[53, 53, 54]);
+        }
+        if let Some(set) = matcher
+            .get_source_set_name()
+            .and_then(|name| reference.sets.get(name))
+        {
+            self.aim_at_set(&mut header, set);
         }
         header.length = 0;
         let mut packet = Vec::new();

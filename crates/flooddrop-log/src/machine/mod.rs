@@ -14,6 +14,7 @@ mod operator;
 mod proposal;
 mod reply_cache;
 mod retraction;
+mod sets;
 mod snapshot;
 mod tombstone;
 mod upload;
@@ -40,6 +41,9 @@ pub use self::operator::MAX_SUPPRESSIONS;
 pub(crate) use self::proposal::ProposalPlan;
 use self::reply_cache::ReplyCache;
 pub use self::retraction::RETRACTION_DELAY;
+pub use self::sets::{
+    MAX_SETS, MAX_TOTAL_SET_RANGES, NamedSet, SetSpec, SetTable, refuse_unknown_set,
+};
 pub use self::snapshot::MachineSnapshot;
 use self::tombstone::Tombstones;
 use self::upload::{PartLocations, UploadedParts};
@@ -334,7 +338,8 @@ impl StateMachine {
         if self.has_level_3() {
             self.state.check_control_entry(operation)?;
         }
-        preconditions.check_state(&self.state, operation)
+        preconditions.check_state(&self.state, operation)?;
+        (operation.iter_specs()).try_for_each(|spec| self.state.check_source_set(spec))
     }
 
     fn execute_operation(
@@ -408,6 +413,8 @@ impl StateMachine {
             }),
             Operation::AddBlackhole { address, ttl } => self.add_blackhole(*address, *ttl, author),
             Operation::RemoveBlackhole(address) => self.remove_blackhole(*address, author),
+            Operation::ReplaceSet(spec) => self.replace_set(spec, author),
+            Operation::RemoveSet(name) => self.remove_set(name, author),
             Operation::RevokeToken(name) => self.revoke_token(name, author),
             Operation::Directory(operation) => self.run_directory_operation(operation, author),
             // It would end the enrolled hosts' entries of the control allowlist.

@@ -18,6 +18,7 @@ mod lifecycle_model;
 mod network;
 mod preconditions;
 mod requests;
+mod sets;
 mod slow_links;
 mod stream;
 mod tokens;

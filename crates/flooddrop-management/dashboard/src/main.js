@@ -13,6 +13,7 @@ import { MAX_DATA_AGE_MS, runPanel, sleep } from "./panel.js";
 import { loadReport } from "./report.js";
 import { searchRemoteRules, searchRules } from "./rules.js";
 import { bindForm, buildLink, fillForm, getRoute } from "./route.js";
+import { loadSets } from "./sets.js";
 import { loadServers } from "./sites.js";
 import { loadSuppressions } from "./suppressions.js";
 import { refreshTokenOverview } from "./token-overview.js";
@@ -42,6 +43,7 @@ const VIEWS = {
       loadContent: searchRemoteRules,
       intervalMs: FLEET_SEARCH_INTERVAL_MS,
     },
+    { id: "set-list", loadContent: loadSets, intervalMs: FLEET_SEARCH_INTERVAL_MS },
   ],
   explain: [{ id: "explain-list", loadContent: explainPacket, intervalMs: REPORT_INTERVAL_MS }],
   suppressions: [

@@ -82,6 +82,28 @@ test("a name selects its queries, and markup in a rule's name stays text", async
   assert.equal(await page.locator("#rules-view img").count(), 0);
 });
 
+test("a set leads to its rules, and one without rules can be removed", async (context) => {
+  const page = await openView(context, fleet.token);
+  const headers = { Authorization: `Bearer ${fleet.token}` };
+  for (const name of ["bots", "unused"]) {
+    const url = `${fleet.apiUrl}/v1/sets/${name}?reason=${encodeURIComponent(MARKUP)}`;
+    assert((await page.request.put(url, { headers, data: { addresses: ["192.0.2.0/24"] } })).ok());
+  }
+  const data = { action: "rate_limit", pps: 50, per_source: true, match: { src_addr: "@bots" } };
+  assert((await page.request.post(`${fleet.apiUrl}/v1/rules`, { headers, data })).ok());
+  await page.getByRole("link", { name: "Rules" }).click();
+  const sets = page.locator("#set-list");
+  await sets.getByRole("link", { name: "bots" }).click();
+  await page.waitForURL(/search=src_addr%3D%40bots/);
+  await page.getByRole("row", { name: /limit 50.*per source.*@bots/ }).waitFor();
+  await sets.getByRole("row", { name: /unused.*<img/ }).getByRole("button").click();
+  assert.equal(await sets.getByRole("button").count(), 1);
+  assert.equal(await page.locator("#rules-view img").count(), 0);
+  await page.getByRole("dialog").getByRole("textbox").last().fill("test");
+  await page.getByRole("button", { name: "Remove on every server" }).click();
+  await sets.getByRole("link", { name: "unused" }).waitFor({ state: "detached" });
+});
+
 test("the read-only token sees headers, and no names or payloads", async (context) => {
   const page = await openView(context, fleet.readToken);
   await page.getByRole("row", { name: /198\.18\.0\.1 udp 53/ }).waitFor();

@@ -23,7 +23,7 @@ const DASHBOARD_FILES: &[(&str, &str, &str)] = &embed_files! {
     "text/css; charset=utf-8" => ["components.css", "layout.css"],
     "text/javascript; charset=utf-8" => [
         "api.js", "attacks.js", "confirmation.js", "dom.js", "explain.js", "format.js", "history-view.js", "history.js", "main.js",
-        "overview.js", "pager.js", "panel.js", "plot.js", "report.js", "route.js", "rules.js", "signals.js", "sites.js", "suppressions.js",
+        "overview.js", "pager.js", "panel.js", "plot.js", "report.js", "route.js", "rules.js", "sets.js", "signals.js", "sites.js", "suppressions.js",
         "token-overview.js", "top.js"
     ],
 };

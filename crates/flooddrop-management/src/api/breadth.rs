@@ -1,11 +1,12 @@
 //! Judges by their effect whether an operator's rules need `confirm_broad`. The log checks only
 //! the lengths of their prefixes, since its replicas know neither the hosts nor the traffic.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use flooddrop_config::FleetDirectory;
 use flooddrop_core::dns::{DNS_PORT, DnsSuffix};
+use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{
     AddressRange, Family, Field, Fragment, Match, PacketHeader, Prefix, Role, ValueRange, protocol,
 };
@@ -57,9 +58,16 @@ fn sort_by_address<T>(items: impl Iterator<Item = (Address, T)>) -> Vec<(Address
     sorted
 }
 
+/// Returns whether the set of `matcher`, if it has one, has `source`.
+fn admits_source(matcher: &Match, sets: &SourceSets, (family, bits): Address) -> bool {
+    (matcher.get_source_set_name())
+        .is_none_or(|name| sets.get(name).is_some_and(|set| set.contains(family, bits)))
+}
+
 /// Says so if `matches` together cover all traffic to one of `protected_prefixes`.
 pub(super) fn check_protected_prefixes(
     matches: &[&Match],
+    sets: &SourceSets,
     protected_prefixes: &[Prefix],
 ) -> Option<String> {
     let matches = matches
@@ -79,6 +87,8 @@ pub(super) fn check_protected_prefixes(
             let matching = matches.clone().filter(|matcher| {
                 let sources = matcher.get_address_ranges()[1].map(|range| range.bounds());
                 sources.is_none_or(|[first, last]| (first..=last).contains(src_bits))
+                    && (matcher.get_family())
+                        .is_some_and(|family| admits_source(matcher, sets, (family, *src_bits)))
                     && matcher.overlaps(packet)
                     && !selects_payloads(matcher)
                     // A match overlaps a packet's match in every field that the latter omits.
@@ -136,6 +146,7 @@ fn is_unconditional(matcher: &Match) -> bool {
         _ => ValueRange::new(1, field.max_value()),
     };
     matcher.src_addr.is_none_or(|prefix| prefix.length() <= 1)
+        && matcher.get_source_set_name().is_none()
         && matcher.tcp_flags.is_none()
         && !selects_payloads(matcher)
         && matcher
@@ -158,13 +169,29 @@ impl ControlEndpoints {
     }
 
     /// Says so if one of `matches` can match a packet between two hosts, at a peer port or `api_port`.
-    pub(super) fn check_matches(&self, matches: &[&Match], api_port: u16) -> Option<String> {
+    pub(super) fn check_matches(
+        &self,
+        matches: &[&Match],
+        sets: &SourceSets,
+        api_port: u16,
+    ) -> Option<String> {
         let listeners: BTreeSet<_> = self.0.iter().map(|(_, listener)| *listener).collect();
+        let mut hosts_by_set = HashMap::new();
         matches.iter().find_map(|matcher| {
-            let [receivers, senders] = matcher
+            let [receivers, mut senders] = matcher
                 .get_address_ranges()
                 .map(|range| select_range(&self.0, range));
-            receivers.first().zip(senders.first())?;
+            receivers.first()?;
+            if let Some(name) = matcher.get_source_set_name() {
+                senders = hosts_by_set.entry(name).or_insert_with(|| {
+                    let hosts = self
+                        .0
+                        .iter()
+                        .filter(|(address, _)| admits_source(matcher, sets, *address));
+                    hosts.copied().collect::<Vec<_>>()
+                });
+            }
+            senders.first()?;
             // Encrypted bytes can meet a condition on `payload`, but hardly form a query for a name.
             matcher.get_deferred().dns_name.is_none().then_some(())?;
             let can_match = |number: u8, src_ports, dst_ports| {
@@ -225,7 +252,7 @@ impl BaselineSample {
     }
 
     /// Says so if `matches` together match most of the baseline.
-    pub(super) fn check_matches(&self, matches: &[&Match]) -> Option<String> {
+    pub(super) fn check_matches(&self, matches: &[&Match], sets: &SourceSets) -> Option<String> {
         let mut is_matched = vec![false; self.headers.len()];
         for matcher in matches
             .iter()
@@ -242,8 +269,9 @@ impl BaselineSample {
             for &(_, index) in select_range(&self.indexes[side], matcher.get_address_ranges()[side])
             {
                 let header = &self.headers[index];
-                is_matched[index] |=
-                    matcher.matches_header_conditions(header) && is_decided(header);
+                is_matched[index] |= matcher.matches_header_conditions(header)
+                    && is_decided(header)
+                    && admits_source(matcher, sets, (header.family(), header.src_addr));
             }
         }
         let percent = (100 * is_matched.iter().filter(|&&flag| flag).count())
@@ -256,7 +284,16 @@ impl BaselineSample {
 
 #[cfg(test)]
 mod tests {
+    use flooddrop_core::source_set::SourceSet;
+
     use super::*;
+
+    static SETS: LazyLock<SourceSets> = LazyLock::new(|| {
+        let build_set = |entry: &str| SourceSet::from_ranges(vec![entry.parse().unwrap()]).into();
+        let sets = [("all", "0.0.0.0/0"), ("bots", "192.0.2.0/24")];
+        sets.map(|(name, entry)| (name.into(), build_set(entry)))
+            .into()
+    });
 
     /// Asserts for each list of matches, separated by semicolons, whether `check` finds it broad.
     fn assert_breadth(cases: &[(&str, bool)], check: impl Fn(&[&Match]) -> Option<String>) {
@@ -291,12 +328,14 @@ mod tests {
             ("dst_addr=10.0.0.0/24 icmp_type=8", false),
             ("dst_addr=10.0.0.0/24 payload_prefix=7", false),
             ("dst_addr=10.0.0.0/24 payload=8:07", false),
+            ("dst_addr=10.0.0.0/24 src_addr=@all", true),
+            ("dst_addr=10.0.0.0/24 src_addr=@bots", false),
             ("dst_addr=10.0.0.0/24 payload=0:00/00", true),
             ("dst_addr=10.0.0.0/24 dns_name=example", false),
         ];
         let prefixes = ["10.0.0.0/24".parse().unwrap()];
         assert_breadth(&cases, |matches| {
-            check_protected_prefixes(matches, &prefixes)
+            check_protected_prefixes(matches, &SETS, &prefixes)
         });
     }
 
@@ -318,7 +357,7 @@ mod tests {
             ("dst_addr=203.0.113.0/24 protocol=udp", false),
         ];
         assert_breadth(&cases, |matches| {
-            check_protected_prefixes(matches, &protected)
+            check_protected_prefixes(matches, &SETS, &protected)
         });
     }
 
@@ -335,6 +374,8 @@ mod tests {
             ("dst_addr=10.0.0.2 tcp_flags=S", true),
             ("dst_addr=10.0.0.2 dst_port=7401", true),
             ("dst_addr=10.0.0.2 payload=0:17", true),
+            ("src_addr=@bots; src_addr=@all", true),
+            ("src_addr=@bots", false),
             ("dst_addr=10.0.0.2 dns_name=example", false),
             ("dst_addr=10.0.0.2 protocol=tcp src_port=7400", true),
             (
@@ -347,7 +388,7 @@ mod tests {
             ),
         ];
         assert_breadth(&cases, |matches| {
-            ControlEndpoints(hosts.into()).check_matches(matches, 7401)
+            ControlEndpoints(hosts.into()).check_matches(matches, &SETS, 7401)
         });
     }
 
@@ -362,7 +403,7 @@ mod tests {
             ("dst_addr=10.0.0.1 protocol=udp dst_port=7410", false),
         ];
         assert_breadth(&cases, |matches| {
-            ControlEndpoints(hosts.into()).check_matches(matches, 7401)
+            ControlEndpoints(hosts.into()).check_matches(matches, &SETS, 7401)
         });
     }
 
@@ -378,7 +419,9 @@ mod tests {
             ("dst_addr=198.18.0.0/26; dst_addr=198.18.0.128/26", true),
             ("dst_addr=198.18.0.0/26; dst_addr=198.18.0.0/26", false),
             ("dst_addr=198.18.0.0/24 protocol=udp", false),
+            ("src_addr=@all", true),
+            ("src_addr=@bots", false),
         ];
-        assert_breadth(&cases, |matches| baseline.check_matches(matches));
+        assert_breadth(&cases, |matches| baseline.check_matches(matches, &SETS));
     }
 }

@@ -197,6 +197,7 @@ async fn collect_top(
         task: Task::Top(task),
     };
     inspection.validate()?;
+    super::sets::require_set(api, &inspection.matcher).await?;
     let _permit = api.inspection_permits.acquire_permit(reader)?;
     let sites = select_sites(api, site, all_sites).await?;
     let mut updates = start_inspection(api, inspection, sites);

@@ -26,6 +26,7 @@ mod response;
 mod rule_body;
 mod rule_reads;
 mod rule_writes;
+mod sets;
 mod site_metrics;
 mod snapshot;
 mod state;
@@ -118,6 +119,13 @@ fn build_router(api: Arc<Api>) -> Router {
         .route(
             "/v1/suppressions/{id}",
             delete(log_state::clear_suppression),
+        )
+        .route("/v1/sets", get(sets::list_sets))
+        .route(
+            "/v1/sets/{name}",
+            get(sets::read_addresses)
+                .put(sets::replace_set)
+                .delete(sets::remove_set),
         )
         .route("/v1/blackholes", get(blackholes::list_blackholes))
         .route(

@@ -20,7 +20,7 @@ use crate::blocking::run_blocking;
 use crate::confinement::Confinement;
 
 /// The log confines the writes among these.
-const CONFINED_ROUTES: [(&str, &[&str]); 24] = [
+const CONFINED_ROUTES: [(&str, &[&str]); 25] = [
     ("/v1/rules", &["GET", "POST"]),
     ("/v1/rules/{id}", &["GET", "PUT", "DELETE"]),
     ("/v1/rules/import", &["POST"]),
@@ -31,6 +31,7 @@ const CONFINED_ROUTES: [(&str, &[&str]); 24] = [
     ("/v1/feeds/{name}", &["PUT", "DELETE"]),
     ("/v1/suppressions", &["GET"]),
     ("/v1/suppressions/{id}", &["DELETE"]),
+    ("/v1/sets", &["GET"]),
     ("/v1/blackholes", &["GET"]),
     ("/v1/classify", &["POST"]),
     ("/v1/explain", &["POST"]),

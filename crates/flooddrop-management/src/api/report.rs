@@ -116,6 +116,8 @@ struct RuleView {
     action: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pps: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    per_source: bool,
     #[serde(rename = "match")]
     matcher: Option<Match>,
     sites: Vec<Arc<str>>,
@@ -136,10 +138,8 @@ impl RuleView {
             id,
             origin: rule.as_ref().map(|rule| rule.origin),
             action: action.map(Action::name),
-            pps: match action {
-                Some(Action::RateLimit { pps }) => Some(pps),
-                _ => None,
-            },
+            pps: action.and_then(Action::get_pps),
+            per_source: action.is_some_and(Action::is_per_source),
             matcher: rule.map(|rule| rule.matcher),
             sites,
             first_matched_at_unix_ms: row.interval_unix_ms[0],

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::number::{deserialize_optional_count, seconds};
-use flooddrop_core::{Action, Match, Mode, SiteId};
+use flooddrop_core::{Action, Match, Mode, Revision, SiteId};
 use flooddrop_log::{Operation, Outcome, Refusal, RefusalKind, Request, RuleSpec};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,10 @@ pub(super) struct Ttl(#[serde(with = "seconds")] pub(super) Duration);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+#[expect(
+    clippy::struct_excessive_bools,
+    reason = "they are the keys of a request"
+)]
 struct RuleFields {
     action: String,
     #[serde(rename = "match")]
@@ -219,6 +223,14 @@ pub(super) async fn check_breadth(api: &Api, request: &mut Request) -> ApiResult
     });
     let has_destination = unconfirmed.iter().any(|matcher| matcher.dst_addr.is_some());
     request.preconditions.policy_revision = has_destination.then_some(snapshot.policy_revision);
+    // Another agent may have just saved the set. No policy has revision 0, so the log's reply then
+    // causes a second check, by which time this server has every earlier change.
+    let mut set_names = unconfirmed
+        .iter()
+        .filter_map(|matcher| matcher.get_source_set_name());
+    if set_names.any(|name| !snapshot.sets.contains_key(name)) {
+        request.preconditions.policy_revision = Some(Revision(0));
+    }
     Ok(())
 }
 
@@ -260,7 +272,8 @@ async fn repeat_stale_request(
         .context
         .control
         .call_node(|node, _| node.log_state().policy_revision());
-    if revision.await? != api.get_snapshot().await?.policy_revision {
+    let misses_set = request.preconditions.policy_revision == Some(Revision(0));
+    if revision.await? != api.get_snapshot().await?.policy_revision || misses_set {
         api.snapshots.invalidate_snapshot().await;
     }
     check_breadth(api, &mut request).await?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flooddrop_config::FleetDirectory;
+use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{Match, PacketHeader, Policy, Revision};
 use flooddrop_detect::{Attack, AttackStatus};
 use flooddrop_log::TokenTable;
@@ -27,6 +28,7 @@ pub(super) struct NodeSnapshot {
     pub(super) tokens: Arc<TokenTable>,
     /// The median sampling rate of this server's samples, if it has any.
     pub(super) sample_rate: Option<u32>,
+    pub(super) sets: SourceSets,
     baseline: BaselineSample,
     directory: Arc<FleetDirectory>,
     control_endpoints: Arc<ControlEndpoints>,
@@ -36,9 +38,21 @@ pub(super) struct NodeSnapshot {
 impl NodeSnapshot {
     /// Returns why `matches`, taken together, need `confirm_broad`.
     pub(super) fn find_breadth(&self, matches: &[&Match]) -> Option<String> {
-        check_protected_prefixes(matches, &self.policy.protected_prefixes)
-            .or_else(|| self.control_endpoints.check_matches(matches, self.api_port))
-            .or_else(|| self.baseline.check_matches(matches))
+        self.find_breadth_with_sets(matches, &self.sets)
+    }
+
+    /// Like [`Self::find_breadth`], if the sets that `matches` refer to were `sets`.
+    pub(super) fn find_breadth_with_sets(
+        &self,
+        matches: &[&Match],
+        sets: &SourceSets,
+    ) -> Option<String> {
+        check_protected_prefixes(matches, sets, &self.policy.protected_prefixes)
+            .or_else(|| {
+                self.control_endpoints
+                    .check_matches(matches, sets, self.api_port)
+            })
+            .or_else(|| self.baseline.check_matches(matches, sets))
     }
 }
 
@@ -69,12 +83,12 @@ impl SnapshotCache {
             (
                 Arc::clone(state.policy()),
                 (state.policy_revision(), state.time_ms()),
-                Arc::clone(state.tokens()),
+                (Arc::clone(state.tokens()), state.list_source_sets()),
                 samples,
                 node.list_attacks(),
             )
         });
-        let (policy, (policy_revision, log_time_ms), tokens, mut samples, reports) =
+        let (policy, (policy_revision, log_time_ms), (tokens, sets), mut samples, reports) =
             inspection.await?;
         // An unreadable directory must not keep an operator from stopping a flood.
         let directory = fleet.get_directory().await.unwrap_or_default();
@@ -97,6 +111,7 @@ impl SnapshotCache {
             policy_revision,
             log_time_ms,
             tokens,
+            sets,
             sample_rate: samples.get(samples.len() / 2).map(|sample| sample.weight),
             baseline: BaselineSample::new(normal_headers.collect()),
             directory,

@@ -51,8 +51,22 @@ struct Ring {
 }
 
 impl Ring {
-    fn append_event(&mut self, time_unix_ms: u64, event: flooddrop_node::Event) {
+    fn append_event(&mut self, time_unix_ms: u64, mut event: flooddrop_node::Event) {
         self.last_sequence += 1;
+        // Retained events must not keep replaced sets in memory.
+        match &mut event.kind {
+            flooddrop_node::EventKind::Snapshot { rules, .. } => {
+                *rules = rules
+                    .clone()
+                    .with_sets(flooddrop_core::source_set::SourceSets::new());
+            }
+            flooddrop_node::EventKind::Policy(change) => {
+                if let flooddrop_node::PolicyChange::Setting(setting, _) = &mut **change {
+                    setting.release_content();
+                }
+            }
+            _ => {}
+        }
         let event = Event {
             sequence: self.last_sequence,
             time_unix_ms,

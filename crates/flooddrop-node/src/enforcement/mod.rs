@@ -212,8 +212,9 @@ impl Enforcement {
         let global_rules = self.view_rules(state).iter_global_rules(0).cloned();
         let rules = global_rules.chain(local_rules);
         let rules = rules.map(|rule| self.modes.attach_mode(rule));
+        let rules: crate::SnapshotRules = rules.chain(self.releases.iter_probe_rules()).collect();
         let snapshot = EventKind::Snapshot {
-            rules: rules.chain(self.releases.iter_probe_rules()).collect(),
+            rules: rules.with_sets(state.list_source_sets()),
             modes: Box::new(self.modes.destinations().clone()),
             clock_offset_ms: state.clock_offset_ms(),
         };

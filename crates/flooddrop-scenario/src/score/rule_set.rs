@@ -153,7 +153,7 @@ impl<'a> ReplayedRuleSet<'a> {
                 Action::Allow => matches.allow += delta,
                 Action::Drop => matches.drop += delta,
                 Action::Challenge => matches.challenge += delta,
-                Action::RateLimit { .. } => {}
+                Action::RateLimit { .. } | Action::SourceRateLimit { .. } => {}
             }
             effects.add_headers(*matches, header.connection(), self.table.weights[index]);
         }

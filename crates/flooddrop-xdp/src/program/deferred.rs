@@ -10,10 +10,11 @@ use flooddrop_core::dns::{
 };
 use flooddrop_core::protocol;
 
+use super::source_set::test_source_set;
 use super::{Code, Context, Packet, locate_in_arena};
 use crate::arena::PAYLOAD_BUFFERS;
 use crate::assembler::{
-    Expression, Helper, Memory, Operand, RESULT, Register, SPARE, arguments, at,
+    Expression, Helper, Label, Memory, Operand, RESULT, Register, SPARE, arguments, at,
 };
 use crate::deferred::{
     DeferredRecord, MAX_PAYLOAD_BYTES, MaskedWord, NAME_WORD_COUNT, PayloadBuffer,
@@ -153,14 +154,42 @@ fn find_name(
     code.set_if(!is_too_long.or(is_cut_off), at!(buffer.name_end), index);
 }
 
+/// Jumps to `mismatch` unless `packet` meets the record that `locate_record` returns, whose address
+/// need not survive a call. Without the `context`, a condition on the payload may only request it.
+pub(super) fn test_deferred(
+    code: &mut Code,
+    context: Option<Context>,
+    packet: Memory<Packet>,
+    locate_record: impl Fn(&mut Code) -> Memory<DeferredRecord>,
+    mismatch: Label,
+) {
+    let record = locate_record(code);
+    code.run_if(!at!(record.has_source_set).is_zero(), |code| {
+        let is_member = code.call(test_source_set, arguments![packet, at!(record.set_number)]);
+        code.jump_if(is_member.is_zero(), mismatch);
+        locate_record(code);
+    });
+    code.run_if(
+        !(at!(record.payload_end) | at!(record.name_length)).is_zero(),
+        |code| {
+            if let Some(context) = context {
+                require_payload(code, context, packet);
+                locate_record(code);
+            }
+            let is_match = code.call(test_payload, arguments![packet, record.get_address()]);
+            code.jump_if(is_match.is_zero(), mismatch);
+        },
+    );
+}
+
 /// Ends the function with 0 unless `word` matches `expected`.
 fn require_word(code: &mut Code, word: Memory<u64>, expected: Memory<MaskedWord>) {
     code.return_if(!(word & at!(expected.mask)).equals(at!(expected.value)), 0);
 }
 
-/// Returns whether `packet` meets the conditions of `record`. Before [`require_payload`] it does
+/// Returns whether `packet` meets the conditions of `record` on its payload. Before [`require_payload`] it does
 /// not, and the payload is requested.
-pub(super) fn test_payload(
+fn test_payload(
     code: &mut Code,
     packet: Memory<Packet>,
     record: Memory<DeferredRecord>,

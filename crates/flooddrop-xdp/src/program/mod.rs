@@ -25,6 +25,7 @@ mod search;
 mod served_sources;
 mod shedding;
 mod source_limit;
+mod source_set;
 mod tap;
 mod tunnel_fragments;
 mod vlan;

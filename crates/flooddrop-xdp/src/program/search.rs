@@ -8,7 +8,7 @@ use flooddrop_filter::export::{
     CLASS_PROTOCOLS, Descriptor, EXTENSION_CLASS, KeyHasher, VACANT_RANK, WINDOW_COUNT, WORD_COUNT,
 };
 
-use super::deferred::{PAYLOAD_REQUESTED, require_payload, test_payload};
+use super::deferred::{PAYLOAD_REQUESTED, require_payload, test_deferred};
 use super::{
     Code, Context, Options, Packet, get_address_prefix, get_arena_address, locate_in_arena,
     split_address,
@@ -17,7 +17,6 @@ use crate::assembler::{
     Condition, Expression, Function, Integer, Label, Memory, Operand, RESULT, Register, SPARE,
     arguments, at,
 };
-use crate::deferred::DeferredRecord;
 use crate::layout::{
     ARENA_PADDING_BYTES, AddressBounds, EntryRecord, Fields, MAX_SEGMENT_LENGTH, MAX_TABLE_COUNT,
     Root, RowRecord, Span, TableRecord,
@@ -263,7 +262,10 @@ fn scan_bucket(
     code.add(at!(entries.offset), max_count * size_of::<EntryRecord>());
 }
 
-fn is_address_below(left: [impl Operand + Copy; 2], right: [impl Operand + Copy; 2]) -> Condition {
+pub(super) fn is_address_below(
+    left: [impl Operand + Copy; 2],
+    right: [impl Operand + Copy; 2],
+) -> Condition {
     left[0]
         .is_below(right[0])
         .or(left[0].equals(right[0]).and(left[1].is_below(right[1])))
@@ -315,29 +317,16 @@ pub(super) fn test_row(
             );
         }
         code.run_if(!at!(row.max.has_extension).is_zero(), |code| {
-            test_deferred_conditions(code, packet, offset, hot_context, mismatch);
+            let locate_record = |code: &mut Code| {
+                let distance = size_of::<RowRecord>() + size_of::<AddressBounds>();
+                locate_in_arena(code, RESULT, offset + distance)
+            };
+            test_deferred(code, hot_context, packet, locate_record, mismatch);
             locate_in_arena::<RowRecord>(code, RESULT, offset);
         });
     });
     code.set(at!(search.rank), rank);
     code.set(at!(search.row), offset);
-}
-
-/// Jumps to `mismatch` unless the packet meets the [`DeferredRecord`] of the row at `offset`.
-fn test_deferred_conditions(
-    code: &mut Code,
-    packet: Memory<Packet>,
-    offset: Memory<u32>,
-    context: Option<Context>,
-    mismatch: Label,
-) {
-    if let Some(context) = context {
-        require_payload(code, context, packet);
-    }
-    let record_offset = offset + (size_of::<RowRecord>() + size_of::<AddressBounds>());
-    let record = locate_in_arena::<DeferredRecord>(code, RESULT, record_offset);
-    let is_match = code.call(test_payload, arguments![packet, record.get_address()]);
-    code.jump_if(is_match.is_zero(), mismatch);
 }
 
 /// Jumps to `mismatch` unless the packet meets the conditions of `row`, other than those on addresses.

@@ -9,7 +9,7 @@ use flooddrop_filter::tap::{
 
 use super::accounting::{NO_WAKEUP, RANDOM_MULTIPLIER};
 use super::connection::{Purpose, resolve_connection};
-use super::deferred::{require_payload, test_payload};
+use super::deferred::test_deferred;
 use super::{Code, Context, Packet, split_address};
 use crate::assembler::{
     Condition, Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
@@ -23,7 +23,7 @@ use crate::tap::{
 const SIZE_CLASSES: [usize; 4] = [128, 512, 1600, MAX_TAPPED_BYTES];
 /// A selection has a byte for each tap: the sampling exponent plus 1, or 0 if the tap skips the packet.
 const SELECTION_BITS: usize = 8;
-/// This many packets that fail only a condition on the connection or the payload count as one taken
+/// This many packets that fail only a deferred condition or that on the connection count as one taken
 /// packet. A flood of them therefore causes at most 160,000 lookups per second. It is a power of two.
 const LOOKUPS_PER_DEBT: u32 = 16;
 /// Replaces `is_challenged` once [`tap_challenged_syn`] has offered the packet.
@@ -152,7 +152,7 @@ fn has_lower_field(left: Memory<PacketHeader>, right: Memory<PacketHeader>) -> C
     ])
 }
 
-/// Returns whether `header` fails a condition of `tap`, other than those on the connection and the payload.
+/// Returns whether `header` fails a condition of `tap`, other than the deferred ones and that on the connection.
 fn is_mismatch(header: Memory<PacketHeader>, tap: Memory<TapRecord>) -> Condition {
     let protocol_flag = at!(header.protocol) + at!(tap.protocols).get_address();
     let attribute_flag = at!(tap.attribute_set) >> (at!(header.attributes) & ATTRIBUTE_MASK);
@@ -202,16 +202,7 @@ fn copy_to_tap(
                 !(at!(tap.connection_set) >> connection).has_any_bit(1),
                 mismatch,
             );
-            let record = at!(tap.deferred);
-            code.run_if(
-                !(at!(record.payload_end) | at!(record.name_length)).is_zero(),
-                |code| {
-                    require_payload(code, context, packet);
-                    let is_match =
-                        code.call(test_payload, arguments![packet, record.get_address()]);
-                    code.jump_if(is_match.is_zero(), mismatch);
-                },
-            );
+            test_deferred(code, Some(context), packet, |_| at!(tap.deferred), mismatch);
         },
         |code| {
             let random = code.call_helper(Helper::GetPrandomU32, &[]);

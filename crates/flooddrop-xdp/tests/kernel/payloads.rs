@@ -1,4 +1,4 @@
-//! Conditions on the payload, in rules and in taps, compared with the reference matcher.
+//! Conditions on the payload and on sets, in rules and in taps, compared with the reference matcher.
 
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, Family, FilterChange, PacketHeader, PacketView, Prefix, protocol};
@@ -16,13 +16,13 @@ use crate::{
 
 #[test]
 #[ignore = "needs root"]
-fn rules_and_taps_equal_the_reference_with_conditions_on_the_payload() {
+fn rules_and_taps_equal_the_reference_with_deferred_conditions_and_limits_per_source() {
     isolate_thread();
     let (data_plane, mut reference) = (
         create_data_plane(&build_config()),
         ReferenceFilter::default(),
     );
-    let (mut frame_count, mut deferred_count, mut tapped_count) = (0, 0, 0);
+    let (mut frame_count, mut match_counts, mut tapped_count) = (0, [0; 3], 0);
     for seed in 0..80 {
         let mut generator = Generator::new(seed);
         let id_count = generator.select_value(&[4, 30, 200]);
@@ -58,12 +58,11 @@ fn rules_and_taps_equal_the_reference_with_conditions_on_the_payload() {
                 else {
                     continue;
                 };
-                let view = PacketView::new(&packet.header, packet.payload);
+                let view =
+                    PacketView::new(&packet.header, packet.payload).with_sets(&reference.sets);
                 frame_count += 1;
-                deferred_count += usize::from(
-                    reference.find_packet_rules(&view)
-                        != reference.find_deciding_rules(&packet.header),
-                );
+                reference
+                    .count_deferred_matches(&reference.find_packet_rules(&view), &mut match_counts);
                 if let Some((tap, matcher)) = &mut tap {
                     let mut tapped = Vec::new();
                     tap.drain_packets(&mut tapped);
@@ -79,8 +78,8 @@ fn rules_and_taps_equal_the_reference_with_conditions_on_the_payload() {
         }
     }
     assert!(
-        deferred_count > frame_count / 50 && tapped_count > 50,
-        "the payload decided {deferred_count} of {frame_count} frames, and taps took {tapped_count}"
+        match_counts.iter().all(|count| *count > frame_count / 200) && tapped_count > 50,
+        "the conditions decided {match_counts:?} of {frame_count} frames, and taps took {tapped_count}"
     );
 }
 

@@ -140,7 +140,7 @@ pub(crate) fn check_frame(
     let packet = packet.decapsulate(&reference.tunnel_sources);
     let (header, view) = (
         packet.header,
-        PacketView::new(&packet.header, packet.payload),
+        PacketView::new(&packet.header, packet.payload).with_sets(&reference.sets),
     );
     let rules = reference.find_packet_rules(&view);
     let is_syn =

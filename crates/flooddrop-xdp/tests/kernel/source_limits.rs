@@ -77,7 +77,7 @@ fn each_source_has_its_own_limit_and_what_it_admits_matches_no_rule() {
         );
     }
     // More sources than the table has entries in some buckets.
-    for samples in send_packets(&data_plane, &Vec::from_iter(5..40_000), 1).0 {
+    for samples in send_packets(&data_plane, &(5..40_000).collect::<Vec<_>>(), 1).0 {
         assert_eq!(count_samples(&samples, None, Verdict::Pass), 39_995);
     }
 }

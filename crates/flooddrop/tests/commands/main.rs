@@ -9,6 +9,7 @@ mod inspection;
 mod mistakes;
 mod overload;
 mod reconfigured_agents;
+mod sets;
 mod teamwork;
 mod upstream;
 

@@ -106,6 +106,25 @@ fn wait_for_routes(tables: &Tables, expected_count: usize) {
 }
 
 #[test]
+fn rule_with_a_set_gets_no_route_for_its_header_conditions() {
+    let (fleet, tables) = start_site();
+    fleet.write_file("bots.txt", "11.0.0.0-99.255.255.255");
+    fleet.get_text("set import bots bots.txt");
+    let terms = "dst_addr=198.18.0.1 protocol=udp src_port=123";
+    let id = fleet.get_json(&format!("rule add {terms} src_addr=@bots"))["id"].take();
+    run_during_flood(&fleet, 1, |fleet| {
+        wait_until("the link is full", || {
+            fleet.get_text("status").contains("uplink_full")
+        });
+        // An export takes under a second.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        fleet.assert_output("upstream list", "No routes.");
+        fleet.get_text(&format!("rule update {} {terms}", id.as_str().unwrap()));
+        wait_for_routes(&tables, 1);
+    });
+}
+
+#[test]
 fn routes_follow_the_allowlist_overrides_the_mode_and_a_withdrawal() {
     let (fleet, tables) = start_site();
     wait_for_routes(&tables, 0);

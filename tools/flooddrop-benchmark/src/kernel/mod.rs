@@ -1,5 +1,6 @@
 //! The XDP filter beside nftables, on veth pairs between isolated namespaces.
 
+pub(crate) mod condition_cost;
 mod goodput;
 mod link;
 mod nftables;

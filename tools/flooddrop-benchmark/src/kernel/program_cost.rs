@@ -306,7 +306,7 @@ fn measure_repetitions(
     Ok(shares)
 }
 
-fn warm_up(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<()> {
+pub(super) fn warm_up(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<()> {
     let start = Instant::now();
     for _ in
         (0..).take_while(|count| *count < MIN_WARM_UP_RUN_COUNT || start.elapsed() < WARM_UP_TIME)
@@ -317,7 +317,7 @@ fn warm_up(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<()> {
 }
 
 /// Returns the CPU time per frame of one run, and then does the agent's periodic work.
-fn measure_run(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<f64> {
+pub(super) fn measure_run(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<f64> {
     let mut result = Ok(());
     let time = measure_cpu_time(|| result = runner.run_frames(RUN_LENGTH));
     result?;

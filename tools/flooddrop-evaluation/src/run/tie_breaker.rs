@@ -43,6 +43,8 @@ impl TieBreaker {
             FilterChange::Remove(id) => self.remove_rule(*id),
             FilterChange::Clear => self.ids_by_destination.clear(),
             FilterChange::SetModes { .. }
+            | FilterChange::ReplaceSet(..)
+            | FilterChange::ReplaceAllSets(_)
             | FilterChange::SetTunnelSources(_)
             | FilterChange::SetProtectedPrefixes(_) => {}
         }

@@ -73,7 +73,9 @@ const TABLES: [(&str, &str, &[Column]); 4] = [
         &[
             ("ID", |row| format_text(&row["id"])),
             ("ORIGIN", |row| format_text(&row["origin"])),
-            ("ACTION", |row| format_action(&row["action"], &row["pps"])),
+            ("ACTION", |row| {
+                format_action(&row["action"], &row["pps"], &row["per_source"])
+            }),
             SITES,
             ("LAST MATCH", |row| {
                 format_time(&row["last_matched_at_unix_ms"])

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{Action, DescribedPacket, FilterChange, Mode, Verdict};
 use flooddrop_filter::{Filter, RuleMatch};
 use flooddrop_net::host::read_system_unix_ms;
@@ -35,8 +36,13 @@ pub(super) struct PastExplanation {
 }
 
 /// Returns the rule that decides `packet`, by the precedence of a real filter.
-fn find_deciding_rule(rules: &[EnforcedRule], packet: &DescribedPacket) -> Option<RuleMatch> {
+fn find_deciding_rule(
+    rules: &[EnforcedRule],
+    sets: SourceSets,
+    packet: &DescribedPacket,
+) -> Option<RuleMatch> {
     let filter = Filter::new();
+    filter.apply([FilterChange::ReplaceAllSets(sets)]);
     let enforced = rules
         .iter()
         .map(|it| (it.rule.decode_for_filter(), it.is_observed));
@@ -88,7 +94,21 @@ pub(super) async fn explain_past_packet(
     };
     let build_entry = |(rule, is_observed)| EnforcedRule { rule, is_observed };
     let mut rules: Vec<_> = past.rules.into_iter().map(build_entry).collect();
-    let mut found = find_deciding_rule(&rules, &packet);
+    let matches = rules.iter().map(|entry| entry.rule.decode_match().1);
+    let set_names: Vec<_> = matches
+        .filter_map(|matcher| matcher.get_source_set_name().cloned())
+        .collect();
+    let set_warning = (!set_names.is_empty()).then_some(
+        "The history does not keep the addresses of sets, so this assumes their present ones.",
+    );
+    let find_set = |name: Arc<str>| {
+        api.context
+            .filter
+            .find_source_set(&name)
+            .map(|set| (name, set))
+    };
+    let sets = set_names.into_iter().filter_map(find_set).collect();
+    let mut found = find_deciding_rule(&rules, sets, &packet);
     if past.destination_mode == Mode::Observe {
         for entry in &mut rules {
             entry.is_observed |= !entry.rule.is_allowlist_entry();
@@ -110,6 +130,6 @@ pub(super) async fn explain_past_packet(
         other_rules: rules.into_iter().map(RuleJson::from).collect(),
         at_unix_ms: unix_ms,
         site_name,
-        warnings: warning.into_iter().collect(),
+        warnings: warning.into_iter().chain(set_warning).collect(),
     })
 }

@@ -1,8 +1,12 @@
 //! The conditions that a header does not decide, in the form that `program::deferred` reads.
 
+pub(crate) mod source_sets;
+
 use bytemuck::Zeroable;
 use flooddrop_core::dns::{HEADER_BYTES, MAX_NAME_BYTES, QUESTION_TRAILER_BYTES, TCP_LENGTH_BYTES};
 use flooddrop_core::{DeferredConditions, PayloadMatch};
+
+use flooddrop_filter::export::IndexView;
 
 use crate::layout::{convert_to_u32, define_records};
 
@@ -25,11 +29,12 @@ define_records! {
     struct DeferredRecord {
         payload: MaskedWord,
         payload_offset: u32,
-        /// The least length of the payload.
+        /// The least length of the payload, or 0 without that condition.
         payload_end: u32,
         /// The length of the DNS suffix in its wire form, or 0 without that condition.
-        name_length: u32,
-        padding: u32,
+        name_length: u16,
+        has_source_set: u16,
+        set_number: u32,
         name: [MaskedWord; NAME_WORD_COUNT],
     }
 
@@ -59,15 +64,19 @@ impl MaskedWord {
 }
 
 impl DeferredRecord {
-    pub(crate) fn new(conditions: &DeferredConditions) -> Self {
-        let mut record = Self::zeroed();
+    pub(crate) fn new(conditions: &DeferredConditions, view: &IndexView) -> Self {
+        let mut record = Self {
+            has_source_set: conditions.source_set.is_some().into(),
+            set_number: view.get_set_number(conditions),
+            ..Self::zeroed()
+        };
         if let Some(payload) = &conditions.payload {
             record.payload = MaskedWord::new(payload.value(), |index| payload.mask()[index]);
             record.payload_offset = convert_to_u32(payload.offset());
             record.payload_end = convert_to_u32(payload.end());
         }
         if let Some(name) = &conditions.dns_name {
-            record.name_length = convert_to_u32(name.as_bytes().len());
+            record.name_length = name.as_bytes().len().to_le_bytes()[0].into();
             for (word, bytes) in record.name.iter_mut().zip(name.as_bytes().chunks(8)) {
                 *word = MaskedWord::new(bytes, |index| {
                     !(LOWER_CASE_BIT * u8::from(bytes[index].is_ascii_alphabetic()))
@@ -80,7 +89,7 @@ impl DeferredRecord {
     /// Returns the record without the unused words of its name.
     pub(crate) fn get_used_words(&self) -> &[MaskedWord] {
         let words = bytemuck::cast_slice(std::slice::from_ref(self));
-        let unused_count = NAME_WORD_COUNT - (self.name_length as usize).div_ceil(8);
+        let unused_count = NAME_WORD_COUNT - usize::from(self.name_length).div_ceil(8);
         &words[..words.len() - unused_count]
     }
 }
