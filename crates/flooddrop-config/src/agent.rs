@@ -67,10 +67,13 @@ pub struct AgentSettings {
     /// The disk space of the history of attacks and changes, in megabytes.
     #[serde(deserialize_with = "deserialize_positive_count")]
     pub history_limit_mb: NonZeroU32,
-    /// Where one server of the site posts the start and the end of each attack.
+    /// Where one server posts the start and the end of each flood.
     pub webhook_url: Option<WebhookUrl>,
     /// The key with which each webhook request is signed.
     pub webhook_secret: Option<WebhookSecret>,
+    /// Whether this site posts each of its attacks, even if another has posted the same flood.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub webhook_per_site: bool,
     /// The capacity of the links into the site, in bits per second.
     #[serde(deserialize_with = "deserialize_optional_count")]
     pub uplink_bps: Option<u64>,
@@ -209,6 +212,7 @@ impl Default for AgentSettings {
             history_limit_mb: HISTORY_LIMIT_MB,
             webhook_url: None,
             webhook_secret: None,
+            webhook_per_site: false,
             uplink_bps: None,
             bgp_peers: Vec::new(),
             bgp_source_address: None,

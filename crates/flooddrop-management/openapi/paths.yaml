@@ -184,13 +184,15 @@ paths:
       summary: Name the rule that decides a header
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/ExplainRequest" } } }
+        content: { application/json: { schema: { anyOf: [{ $ref: "#/components/schemas/ExplainRequest" }, { $ref: "#/components/schemas/PastExplainRequest" }] } } }
       responses:
         "200":
           description: Success
-          content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
+          content: { application/json: { schema: { anyOf: [{ $ref: "#/components/schemas/Explanation" }, { $ref: "#/components/schemas/PastExplanation" }] } } }
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/top:

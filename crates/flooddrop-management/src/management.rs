@@ -13,8 +13,9 @@ use tokio::sync::{mpsc, watch};
 use crate::api::serve_api;
 use crate::attacks::AttackTracker;
 use crate::events::{EventBuffer, EventSubscription};
-use crate::fleet::Responder;
+use crate::fleet::{FleetClient, Responder};
 use crate::history::HistoryService;
+use crate::inspection::SiteServers;
 use crate::report::TrafficRecorder;
 use crate::status::Status;
 
@@ -90,8 +91,16 @@ impl Management {
     ) -> impl Future<Output = ()> + use<> {
         let responder = Arc::clone(&self.0);
         async move {
+            let fleet = FleetClient::new(Arc::clone(&responder));
+            let list_sites = || async {
+                let sites = fleet.list_site_servers(None).await.unwrap_or_default();
+                let list_agents =
+                    |site: SiteServers| site.servers.iter().map(|it| it.endpoint).collect();
+                sites.into_iter().map(list_agents).collect()
+            };
             tokio::join!(
                 serve_api(listener, Arc::clone(&responder)),
+                responder.attacks.sync_incidents(list_sites),
                 responder.serve_connections(inputs.queries),
                 responder.attacks.run_tasks(inputs.attacks),
                 responder.history.record_events(),

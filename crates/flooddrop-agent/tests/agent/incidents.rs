@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::client::{collect_values, wait_until};
 use crate::confined_tokens::{create_customers, get_checked_json, start_floods};
 use crate::fleet::TestFleet;
-use crate::floods::build_flood_header;
+use crate::floods::{WebhookReceiver, build_flood_header, start_sites_with_webhook};
 
 const HEAVY_SOURCE: &str = "192.0.2.7";
 const PACKET_WEIGHT: u32 = 1000;
@@ -150,4 +150,87 @@ fn token_with_prefixes_gets_only_its_incidents_and_victims() {
         text.contains("198.18.0.1") && !text.contains("198.19."),
         "{text}"
     );
+}
+
+/// Returns the notifications so far other than updates, once there are `expected_count`.
+fn wait_for_notifications(webhook: &WebhookReceiver, expected_count: usize) -> Vec<Value> {
+    let mut bodies = Vec::new();
+    wait_until("the receiver has the notifications", || {
+        let received = webhook.notifications.try_iter();
+        bodies.extend(received.filter(|body| body["type"] != "attack_updated"));
+        bodies.len() >= expected_count
+    });
+    bodies
+}
+
+fn count_active_attacks(fleet: &TestFleet, agent_index: usize) -> Value {
+    fleet.create_client(agent_index).get_json("/v1/status")["attack_count"].take()
+}
+
+#[test]
+fn flood_at_three_sites_has_one_start_and_one_end_after_its_last_site() {
+    let (mut fleet, webhook) = start_sites_with_webhook(&[2, 2, 2]);
+    let mut floods: Vec<_> = [0, 2, 4].map(|index| Flood::start(&fleet, index)).into();
+    let [start] = wait_for_notifications(&webhook, 1).try_into().unwrap();
+    assert_eq!(start["type"], "attack_started");
+    let site = usize::try_from(start["attack"]["site"].as_u64().unwrap()).unwrap();
+    wait_until("each site has the attack", || {
+        (0..6).all(|index| count_active_attacks(&fleet, index) == 1)
+    });
+    floods.remove(site).stop();
+    wait_until("the announcing site's attack has ended", || {
+        count_active_attacks(&fleet, 2 * site) == 0
+    });
+    fleet.restart_agent(2 * site + 1);
+    // Without the other sites, the end would follow within this time.
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(wait_for_notifications(&webhook, 0), [Value::Null; 0]);
+
+    drop(floods);
+    let [end] = wait_for_notifications(&webhook, 1).try_into().unwrap();
+    assert_eq!(
+        [&end["type"], &end["attack"]["id"]],
+        [&json!("attack_ended"), &start["attack"]["id"]]
+    );
+    assert_eq!(
+        [&end["incident"]["site_count"], &end["incident"]["active"]],
+        [&json!(3), &json!(false)]
+    );
+    assert!(end["incident"]["peak_pps"].as_u64() > end["attack"]["peak_pps"].as_u64());
+    assert!(
+        end["text"].as_str().unwrap().contains(" at 3 sites (site"),
+        "{end}"
+    );
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(wait_for_notifications(&webhook, 0), [Value::Null; 0]);
+}
+
+#[test]
+fn site_that_reaches_no_coordinator_announces_its_attack_itself() {
+    let (mut fleet, webhook) = start_sites_with_webhook(&[1; 4]);
+    // One of the four is no candidate.
+    for index in 0..4 {
+        (0..4).for_each(|other| fleet.stop_agent(other));
+        fleet.restart_agent(index);
+        let flood = Flood::start(&fleet, index);
+        let bodies = wait_for_notifications(&webhook, 1);
+        assert_eq!(
+            bodies[0]["incident"]["sites"],
+            json!([format!("site{index}")])
+        );
+        flood.stop();
+    }
+}
+
+#[test]
+fn each_site_announces_its_attack_if_so_configured() {
+    let (mut fleet, webhook) = start_sites_with_webhook(&[1, 1]);
+    for index in 0..2 {
+        fleet.configs[index].agent.webhook_per_site = true;
+        fleet.restart_agent(index);
+    }
+    let _floods = [0, 1].map(|index| Flood::start(&fleet, index));
+    let mut names = collect_values(&wait_for_notifications(&webhook, 2).into(), "site_name");
+    names.sort_by_key(Value::to_string);
+    assert_eq!(names, ["site0", "site1"]);
 }

@@ -1,6 +1,8 @@
 //! This site's ongoing and recent attacks. `journal/attack-records.md` has the design.
 
 mod backfill;
+mod coordinator;
+mod incident_sync;
 mod lease;
 mod recorder;
 mod sync;

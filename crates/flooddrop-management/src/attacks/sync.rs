@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Endpoint, ServerId, get_rendezvous_score};
+use flooddrop_core::{Endpoint, FeatureLevel, ServerId, get_rendezvous_score};
 use flooddrop_runtime::ControlStopped;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +31,7 @@ impl AttackTracker {
         let mut lease = self.granted_lease.lock();
         SyncReply {
             states: self.update_table(|table| table.handle_request(now, &request.states)),
+            roles: self.table.lock().list_roles(now),
             is_lease_granted: lease.handle_request(now, server, request.needs_lease),
         }
     }
@@ -84,8 +85,16 @@ impl<'a> SyncClient<'a> {
     /// Returns the members, the coordinator first, and this server's index among them.
     async fn rank_members(&self) -> Result<(Vec<Endpoint>, usize), ControlStopped> {
         let context = &self.tracker.context;
-        let read = context.control.read_node(|node, _| node.members().to_vec());
-        let mut members = read.await?;
+        let read = (context.control)
+            .read_node(|node, _| (node.members().to_vec(), node.log_state().feature_level()));
+        let (mut members, level) = read.await?;
+        let settings = &context.config.agent;
+        // A server of release 0.3.0 would send the end of an attack that another site has announced.
+        self.tracker.table.lock().set_grouping(
+            settings.webhook_url.is_some()
+                && !settings.webhook_per_site
+                && level >= FeatureLevel::V4,
+        );
         members.sort_by_key(|member| {
             std::cmp::Reverse(get_rendezvous_score(
                 COORDINATOR_HASH_KEY,
@@ -102,7 +111,7 @@ impl<'a> SyncClient<'a> {
         let tracker = self.tracker;
         for &peer in members.iter().take(rank.min(COORDINATOR_CANDIDATE_COUNT)) {
             let deadline = Instant::now() + LEASE_DURATION;
-            if let Some(is_granted) = self.sync_with_peer(peer, tracker.needs_lease()).await {
+            if let Some(is_granted) = self.sync_with_peer(peer, true).await {
                 return is_granted.then_some(deadline);
             }
         }
@@ -121,6 +130,9 @@ impl<'a> SyncClient<'a> {
             }
         }
         let (now, server) = (Instant::now(), tracker.context.config.node.identity.server);
+        if !tracker.table.lock().list_site_attacks(now).is_empty() {
+            tracker.incident_sync_requested.notify_one();
+        }
         let needs_lease = tracker.needs_lease();
         let mut lease = tracker.granted_lease.lock();
         lease
@@ -128,9 +140,11 @@ impl<'a> SyncClient<'a> {
             .then_some(now + LEASE_DURATION)
     }
 
-    /// Returns whether `peer` granted the lease, or `None` if it did not answer.
-    async fn sync_with_peer(&mut self, peer: Endpoint, needs_lease: bool) -> Option<bool> {
+    /// Returns whether `peer` granted the lease, or `None` if it did not answer. Only one that
+    /// `is_coordinator` is asked for it.
+    async fn sync_with_peer(&mut self, peer: Endpoint, is_coordinator: bool) -> Option<bool> {
         let tracker = self.tracker;
+        let needs_lease = is_coordinator && tracker.needs_lease();
         let mut client = match self.connection.take_if(|(endpoint, _)| *endpoint == peer) {
             Some((_, client)) => client,
             None => QueryClient::new(tracker.context.network.clone(), vec![peer]),
@@ -142,7 +156,14 @@ impl<'a> SyncClient<'a> {
         let reply: Option<SyncReply> = client.fetch_answer(&query, QUERY_TIMEOUT).await.ok()?;
         let reply = reply?;
         self.connection = Some((peer, client));
-        tracker.update_table(|table| table.merge_states(Instant::now(), &reply.states));
+        tracker.update_table(|table| {
+            // The next in rank has its roles only from this server, if this one coordinates.
+            table.set_roles(
+                Instant::now(),
+                reply.roles.into_iter().filter(|_| is_coordinator).collect(),
+            );
+            table.merge_states(Instant::now(), &reply.states);
+        });
         Some(reply.is_lease_granted)
     }
 }

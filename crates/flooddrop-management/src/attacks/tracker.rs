@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use super::coordinator::IncidentCoordinator;
 use super::lease::WebhookLease;
 use super::table::AttackRecordTable;
 use crate::attack_record::{AttackRecord, AttackSearch, sort_attacks};
@@ -75,6 +76,9 @@ pub(crate) struct AttackTracker {
     pub(super) table_changed: Notify,
     pub(super) sync_requested: Notify,
     pub(super) save_requested: Notify,
+    pub(super) incident_sync_requested: Notify,
+    /// Empty unless this server is one of the few that other sites ask.
+    pub(super) coordinator: Mutex<IncidentCoordinator>,
     /// The lease that this server has granted as the coordinator.
     pub(super) granted_lease: Mutex<WebhookLease>,
     /// The end of the lease that this server holds. Each sync sets it.
@@ -93,6 +97,8 @@ impl AttackTracker {
             table_changed: Notify::new(),
             sync_requested: Notify::new(),
             save_requested: Notify::new(),
+            incident_sync_requested: Notify::new(),
+            coordinator: Mutex::default(),
             granted_lease: Mutex::default(),
             lease_deadline: watch::Sender::new(None),
             is_yielding_lease: AtomicBool::new(false),

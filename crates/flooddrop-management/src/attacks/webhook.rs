@@ -1,4 +1,4 @@
-//! Posts the start, the growth and the end of each attack, while this server holds the lease.
+//! Posts the start, the growth and the end of each flood, while this server holds the lease.
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use super::tracker::AttackTracker;
 use super::webhook_client::{DeliveryError, WebhookMessage};
 use crate::attack_record::get_event_name;
 use crate::blocking::run_blocking;
+use crate::query::IncidentSummary;
 use crate::view::AttackView;
 
 /// A notification that is this old gets no retry.
@@ -29,21 +30,39 @@ const OVERDUE_AGE: Duration = Duration::from_secs(30);
 
 fn build_message(notification: &PendingNotification, site_name: &str) -> WebhookMessage {
     let (event_name, record) = (get_event_name(notification.kind), &notification.record);
+    let incident = (notification.incident.clone())
+        .unwrap_or_else(|| IncidentSummary::from_record(record, site_name));
+    let (sites, reason) = match incident.site_count {
+        1 => (
+            site_name.to_owned(),
+            format!(": {}", record.describe_status()),
+        ),
+        count => {
+            let rest = if count > incident.sites.len() {
+                ", …"
+            } else {
+                ""
+            };
+            let sites = format!("{count} sites ({}{rest})", incident.sites.join(", "));
+            (sites, " at the worst site".to_owned())
+        }
+    };
     let text = format!(
-        "flooddrop: {} at {site_name}: {}pps, {}bit/s to {} ({}: {})",
+        "flooddrop: {} at {sites}: {}pps, {}bit/s to {} ({}{reason})",
         event_name.replace('_', " "),
-        format_count(record.peak_pps as f64),
-        format_count(record.peak_bps as f64),
-        record.victim,
-        json!(record.status).as_str().unwrap_or_default(),
-        record.describe_status()
+        format_count(incident.peak_pps as f64),
+        format_count(incident.peak_bps as f64),
+        incident.victim,
+        json!(incident.status).as_str().unwrap_or_default(),
     );
     let suffix = match notification.kind {
-        AttackEventKind::Updated => format!("-{}", notification.sequence),
+        AttackEventKind::Updated => format!("-{}", notification.announcement.sequence),
         AttackEventKind::Started | AttackEventKind::Ended => String::new(),
     };
     let attack = AttackView::from(record);
-    let body = json!({"type": event_name, "text": text, "site_name": site_name, "attack": attack});
+    let body = json!({
+        "type": event_name, "text": text, "site_name": site_name, "attack": attack, "incident": incident,
+    });
     WebhookMessage {
         id: format!("{}-{event_name}{suffix}", record.format_id()),
         body: body.to_string(),
@@ -85,11 +104,20 @@ impl AttackTracker {
             && let Some(mut notification) = begin_notification()
         {
             if let Some(last) = last_attempt.take_if(|last| last.has_same_key(&notification)) {
-                notification.record = last.record;
+                notification = PendingNotification {
+                    age: notification.age,
+                    ..last
+                };
             }
             let notification = &*last_attempt.insert(notification);
-            match self.attempt_delivery(url, notification).await {
-                Ok(()) => counters.webhook_deliveries.add_count(1),
+            let is_sent = !notification.announcement.is_covered();
+            let result = if is_sent {
+                self.attempt_delivery(url, notification).await
+            } else {
+                Ok(())
+            };
+            match result {
+                Ok(()) => counters.webhook_deliveries.add_count(is_sent.into()),
                 Err(DeliveryError::Permanent(_)) => {
                     counters.webhook_lost_notifications.add_count(1);
                 }
@@ -171,8 +199,9 @@ mod tests {
             let record = build_attack_record("192.0.2.1");
             let notification = PendingNotification {
                 kind,
+                announcement: crate::query::Announcement::new(2, &record),
                 record,
-                sequence: 2,
+                incident: None,
                 age: Duration::ZERO,
             };
             let message = build_message(&notification, "ams");

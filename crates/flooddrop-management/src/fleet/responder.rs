@@ -118,6 +118,9 @@ impl Responder {
                 }
                 encode_frame(&answer)
             }
+            PeerQuery::SyncIncidents(request) => {
+                encode_frame(&self.attacks.answer_incidents(peer.site, &request))
+            }
             PeerQuery::Retired | PeerQuery::Inspect(_) => encode_frame(&None::<()>),
             PeerQuery::SyncAttacks(request) => encode_frame(
                 &(peer.site == identity.site)

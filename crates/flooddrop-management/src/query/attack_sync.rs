@@ -4,6 +4,7 @@ use flooddrop_core::Prefix;
 use flooddrop_detect::AttackStatus;
 use serde::{Deserialize, Serialize};
 
+use super::incident_sync::NotifierRoles;
 use crate::attack_record::AttackRecord;
 use crate::attack_status::{AttackTotals, convert_to_v2_status};
 
@@ -22,6 +23,13 @@ impl Announcement {
     const MIN_INTERVAL_MS: u64 = 5000;
     /// Each notification doubles the interval before one for a new status, up to 320 s.
     const MAX_INTERVAL_EXPONENT: u32 = 6;
+
+    /// Marks an attack that another one's notifications stand for. No later sequence replaces it.
+    pub(crate) const COVERED_SEQUENCE: u32 = u32::MAX;
+
+    pub(crate) const fn is_covered(&self) -> bool {
+        self.sequence == Self::COVERED_SEQUENCE
+    }
 
     pub(crate) const fn new(sequence: u32, record: &AttackRecord) -> Self {
         Self {
@@ -130,16 +138,23 @@ pub(crate) struct SyncRequest {
 pub(crate) struct SyncReply {
     pub(crate) states: Vec<AttackState>,
     pub(crate) is_lease_granted: bool,
+    pub(crate) roles: NotifierRoles,
 }
 
-type EncodedSyncReply = (Vec<AttackState>, bool, Vec<Option<AttackTotals>>);
+type EncodedSyncReply = (
+    Vec<AttackState>,
+    bool,
+    Vec<Option<AttackTotals>>,
+    NotifierRoles,
+);
 
 impl From<EncodedSyncReply> for SyncReply {
-    fn from((mut states, is_lease_granted, totals): EncodedSyncReply) -> Self {
+    fn from((mut states, is_lease_granted, totals, roles): EncodedSyncReply) -> Self {
         set_totals(&mut states, totals);
         Self {
             states,
             is_lease_granted,
+            roles,
         }
     }
 }
@@ -147,6 +162,6 @@ impl From<EncodedSyncReply> for SyncReply {
 impl From<SyncReply> for EncodedSyncReply {
     fn from(reply: SyncReply) -> Self {
         let totals = list_totals(&reply.states);
-        (reply.states, reply.is_lease_granted, totals)
+        (reply.states, reply.is_lease_granted, totals, reply.roles)
     }
 }

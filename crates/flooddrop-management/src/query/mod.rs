@@ -2,6 +2,7 @@
 
 mod attack_sync;
 mod client;
+mod incident_sync;
 mod inspection;
 mod protocol;
 mod report;
@@ -10,6 +11,9 @@ pub(crate) use self::attack_sync::{
     Announcement, AttackKey, AttackState, Delivery, SyncReply, SyncRequest,
 };
 pub(crate) use self::client::{HEDGE_DELAY, MAX_ATTEMPTS, QUERY_TIMEOUT, QueryClient};
+pub(crate) use self::incident_sync::{
+    IncidentRequest, IncidentSummary, NotificationState, NotifierRole, NotifierRoles, SiteAttack,
+};
 pub(crate) use self::inspection::{
     CaptureTask, CapturedPacket, Coverage, Failure, Inspection, InspectionRequest, Job,
     MAX_CAPTURE_BYTES, MIN_DURATION, NamedServer, Task, TopTask, Update,

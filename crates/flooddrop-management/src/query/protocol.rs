@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::attack_sync::{SyncRequest, list_totals, set_totals};
+use super::incident_sync::IncidentRequest;
 use super::inspection::InspectionRequest;
 use crate::attack_record::{AttackRecord, AttackSearch};
 use crate::confinement::Confinement;
@@ -62,6 +63,8 @@ pub(crate) enum PeerQuery {
     Inspect(Box<InspectionRequest>),
     /// Answered with `PastRules`. With `true`, a server whose history has a gap asks its peers.
     PastRules(PastPacket, bool),
+    /// Answered with `NotifierRoles`. It is sent only from feature level 4 on.
+    SyncIncidents(IncidentRequest),
 }
 
 impl PeerQuery {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use flooddrop_core::{Match, Prefix, convert_to_millis};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 
+use super::incidents::IncidentMembership;
 use crate::attack_record::{AttackRecord, PacketCounts};
 use crate::attacks::recorder::POLL_INTERVAL;
 use crate::query::{Announcement, AttackKey, AttackState, Delivery};
@@ -112,11 +113,12 @@ pub(super) struct TrackedAttack {
     /// Since when the attack has differed enough from `announcement` to need a notification.
     pub(super) update_due_since: Option<Instant>,
     pub(super) has_unsent_change: bool,
+    pub(super) membership: IncidentMembership,
 }
 
 impl TrackedAttack {
     /// Creates the entry of an attack that the history has, and that this process has not detected.
-    pub(super) const fn new(record: AttackRecord, start_time: Instant, delivery: Delivery) -> Self {
+    pub(super) fn new(record: AttackRecord, start_time: Instant, delivery: Delivery) -> Self {
         Self {
             announced_victim: record.victim,
             record,
@@ -137,6 +139,7 @@ impl TrackedAttack {
             announcement: None,
             update_due_since: None,
             has_unsent_change: false,
+            membership: IncidentMembership::default(),
         }
     }
 
@@ -240,7 +243,7 @@ impl TrackedAttack {
     pub(super) fn merge_announcement(&mut self, announcement: Option<Announcement>) {
         if announcement > self.announcement {
             (self.announcement, self.update_due_since) = (announcement, None);
-            self.announced_victim = self.record.victim;
+            self.announced_victim = self.build_announced_record().victim;
         }
     }
 
@@ -282,10 +285,7 @@ impl TrackedAttack {
         self.merge_state(&known);
         timeline.record_totals(self.record.duration_ms, self.record.get_packet_totals());
         self.record.progress.timeline = timeline;
-        let is_update_due = self
-            .announcement
-            .is_some_and(|last| last.is_outdated(self.announced_victim, &self.record));
-        self.update_due_since = is_update_due.then(|| self.update_due_since.unwrap_or(now));
+        self.check_for_update(now);
     }
 
     pub(super) fn emit_step(&mut self, kind: AttackEventKind, steps: &mut Vec<AttackStep>) {

@@ -36,6 +36,7 @@ pub(crate) struct AttackRecordTable {
     pub(super) steps: Vec<AttackStep>,
     pub(super) process_start_time: Instant,
     pub(super) has_webhook: bool,
+    pub(super) is_grouping: bool,
     /// The site's members at the latest sync.
     pub(super) member_count: usize,
 }
@@ -49,6 +50,7 @@ impl AttackRecordTable {
             process_start_time: now,
             member_count: 0,
             has_webhook,
+            is_grouping: false,
         }
     }
 
@@ -86,7 +88,7 @@ impl AttackRecordTable {
         entries.map(|entry| entry.record.victim).collect()
     }
 
-    fn is_active_at_peer(&self, now: Instant, entry: &TrackedAttack) -> bool {
+    pub(super) fn is_active_at_peer(&self, now: Instant, entry: &TrackedAttack) -> bool {
         (self.peer_states.get(&entry.record.id)).is_some_and(|peer| peer.is_active(now))
     }
 

@@ -2,6 +2,7 @@
 
 mod entry;
 mod identity;
+mod incidents;
 mod notifications;
 mod storage;
 #[cfg(test)]

@@ -7,7 +7,7 @@ use flooddrop_detect::AttackEventKind;
 use super::entry::TrackedAttack;
 use super::identity::{AttackRecordTable, START_UP_PERIOD};
 use crate::attack_record::AttackRecord;
-use crate::query::{Announcement, Delivery};
+use crate::query::{Announcement, Delivery, IncidentSummary, NotifierRole};
 
 /// A part of a site that is no majority sees only its share of a flood, so it delays the
 /// notification of an end for up to this long.
@@ -16,15 +16,18 @@ const MINORITY_END_DELAY: Duration = Duration::from_mins(5);
 pub(crate) struct PendingNotification {
     pub(crate) kind: AttackEventKind,
     pub(crate) record: AttackRecord,
-    /// The number of earlier notifications of the attack.
-    pub(crate) sequence: u32,
+    /// `None` if no other site is known to have a part of the flood.
+    pub(crate) incident: Option<IncidentSummary>,
+    /// Its figures. The sequence is the number of earlier notifications of the attack.
+    pub(crate) announcement: Announcement,
     /// The time since it became due.
     pub(crate) age: Duration,
 }
 
 impl PendingNotification {
     pub(crate) fn has_same_key(&self, other: &Self) -> bool {
-        (self.kind, self.record.id, self.sequence) == (other.kind, other.record.id, other.sequence)
+        let get_key = |it: &Self| (it.kind, it.record.id, it.announcement.sequence);
+        get_key(self) == get_key(other)
     }
 }
 
@@ -52,6 +55,12 @@ impl AttackRecordTable {
             let (record, age) = (&entry.record, now - entry.start_time);
             let peer = self.peer_states.get(&record.id);
             let is_active = record.is_active() || peer.is_some_and(|peer| peer.is_active(now));
+            let is_active = match self.get_role(now, entry) {
+                _ if entry.is_covered() => is_active,
+                NotifierRole::Waiting => return None,
+                NotifierRole::Announcer(Some(incident)) => is_active || incident.active,
+                NotifierRole::Announcer(None) | NotifierRole::Covered => is_active,
+            };
             match entry.delivery {
                 Delivery::None => Some((age, AttackEventKind::Started, entry)),
                 Delivery::Start if is_active => Some((
@@ -60,7 +69,8 @@ impl AttackRecordTable {
                     entry,
                 )),
                 Delivery::Start => {
-                    let age = age.saturating_sub(Duration::from_millis(record.duration_ms));
+                    let age = age
+                        .saturating_sub(Duration::from_millis(entry.get_announced_duration_ms()));
                     let is_minority = (1..=entry.member_count).contains(&(2 * self.member_count));
                     // The start of the victim's next attack must not overtake this end.
                     let is_successor = |other: &TrackedAttack| {
@@ -77,12 +87,24 @@ impl AttackRecordTable {
             }
         });
         let (age, kind, entry) = pending.max_by_key(|(age, ..)| *age)?;
+        let sequence = match entry.announcement {
+            Some(last) => last.sequence.saturating_add(1),
+            None if *self.get_role(now, entry) == NotifierRole::Covered => {
+                Announcement::COVERED_SEQUENCE
+            }
+            None => 0,
+        };
+        let announced = entry.build_announced_record();
+        let incident = entry.get_incident().filter(|it| it.site_count > 1);
         Some(PendingNotification {
             kind,
             record: entry.record.clone(),
-            sequence: entry
-                .announcement
-                .map_or(0, |last| last.sequence.saturating_add(1)),
+            incident: incident.map(|it| IncidentSummary {
+                peak_pps: announced.peak_pps,
+                peak_bps: announced.peak_bps,
+                ..it.clone()
+            }),
+            announcement: Announcement::new(sequence, &announced),
             age,
         })
     }
@@ -104,8 +126,9 @@ impl AttackRecordTable {
                 AttackEventKind::Ended => Delivery::End,
                 AttackEventKind::Started | AttackEventKind::Updated => Delivery::Start,
             });
-            entry.merge_announcement(Some(Announcement::new(notification.sequence, record)));
-            entry.announced_victim = record.victim;
+            entry.merge_announcement(Some(notification.announcement));
+            entry.announced_victim =
+                (notification.incident.as_ref()).map_or(record.victim, |it| it.victim);
             entry.has_unsent_change = true;
         }
     }

@@ -80,6 +80,7 @@ fn totals_follow_the_fields_of_version_2_in_both_sync_messages() {
 
     let v2_frame = encode_frame(&(&states, true));
     let frame = encode_frame(&SyncReply {
+        roles: Vec::new(),
         states,
         is_lease_granted: true,
     });
