@@ -10,6 +10,7 @@ use crate::dimension::Dimension;
 
 use crate::prefix_set::PrefixSet;
 use crate::score::{MixClass, Score};
+use crate::statistics::ShapeFilter;
 
 pub(crate) const MAX_RULES_PER_CANDIDATE: usize = 1024;
 pub(crate) const EXAMPLE_HEADER_COUNT: usize = 4;
@@ -59,6 +60,15 @@ impl Selector {
     pub(crate) fn matches_shape(&self, header: &PacketHeader) -> bool {
         (self.sources.is_empty() || self.sources.contains_source(header))
             && self.shapes.iter().any(|shape| shape.may_match(header))
+    }
+
+    /// Returns [`Self::matches_shape`] in a form that is faster for many headers.
+    pub(crate) fn compile_shapes(&self) -> impl Fn(&PacketHeader) -> bool {
+        let filters: Vec<_> = self.shapes.iter().map(ShapeFilter::new).collect();
+        move |header| {
+            filters.iter().any(|filter| filter.may_match(header))
+                && (self.sources.is_empty() || self.sources.contains_source(header))
+        }
     }
 
     /// Returns the matches for `destination`.

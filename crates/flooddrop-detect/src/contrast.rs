@@ -99,18 +99,36 @@ fn count_by_value(
     dimension: Dimension,
     samples: &[Vec<&flooddrop_core::PacketHeader>; 2],
 ) -> Vec<(u128, [usize; 2])> {
-    let [first, second] = [0, 1].map(|side| {
-        dimension
-            .sort_values(&samples[side])
-            .into_iter()
-            .map(move |value| (value, side))
-    });
-    let mut rows: Vec<(u128, [usize; 2])> = Vec::new();
-    for (value, side) in itertools::merge(first, second) {
-        match rows.last_mut() {
-            Some((last, counts)) if *last == value => counts[side] += 1,
-            _ => rows.push((value, [1 - side, side])),
-        }
+    match samples
+        .each_ref()
+        .map(|it| dimension.sort_narrow_values(it))
+    {
+        [Some(first), Some(second)] => merge_counts(&first, &second),
+        _ => merge_counts(
+            &dimension.sort_values(&samples[0]),
+            &dimension.sort_values(&samples[1]),
+        ),
+    }
+}
+
+fn merge_counts<'a, T: Copy + Ord + Into<u128>>(
+    mut first: &'a [T],
+    mut second: &'a [T],
+) -> Vec<(u128, [usize; 2])> {
+    let mut rows = Vec::with_capacity(first.len() + second.len());
+    while let Some(value) = first
+        .first()
+        .into_iter()
+        .chain(second.first())
+        .copied()
+        .min()
+    {
+        let counts = [&mut first, &mut second].map(|values| {
+            let count = values.iter().take_while(|other| **other == value).count();
+            *values = &values[count..];
+            count
+        });
+        rows.push((value.into(), counts));
     }
     rows
 }

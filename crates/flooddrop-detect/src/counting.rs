@@ -1,7 +1,9 @@
 //! One server's answer to a query, from its own samples.
 
+use std::time::Duration;
+
 use flooddrop_core::tcp_flags::SYN;
-use flooddrop_core::{Match, MonotonicTime, Prefix, convert_to_millis};
+use flooddrop_core::{Match, MonotonicTime, PacketHeader, Prefix, convert_to_millis};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -9,14 +11,15 @@ use rand::rngs::SmallRng;
 use crate::candidate::Candidate;
 use crate::history::shared::SharedHistory;
 use crate::history::vectors::VectorHistory;
-use crate::history::{History, HistoryEntry, SEGMENT_COUNT, list_segment_ages};
-use crate::prefix_set::PrefixSet;
+use crate::history::{History, HistoryEntry, NormalInterval, SEGMENT_COUNT, list_segment_ages};
+use crate::prefix_set::{PrefixMap, PrefixSet};
 use crate::protocols::shows_conversation;
 use crate::query::{
     CandidateTally, Counterexample, MAX_COUNTEREXAMPLE_COUNT, MAX_ORDINARY_RANK, Probe, ProbeTally,
     Query, ServerLoad, Tally, merge_lowest,
 };
-use crate::recent::{RecentSamples, SampleOutcome, WINDOWS_MS};
+use crate::recent::{RecentSample, RecentSamples, SampleOutcome};
+use crate::statistics::ShapeFilter;
 use crate::volume::{Volume, scale_count};
 
 /// The windows of a probe. A server takes the first in which it has [`MIN_PROBE_SAMPLE_COUNT`] samples.
@@ -34,6 +37,30 @@ pub(crate) struct Counter<'a> {
     pub(crate) vector_history: &'a VectorHistory,
     /// The server's normal rate.
     pub(crate) server_pps: u64,
+}
+
+/// Returns the test for the packets of the same conversations as the vector of `candidate`.
+fn compile_conversation(candidate: &Candidate) -> impl Fn(&PacketHeader) -> bool {
+    let service = candidate.service.as_ref().map(ShapeFilter::new);
+    move |header| {
+        service.as_ref().is_some_and(|it| it.matches(header)) && shows_conversation(header)
+    }
+}
+
+/// Returns for each of `victims` the `samples` that go to it.
+pub(crate) fn group_samples<'a>(
+    victims: impl Iterator<Item = Prefix>,
+    samples: impl Iterator<Item = &'a RecentSample>,
+) -> Vec<Vec<&'a RecentSample>> {
+    let (mut indexes, mut groups) = (PrefixMap::<Vec<usize>>::default(), Vec::new());
+    for victim in victims {
+        indexes.get_or_insert(victim).push(groups.len());
+        groups.push(Vec::new());
+    }
+    for sample in samples {
+        (indexes.iter_covering(&sample.header).flatten()).for_each(|it| groups[*it].push(sample));
+    }
+    groups
 }
 
 impl Counter<'_> {
@@ -91,6 +118,8 @@ impl Counter<'_> {
         counts: &mut CandidateTally,
     ) -> Vec<&HistoryEntry> {
         let mut matched = Vec::new();
+        let matches_shape = candidate.selector.compile_shapes();
+        let is_conversation = compile_conversation(candidate);
         for entry in candidate
             .selector
             .destinations
@@ -101,12 +130,10 @@ impl Counter<'_> {
                 continue;
             };
             counts.victim_baseline.0[segment] += 1;
-            if candidate.selector.matches_shape(&entry.header) {
+            if matches_shape(&entry.header) {
                 counts.matched_baseline.0[segment] += 1;
                 matched.push(entry);
-            } else if candidate.service.as_ref().is_some_and(|service| {
-                service.matches(&entry.header) && shows_conversation(&entry.header)
-            }) {
+            } else if is_conversation(&entry.header) {
                 counts.service_baseline.0[segment] += 1;
                 counts.handshake_baseline.0[segment] +=
                     u32::from(entry.header.tcp_flags & SYN != 0);
@@ -116,66 +143,77 @@ impl Counter<'_> {
     }
 
     fn count_recent(&self, candidate: &Candidate) -> CandidateTally {
-        let mut counts = CandidateTally {
-            span_ms: self.history.get_span_ms(self.now),
-            shared_normal_pps: (self.shared_history)
-                .measure_rate(|header| candidate.selector.matches(header))
-                .packets,
-            past: self.vector_history.get_past(self.now, candidate),
-            ..CandidateTally::default()
-        };
-        for sample in self
-            .recent
-            .iter_window(self.now, WINDOWS_MS[WINDOWS_MS.len() - 1])
-        {
-            let (header, age_ms) = (&sample.header, convert_to_millis(self.now - sample.time));
-            let is_to_victim = candidate.selector.destinations.contains_destination(header);
+        let destinations = &candidate.selector.destinations;
+        let matches_shape = candidate.selector.compile_shapes();
+        let is_conversation = compile_conversation(candidate);
+        let signature = ShapeFilter::new(&candidate.signature);
+        let mut oldest_time = self.now;
+        let add_sample = |sample: &RecentSample, totals: &mut [Volume; 5]| {
+            let [matched, service, handshakes, dropped, dropped_at_victim] = totals;
+            let (header, volume) = (&sample.header, sample.get_volume());
+            let is_to_victim = destinations.contains_destination(header);
             if sample.outcome.has_drop_rule() {
                 if (is_to_victim && candidate.joins_attack)
-                    || (candidate.continues_flood && candidate.signature.may_match(header))
+                    || (candidate.continues_flood && signature.may_match(header))
                 {
-                    counts.dropped.add_sample(age_ms, sample.get_volume());
+                    *dropped += volume;
                     if is_to_victim {
-                        (counts.dropped_at_victim).add_sample(age_ms, sample.get_volume());
+                        *dropped_at_victim += volume;
                     }
                 }
             } else if !is_to_victim || matches!(sample.outcome, SampleOutcome::Suppressed { .. }) {
-            } else if candidate.selector.matches_shape(header) {
-                counts.matched.add_sample(age_ms, sample.get_volume());
-                counts.max_age_ms = counts.max_age_ms.max(age_ms);
-            } else if sample.outcome == SampleOutcome::Passed
-                && shows_conversation(header)
-                && candidate
-                    .service
-                    .as_ref()
-                    .is_some_and(|service| service.matches(header))
-            {
-                counts.service.add_sample(age_ms, sample.get_volume());
+            } else if matches_shape(header) {
+                *matched += volume;
+                oldest_time = oldest_time.min(sample.time);
+            } else if sample.outcome == SampleOutcome::Passed && is_conversation(header) {
+                *service += volume;
                 if header.tcp_flags & SYN != 0 {
-                    counts.handshakes.add_sample(age_ms, sample.get_volume());
+                    *handshakes += volume;
                 }
             }
+        };
+        let [matched, service, handshakes, dropped, dropped_at_victim] =
+            self.recent.measure_windows(self.now, add_sample);
+        let is_selected = |header: &PacketHeader| {
+            destinations.contains_destination(header) && matches_shape(header)
+        };
+        CandidateTally {
+            matched,
+            service,
+            handshakes,
+            dropped,
+            dropped_at_victim,
+            max_age_ms: convert_to_millis(self.now - oldest_time),
+            span_ms: self.history.get_span_ms(self.now),
+            shared_normal_pps: self.shared_history.measure_rate(is_selected).packets,
+            past: self.vector_history.get_past(self.now, candidate),
+            ..CandidateTally::default()
         }
-        for totals in [
-            &mut counts.matched,
-            &mut counts.service,
-            &mut counts.handshakes,
-            &mut counts.dropped,
-            &mut counts.dropped_at_victim,
-        ] {
-            self.recent.convert_to_rates(self.now, totals);
-        }
-        counts
     }
 
     /// Returns the part of this server's normal rate that `entries` have, in the older half of a
-    /// history of `span_ms`. Histories are equally large, so their sizes would not show a busier server.
-    pub(crate) fn sum_normal_samples(&self, entries: &[HistoryEntry], span_ms: u64) -> Volume {
-        let sum = |entries| self.history.sum_normal_samples(self.now, entries, span_ms);
-        let total = sum(self.history.entries());
+    /// history of `span_ms`.
+    pub(crate) fn sum_normal_samples<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a HistoryEntry>,
+        span_ms: u64,
+    ) -> Volume {
+        let volume = NormalInterval::new(self.now, span_ms).sum_samples(entries);
+        self.scale_to_server(volume, span_ms)
+    }
+
+    /// Like [`Self::sum_normal_samples`], for all entries at `destination`, or at any.
+    pub(crate) fn measure_normal_rate(&self, destination: Option<Prefix>, span_ms: u64) -> Volume {
+        let interval = NormalInterval::new(self.now, span_ms);
+        self.scale_to_server(self.history.sum_destination(interval, destination), span_ms)
+    }
+
+    /// Histories are equally large, so their sizes would not show a busier server.
+    fn scale_to_server(&self, volume: Volume, span_ms: u64) -> Volume {
+        let total = (self.history).sum_destination(NormalInterval::new(self.now, span_ms), None);
         let sample_count = total.sample_count.min(MIN_NORMAL_SAMPLE_COUNT);
         let server_pps = scale_count(self.server_pps, sample_count, MIN_NORMAL_SAMPLE_COUNT);
-        sum(entries).scale_by(server_pps, total.packets)
+        volume.scale_by(server_pps, total.packets)
     }
 
     /// Adds the counts for the probes of `query` to `tally`. `victims` are those of the site's attacks.
@@ -192,45 +230,43 @@ impl Counter<'_> {
             .into_iter()
             .find(|window_ms| is_silent || has_samples(*window_ms, MIN_PROBE_SAMPLE_COUNT))
             .unwrap_or(PROBE_WINDOWS_MS[2]);
-        tally.normal_total = self.sum_normal_samples(self.history.entries(), query.span_ms);
-        for probe in &query.probes {
+        tally.normal_total = self.measure_normal_rate(None, query.span_ms);
+        let samples = self.recent.iter_window(self.now, window_ms);
+        let passing = samples.clone().filter(|it| !it.outcome.has_drop_rule());
+        let server: Volume = passing.map(RecentSample::get_volume).sum();
+        let victim_samples = group_samples(query.probes.iter().map(|it| it.victim), samples);
+        let interval = self.recent.get_interval(self.now, window_ms);
+        for (probe, samples) in query.probes.iter().zip(victim_samples) {
             let is_nested = |other: &Prefix| *other != probe.victim && probe.victim.covers(other);
             let nested = victims.iter().copied().filter(is_nested).collect();
-            tally
-                .probes
-                .push(self.count_probe(probe, &nested, window_ms, query.span_ms));
+            let mut counts = self.count_probe(probe, &samples, &nested, interval, query.span_ms);
+            counts.busiest_server.total_pps = server.to_rate(interval).packets;
+            tally.probes.push(counts);
         }
     }
 
     fn count_probe(
         &self,
         probe: &Probe,
+        samples: &[&RecentSample],
         excluded: &PrefixSet,
-        window_ms: u64,
+        interval: Duration,
         span_ms: u64,
     ) -> ProbeTally {
-        let interval = self.recent.get_interval(self.now, window_ms);
-        let sum_normal =
-            |prefix| self.sum_normal_samples(self.history.select_destination(prefix), span_ms);
+        let sum_normal = |prefix: &Prefix| self.measure_normal_rate(Some(*prefix), span_ms);
         let [
             mut passed,
             mut limited,
             mut covered,
             mut observed,
             mut dropped,
-            mut server,
-        ] = [Volume::default(); 6];
+        ] = [Volume::default(); 5];
         let mut suppressed = [Volume::default(); 2];
         let classes = probe.heavy_classes.as_deref().unwrap_or_default();
         let mut class_totals = vec![Volume::default(); classes.len()];
-        for sample in self.recent.iter_window(self.now, window_ms) {
+        for sample in samples {
             let (header, volume) = (&sample.header, sample.get_volume());
-            if !sample.outcome.has_drop_rule() {
-                server += volume;
-            }
-            if !probe.victim.contains(header.family(), header.dst_addr)
-                || excluded.contains_destination(header)
-            {
+            if excluded.contains_destination(header) {
                 continue;
             }
             *match sample.outcome {
@@ -250,9 +286,8 @@ impl Counter<'_> {
                 class_totals[index] += volume;
             }
         }
-        let [passed, limited, covered, observed, dropped, server] =
-            [passed, limited, covered, observed, dropped, server]
-                .map(|total| total.to_rate(interval));
+        let [passed, limited, covered, observed, dropped] =
+            [passed, limited, covered, observed, dropped].map(|total| total.to_rate(interval));
         let class_rates = class_totals
             .iter()
             .map(|total| total.to_rate(interval).packets);
@@ -261,8 +296,7 @@ impl Counter<'_> {
         let measure_normal_pps = |class: &Match| {
             let entries = self.history.select_destination(&probe.victim).iter();
             let matched = entries.filter(|entry| class.matches(&entry.header));
-            self.sum_normal_samples(&matched.copied().collect_vec(), span_ms)
-                .packets
+            self.sum_normal_samples(matched, span_ms).packets
         };
         let [suppressed_passed_pps, suppressed_dropped_pps] =
             suppressed.map(|total| total.to_rate(interval).packets);
@@ -282,7 +316,7 @@ impl Counter<'_> {
                     && !excluded.contains_destination(header)
             }),
             busiest_server: ServerLoad {
-                total_pps: server.packets,
+                total_pps: 0,
                 victim_pps: passed.packets + limited.packets,
                 class_rates: class_rates.collect(),
             },

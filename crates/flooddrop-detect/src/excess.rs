@@ -64,8 +64,8 @@ impl SuspectFinder<'_> {
         }
         let history = self.counter.history;
         let span_ms = history.get_span_ms(self.counter.now);
-        let [normal, total] = [history.select_destination(&prefix), history.entries()]
-            .map(|entries| self.counter.sum_normal_samples(entries, span_ms));
+        let [normal, total] = [Some(prefix), None]
+            .map(|destination| self.counter.measure_normal_rate(destination, span_ms));
         let normal = normal.scale_by(self.site_pps, total.packets);
         if !is_large(subtract_normal_rate(rate, normal)) {
             return parts;

@@ -3,19 +3,20 @@
 //! Samples that passed before such a rule are still in the buffers, in flight, and at peers that
 //! have yet to receive it. None of them is passing excess any more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flooddrop_core::{Match, MonotonicTime, PacketHeader, Prefix, Rule, RuleId};
+
+use crate::prefix_set::PrefixMap;
 
 const RETENTION: Duration = Duration::from_millis(600);
 
 #[derive(Debug, Default)]
 pub(crate) struct NewRuleIndex {
-    rules: BTreeMap<Prefix, Vec<(RuleId, Match)>>,
+    rules: PrefixMap<Vec<(RuleId, Match)>>,
     /// Each rule's destination, and when it was added.
     additions: BTreeMap<RuleId, (Prefix, MonotonicTime)>,
-    prefix_lengths: BTreeSet<u8>,
     /// Whether a rule was added since the buffers were last marked.
     pub(crate) has_changed: bool,
 }
@@ -25,45 +26,35 @@ impl NewRuleIndex {
         if let Some(prefix) = rule.matcher.dst_addr {
             self.remove_rule(rule.id);
             self.rules
-                .entry(prefix)
-                .or_default()
+                .get_or_insert(prefix)
                 .push((rule.id, rule.matcher.clone()));
             self.additions.insert(rule.id, (prefix, now));
-            self.prefix_lengths.insert(prefix.length());
             self.has_changed = true;
         }
     }
 
     pub(crate) fn remove_rule(&mut self, id: RuleId) {
-        if let Some((prefix, _)) = self.additions.remove(&id)
-            && let Some(rules) = self.rules.get_mut(&prefix)
-        {
-            rules.retain(|(other, _)| *other != id);
+        if let Some((prefix, _)) = self.additions.remove(&id) {
+            (self.rules.get_or_insert(prefix)).retain(|(other, _)| *other != id);
         }
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
         self.additions
             .retain(|_, (_, time)| now - *time < RETENTION);
-        self.rules.retain(|_, rules| {
+        self.rules.retain(|rules| {
             rules.retain(|(id, _)| self.additions.contains_key(id));
             !rules.is_empty()
         });
-        self.prefix_lengths = self.rules.keys().map(Prefix::length).collect();
     }
 
     pub(crate) fn list_destinations(&self) -> Vec<Prefix> {
-        self.rules.keys().copied().collect()
+        self.rules.list_prefixes()
     }
 
     #[inline]
     pub(crate) fn matches(&self, header: &PacketHeader) -> bool {
-        let prefixes = self
-            .prefix_lengths
-            .iter()
-            .map(|length| Prefix::new(header.family(), header.dst_addr, *length));
-        prefixes
-            .filter_map(|prefix| self.rules.get(&prefix))
+        (self.rules.iter_covering(header))
             .flatten()
             .any(|(_, matcher)| matcher.matches(header))
     }

@@ -153,13 +153,14 @@ impl HeaderPool {
     }
 
     pub(crate) fn add_counterexamples(&mut self, now: MonotonicTime, examples: &[Counterexample]) {
-        for example in examples {
-            let is_same = |other: &Counterexample| {
-                (other.sample_id, other.header) == (example.sample_id, example.header)
-            };
-            if !self.counterexamples.iter_retained(now).any(is_same) {
-                self.counterexamples.push(now, *example);
-            }
+        if examples.is_empty() {
+            return;
+        }
+        let get_key = |example: &Counterexample| (example.sample_id, example.header);
+        let retained = self.counterexamples.iter_retained(now);
+        let mut known: foldhash::HashSet<_> = retained.map(get_key).collect();
+        for example in examples.iter().filter(|it| known.insert(get_key(it))) {
+            self.counterexamples.push(now, *example);
         }
     }
 

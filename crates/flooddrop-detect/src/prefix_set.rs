@@ -1,6 +1,7 @@
 //! Sets of addresses as sorted prefixes, and the set that best describes a sample.
 
 use flooddrop_core::{Family, PacketHeader, Prefix};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 /// What naming one more prefix costs in [`cover_addresses`], besides its length, in bits.
@@ -68,6 +69,9 @@ impl PrefixSet {
     /// Returns the index of the prefix that contains an address.
     #[inline]
     pub(crate) fn find_address(&self, family: Family, bits: u128) -> Option<usize> {
+        if let [prefix] = &self[..] {
+            return prefix.contains(family, bits).then_some(0);
+        }
         let end = self.partition_point(|prefix| (prefix.family(), prefix.bits()) <= (family, bits));
         end.checked_sub(1)
             .filter(|index| self[*index].contains(family, bits))
@@ -105,6 +109,44 @@ impl PrefixSet {
     /// Returns the longest prefix that covers a set of one family.
     pub(crate) fn get_covering_prefix(&self) -> Option<Prefix> {
         Some(join_prefixes(*self.first()?, *self.last()?))
+    }
+}
+
+/// Values by destination prefix. Unlike those of a [`PrefixSet`], the prefixes may be nested.
+#[derive(Debug, Default)]
+pub(crate) struct PrefixMap<T> {
+    values: foldhash::HashMap<Prefix, T>,
+    /// The distinct lengths of the prefixes.
+    lengths: Vec<u8>,
+}
+
+impl<T: Default> PrefixMap<T> {
+    pub(crate) fn get_or_insert(&mut self, prefix: Prefix) -> &mut T {
+        if !self.lengths.contains(&prefix.length()) {
+            self.lengths.push(prefix.length());
+        }
+        self.values.entry(prefix).or_default()
+    }
+
+    pub(crate) fn retain(&mut self, mut is_kept: impl FnMut(&mut T) -> bool) {
+        self.values.retain(|_, value| is_kept(value));
+        let lengths = self.values.keys().map(Prefix::length);
+        self.lengths = lengths.sorted_unstable().dedup().collect();
+    }
+
+    pub(crate) fn list_prefixes(&self) -> Vec<Prefix> {
+        self.values.keys().copied().sorted_unstable().collect()
+    }
+
+    /// Returns the values of the prefixes that contain the destination of `header`.
+    #[inline]
+    pub(crate) fn iter_covering(&self, header: &PacketHeader) -> impl Iterator<Item = &T> {
+        let family = header.family();
+        (self.lengths.iter())
+            .filter(move |length| **length <= family.bit_count())
+            .filter_map(move |length| {
+                (self.values).get(&Prefix::new(family, header.dst_addr, *length))
+            })
     }
 }
 

@@ -50,20 +50,6 @@ pub struct MatchEstimate {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WindowRates(pub(crate) [Volume; WINDOWS_MS.len()]);
 
-impl WindowRates {
-    #[inline]
-    pub(crate) fn add_sample(&mut self, age_ms: u64, volume: Volume) {
-        for (total, _) in self
-            .0
-            .iter_mut()
-            .zip(WINDOWS_MS)
-            .filter(|(_, window_ms)| age_ms < *window_ms)
-        {
-            *total += volume;
-        }
-    }
-}
-
 impl AddAssign<&Self> for WindowRates {
     fn add_assign(&mut self, other: &Self) {
         for (rate, other) in self.0.iter_mut().zip(other.0) {
@@ -157,11 +143,12 @@ impl RecentSamples {
         now: MonotonicTime,
         window_ms: u64,
     ) -> impl DoubleEndedIterator<Item = &RecentSample> + Clone {
+        self.samples.range(self.find_window_start(now, window_ms)..)
+    }
+
+    fn find_window_start(&self, now: MonotonicTime, window_ms: u64) -> usize {
         let window = Duration::from_millis(window_ms);
-        self.samples.range(
-            self.samples
-                .partition_point(|sample| now - sample.time >= window)..,
-        )
+        (self.samples).partition_point(|sample| now - sample.time >= window)
     }
 
     /// Returns the interval whose traffic the samples of the last `window_ms` stand for.
@@ -169,9 +156,7 @@ impl RecentSamples {
     /// Samples arrive in batches, and the first one in the window covers the time since the one before.
     pub(crate) fn get_interval(&self, now: MonotonicTime, window_ms: u64) -> Duration {
         let window = Duration::from_millis(window_ms);
-        let start = self
-            .samples
-            .partition_point(|sample| now - sample.time >= window);
+        let start = self.find_window_start(now, window_ms);
         let previous = start
             .checked_sub(1)
             .map(|index| self.samples[index].time)
@@ -186,11 +171,24 @@ impl RecentSamples {
         }
     }
 
-    /// Converts the totals of each window to rates per second.
-    pub(crate) fn convert_to_rates(&self, now: MonotonicTime, totals: &mut WindowRates) {
-        for (total, window_ms) in totals.0.iter_mut().zip(WINDOWS_MS) {
-            *total = total.to_rate(self.get_interval(now, window_ms));
+    /// Returns the rates of `N` totals in each window. `add_sample` gets the samples newest first.
+    pub(crate) fn measure_windows<const N: usize>(
+        &self,
+        now: MonotonicTime,
+        mut add_sample: impl FnMut(&RecentSample, &mut [Volume; N]),
+    ) -> [WindowRates; N] {
+        let (mut rates, mut totals) = ([WindowRates::default(); N], [Volume::default(); N]);
+        let mut end = self.samples.len();
+        for (index, window_ms) in WINDOWS_MS.into_iter().enumerate() {
+            let start = self.find_window_start(now, window_ms);
+            (self.samples.range(start..end).rev()).for_each(|it| add_sample(it, &mut totals));
+            end = start;
+            let interval = self.get_interval(now, window_ms);
+            for (rate, total) in std::iter::zip(&mut rates, totals) {
+                rate.0[index] = total.to_rate(interval);
+            }
         }
+        rates
     }
 
     /// Records that new drop rules match the samples for which `is_covered` holds.
@@ -204,6 +202,14 @@ impl RecentSamples {
                 sample.outcome = SampleOutcome::Covered;
             }
         }
+    }
+
+    /// Returns the headers of the unusual samples that have become covered since the last call.
+    pub(crate) fn take_covered_headers(&mut self) -> impl Iterator<Item = &PacketHeader> {
+        self.samples.iter_mut().filter_map(|sample| {
+            (sample.outcome == SampleOutcome::Covered && std::mem::take(&mut sample.is_unusual))
+                .then_some(&sample.header)
+        })
     }
 
     pub(crate) fn estimate_match(&self, now: MonotonicTime, matcher: &Match) -> MatchEstimate {

@@ -116,6 +116,11 @@ impl MiningSchedule {
             (has_new_rules || needs_refinement) && self.allows_urgent_query(now);
     }
 
+    /// Returns whether the round at `now` has brought a burst of unusual headers.
+    pub(crate) fn has_new_burst(&self, now: MonotonicTime) -> bool {
+        self.last_burst_time == now
+    }
+
     pub(crate) const fn is_mining_requested(&self) -> bool {
         self.is_mining_requested
     }

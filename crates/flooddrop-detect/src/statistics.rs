@@ -1,10 +1,13 @@
 //! Counting and searching in samples of headers.
 
+mod shape_filter;
+
 use std::ops::Range;
 
 use flooddrop_core::PacketHeader;
 use itertools::Itertools;
 
+pub(crate) use self::shape_filter::ShapeFilter;
 use crate::parameters::PARAMETERS;
 
 /// The lowest and the highest value of an inclusive range.

@@ -89,8 +89,7 @@ fn known_bug_fragmented_ike_without_sessions_gets_no_rule() {
 }
 
 #[test]
-#[should_panic(expected = "Deadline")]
-fn known_bug_ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
+fn ramped_syn_flood_is_dropped_up_to_the_largest_windows() {
     assert_case_passes("files tests/known-bugs/ramped-syn-flood.toml --seed 2");
 }
 

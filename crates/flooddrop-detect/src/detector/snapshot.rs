@@ -6,6 +6,7 @@ use std::time::Duration;
 use flooddrop_core::{Family, Match, MonotonicTime, PacketHeader, convert_to_millis};
 use itertools::Itertools;
 
+use super::onset::ONSET_WINDOW;
 use crate::attacks::AttackTable;
 use crate::backlog::Shard;
 use crate::candidate::{Candidate, Mitigation};
@@ -92,7 +93,7 @@ impl<'a> MiningSnapshot<'a> {
     }
 
     /// Returns a baseline of a bounded size. It is densest at the main destinations of `headers`.
-    fn build_thinned_baseline(self, headers: &Headers) -> Baseline<'a> {
+    pub(super) fn build_thinned_baseline(self, headers: &Headers) -> Baseline<'a> {
         let history = &self.samples.history;
         let victims = [Family::V4, Family::V6].into_iter().flat_map(|family| {
             let addresses = headers.iter().filter(|header| header.family() == family);
@@ -161,22 +162,29 @@ impl<'a> MiningSnapshot<'a> {
 
     pub(super) fn build_miner(self, baseline: &'a Baseline<'a>) -> Miner<'a> {
         let (now, history) = (self.now, &self.samples.history);
-        let counterexamples = self
+        let mut counterexamples = self
             .pool
             .counterexamples
             .iter_retained(now)
             .map(|example| &example.header)
-            .filter(|header| {
-                !history
-                    .select_destination(&header.destination().into())
-                    .iter()
-                    .any(|own| own.header.src_addr == header.src_addr && own.header == **header)
-            });
+            .collect_vec();
+        // One pass over each destination removes those that are in this server's own history.
+        let mut foreign: foldhash::HashSet<_> = counterexamples.iter().copied().collect();
+        let sources: foldhash::HashSet<_> = foreign.iter().map(|header| header.src_addr).collect();
+        let hosts = counterexamples.iter().map(|header| get_host_prefix(header));
+        for host in hosts.sorted_unstable().dedup() {
+            for own in history.select_destination(&host) {
+                if sources.contains(&own.header.src_addr) {
+                    foreign.remove(&own.header);
+                }
+            }
+        }
+        counterexamples.retain(|header| foreign.contains(header));
         let latest = self.samples.recent.iter_window(now, WINDOWS_MS[1]);
         Miner {
             baseline,
             protected: &self.thresholds.protected,
-            counterexamples: counterexamples.collect(),
+            counterexamples,
             refusals: self
                 .pool
                 .refusals
@@ -323,6 +331,7 @@ impl<'a> MiningSnapshot<'a> {
         tracing::trace!(
             time_ms = now.as_millis(),
             passing_count = passing.len(),
+            is_thinned,
             "mining"
         );
         let may_recall = !self.samples.is_starting_up && self.memory.iter().next().is_some();
@@ -353,13 +362,19 @@ impl<'a> MiningSnapshot<'a> {
             });
             candidates.retain(|candidate| shard.contains_key(&candidate.signature));
         }
-        passing.sort_unstable();
+        let mut passing: foldhash::HashSet<_> = passing.into_iter().collect();
+        // An onset's rule must not wait for the vectors of older headers, which the next mining takes.
+        if is_thinned && collected.iter().all(|mined| mined.is_shared) {
+            let latest = (collected.iter())
+                .filter(|mined| now - mined.time < ONSET_WINDOW && passing.contains(mined.header));
+            let latest = latest.map(|mined| mined.header).collect_vec();
+            if latest.len() >= PARAMETERS.min_sample_count {
+                passing = latest.into_iter().collect();
+            }
+        }
         let is_passing = |vector: &Vector| {
             let headers = vector.headers.iter();
-            headers
-                .filter(|header| passing.binary_search(header).is_ok())
-                .count()
-                >= MIN_PASSING_HEADER_COUNT
+            headers.filter(|header| passing.contains(*header)).count() >= MIN_PASSING_HEADER_COUNT
         };
         if passing.len() >= MIN_PASSING_HEADER_COUNT {
             candidates.extend(miner.mine_candidates(&headers, is_passing));

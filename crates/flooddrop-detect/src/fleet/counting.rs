@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{Prefix, convert_to_millis};
+use flooddrop_core::convert_to_millis;
 use itertools::Itertools;
 
 use super::KeyTable;
 use super::suspect_index::SuspectIndex;
-use crate::counting::Counter;
+use crate::counting::{Counter, group_samples};
 use crate::history::HistoryEntry;
-use crate::prefix_set::{PrefixSet, get_host_prefix};
 use crate::query::Query;
 use crate::query::keys::{FleetTally, KeyHeader, KeyTally, MAX_HEADER_COUNT, MAX_KEY_COUNT};
 use crate::recent::{RETAINED_WINDOW, RecentSample, SampleOutcome, WINDOWS_MS};
@@ -25,7 +24,7 @@ const MAX_RATE_WINDOW_MS: u64 = 1200;
 const MAX_BATCH_AGE: Duration = Duration::from_millis(1200);
 /// Fewer baseline samples do not show that a suspect is ordinary traffic.
 const MIN_ORDINARY_SAMPLE_COUNT: usize = 16;
-/// The most baseline samples that this test reads.
+/// The most baseline samples that are read for one key. A rate's window has fewer recent samples.
 const MAX_COMPARED_COUNT: usize = 4096;
 
 impl Counter<'_> {
@@ -36,17 +35,11 @@ impl Counter<'_> {
         table: &KeyTable,
         server_count: usize,
     ) -> FleetTally {
-        let recent = self
-            .recent
-            .iter_window(self.now, WINDOWS_MS[RETAINED_WINDOW])
-            .collect_vec();
-        let victims = PrefixSet::from(query.keys.iter().map(|state| state.victim).collect_vec());
-        let mut by_destination = recent.clone();
-        by_destination.retain(|sample| {
-            !matches!(sample.outcome, SampleOutcome::Suppressed { .. })
-                && victims.contains_destination(&sample.header)
-        });
-        by_destination.sort_by_key(|sample| (sample.header.family(), sample.header.dst_addr));
+        let recent = (self.recent).iter_window(self.now, WINDOWS_MS[RETAINED_WINDOW]);
+        let visible = (recent.clone())
+            .filter(|sample| !matches!(sample.outcome, SampleOutcome::Suppressed { .. }));
+        let groups = group_samples(query.keys.iter().map(|state| state.victim), visible);
+        let recent = recent.collect_vec();
         // A flood may reach few of the servers, so each returns more than its share.
         let header_limit = (2 * MAX_HEADER_COUNT / server_count).clamp(24, MAX_HEADER_COUNT);
         let mut tally = FleetTally {
@@ -57,21 +50,28 @@ impl Counter<'_> {
             let Some(key) = table.get_key(state.victim) else {
                 continue;
             };
-            let samples = select_destination(&by_destination, state.victim);
+            let (samples, mut suspects) = (&groups[key_index], key.iter_suspects().collect_vec());
             let history = self.history.select_destination(&state.victim);
-            let mut suspects = key.iter_suspects().collect_vec();
-            if !query.is_starting_up {
+            let step = history.len() / MAX_COMPARED_COUNT + 1;
+            let history = history.iter().step_by(step);
+            let mut index = SuspectIndex::new(&suspects);
+            let baseline = (history.clone()).filter(|entry| index.matches_header(&entry.header));
+            let mut baseline = baseline.collect_vec();
+            if !query.is_starting_up && baseline.len() >= MIN_ORDINARY_SAMPLE_COUNT {
                 // A challenged flood enters the history, and would look ordinary in time.
                 let is_kept =
                     |suspect: &Suspect| suspect.is_challenged && key.has_evidence(self.now);
-                self.remove_ordinary(&mut suspects, samples, history, is_kept);
+                self.remove_ordinary(&mut suspects, samples, history, &baseline, is_kept);
+                index = SuspectIndex::new(&suspects);
+                baseline.retain(|entry| index.matches_header(&entry.header));
             }
-            let mut index = SuspectIndex::new(&suspects);
-            let matched = samples
-                .iter()
+            let (max_age, interval_ms) = self.select_rate_window(&recent, key.count.threshold_pps);
+            let matched = (samples.iter())
+                .filter(|sample| {
+                    !sample.outcome.has_drop_rule() || self.now - sample.time < max_age
+                })
                 .filter(|sample| index.matches_header(&sample.header))
                 .collect_vec();
-            let (max_age, interval_ms) = self.select_rate_window(&recent, key.count.threshold_pps);
             [counts.dropped_pps, counts.passed_pps] = [true, false].map(|has_rule| {
                 let counted = matched.iter().filter(|sample| {
                     sample.outcome.has_drop_rule() == has_rule && self.now - sample.time < max_age
@@ -82,11 +82,8 @@ impl Counter<'_> {
                     interval_ms,
                 )
             });
-            let baseline = history
-                .iter()
-                .filter(|entry| index.matches_header(&entry.header));
-            let baseline = baseline.copied().collect_vec();
-            counts.normal_packets = self.sum_normal_samples(&baseline, query.span_ms).packets;
+            let normal = self.sum_normal_samples(baseline.into_iter(), query.span_ms);
+            counts.normal_packets = normal.packets.saturating_mul(step as u64);
             if key.needs_verdict(self.now) {
                 let passed = matched
                     .iter()
@@ -131,23 +128,24 @@ impl Counter<'_> {
     }
 
     /// Removes the `suspects` that match their steady share of the victim's `samples`, unless `is_kept`.
-    /// Left in the union, one faulty site's wide match would hide the key's flood.
-    fn remove_ordinary(
+    /// Left in the union, one faulty site's wide match would hide the key's flood. `matched_history` is
+    /// the part of `history` that any suspect matches.
+    fn remove_ordinary<'a>(
         &self,
         suspects: &mut Vec<&Suspect>,
         samples: &[&RecentSample],
-        history: &[HistoryEntry],
+        history: impl Iterator<Item = &'a HistoryEntry>,
+        matched_history: &[&HistoryEntry],
         is_kept: impl Fn(&Suspect) -> bool,
     ) {
         let min_age_ms = self.history.get_span_ms(self.now) / 2;
-        let usual = (history
-            .iter()
-            .step_by(history.len() / MAX_COMPARED_COUNT + 1))
-        .filter(|entry| !entry.is_anomalous && entry.get_age_ms(self.now) >= min_age_ms)
-        .collect_vec();
+        let is_usual =
+            |entry: &&HistoryEntry| !entry.is_anomalous && entry.get_age_ms(self.now) >= min_age_ms;
+        let usual = history.filter(is_usual).collect_vec();
         // One bit for each quarter of those ages. An earlier pulse of the flood does not fill them all.
         let add_quarter = |mask: u8, entry: &&HistoryEntry| {
-            mask | 1 << scale_count(entry.get_age_ms(self.now) - min_age_ms, 4, min_age_ms).min(3)
+            let quarter = (4 * (entry.get_age_ms(self.now) - min_age_ms)).checked_div(min_age_ms);
+            mask | 1 << quarter.unwrap_or(0).min(3)
         };
         let all_quarters = usual.iter().fold(0, add_quarter);
         let passed = samples
@@ -156,10 +154,10 @@ impl Counter<'_> {
         let passed_count = passed.count();
         let (mut usual_matches, mut index) =
             (vec![(0, 0); suspects.len()], SuspectIndex::new(suspects));
-        for entry in &usual {
+        for entry in matched_history.iter().copied().filter(is_usual) {
             for suspect_index in index.iter_matches(&entry.header) {
                 let (count, quarters) = &mut usual_matches[suspect_index];
-                (*count, *quarters) = (*count + 1, add_quarter(*quarters, entry));
+                (*count, *quarters) = (*count + 1, add_quarter(*quarters, &entry));
             }
         }
         let mut usual_matches = usual_matches.into_iter();
@@ -174,14 +172,4 @@ impl Counter<'_> {
                 || 2 * matched.count() * usual.len() >= 3 * usual_count * passed_count
         });
     }
-}
-
-/// Returns the part of `samples`, which are sorted by destination, that goes to `prefix`.
-fn select_destination<'a>(
-    samples: &'a [&'a RecentSample],
-    prefix: Prefix,
-) -> &'a [&'a RecentSample] {
-    let rest =
-        &samples[samples.partition_point(|sample| get_host_prefix(&sample.header) < prefix)..];
-    &rest[..rest.partition_point(|sample| prefix.covers(&get_host_prefix(&sample.header)))]
 }

@@ -9,18 +9,13 @@ use crate::suspect::Suspect;
 
 /// Ports from this one on are of one kind.
 const MIN_CLIENT_PORT: u16 = 1024;
-/// Fewer suspects are faster to test than a kind is to look up.
-const MIN_INDEXED_COUNT: usize = 3;
-
-/// The protocol, TCP flags, attributes and ports.
-type Kind = (u8, u8, u8, [u16; 2]);
 
 pub(super) struct SuspectIndex<'a> {
     suspects: &'a [&'a Suspect],
-    /// Each suspect's shapes, reduced to their conditions on a [`Kind`].
+    /// Each suspect's shapes, reduced to their conditions on the protocol, TCP flags, attributes and ports.
     kind_shapes: Vec<Vec<Match>>,
     /// The indexes of the suspects that may match each kind that was seen.
-    candidates: foldhash::HashMap<Kind, Vec<usize>>,
+    candidates: foldhash::HashMap<u64, Vec<usize>>,
 }
 
 /// Returns a match for the kinds of all headers that `shape` may match.
@@ -42,25 +37,19 @@ fn reduce_shape(shape: &Match) -> Match {
 
 impl<'a> SuspectIndex<'a> {
     pub(super) fn new(suspects: &'a [&'a Suspect]) -> Self {
-        let indexed = (suspects.iter()).take_while(|_| suspects.len() >= MIN_INDEXED_COUNT);
         let reduce_shapes = |it: &&Suspect| it.selector.shapes.iter().map(reduce_shape).collect();
         Self {
             suspects,
-            kind_shapes: indexed.map(reduce_shapes).collect(),
+            kind_shapes: suspects.iter().map(reduce_shapes).collect(),
             candidates: foldhash::HashMap::default(),
         }
     }
 
     /// Returns the indexes of the suspects that match `header`.
     pub(super) fn iter_matches(&mut self, header: &PacketHeader) -> impl Iterator<Item = usize> {
-        const ALL_INDEXES: [usize; MIN_INDEXED_COUNT - 1] = [0, 1];
         let suspects = self.suspects;
-        let candidates = if suspects.len() < MIN_INDEXED_COUNT {
-            &ALL_INDEXES[..suspects.len()]
-        } else {
-            self.list_candidates(header)
-        };
-        (candidates.iter().copied()).filter(move |index| suspects[*index].selector.matches(header))
+        (self.list_candidates(header).iter().copied())
+            .filter(move |index| suspects[*index].selector.matches(header))
     }
 
     /// Returns whether any suspect matches `header`.
@@ -68,9 +57,13 @@ impl<'a> SuspectIndex<'a> {
         self.iter_matches(header).next().is_some()
     }
 
+    #[inline]
     fn list_candidates(&mut self, header: &PacketHeader) -> &[usize] {
         let ports = [header.src_port, header.dst_port].map(|port| port.min(MIN_CLIENT_PORT));
-        let kind = (header.protocol, header.tcp_flags, header.attributes, ports);
+        let bytes = [0, header.protocol, header.tcp_flags, header.attributes];
+        let kind = u64::from(u32::from_be_bytes(bytes)) << 32
+            | u64::from(ports[0]) << 16
+            | u64::from(ports[1]);
         self.candidates.entry(kind).or_insert_with(|| {
             let mut example = *header;
             // Without a window, the flags of a truncated header may be unknown, which matches more.

@@ -4,7 +4,7 @@ pub(crate) mod shared;
 pub(crate) mod site_rate;
 pub(crate) mod vectors;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{OnceCell, RefCell};
 use std::ops::{AddAssign, Range};
 
 use flooddrop_core::{MonotonicTime, PacketHeader, Prefix};
@@ -34,6 +34,8 @@ pub(crate) const ANOMALY_TRAINING_AGE_MS: u64 = 60_000;
 /// An exporter may send once a second. A longer gap between samples is a pause of the process or its source.
 const MAX_SAMPLE_GAP: std::time::Duration = std::time::Duration::from_millis(1200);
 const MAX_EXPORTED_SAMPLE_COUNT: usize = 4096;
+/// Bounds the memory of the cached sums. A status query has far fewer destinations.
+const MAX_SUM_COUNT: usize = 448;
 const FORMAT_VERSION: u8 = 1;
 /// The lowest age of each segment, in sixteenths of the span.
 const SEGMENT_AGES: [u64; 12] = [15, 14, 13, 12, 10, 8, 6, 4, 3, 2, 1, 0];
@@ -103,6 +105,40 @@ impl HistoryEntry {
     }
 }
 
+/// The older half of a history. It advances in steps, so that its sums are seldom recomputed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct NormalInterval {
+    step_time: MonotonicTime,
+    min_age_ms: u64,
+}
+
+impl NormalInterval {
+    pub(crate) fn new(now: MonotonicTime, span_ms: u64) -> Self {
+        let step_ms = (span_ms.min(MAX_SPAN_MS) / 64).next_power_of_two();
+        Self {
+            step_time: MonotonicTime::from_millis(now.as_millis() / step_ms * step_ms),
+            min_age_ms: (span_ms / 2)
+                .min(PARAMETERS.max_ramp_ms)
+                .next_multiple_of(step_ms),
+        }
+    }
+
+    /// Sums those of `entries` that are normal and in this interval.
+    pub(crate) fn sum_samples<'a>(self, entries: impl Iterator<Item = &'a HistoryEntry>) -> Volume {
+        let get_volume = |entry: &HistoryEntry| {
+            // Entries are not in order of age, so a branch would be unpredictable.
+            let is_counted = (entry.get_age_ms(self.step_time) >= self.min_age_ms)
+                & entry.is_normal(self.step_time, PARAMETERS.max_ramp_ms);
+            let weight = u64::from(entry.weight) * u64::from(is_counted);
+            Volume {
+                sample_count: is_counted.into(),
+                ..Volume::from_sample(&entry.header, weight)
+            }
+        };
+        entries.map(get_volume).sum()
+    }
+}
+
 /// Passed samples in 2.6 MB, equally many from each second, so that neither a surge nor a drain
 /// displaces the normal traffic.
 ///
@@ -119,8 +155,8 @@ pub(crate) struct History {
     start_time_ms: Option<i64>,
     /// The age of each entry at `indexed_at`. Scanning these reads a sixteenth of the memory.
     ages_ms: OnceCell<Vec<i32>>,
-    /// The last sum over all entries, with its time and minimum age.
-    normal_total: Cell<Option<((MonotonicTime, u64), Volume)>>,
+    /// The sums of the latest interval, by destination.
+    normal_sums: RefCell<(NormalInterval, foldhash::HashMap<Option<Prefix>, Volume>)>,
 }
 
 impl History {
@@ -183,7 +219,7 @@ impl History {
         self.ages_ms.take();
         // Otherwise the entries that arrive and expire here are too young for the total.
         if span_ms / 4 < elapsed_ms + TEMPORARY_RETENTION_MS {
-            self.normal_total.take();
+            self.normal_sums.take();
         }
         let quota = (CAPACITY as u64).saturating_mul(elapsed_ms)
             / span_ms.clamp(MIN_BASELINE_MS, MAX_SPAN_MS);
@@ -205,7 +241,7 @@ impl History {
         let previous_count = self.entries.len();
         self.entries.retain(is_kept);
         if self.entries.len() < previous_count {
-            (self.ages_ms, self.normal_total) = Default::default();
+            (self.ages_ms, self.normal_sums) = Default::default();
         }
     }
 
@@ -280,38 +316,20 @@ impl History {
         }))
     }
 
-    /// Sums the normal samples in the older half of a history of `span_ms`. `entries` is a part of
-    /// this history, or all of it. The limit advances in steps, so that the total is seldom recomputed.
-    pub(crate) fn sum_normal_samples(
+    /// Sums the normal samples of `interval` at `destination`, or at any.
+    pub(crate) fn sum_destination(
         &self,
-        now: MonotonicTime,
-        entries: &[HistoryEntry],
-        span_ms: u64,
+        interval: NormalInterval,
+        destination: Option<Prefix>,
     ) -> Volume {
-        let step_ms = (span_ms.min(MAX_SPAN_MS) / 64).next_power_of_two();
-        let now = MonotonicTime::from_millis(now.as_millis() / step_ms * step_ms);
-        let min_age_ms = (span_ms / 2)
-            .min(PARAMETERS.max_ramp_ms)
-            .next_multiple_of(step_ms);
-        let compute_sum = || {
-            (entries.iter())
-                .filter(|entry| {
-                    entry.get_age_ms(now) >= min_age_ms
-                        && entry.is_normal(now, PARAMETERS.max_ramp_ms)
-                })
-                .map(|entry| Volume::from_sample(&entry.header, entry.weight.into()))
-                .sum()
-        };
-        if entries.len() < self.entries.len() {
-            return compute_sum();
+        let (cached_interval, sums) = &mut *self.normal_sums.borrow_mut();
+        if std::mem::replace(cached_interval, interval) != interval || sums.len() >= MAX_SUM_COUNT {
+            sums.clear();
         }
-        let cached = self
-            .normal_total
-            .get()
-            .filter(|(key, _)| *key == (now, min_age_ms));
-        let total = cached.map_or_else(compute_sum, |(_, total)| total);
-        self.normal_total.set(Some(((now, min_age_ms), total)));
-        total
+        *sums.entry(destination).or_insert_with(|| {
+            let entries = destination.map_or(self.entries(), |it| self.select_destination(&it));
+            interval.sum_samples(entries.iter())
+        })
     }
 
     /// Returns how long ago the history started, and at most [`MAX_SPAN_MS`].
@@ -410,7 +428,7 @@ impl History {
             .get(MIN_SAMPLE_COUNT)
             .map(|entry| entry.time_ms);
         self.entries.sort_by_key(HistoryEntry::get_key);
-        (self.ages_ms, self.normal_total) = Default::default();
+        (self.ages_ms, self.normal_sums) = Default::default();
         Ok(SiteRate::from_stored(stored.site_rate))
     }
 }
@@ -480,12 +498,17 @@ mod tests {
             }
             // The total that is cached here must not outlast a change of its entries.
             let span_ms = history.get_span_ms(now);
-            history.sum_normal_samples(now, history.entries(), span_ms);
+            let interval = NormalInterval::new(now, span_ms);
+            let destinations = [None, "198.18.1.0/24".parse().ok()];
+            let _ = destinations.map(|it| history.sum_destination(interval, it));
             history.update_index(now, &mut rng);
-            let sum = |entries| history.sum_normal_samples(now, entries, span_ms);
+            let parts = [
+                history.entries(),
+                history.select_destination(&destinations[1].unwrap()),
+            ];
             assert_eq!(
-                sum(history.entries()),
-                history.entries().chunks(500).map(sum).sum()
+                destinations.map(|it| history.sum_destination(interval, it)),
+                parts.map(|entries| interval.sum_samples(entries.iter()))
             );
         }
         let entries = history.entries();

@@ -19,7 +19,7 @@ use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{PacketKind, is_reply};
-use crate::statistics::{Headers, count_headers, count_values, get_percent};
+use crate::statistics::{Headers, ShapeFilter, count_headers, count_values, get_percent};
 use crate::vectors::remove_popular_ports;
 use crate::volume::PPM;
 
@@ -133,7 +133,8 @@ impl Fitter<'_> {
 
     fn measure_draft(&self, shapes: Vec<Match>, conflicts: &Headers) -> Draft {
         let shapes = exclude_essential_traffic(shapes, self.flood);
-        let matches = |header: &PacketHeader| shapes.iter().any(|shape| shape.may_match(header));
+        let filters = shapes.iter().map(ShapeFilter::new).collect_vec();
+        let matches = |header: &PacketHeader| filters.iter().any(|it| it.may_match(header));
         let flood_percent = get_percent(self.flood, matches);
         Draft {
             flood_percent,
@@ -319,10 +320,11 @@ pub(super) fn remove_known_clients(
     flood: &Headers,
     legitimate: &Headers,
 ) -> PrefixSet {
-    let clients = legitimate
-        .iter()
-        .filter(|header| sources.contains_source(header));
-    let clients: BTreeSet<Prefix> = clients.map(|header| header.source().into()).collect();
+    let get_named_host = |header: &&PacketHeader| {
+        let source = sources[sources.find_address(header.family(), header.src_addr)?];
+        (source.length() == source.family().bit_count()).then_some(source)
+    };
+    let clients: BTreeSet<Prefix> = legitimate.iter().filter_map(get_named_host).collect();
     let others: PrefixSet = (sources.iter().copied())
         .filter(|source| !clients.contains(source))
         .collect();
@@ -355,19 +357,20 @@ pub(super) fn remove_tolerated_overlap<'a>(
     let get_flow = |header: &PacketHeader| {
         let port = [header.dst_port, header.src_port][usize::from(is_reply(header))];
         let kind = PacketKind::from_header(header);
-        (header.protocol, port, kind, header.connection())
+        let [high, low] = port.to_be_bytes();
+        let state = header.connection() as u8;
+        u64::from_be_bytes([0, 0, 0, header.protocol, high, low, kind as u8, state])
     };
-    headers.retain(|header| shape.may_match(header));
-    let baseline = baseline.take_while(|_| !headers.is_empty());
-    let counts = count_values(baseline.map(|header| (get_flow(header), shape.may_match(header))));
-    let get_count = |key| {
-        let index = counts.binary_search_by_key(&key, |(_, key)| *key);
-        index.map_or(0, |index| counts[index].0 as u64)
-    };
+    let filter = ShapeFilter::new(shape);
+    headers.retain(|header| filter.may_match(header));
+    // The samples of each flow outside and inside the shape.
+    let mut counts = foldhash::HashMap::<_, [u64; 2]>::default();
+    for header in baseline.take_while(|_| !headers.is_empty()) {
+        counts.entry(get_flow(header)).or_default()[usize::from(filter.may_match(header))] += 1;
+    }
     headers.retain(|header| {
-        let flow = get_flow(header);
-        (get_count((flow, true)) + 1) * PPM
-            > get_count((flow, false)) * PARAMETERS.victim_collateral_ppm
+        let [outside, inside] = counts.get(&get_flow(header)).copied().unwrap_or_default();
+        (inside + 1) * PPM > outside * PARAMETERS.victim_collateral_ppm
     });
 }
 

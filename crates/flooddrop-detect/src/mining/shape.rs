@@ -14,7 +14,7 @@ use crate::candidate::Selector;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::HTTPS_PORT;
-use crate::statistics::{Bounds, Headers, count_headers, find_mode, get_percent};
+use crate::statistics::{Bounds, Headers, ShapeFilter, count_headers, find_mode, get_percent};
 use crate::vectors::{Vector, is_discovery_reply};
 
 /// The fields whose values have an order, so that a range of them means something.
@@ -188,7 +188,8 @@ pub(super) fn add_ranges(
     margin: Margin,
 ) -> Match {
     let (stateless, mut matched) = (remove_state(&shape), legitimate.to_vec());
-    matched.retain(|header| stateless.may_match(header));
+    let filter = ShapeFilter::new(&stateless);
+    matched.retain(|header| filter.may_match(header));
     let fields = fields.iter().take_while(|_| !matched.is_empty());
     let mut extents = fields
         .filter_map(|field| Extent::new(*field, flood, &matched, margin))

@@ -1,7 +1,6 @@
 //! The samples of legitimate traffic that vectors are compared with.
 
 use flooddrop_core::{PacketHeader, Prefix};
-use itertools::Itertools;
 
 use super::Vector;
 use super::port_ranges::has_other_ports;
@@ -24,8 +23,7 @@ pub struct Baseline<'a> {
     pub(crate) steady_destinations: Vec<Prefix>,
     /// Whether the samples may include the excess itself.
     pub(crate) is_starting_up: bool,
-    /// Sorted.
-    sources: Vec<u128>,
+    sources: foldhash::HashSet<u128>,
 }
 
 /// The parts of a baseline that one vector is compared with. A part with too few samples is empty.
@@ -67,12 +65,11 @@ impl<'a> Baseline<'a> {
         self.sources = thin_evenly(headers, MAX_KNOWN_SOURCE_COUNT)
             .iter()
             .map(|header| header.src_addr)
-            .sorted_unstable()
             .collect();
     }
 
     pub(crate) fn has_source(&self, header: &PacketHeader) -> bool {
-        self.sources.binary_search(&header.src_addr).is_ok()
+        self.sources.contains(&header.src_addr)
     }
 
     pub(crate) fn select_reference(&self, vector: &Vector) -> Reference<'a> {
@@ -87,8 +84,7 @@ impl<'a> Baseline<'a> {
         if is_syn(vector.headers[0]) {
             remove_flood_syns(&mut site);
         }
-        let mut service = site.clone();
-        service.retain(|header| vector.shares_service(header));
+        let mut service = vector.select_service(&site);
         if has_other_ports(vector, &service) {
             service.clear();
         }

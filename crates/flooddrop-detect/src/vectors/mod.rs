@@ -24,7 +24,7 @@ use crate::protocols::{
     has_flood_evidence, is_dns_query, is_reflected, is_reply, is_unrequested_reply,
 };
 use crate::randomness::has_random_lengths;
-use crate::statistics::{Headers, count_values, find_mode, get_percent, thin_evenly};
+use crate::statistics::{Headers, ShapeFilter, count_values, find_mode, get_percent, thin_evenly};
 
 /// Packets of one service that are judged together.
 #[derive(Clone, Debug)]
@@ -45,6 +45,17 @@ impl<'a> Vector<'a> {
     pub(crate) fn shares_service(&self, header: &PacketHeader) -> bool {
         get_protocol_class(header) == get_protocol_class(self.headers[0])
             && self.service.matches(header)
+    }
+
+    /// Returns those of `headers` for which [`Self::shares_service`] holds.
+    pub(crate) fn select_service<'b>(&self, headers: &Headers<'b>) -> Vec<&'b PacketHeader> {
+        let (class, service) = (
+            get_protocol_class(self.headers[0]),
+            ShapeFilter::new(&self.service),
+        );
+        (headers.iter().copied())
+            .filter(|header| service.matches(header) && get_protocol_class(header) == class)
+            .collect()
     }
 
     pub(crate) fn is_reply(&self) -> bool {
@@ -227,11 +238,11 @@ impl<'a> Vector<'a> {
 
     /// Separates the packets that are unlike those of `reference` with the same connection state.
     fn split_new_shapes(self, reference: &Headers) -> Vec<Self> {
-        let class = get_class(self.headers[0]);
+        let (class, service) = (get_class(self.headers[0]), ShapeFilter::new(&self.service));
         let reference = reference
             .iter()
             .copied()
-            .filter(|header| get_class(header) == class && self.service.matches(header));
+            .filter(|header| service.matches(header) && get_class(header) == class);
         let mut reference = thin_evenly(&reference.collect_vec(), 4 * MAX_REFERENCE_COUNT);
         // Ports alone tell a service on one port from a vector with scattered ports.
         if self.has_scattered_ports() {

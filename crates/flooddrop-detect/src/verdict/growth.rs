@@ -94,6 +94,14 @@ impl CountedCandidate<'_> {
         )
     }
 
+    /// Returns whether the baseline has the match, and explains most of its rate.
+    pub(crate) fn has_normal_rate(&self) -> bool {
+        self.sum_baseline(&self.counts.matched_baseline) >= PARAMETERS.min_reference_count as u64
+            && !self.has_grown()
+            && self.get_excess(SECOND_WINDOW).packets
+                <= self.counts.matched.0[SECOND_WINDOW].packets / 2
+    }
+
     fn has_service_history(&self) -> bool {
         self.sum_baseline(&self.counts.service_baseline)
             + self.sum_baseline(&self.counts.matched_baseline)

@@ -130,8 +130,7 @@ impl Detector {
             let (keys, is_author) = (&mut self.fleet.keys, id.author == self.config.server);
             keys.record_query(now, query, is_author, &self.thresholds);
             let counter = samples.build_counter(now);
-            tally.normal_total =
-                counter.sum_normal_samples(samples.history.entries(), query.span_ms);
+            tally.normal_total = counter.measure_normal_rate(None, query.span_ms);
             tally.fleet = counter.count_keys(query, keys, self.server_count);
         } else if let (QueryKind::Status, Some(sketch)) = (id.kind, &mut samples.rare_sketch) {
             tally.fleet.rare_counts = sketch.take_counts(now);
