@@ -362,6 +362,9 @@ impl<'a> MiningSnapshot<'a> {
             });
             candidates.retain(|candidate| shard.contains_key(&candidate.signature));
         }
+        if passing.len() < MIN_PASSING_HEADER_COUNT {
+            return candidates;
+        }
         let mut passing: foldhash::HashSet<_> = passing.into_iter().collect();
         // An onset's rule must not wait for the vectors of older headers, which the next mining takes.
         if is_thinned && collected.iter().all(|mined| mined.is_shared) {
@@ -376,9 +379,7 @@ impl<'a> MiningSnapshot<'a> {
             let headers = vector.headers.iter();
             headers.filter(|header| passing.contains(*header)).count() >= MIN_PASSING_HEADER_COUNT
         };
-        if passing.len() >= MIN_PASSING_HEADER_COUNT {
-            candidates.extend(miner.mine_candidates(&headers, is_passing));
-        }
+        candidates.extend(miner.mine_candidates(&headers, is_passing));
         candidates
     }
 
