@@ -59,7 +59,8 @@ fn flood_takes_three_rounds_even_if_each_lasts_700_ms() {
 
 #[test]
 fn flood_of_identical_packets_is_dropped() {
-    let flood = "dst_addr = '198.18.0.1'; src_addr = '11.0.0.7'; protocol = 'udp'; src_port = 123; dst_port = 9000; length = 468; ttl = 50; payload_prefix = 7";
+    let fields = "src_addr = '11.0.0.7'; src_port = 123; dst_port = 9000; length = 468; ttl = 50; payload_prefix = 7";
+    let flood = &override_fields(RANDOM_UDP, fields);
     let mut site = TestSite::with_web_baseline(6, Policy::default());
     site.add_flow(5e6, flood);
     site.run_for(250);
