@@ -39,4 +39,6 @@ mod view;
 
 pub use events::{Event, EventSubscription, EventsLost};
 pub use management::{Management, ManagementInputs};
+#[cfg(feature = "synthetic")]
+pub use report::synthetic::{SyntheticAttack, write_synthetic_attacks};
 pub use status::{Alert, Status};

@@ -72,6 +72,11 @@ impl LocalFleet {
         &self.manifest.nodes[node].command
     }
 
+    /// Returns the data directory of `node`.
+    pub fn get_data_directory(&self, node: usize) -> &Path {
+        &self.manifest.nodes[node].data_directory
+    }
+
     /// Returns the sFlow address of each agent.
     pub fn list_sflow_addresses(&self) -> Vec<SocketAddr> {
         self.manifest

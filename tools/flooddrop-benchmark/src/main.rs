@@ -54,6 +54,8 @@ enum Command {
     Commands(Product),
     /// The time of `top` and `capture`, on fleets of up to 300 sites
     Top(interfaces::top::Arguments),
+    /// The time of `report` for a week with 100,000 attacks at 300 sites
+    Report(interfaces::week_report::Arguments),
     /// The import of a million rules, and an agent's memory and start with them
     LargeFeed(interfaces::large_feed::Arguments),
     #[command(flatten)]
@@ -100,6 +102,7 @@ fn main() -> anyhow::Result<()> {
         Command::Endpoints(product) => interfaces::time_endpoints(&product.executable, report),
         Command::Commands(product) => interfaces::time_commands(&product.executable, report),
         Command::Top(arguments) => arguments.run_benchmark(report),
+        Command::Report(arguments) => arguments.run_benchmark(report),
         Command::LargeFeed(arguments) => arguments.run_benchmark(report),
         Command::Fanout(command) => command.execute(report),
         Command::Figures(arguments) => arguments.write_figures(),

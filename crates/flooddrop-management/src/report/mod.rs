@@ -7,6 +7,8 @@ mod incidents;
 mod ledger;
 mod recorder;
 mod series;
+#[cfg(feature = "synthetic")]
+pub(crate) mod synthetic;
 
 use std::sync::Arc;
 

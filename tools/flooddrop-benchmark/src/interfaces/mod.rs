@@ -4,6 +4,7 @@ mod commands;
 mod endpoints;
 pub(crate) mod large_feed;
 pub(crate) mod top;
+pub(crate) mod week_report;
 
 pub(crate) use self::commands::time_commands;
 pub(crate) use self::endpoints::time_endpoints;

@@ -1,8 +1,11 @@
 //! The wall time of `top` and `capture` for a whole fleet, during a flood of random subdomains.
 
+use std::fmt;
 use std::net::UdpSocket;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
+use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -23,7 +26,7 @@ const MAX_SAMPLES_PER_DATAGRAM: usize = 250;
 const DATAGRAMS_PER_SECOND: u32 = 25;
 /// The exporters stop by themselves after this.
 const MAX_FLOOD_DURATION_S: u32 = 120;
-const PAUSED_SITE_COUNT: usize = 3;
+pub(super) const PAUSED_SITE_COUNT: usize = 3;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -35,7 +38,63 @@ pub(crate) struct Arguments {
         value_delimiter = ',',
         default_value = "1x1x0,1x60x0,300x1x100,300x1x300,300x3x100"
     )]
-    fleets: Vec<String>,
+    fleets: Vec<FleetShape>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FleetShape {
+    pub(super) site_count: usize,
+    pub(super) server_count: usize,
+    rtt_ms: usize,
+}
+
+impl FromStr for FleetShape {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers: Result<Vec<usize>, _> = text.split('x').map(str::parse).collect();
+        let [site_count, server_count, rtt_ms] = (numbers.ok().and_then(|it| it.try_into().ok()))
+            .ok_or("expected a value such as 300x1x100")?;
+        Ok(Self {
+            site_count,
+            server_count,
+            rtt_ms,
+        })
+    }
+}
+
+impl fmt::Display for FleetShape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} x {}, {} ms",
+            self.site_count, self.server_count, self.rtt_ms
+        )
+    }
+}
+
+impl FleetShape {
+    pub(super) fn start_fleet(self, executable: &Path) -> Result<LocalFleet> {
+        let options = format!(
+            "--sites {} --servers-per-site {} --log-replicas 1 --wan-rtt-ms {}",
+            self.site_count, self.server_count, self.rtt_ms
+        );
+        LocalFleet::start(executable, &options)
+    }
+
+    pub(super) const fn list_paused_nodes(self) -> Range<usize> {
+        self.server_count..(1 + PAUSED_SITE_COUNT) * self.server_count
+    }
+}
+
+pub(super) fn send_signal(
+    mut pids: impl Iterator<Item = Option<u32>>,
+    signal: Signal,
+) -> Result<()> {
+    pids.try_for_each(|pid| {
+        let pid = pid.and_then(|it| Pid::from_raw(it.cast_signed()));
+        Ok(kill_process(pid.context("a node has no process")?, signal)?)
+    })
 }
 
 fn build_query_frame() -> Vec<u8> {
@@ -74,7 +133,7 @@ fn report_flood(fleet: &LocalFleet, batch_length: usize, is_stopped: &AtomicBool
 }
 
 /// Runs the command [`REPETITION_COUNT`] times, and returns the seconds and the reply of each run.
-fn time_command(
+pub(super) fn time_command(
     executable: &Path,
     fleet: &LocalFleet,
     arguments: &str,
@@ -83,7 +142,7 @@ fn time_command(
     command
         .current_dir(&fleet.directory)
         .args(arguments.split(' '));
-    command.args(["--all-sites", "--json", "--fleet", "."]);
+    command.args(["--json", "--fleet", "."]);
     let run_command = |_| {
         let (start_time, output) = (Instant::now(), command.output()?);
         let message = String::from_utf8_lossy(&output.stderr);
@@ -99,26 +158,14 @@ fn time_command(
 impl Arguments {
     pub(crate) fn run_benchmark(&self, report: &mut Report) -> Result<()> {
         for shape in &self.fleets {
-            let numbers = shape
-                .split('x')
-                .map(str::parse)
-                .collect::<Result<Vec<usize>, _>>();
-            let [site_count, server_count, rtt_ms] =
-                (numbers.ok().and_then(|it| it.try_into().ok())).with_context(|| {
-                    format!("--fleets has {shape:?}, expected a value such as 300x1x100")
-                })?;
-            let options = format!(
-                "--sites {site_count} --servers-per-site {server_count} --log-replicas 1 --wan-rtt-ms {rtt_ms}"
-            );
-            let fleet = LocalFleet::start(&self.product.executable, &options)?;
+            let (site_count, server_count) = (shape.site_count, shape.server_count);
+            let fleet = shape.start_fleet(&self.product.executable)?;
             let batch_length = (FLEET_SAMPLES_PER_SECOND / DATAGRAMS_PER_SECOND as usize)
                 .div_ceil(site_count * server_count)
                 .min(MAX_SAMPLES_PER_DATAGRAM);
             let is_stopped = AtomicBool::new(false);
             let case = FleetCase {
-                name: format!("{site_count} x {server_count}, {rtt_ms} ms"),
-                site_count,
-                server_count,
+                shape: *shape,
                 server_pps: batch_length as f64 * f64::from(SAMPLING_RATE * DATAGRAMS_PER_SECOND),
             };
             std::thread::scope(|scope| {
@@ -136,9 +183,7 @@ impl Arguments {
 }
 
 struct FleetCase {
-    name: String,
-    site_count: usize,
-    server_count: usize,
+    shape: FleetShape,
     server_pps: f64,
 }
 
@@ -149,28 +194,28 @@ impl FleetCase {
         fleet: &LocalFleet,
         report: &mut Report,
     ) -> Result<()> {
-        let runs = time_command(executable, fleet, "capture --output capture.pcapng")?;
-        let case = format!("{}: capture of 10,000 packets", self.name);
+        let runs = time_command(
+            executable,
+            fleet,
+            "capture --all-sites --output capture.pcapng",
+        )?;
+        let case = format!("{}: capture of 10,000 packets", self.shape);
         report.add_result(&case, "s", runs.iter().map(|(seconds, _)| *seconds));
         for (_, reply) in runs.iter().filter(|(_, it)| it["packet_count"] != 10_000) {
             report.failures.push(format!("{case}: {reply}"));
         }
         self.time_top(executable, fleet, 0, report)?;
-        if self.site_count <= PAUSED_SITE_COUNT {
+        if self.shape.site_count <= PAUSED_SITE_COUNT {
             return Ok(());
         }
-        let paused_nodes = self.server_count..(1 + PAUSED_SITE_COUNT) * self.server_count;
-        let send_signal = |signal| {
-            paused_nodes.clone().try_for_each(|node| {
-                let pid = fleet
-                    .get_pid(node)
-                    .and_then(|it| Pid::from_raw(it.cast_signed()));
-                anyhow::Ok(kill_process(pid.context("a node has no process")?, signal)?)
-            })
+        let pids = || {
+            self.shape
+                .list_paused_nodes()
+                .map(|node| fleet.get_pid(node))
         };
-        send_signal(Signal::STOP)?;
+        send_signal(pids(), Signal::STOP)?;
         let result = self.time_top(executable, fleet, PAUSED_SITE_COUNT, report);
-        send_signal(Signal::CONT).and(result)
+        send_signal(pids(), Signal::CONT).and(result)
     }
 
     fn time_top(
@@ -180,10 +225,10 @@ impl FleetCase {
         paused_count: usize,
         report: &mut Report,
     ) -> Result<()> {
-        let runs = time_command(executable, fleet, "top --by dns_name")?;
-        let case = format!("{}, {paused_count} sites paused: top", self.name);
+        let runs = time_command(executable, fleet, "top --all-sites --by dns_name")?;
+        let case = format!("{}, {paused_count} sites paused: top", self.shape);
         report.add_result(&case, "s", runs.iter().map(|(seconds, _)| *seconds));
-        let server_count = (self.site_count - paused_count) * self.server_count;
+        let server_count = (self.shape.site_count - paused_count) * self.shape.server_count;
         let compute_error = |(_, reply): &(f64, Value)| {
             let pps = reply["rows"][0]["pps"].as_f64().unwrap_or_default();
             100.0 * (pps / (self.server_pps * server_count as f64) - 1.0)
