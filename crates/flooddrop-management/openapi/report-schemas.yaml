@@ -26,6 +26,7 @@ Incident:
     dropped_packets: { $ref: "#/components/schemas/OptionalCount" }
     passed_packets: { $ref: "#/components/schemas/OptionalCount", description: The excess over the baseline that passed }
     would_drop_packets: { $ref: "#/components/schemas/OptionalCount" }
+    shed_packets: { $ref: "#/components/schemas/OptionalCount", description: The part of passed_packets that admission control dropped }
 Report:
   type: object
   required: [since_unix_ms, until_unix_ms, prefix, rule, incident_count, total, incidents, series, top_sources, top_passed, rules, has_more_rules, complete_since_unix_ms, server_count, unreachable_sites, incomplete_sites, missing_servers, warnings]

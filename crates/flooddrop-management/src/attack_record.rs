@@ -14,6 +14,9 @@ use crate::attack_status::{
 };
 use crate::timeline::Timeline;
 
+/// The detector's limit on the matches of an attack.
+pub(crate) const MAX_MATCHES: usize = 16;
+
 /// Files and queries carry these fields in this order. New ones belong in a variant of [`AttackProgress`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AttackRecord {
@@ -197,6 +200,24 @@ impl AttackRecord {
             totals.passed_packets,
             totals.observed_packets,
         ]
+    }
+
+    /// Returns the victim, and then the parts of it that the matches name.
+    pub(crate) fn iter_destinations(&self) -> impl Iterator<Item = Prefix> {
+        let destinations = self.matches.iter().filter_map(|matcher| matcher.dst_addr);
+        std::iter::once(self.victim).chain(destinations.filter(|it| self.victim.covers(it)))
+    }
+
+    /// Returns whether the flood may have reached `prefix`. The detector joins simultaneous floods
+    /// into one wide victim, and its matches then tell which parts of that were attacked.
+    pub(crate) fn may_concern_prefix(&self, prefix: Prefix) -> bool {
+        let has_all_matches =
+            self.status == AttackStatus::Mitigated || self.status == AttackStatus::Observed;
+        let overlaps = |matcher: &Match| matcher.dst_addr.is_none_or(|it| it.overlaps(&prefix));
+        self.victim.overlaps(&prefix)
+            && (!has_all_matches
+                || !(1..MAX_MATCHES).contains(&self.matches.len())
+                || self.matches.iter().any(overlaps))
     }
 
     pub(crate) fn get_packet_totals(&self) -> PacketTotals {
@@ -427,6 +448,21 @@ mod tests {
             let traffic = record.progress.outcome.traffic.get_or_insert_default();
             traffic.dropped_pps = dropped_pps;
             assert!(record.describe_status().contains(expected));
+        }
+    }
+
+    #[test]
+    fn wide_victim_concerns_only_the_prefixes_of_its_matches_if_those_cover_it() {
+        let mut record = build_attack_record("192.0.2.0/24");
+        record.matches = vec!["dst_addr=192.0.2.1".parse().unwrap()];
+        for (status, prefix, expected) in [
+            (AttackStatus::Mitigated, "192.0.2.0/25", true),
+            (AttackStatus::Mitigated, "192.0.2.128/25", false),
+            (AttackStatus::Unmitigated, "192.0.2.128/25", true),
+            (AttackStatus::Unmitigated, "192.0.3.0/24", false),
+        ] {
+            record.status = status;
+            assert_eq!(record.may_concern_prefix(prefix.parse().unwrap()), expected);
         }
     }
 

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::client::{build_drop_rule, wait_until};
 use crate::fleet::TestFleet;
+use crate::past_verdicts::{explain_at, mark_time};
 
 const SERVER_COUNT: usize = 3;
 /// Twice the burst that every server records.
@@ -191,4 +192,30 @@ fn server_that_passes_searches_on_still_finds_its_own_override() {
         let mut entries = page["entries"].as_array().unwrap().iter();
         entries.any(|entry| entry["message"] == expected)
     });
+}
+
+#[test]
+fn past_verdict_of_a_server_that_omitted_the_rule_comes_from_an_archiver() {
+    let mut fleet = TestFleet::start_sites(&[SERVER_COUNT]);
+    let first_index = cause_omissions(&fleet);
+    let index = partition_servers(&fleet).0[0];
+    let packet = json!({"src_addr": build_address(first_index - 1)});
+    let wait_for_verdict = |expected: &str| {
+        wait_until(expected, || {
+            (0..SERVER_COUNT)
+                .all(|it| fleet.create_client(it).explain_packet(&packet)["verdict"] == expected)
+        });
+    };
+    wait_for_verdict("drop");
+    let (client, unix_ms) = (fleet.create_client(index), mark_time());
+    (client.send_request("DELETE", "/v1/feeds/blocklist", "")).expect_status(200);
+    wait_for_verdict("pass");
+    restart_and_join(&mut fleet, index);
+    let mut answer = Value::Null;
+    // The API thread learns of the members within a second, and until then warns.
+    wait_until("the answer has no warning", || {
+        answer = explain_at(&fleet.create_client(index), &packet, unix_ms);
+        answer["warnings"] == json!([])
+    });
+    assert_eq!(answer["verdict"], "drop");
 }

@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::{Extension, State};
 use axum::routing::{MethodRouter, get};
+use flooddrop_core::number::format_count;
 use flooddrop_core::{Action, Field, Match, Origin, Prefix, RuleId, SiteId, ValueRange};
 use flooddrop_detect::AttackStatus;
 use flooddrop_net::host::read_system_unix_ms;
@@ -81,6 +82,7 @@ struct IncidentView {
     dropped_packets: Option<u64>,
     passed_packets: Option<u64>,
     would_drop_packets: Option<u64>,
+    shed_packets: Option<u64>,
 }
 
 impl IncidentView {
@@ -105,6 +107,7 @@ impl IncidentView {
             dropped_packets: has_figures.then_some(totals.dropped_packets),
             passed_packets: has_figures.then_some(totals.passed_packets),
             would_drop_packets: has_figures.then_some(totals.would_drop_packets),
+            shed_packets: has_figures.then(|| incident.sum_shed_packets()),
         })
     }
 }
@@ -202,9 +205,8 @@ struct Report {
 }
 
 fn format_time(unix_ms: u64) -> String {
-    /// HTTP dates end with the year 9999.
-    const MAX_UNIX_MS: u64 = 253_402_300_799_000;
-    httpdate::fmt_http_date(std::time::UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS)))
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(read_system_unix_ms()));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 /// Returns a sentence for each thing that the records in `part` lack.
@@ -254,12 +256,25 @@ impl Report {
         for incident in &incidents {
             total += incident.sum_packets();
         }
+        let shed_counts = incidents.iter().map(Incident::sum_shed_packets);
+        if let count @ 1.. = shed_counts.fold(0, u64::saturating_add) {
+            let count = format_count(count as f64);
+            let warning =
+                format!("Admission control shed {count} of the packets that count as passed.");
+            coverage.warnings.push(warning);
+        }
         let mut rules: Vec<_> = (part.rules.into_iter())
             .map(|(id, (row, sites))| RuleView::new(id, &row, names.list_names(sites)))
             .collect();
         rules.sort_by_key(|rule| (Reverse(rule.totals.count_packets()), rule.id));
-        let sources = part.profile.sources.list_heaviest(TOP_ROW_COUNT);
-        let passed_ports = part.profile.passed_ports.list_heaviest(TOP_ROW_COUNT);
+        // A wide victim has samples even if none of its floods reached the report's prefix.
+        let row_count = if incidents.is_empty() {
+            0
+        } else {
+            TOP_ROW_COUNT
+        };
+        let sources = part.profile.sources.list_heaviest(row_count);
+        let passed_ports = part.profile.passed_ports.list_heaviest(row_count);
         let build_source = |(src_addr, totals): (_, PacketTotals)| SourceView {
             src_addr,
             dropped_packets: totals.dropped_packets,

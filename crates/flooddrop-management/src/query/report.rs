@@ -59,6 +59,8 @@ pub(crate) struct AttackSummary {
     pub(crate) has_other_victims: bool,
     /// Whether an earlier release recorded it, without the packets that passed.
     pub(crate) lacks_totals: bool,
+    /// The part of its passed packets that admission control dropped.
+    pub(crate) shed_packets: u64,
     pub(crate) timeline: Timeline,
 }
 

@@ -17,7 +17,9 @@ const REPORTER_COUNT: usize = 4;
 /// Returns what `task` may show of `record`.
 fn summarize_attack(record: &AttackRecord, task: &ReportTask) -> Option<AttackSummary> {
     // A held rule matches legitimate traffic, which is no flood.
-    if record.status == AttackStatus::RuleHeld {
+    if record.status == AttackStatus::RuleHeld
+        || (task.prefix).is_some_and(|prefix| !record.may_concern_prefix(prefix))
+    {
         return None;
     }
     let (lacks_totals, original_victim) = (record.progress.totals.is_none(), record.victim);
@@ -34,6 +36,7 @@ fn summarize_attack(record: &AttackRecord, task: &ReportTask) -> Option<AttackSu
         peak_bps: record.peak_bps,
         has_other_victims: victim != original_victim,
         lacks_totals,
+        shed_packets: (record.progress.totals).map_or(0, |it| it.get_shed_packets()),
         timeline: timeline.finish(record.duration_ms, record.get_packet_totals()),
     };
     task.clip_interval(summary.get_interval())?;

@@ -65,6 +65,18 @@ impl Incident {
         totals
     }
 
+    /// Returns the part of the passed packets that was shed, assuming an even share over each attack.
+    pub(crate) fn sum_shed_packets(&self) -> u64 {
+        let shedding = self.iter_segments().filter(|(it, _)| it.shed_packets > 0);
+        let shares = shedding.map(|(attack, interval)| {
+            let passed_packets = attack.sum_packets([0, u64::MAX]).passed_packets;
+            let share =
+                (attack.sum_packets(interval)).scale_totals(attack.shed_packets, passed_packets);
+            share.passed_packets
+        });
+        shares.fold(0, u64::saturating_add)
+    }
+
     /// Returns the highest sum of `get_peak` over simultaneous attacks.
     pub(crate) fn find_peak(&self, get_peak: fn(&AttackSummary) -> u64) -> u64 {
         let mut steps = Vec::with_capacity(2 * self.segments.len());
@@ -170,6 +182,7 @@ mod tests {
             peak_bps: 0,
             has_other_victims: false,
             lacks_totals: false,
+            shed_packets: 0,
             timeline: Timeline::default().finish(1000 * (end_s - start_s), totals),
         }
     }
@@ -210,6 +223,18 @@ mod tests {
             (0, "192.0.2.1", [12, 14]),
         ];
         assert_eq!(list_figures(&attacks, [0, 99]), [[3, 1000, 20_000]]);
+    }
+
+    #[test]
+    fn shed_packets_follow_the_passed_ones_of_the_interval() {
+        let mut attack = build_attack(0, "192.0.2.1", [10, 20]);
+        let totals = PacketTotals {
+            passed_packets: 1000,
+            ..PacketTotals::default()
+        };
+        (attack.timeline, attack.shed_packets) = (Timeline::default().finish(10_000, totals), 400);
+        let incidents = group_attacks(vec![attack], &build_report_task([15_000, 99_000]));
+        assert_eq!(incidents[0].sum_shed_packets(), 200);
     }
 
     #[test]

@@ -71,7 +71,7 @@ impl TrafficMeter {
         let sampled = self.samples.lock();
         if self.matched_packets.swap(matched, Ordering::Relaxed) != matched
             || !sampled.rules.is_empty()
-            || !sampled.victims.profiles.is_empty()
+            || sampled.victims.has_profiles()
         {
             self.activity.notify_one();
         }
@@ -170,7 +170,7 @@ impl TrafficMeter {
 
     /// Returns the sampled traffic to each victim since the previous call.
     pub fn take_victim_profiles(&self) -> HashMap<Prefix, TrafficProfile> {
-        std::mem::take(&mut self.samples.lock().victims.profiles)
+        self.samples.lock().victims.take_profiles()
     }
 
     /// Sets the destinations that get a profile.

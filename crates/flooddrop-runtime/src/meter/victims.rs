@@ -13,6 +13,9 @@ use super::totals::{PacketTotals, TopTotals};
 const SHARED_CAPACITY: usize = 8192;
 const MIN_CAPACITY: usize = 8;
 const MAX_CAPACITY: usize = 256;
+/// A victim's first samples after each reading all count. Each doubling of their number then halves
+/// the probability, so a flood of any size costs a few hundred updates per second.
+const UNTHINNED_SAMPLE_COUNT: u32 = 128;
 
 /// A protocol, with one port if it is TCP or UDP. Files store it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,13 +84,23 @@ impl TrafficProfile {
 pub(super) struct VictimMeter {
     victims: BTreeSet<Prefix>,
     lengths: BTreeSet<Reverse<u8>>,
-    pub(super) profiles: HashMap<Prefix, TrafficProfile>,
+    /// Each with the number of samples that were offered to it.
+    profiles: foldhash::HashMap<Prefix, (u32, TrafficProfile)>,
 }
 
 impl VictimMeter {
     pub(super) fn set_victims(&mut self, victims: BTreeSet<Prefix>) {
         self.lengths = victims.iter().map(|it| Reverse(it.length())).collect();
         self.victims = victims;
+    }
+
+    pub(super) fn has_profiles(&self) -> bool {
+        !self.profiles.is_empty()
+    }
+
+    pub(super) fn take_profiles(&mut self) -> HashMap<Prefix, TrafficProfile> {
+        let profiles = std::mem::take(&mut self.profiles).into_iter();
+        profiles.map(|(victim, (_, it))| (victim, it)).collect()
     }
 
     /// Counts `sample` for the longest victim that covers its destination, so no packet counts twice.
@@ -100,17 +113,56 @@ impl VictimMeter {
         let Some(victim) = prefixes.find(|prefix| self.victims.contains(prefix)) else {
             return;
         };
-        let (weight, is_dropped) = (u64::from(sample.weight), sample.verdict == Verdict::Drop);
+        let (sample_count, profile) = self.profiles.entry(victim).or_default();
+        let exponent = (1 + *sample_count / UNTHINNED_SAMPLE_COUNT).ilog2();
+        *sample_count = sample_count.saturating_add(1);
+        if rand::random::<u32>().leading_zeros() < exponent {
+            return;
+        }
+        let (weight, is_dropped) = (
+            u64::from(sample.weight) << exponent,
+            sample.verdict == Verdict::Drop,
+        );
         let totals = PacketTotals {
             dropped_packets: weight * u64::from(is_dropped),
             passed_packets: weight * u64::from(!is_dropped),
             would_drop_packets: 0,
         };
         let capacity = TrafficProfile::compute_capacity(self.victims.len());
-        let profile = self.profiles.entry(victim).or_default();
         (profile.sources).add_totals(header.source(), totals, capacity);
         for key in PortKey::iter_keys(header).filter(|_| !is_dropped) {
             profile.passed_ports.add_totals(key, totals, capacity);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thinned_samples_keep_the_share_of_a_source_and_count_for_the_longest_victim() {
+        let victims: [Prefix; 2] = ["192.0.2.0/24", "192.0.2.1"].map(|it| it.parse().unwrap());
+        let (mut meter, mut total) = (VictimMeter::default(), 0);
+        meter.set_victims(victims.into());
+        for _ in 0..100 {
+            for index in 0..4000_u128 {
+                let mut header = PacketHeader::new([192, 0, 2, 1].into(), protocol::UDP);
+                header.src_addr = (index % 2 * index) << 96;
+                meter.add_sample(&Sample {
+                    header,
+                    weight: 10,
+                    rule: None,
+                    verdict: Verdict::Drop,
+                });
+            }
+            let profiles = meter.take_profiles();
+            assert_eq!(profiles.len(), 1);
+            total += profiles[&victims[1]].sources.list_heaviest(1)[0]
+                .1
+                .dropped_packets;
+        }
+        // The standard deviation is 0.8%.
+        assert!(total.abs_diff(2_000_000) < 150_000, "total is {total}");
     }
 }

@@ -284,3 +284,26 @@ fn flood_stays_dropped_while_the_agent_restarts() {
     );
     assert!(report.leaked_fraction == 0.0, "{report:?}");
 }
+
+#[test]
+#[ignore = "needs root"]
+fn rule_totals_count_each_packet_once_across_crashes() {
+    let mut fleet = start_fleet(1);
+    let (prober, path) = (Prober::open(&fleet.network), create_rule(&fleet, "drop", 7));
+    let report_path = path.replace("/v1/rules/", "/v1/report?rule=");
+    let fetch_total = |fleet: &KernelFleet| {
+        let mut report = fleet.send_request(0, "GET", &report_path, "").unwrap();
+        report["rules"][0]["dropped_packets"].take()
+    };
+    for cycle in 1..=3 {
+        assert_eq!(prober.list_passing(&[7; 20]), [0_u32; 0]);
+        wait_until("the report has the packets", || {
+            fetch_total(&fleet) == 20 * cycle
+        });
+        fleet.restart_agent(0).unwrap();
+        assert_eq!(fetch_total(&fleet), 20 * cycle);
+    }
+    assert_eq!(prober.list_passing(&[7; 5]), [0_u32; 0]);
+    fleet.send_request(0, "DELETE", &path, "").unwrap();
+    assert_eq!(fetch_total(&fleet), 65);
+}

@@ -12,7 +12,8 @@ use flooddrop_core::{Prefix, RuleId};
 use self::tables::{Series, describe_scope, iter_tables, list_findings};
 use super::Session;
 use crate::arguments::IntervalOptions;
-use crate::output::format_rows;
+use crate::client::parse_body;
+use crate::output::{format_rows, print_text};
 use crate::run_with_spinner;
 
 /// The columns of the plot, which with its label fits a terminal of 100.
@@ -44,9 +45,14 @@ impl ReportCommand {
             .with_optional("prefix", self.prefix)
             .with_optional("rule", self.rule)
             .with("limit", self.limit.unwrap_or(usize::MAX));
-        let report = run_with_spinner("Asking every site", || {
-            session.client.query_json("/v1/report", &query)
+        let response = run_with_spinner("Asking every site", || {
+            session.client.get_response("/v1/report", &query)
         })?;
+        // This saves parsing and printing tens of megabytes, for 100,000 incidents.
+        if session.output.json && self.html.is_none() {
+            return print_text(str::from_utf8(response.body())?);
+        }
+        let report = parse_body(&response)?;
         if let Some(path) = &self.html {
             std::fs::write(path, html::render_page(&report))
                 .with_context(|| format!("cannot write {}", path.display()))?;

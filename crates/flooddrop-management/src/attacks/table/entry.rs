@@ -6,7 +6,7 @@ use flooddrop_core::{Match, Prefix, convert_to_millis};
 use flooddrop_detect::{AttackEventKind, AttackStatus};
 
 use super::incidents::IncidentMembership;
-use crate::attack_record::{AttackRecord, PacketCounts};
+use crate::attack_record::{AttackRecord, MAX_MATCHES, PacketCounts};
 use crate::attacks::recorder::POLL_INTERVAL;
 use crate::query::{Announcement, AttackKey, AttackState, Delivery};
 
@@ -30,8 +30,6 @@ const MAX_END_LATENESS: Duration = Duration::from_millis(500);
 const MAX_POLL_GAP: Duration = Duration::from_millis(1500);
 /// After a pause, the detector has at most this long to find the attack again.
 const REDETECTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// The detector's limit on the matches of an attack.
-const MAX_MATCHES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct PeerState {

@@ -79,13 +79,15 @@ impl AttackRecordTable {
             .collect()
     }
 
-    /// Returns the victims of the attacks that this server's detector has.
+    /// Returns the victims of the attacks that this server's detector has, and the destinations of
+    /// their matches: one victim can span several customers.
     pub(crate) fn list_victims(&self) -> BTreeSet<Prefix> {
         let is_flood = |entry: &&TrackedAttack| {
             entry.detection.is_some() && entry.record.status != AttackStatus::RuleHeld
         };
         let entries = self.entries.iter().filter(is_flood);
-        entries.map(|entry| entry.record.victim).collect()
+        let records = entries.map(|entry| &entry.record);
+        records.flat_map(AttackRecord::iter_destinations).collect()
     }
 
     pub(super) fn is_active_at_peer(&self, now: Instant, entry: &TrackedAttack) -> bool {
