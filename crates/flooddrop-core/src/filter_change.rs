@@ -28,7 +28,7 @@ pub enum FilterChange {
         /// Modes by destination prefix. The longest wins.
         prefixes: Vec<(Prefix, Mode)>,
     },
-    /// Sets the sources whose IPIP and GUE packets are classified by their inner header.
+    /// Sets the sources whose tunnel packets are classified by their inner header.
     SetTunnelSources(Vec<Prefix>),
     /// Sets the destinations whose packets a data plane may shed under overload. At first there are none.
     SetProtectedPrefixes(Vec<Prefix>),

@@ -17,7 +17,7 @@
 mod build;
 mod parse;
 mod section;
-mod tunnel;
+pub mod tunnel;
 
 pub use build::{build_ethernet, build_ip};
 pub use parse::{LinkType, ParsedPacket, parse_ethernet, parse_frame, parse_ip};

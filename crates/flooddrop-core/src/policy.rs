@@ -125,7 +125,7 @@ pub struct Policy {
     #[serde(deserialize_with = "deserialize_optional_count")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_threshold_pps: Option<u64>,
-    /// The operator's load balancers. For IPIP and GUE packets from them, the inner header counts.
+    /// The operator's load balancers. For tunnel packets from them, the inner header counts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tunnel_sources: Vec<Prefix>,
     /// The rules that the reaction test may release.

@@ -92,6 +92,36 @@ fn tunnels_open_only_from_their_sources() {
 }
 
 #[test]
+fn gre_and_vxlan_open_if_they_carry_ip() {
+    let (inner, inner_bytes) = build_packet("dst_addr=198.18.0.1 protocol=tcp length=40");
+    let add_ethernet =
+        |header: &[u8], ether_type: u16| [header, &[2; 12], &ether_type.to_be_bytes()].concat();
+    let vxlan = [8, 0, 0, 0, 0, 0, 7, 0];
+    for (number, headers, is_opened) in [
+        ("gre", vec![0, 0, 8, 0], true),
+        ("gre", vec![0x20, 0, 8, 0, 1, 2, 3, 4], true),
+        ("gre", [&[0xb0, 0, 8, 0][..], &[9; 12]].concat(), true),
+        ("gre", add_ethernet(&[0, 0, 0x65, 0x58], 0x0800), true),
+        // Source routing, PPTP's version, and MPLS.
+        ("gre", vec![0x40, 0, 8, 0], false),
+        ("gre", vec![0, 1, 8, 0], false),
+        ("gre", vec![0, 0, 0x88, 0x47], false),
+        ("udp", add_ethernet(&vxlan, 0x0800), true),
+        ("udp", add_ethernet(&vxlan, 0x0806), false),
+        ("udp", add_ethernet(&[0; 8], 0x0800), false),
+    ] {
+        let outer_length = if number == "udp" { 28 } else { 20 };
+        // An inner Ethernet frame keeps its padding.
+        let length = outer_length + headers.len() + inner_bytes.len() + 6;
+        let (_, outer) = build_packet(&format!("protocol={number} length={length}"));
+        let bytes = [&outer[..outer_length], &headers, &inner_bytes, &[0; 6]].concat();
+        let packet = parse_frame(LinkType::RawIp, &bytes).unwrap();
+        let header = packet.parse_inner_packet().map(|inner| inner.header);
+        assert_eq!(header, is_opened.then_some(inner), "{headers:x?}");
+    }
+}
+
+#[test]
 fn first_fragment_of_gue_opens_if_the_inner_packet_fills_the_datagram() {
     let (inner, inner_bytes) = build_packet("dst_addr=198.18.0.1 protocol=udp length=1500");
     for (udp_length, expected) in [(1508_u16, Some(inner)), (1509, None), (0, None)] {

@@ -149,7 +149,7 @@ impl IndexView {
         &self.snapshot.protected_destinations
     }
 
-    /// Returns the sources whose IPIP and GUE packets are classified by their inner header.
+    /// Returns the sources whose tunnel packets are classified by their inner header.
     pub fn get_tunnel_sources(&self) -> &Arc<AddressSet> {
         &self.snapshot.tunnel_sources
     }

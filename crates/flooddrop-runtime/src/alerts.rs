@@ -60,6 +60,7 @@ define_alert_codes! {
     BgpFailing = "bgp_failing",
     DetectorBehind = "detector_behind",
     LoadShedding = "load_shedding",
+    GenericXdp = "generic_xdp",
 }
 
 /// The conditions that hold at any of a site's servers. Each round's summary carries their union.

@@ -95,7 +95,16 @@ pub fn list_alerts(
             ),
         );
     }
-    if context.sources.list_sources().is_empty() {
+    let sources = context.sources.list_sources();
+    if let Some((name, reason)) =
+        (sources.iter()).find_map(|source| Some((&source.name, source.fallback_reason.as_ref()?)))
+    {
+        add_alert(
+            AlertCode::GenericXdp,
+            &format!("{name} drops packets at several times the cost of native XDP: {reason}"),
+        );
+    }
+    if sources.is_empty() {
         add_alert(
             AlertCode::NoSampleSource,
             "no data plane, sFlow exporter or IPFIX exporter is attached, so this server contributes no samples",

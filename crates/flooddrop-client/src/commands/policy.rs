@@ -27,7 +27,7 @@ const SET_HELP: &str = "Keys:
   fleet_threshold_pps   the same, summed over all sites [default: 10 times threshold_pps]
   overload_pps          the passed rate of a server above which excess is rate-limited
   protected_prefixes    the whole list, separated by commas; += adds and -= removes
-  tunnel_sources        your load balancers, whose IPIP and GUE is opened; a list too
+  tunnel_sources        your load balancers, whose tunnels are opened; a list too
   reaction_test         the rules to release if their senders react to drops: off, peers or all
   rule_limit, rule_ttl_s, suppress_s
 An empty value restores the default, or with --site or --prefix, the inherited value.

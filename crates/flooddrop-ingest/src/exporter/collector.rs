@@ -106,7 +106,7 @@ pub struct DatagramReport {
     pub drop_count: usize,
     /// The egress samples that were left out.
     pub egress_count: usize,
-    /// The outer source and the inner header of each IPIP or GUE packet that was not opened,
+    /// The outer source and the inner header of each tunnel packet that was not opened,
     /// because it is not from one of the tunnel sources.
     pub unopened_tunnels: Vec<(IpAddr, PacketHeader)>,
     /// The samples that follow a pause of the exporter. They belong in totals, but show no rate, so

@@ -73,7 +73,7 @@ pub(crate) struct SampleDetails {
     pub(crate) input: [u32; 2],
     pub(crate) counters: SampleCounters,
     pub(crate) direction: SampleDirection,
-    /// The header inside an IPIP or GUE packet.
+    /// The header inside a tunnel packet.
     pub(crate) inner_header: Option<PacketHeader>,
 }
 

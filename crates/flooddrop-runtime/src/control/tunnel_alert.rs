@@ -2,14 +2,16 @@
 
 use std::net::IpAddr;
 
-use flooddrop_core::{Family, PacketHeader, Sample, protocol};
+use flooddrop_core::{Family, PacketHeader, Prefix, Sample, protocol};
 
 use crate::alerts::{AlertCode, AlertSet};
 
-/// Raises the alert if one of `samples` is a tunnel packet that no rule matches. A data plane
-/// samples the inner header of every tunnel that it opens.
-pub(super) fn check_samples(alerts: &AlertSet, samples: &[Sample]) {
-    let is_unopened = |sample: &&Sample| sample.rule.is_none() && is_tunnel(&sample.header);
+/// Raises the alert if one of `samples` is a tunnel packet that no rule matches. One from
+/// `tunnel_sources` has no IP packet inside, as for ARP.
+pub(super) fn check_samples(alerts: &AlertSet, samples: &[Sample], tunnel_sources: &[Prefix]) {
+    let is_unopened = |Sample { rule, header, .. }: &&Sample| {
+        rule.is_none() && is_tunnel(header) && !header.is_from_any(tunnel_sources)
+    };
     if let Some(Sample { header, .. }) = samples.iter().find(is_unopened) {
         raise_alert(alerts, header.source(), header.destination());
     }
@@ -22,7 +24,7 @@ pub(super) fn raise_alert(alerts: &AlertSet, source: IpAddr, destination: IpAddr
     alerts.raise_temporary_alert(AlertCode::UnopenedTunnel, message);
 }
 
-/// Returns whether the first 4 payload bytes show IPIP or GUE. Random UDP payloads do so with a
+/// Returns whether the first 4 payload bytes show a tunnel. Random UDP payloads do so with a
 /// probability of 1e-7. IPv6 directly inside UDP has too few fixed bits to be recognized.
 fn is_tunnel(header: &PacketHeader) -> bool {
     let outer_bytes = match header.family() {
@@ -37,7 +39,7 @@ fn is_tunnel(header: &PacketHeader) -> bool {
             header.length.checked_sub(outer_bytes) == Some(u16::from_be_bytes(length))
                 && !is_dns(header)
         }
-        _ => false,
+        _ => header.is_gre_or_vxlan() && !is_dns(header),
     }
 }
 
@@ -51,7 +53,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_ipip_and_gue_are_tunnels() {
+    fn tunnels_are_recognized_by_their_first_word() {
         for (protocol, dst_port, payload_prefix, expected) in [
             (4, 0, 0x4500_006c, true),
             (41, 0, 0x6000_0000, true),
@@ -60,6 +62,10 @@ mod tests {
             (protocol::UDP, 6080, 0x4500_0065, false),
             (protocol::UDP, 19523, 0x0204_0000, true),
             (protocol::UDP, 53, 0x0204_0000, false),
+            (protocol::UDP, 4789, 0x0800_0000, true),
+            (protocol::UDP, 53, 0x0800_0000, false),
+            (protocol::GRE, 0, 0x2000_0800, true),
+            (protocol::GRE, 0, 0x3001_880b, false),
             (protocol::TCP, 443, 0x4500_0064, false),
         ] {
             let header = PacketHeader {

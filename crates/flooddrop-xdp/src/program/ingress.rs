@@ -12,7 +12,7 @@ use flooddrop_filter::export::{
 use super::accounting::account_packet;
 use super::challenge::{challenge_syn, record_reset};
 use super::connection::{UdpFlowState, match_unconnected_segment, resolve_states};
-use super::parse::{decapsulate_packet, parse_frame, read_split_payload};
+use super::parse::{parse_frame, read_split_payload};
 use super::prefilter::search_fast_path;
 use super::probe::probe_closed_port;
 use super::repeats::{accrue_budget, locate_balance, pass_if_repeated};
@@ -20,6 +20,7 @@ use super::search::{improve_match, run_if_member, search_index};
 use super::shedding::shed_excess;
 use super::source_limit::admit_source;
 use super::tap::tap_packet;
+use super::tunnel::decapsulate_packet;
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{
     Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, locate_statistics, read_time_ns,

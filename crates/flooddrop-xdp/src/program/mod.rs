@@ -27,6 +27,7 @@ mod shedding;
 mod source_limit;
 mod source_set;
 mod tap;
+mod tunnel;
 mod tunnel_fragments;
 mod vlan;
 mod wire;

@@ -4,7 +4,6 @@ use flooddrop_core::frame::{EXTENSION_HEADERS, MAX_MPLS_PAYLOAD_BYTES};
 use flooddrop_core::{Fragment, PacketHeader, protocol};
 
 use super::common_frame::parse_common_frame;
-use super::tunnel_fragments::hash_datagram;
 use super::wire::{
     ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, EthernetHeader, ExtensionHeader, Ipv4Header, Ipv6Header,
     MAX_FRAME_OFFSET, Ports, TcpHeader,
@@ -22,7 +21,6 @@ const PPP_IP_PROTOCOLS: [u16; 2] = [0x0021, 0x0057];
 /// jumbo frame has room for more.
 const MAX_TAG_COUNT: u32 = 384;
 
-const IP_IN_IP_PROTOCOLS: [u8; 2] = [4, 41];
 const FRAGMENT_HEADER: u8 = 44;
 const AUTHENTICATION_HEADER: u8 = 51;
 /// A page holds no more. A packet whose headers are longer has no transport fields.
@@ -484,73 +482,4 @@ pub(super) fn read_split_payload(code: &mut Code, context: Context, packet: Memo
             );
         },
     );
-}
-
-/// Replaces an IPIP or GUE packet with the packet inside it, as `ParsedPacket::parse_inner_packet` does.
-/// Returns the result of `PacketHeader::is_later_tunnel_fragment`.
-pub(super) fn decapsulate_packet(
-    code: &mut Code,
-    context: Context,
-    packet: Memory<Packet>,
-) -> Expression {
-    let (header, inner) = (at!(packet.header), code.declare_local::<Packet>());
-    code.run_if(
-        at!(header.attributes).has_any_bit(PacketHeader::FRAGMENT_MASK),
-        |code| {
-            code.call(hash_datagram, arguments![packet]);
-        },
-    );
-    let number = at!(header.protocol);
-    let may_be_tunnel = number
-        .is_any_of(IP_IN_IP_PROTOCOLS)
-        .or(number.equals(protocol::UDP))
-        .or(packet.is_ipv6().and(number.is_any_of(EXTENSION_HEADERS)));
-    code.return_if(
-        at!(header.attributes)
-            .has_any_bit(Fragment::Later as u8)
-            .and(may_be_tunnel),
-        1,
-    );
-    code.return_if(!packet.has_transport(), 0);
-    code.return_if(
-        !packet
-            .is_udp()
-            .or(at!(header.protocol).is_any_of(IP_IN_IP_PROTOCOLS)),
-        0,
-    );
-    code.set(at!(inner.offsets.ip), at!(packet.offsets.payload));
-    code.set(at!(inner.offsets.end), at!(packet.offsets.end));
-    let option_words = || at!(header.payload_prefix) >> 24;
-    let has_gue_header = option_words()
-        .is_below(0x20)
-        .and((at!(header.payload_prefix) >> 16 & 0xff).is_any_of(IP_IN_IP_PROTOCOLS));
-    code.run_if(packet.is_udp().and(has_gue_header), |code| {
-        code.add(at!(inner.offsets.ip), option_words() * 4 + 4);
-    });
-    let is_parsed = code.call(parse_inner_packet, arguments![context, inner]);
-    code.return_if(is_parsed.is_zero(), 0);
-    let [outer_end, inner_end] =
-        [packet, inner].map(|packet| at!(packet.offsets.ip) + at!(packet.header.length));
-    code.run_block(|code, is_tunnel| {
-        code.jump_if(!packet.is_udp(), is_tunnel);
-        code.run_block(|code, is_other| {
-            code.run_if(
-                !at!(header.attributes).has_any_bit(Fragment::First as u8),
-                |code| {
-                    code.jump_if(inner_end.clone().equals(outer_end), is_tunnel);
-                    code.jump(is_other);
-                },
-            );
-            let offset = at!(packet.offsets.transport);
-            let udp = context.locate_in_packet::<[u16; 3]>(code, packet, offset, is_other);
-            code.set(RESULT, at!(udp[2]).load_big_endian());
-            code.jump_if(inner_end.equals(RESULT + offset), is_tunnel);
-        });
-        code.return_value(0);
-    });
-    code.copy_memory(header, at!(inner.header));
-    code.copy_memory(at!(packet.offsets), at!(inner.offsets));
-    code.set(at!(packet.sequence), at!(inner.sequence));
-    code.set(at!(packet.acknowledgment), at!(inner.acknowledgment));
-    0.into()
 }

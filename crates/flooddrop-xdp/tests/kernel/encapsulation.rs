@@ -1,10 +1,14 @@
-//! Fragmented tunnels, and pseudowires.
+//! Tunnels, their fragments, and pseudowires.
+
+use std::net::{TcpListener, TcpStream};
 
 use flooddrop_core::frame::{build_ip, parse_ethernet};
 use flooddrop_core::{Action, FilterChange, Match, PacketHeader};
+use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{XdpAction, process_frame};
 
 use crate::model::{build_upsert, parse_upsert};
+use crate::network::{Network, TIMEOUT, bind_udp, build_server_config, pin_thread};
 use crate::{apply_changes, build_config, build_frame, create_data_plane, isolate_thread};
 
 fn parse_header(text: &str) -> PacketHeader {
@@ -98,4 +102,42 @@ fn tags_that_fill_a_frame_do_not_hide_its_packet() {
         let frame = [&plain[..12], &headers, &plain[14..]].concat();
         assert_eq!(process_frame(&data_plane, &frame).unwrap(), XdpAction::Drop);
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn rules_match_inside_the_kernels_vxlan_and_its_clients_get_no_challenge() {
+    let network = Network::create();
+    for (namespace, own, peer) in [(&network.server, 1, 2), (&network.client, 2, 1)] {
+        let commands = format!(
+            "ip link add overlay up type vxlan id 7 remote 192.0.2.{peer} dstport 4789
+             ip address add 198.51.100.{own}/24 dev overlay"
+        );
+        namespace.run_commands(&commands).unwrap();
+    }
+    let data_plane = create_data_plane(&build_server_config());
+    let changes = [
+        parse_upsert(1, "dst_addr=198.51.100.1 protocol=udp ttl=9", Action::Drop),
+        parse_upsert(2, "dst_addr=198.51.100.1 protocol=tcp", Action::Challenge),
+        FilterChange::SetTunnelSources(vec!["192.0.2.2".parse().unwrap()]),
+    ];
+    apply_changes(&data_plane, changes);
+
+    let receiver = bind_udp("198.51.100.1", 0);
+    let sender = network.connect_udp(receiver.local_addr().unwrap());
+    network.client.run_inside(|| {
+        pin_thread();
+        for ttl in [9, 10] {
+            sender.set_ttl(ttl.into()).unwrap();
+            sender.send(&[ttl]).unwrap();
+        }
+    });
+    let mut first_payload = [0_u8];
+    receiver.recv(&mut first_payload).unwrap();
+    assert_eq!(first_payload, [10]);
+
+    let listener = TcpListener::bind("198.51.100.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    (network.client).run_inside(|| TcpStream::connect_timeout(&address, TIMEOUT).unwrap());
+    assert_eq!(data_plane.get_totals().dropped.packets, 1);
 }

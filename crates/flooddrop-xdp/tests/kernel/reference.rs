@@ -39,13 +39,26 @@ fn insert_options(generator: &mut Generator, packet: &mut Vec<u8>) {
     }
 }
 
-/// Returns `packet` inside IPIP or GUE.
+/// Returns `packet` inside a tunnel, or inside a header that resembles one.
 fn encapsulate_packet(generator: &mut Generator, header: &PacketHeader, packet: &[u8]) -> Vec<u8> {
-    let (number, gue_header): (u8, &[u8]) = generator.select_value(&[
+    let add_ethernet = |header: &[u8], last_byte| [header, &[2; 12], &[8, last_byte]].concat();
+    let vxlan = [8, 0, 0, 0, 0, 0, 7, 0];
+    let [vxlan_ip, vxlan_arp] = [0, 6].map(|last_byte| add_ethernet(&vxlan, last_byte));
+    let gre_ethernet = add_ethernet(&[0x20, 0, 0x65, 0x58, 0, 0, 7, 0], 0);
+    let (number, tunnel_header): (u8, &[u8]) = generator.select_value(&[
         (4, &[][..]),
         (41, &[]),
         (protocol::UDP, &[]),
         (protocol::UDP, &[1, 4, 0, 0, 9, 9, 9, 9]),
+        (protocol::UDP, &vxlan_ip),
+        (protocol::UDP, &vxlan_arp),
+        (protocol::GRE, &[0, 0, 8, 0]),
+        (
+            protocol::GRE,
+            &[0x90, 0, 0x86, 0xdd, 1, 1, 0, 0, 2, 2, 2, 2],
+        ),
+        (protocol::GRE, &[0, 1, 8, 0]),
+        (protocol::GRE, &gre_ethernet),
     ]);
     let header_bytes = if header.family() == Family::V4 {
         20
@@ -54,7 +67,7 @@ fn encapsulate_packet(generator: &mut Generator, header: &PacketHeader, packet: 
     } + 8 * usize::from(number == protocol::UDP);
     let length = header
         .length
-        .saturating_add((header_bytes + gue_header.len()).try_into().unwrap());
+        .saturating_add((header_bytes + tunnel_header.len()).try_into().unwrap());
     let mut outer = Vec::new();
     build_ip(
         &PacketHeader {
@@ -70,7 +83,7 @@ fn encapsulate_packet(generator: &mut Generator, header: &PacketHeader, packet: 
         outer[2..4].copy_from_slice(&[0, 100]);
         outer[6..8].copy_from_slice(&generator.select_value(&[[0x20, 0], [0, 9]]));
     }
-    [&outer[..header_bytes], gue_header, packet].concat()
+    [&outer[..header_bytes], tunnel_header, packet].concat()
 }
 
 /// Returns a frame for `header` with random encapsulation. A third are truncated or corrupted.

@@ -3,9 +3,10 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use flooddrop_core::frame::tunnel::TUNNEL_PROTOCOLS;
 use flooddrop_core::{
     Action, Field, Match, Mode, MonotonicTime, Origin, PacketHeader, Prefix, Revision, RuleId,
-    SiteId, ValueRange, protocol,
+    SiteId, ValueRange,
 };
 use flooddrop_detect::Detector;
 use flooddrop_log::{EncodedRule, LogState};
@@ -13,9 +14,6 @@ use flooddrop_upstream::{DropRule, RuleState, ServerView};
 
 use crate::enforcement::Enforcement;
 use crate::{EnforcementLevel, Event, EventKind, OverrideTarget, PolicyChange};
-
-/// IPv4 in IP, GUE and IPv6 in IP. A router does not see whether the inner packet is allowlisted.
-const TUNNEL_PROTOCOLS: [u8; 3] = [4, protocol::UDP, 41];
 
 pub(super) struct UpstreamView<'a> {
     pub(super) site: SiteId,
@@ -106,6 +104,7 @@ impl UpstreamView<'_> {
             };
             (entry.matcher.clone()).or_else(|| Some(self.find_rule(id)?.decode_match().1))
         });
+        // A router does not see whether the inner packet is allowlisted.
         let tunnels = self
             .state
             .policy()
