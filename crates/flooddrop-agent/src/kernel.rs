@@ -44,6 +44,11 @@ pub(crate) fn open_data_plane(config: &AgentConfig) -> io::Result<Arc<dyn DataPl
     Ok(Arc::new(data_plane))
 }
 
+/// Does the part of attaching to `agent.interfaces` that the systemd unit's agent lacks the privileges for.
+pub fn prepare_data_plane(config: &AgentConfig) -> io::Result<()> {
+    flooddrop_xdp::join_dispatchers(&build_xdp_config(config))
+}
+
 /// Removes from the kernel what a stopped agent with `config` has left there, if anything.
 pub fn detach_data_plane(config: &AgentConfig) -> io::Result<()> {
     let path = get_pin_directory(config);
@@ -66,6 +71,7 @@ fn build_xdp_config(config: &AgentConfig) -> XdpConfig {
             XdpMode::Auto => AttachMode::Auto,
             XdpMode::Native => AttachMode::Native,
             XdpMode::Generic => AttachMode::Generic,
+            XdpMode::Libxdp => AttachMode::Libxdp,
             XdpMode::Chained => AttachMode::Chained,
         },
         sample_rate: agent.sample_rate.get(),

@@ -27,4 +27,4 @@ pub use flooddrop_filter::{Attachment, Counter, DataPlane, DataPlaneStatus, Filt
 pub use flooddrop_management::{Alert, Event, EventSubscription, EventsLost, Status};
 pub use flooddrop_node::{DestinationModes, EnforcedRule, EventKind, PolicyChange, SnapshotRules};
 pub use flooddrop_runtime::{AgentError, AgentWorker, Counters, SourceKind, SourceStatus};
-pub use kernel::detach_data_plane;
+pub use kernel::{detach_data_plane, prepare_data_plane};

@@ -12,7 +12,7 @@ const MIN_LEASE_S: u32 = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum XdpMode {
-    /// `Native`, or `Generic` if the driver refuses that.
+    /// `Native`, or `Generic` if the driver refuses that. `Libxdp` if an interface has its dispatcher.
     #[default]
     Auto,
     /// In the driver.
@@ -21,6 +21,8 @@ pub enum XdpMode {
     Generic,
     /// From another XDP program, which tail-calls `bpf/flooddrop-entry` in the runtime directory.
     Chained,
+    /// As a component of libxdp's dispatcher, which other programs can join before or afterwards.
+    Libxdp,
 }
 
 /// The settings of the kernel filter on `agent.interfaces`.

@@ -8,7 +8,7 @@ use crate::sys::Hook;
 /// How the filter receives packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum AttachMode {
-    /// Native XDP, or generic XDP if the driver refuses that.
+    /// Native XDP, or generic XDP if the driver refuses that. `Libxdp` if an interface has its dispatcher.
     #[default]
     Auto,
     /// In the driver, before the kernel allocates a socket buffer.
@@ -17,6 +17,8 @@ pub enum AttachMode {
     Generic,
     /// Another XDP program owns the interfaces, and tail-calls `flooddrop-entry` in the pin directory.
     Chained,
+    /// As a component of libxdp's dispatcher, which other programs can join before or afterwards.
+    Libxdp,
 }
 
 /// The settings of an [`XdpDataPlane`](crate::XdpDataPlane).

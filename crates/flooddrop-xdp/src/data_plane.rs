@@ -83,6 +83,7 @@ impl XdpDataPlane {
     /// [`DataPlane::synchronize_rules`] on. Until then, the rules that a previous process has
     /// pinned stay in force, within that process's lease.
     pub fn attach(filter: Filter, config: &XdpConfig) -> io::Result<Self> {
+        let config = &crate::dispatcher::resolve_mode(config);
         let is_shedding_expected = config.has_admission_control && config.packet_weight <= 1;
         let shedding_error = is_shedding_expected
             .then(|| shedding::check_kernel_support(config).err())

@@ -10,7 +10,7 @@ use crate::pins::Pins;
 use crate::program::build_egress_program;
 use crate::setup::KernelObjects;
 use crate::sys::{self, Hook};
-use crate::{AttachMode, XdpConfig, netlink};
+use crate::{AttachMode, XdpConfig, dispatcher, netlink};
 
 /// A kind of link, and its flags for `bpf(2)`.
 type LinkKind = (&'static str, u32);
@@ -20,12 +20,25 @@ const GENERIC_LINK: LinkKind = ("xdp-generic", 1 << 1);
 /// Runs before the other programs, any of which may end the chain.
 const EGRESS_LINK: LinkKind = ("egress", 1 << 3);
 
+fn get_pin_name(device: &netlink::Interface, (name, _): LinkKind) -> String {
+    format!("{name}-{}", device.index)
+}
+
+/// Detaches the entry program that an earlier process has left on `device`.
+pub(crate) fn remove_xdp_links(device: &netlink::Interface, pins: &Pins) -> io::Result<()> {
+    [NATIVE_LINK, GENERIC_LINK]
+        .into_iter()
+        .try_for_each(|kind| pins.remove_object(&get_pin_name(device, kind)))
+}
+
 /// Dropping it detaches whatever is not pinned.
 pub(crate) struct AttachedInterface {
     pub(crate) attachment: Attachment,
     pub(crate) device: netlink::Interface,
     /// The name of each link's pin, and the link.
     links: Vec<(String, OwnedFd)>,
+    /// The same for the component of libxdp's dispatcher, which takes the place of an XDP link.
+    component: Option<(String, OwnedFd)>,
     owns_egress_filter: bool,
     /// The last result of `count_veth_transmissions`, while the hook may still become generic.
     transmission_counts: Option<[u64; 2]>,
@@ -46,17 +59,19 @@ impl AttachedInterface {
             },
             device: netlink::Interface::find(name)?,
             links: Vec::new(),
+            component: None,
             owns_egress_filter: false,
             transmission_counts: None,
         };
-        interface.attach_entry(&objects.entry, pins, config).map_err(|error| match error.raw_os_error() {
+        interface.attach_entry(objects, pins, config).map_err(|error| match error.raw_os_error() {
             Some(libc::EBUSY | libc::EEXIST) => io::Error::new(
                 error.kind(),
-                "it has another XDP program, which flooddrop never replaces; detach that program, or chain the two",
+                "it has another XDP program, which flooddrop never replaces; load that program with libxdp, chain the two, or detach it",
             ),
             _ => error,
         }).add_context(format_args!("cannot attach to the network interface {name:?}"))?;
-        let program = build_egress_program(interface.attachment.mode != GENERIC_LINK.0, config);
+        let program =
+            build_egress_program(!interface.attachment.mode.ends_with(GENERIC_LINK.0), config);
         let egress = &sys::load_program(&program, Hook::Egress, &objects.get_maps())?;
         // Links for traffic control exist since Linux 6.6.
         if interface
@@ -74,19 +89,40 @@ impl AttachedInterface {
         Ok(interface)
     }
 
-    fn attach_entry(&mut self, entry: &OwnedFd, pins: &Pins, config: &XdpConfig) -> io::Result<()> {
+    fn attach_component(&mut self, programs: &OwnedFd, pins: &Pins) -> io::Result<()> {
+        self.component = Some(dispatcher::attach_component(&self.device, programs, pins)?);
+        let is_generic = (self.device.query_xdp_attachment()).is_some_and(|xdp| xdp.is_generic);
+        self.attachment.mode = if is_generic {
+            "libxdp-generic"
+        } else {
+            "libxdp-native"
+        };
+        Ok(())
+    }
+
+    fn attach_entry(
+        &mut self,
+        objects: &KernelObjects,
+        pins: &Pins,
+        config: &XdpConfig,
+    ) -> io::Result<()> {
+        let entry = &objects.entry;
         let mut kind = match config.mode {
+            AttachMode::Libxdp => return self.attach_component(&objects.programs, pins),
             AttachMode::Chained => return Ok(()),
             AttachMode::Auto | AttachMode::Native => NATIVE_LINK,
             AttachMode::Generic => GENERIC_LINK,
         };
         if config.mode != AttachMode::Auto {
             // An interface cannot have both kinds, and an earlier process may have used the other.
-            pins.remove_object(&self.get_pin_name(if kind == NATIVE_LINK {
-                GENERIC_LINK
-            } else {
-                NATIVE_LINK
-            }))?;
+            pins.remove_object(&get_pin_name(
+                &self.device,
+                if kind == NATIVE_LINK {
+                    GENERIC_LINK
+                } else {
+                    NATIVE_LINK
+                },
+            ))?;
         }
         match self.attach_link(kind, entry, config.get_hook(), pins) {
             Err(error) if config.mode == AttachMode::Auto => {
@@ -118,6 +154,8 @@ impl AttachedInterface {
         !self.device.is_deleted()
             && !self.device.has_lost_name(&self.attachment.interface)
             && xdp_links.all(|(_, link)| sys::update_link(link, entry).is_ok())
+            && (self.component.iter())
+                .all(|(_, component)| dispatcher::is_component_attached(&self.device, component))
     }
 
     /// Replaces this with `new`, whose egress filter may have replaced this one's.
@@ -157,10 +195,6 @@ impl AttachedInterface {
         self.pin_links(pins)
     }
 
-    fn get_pin_name(&self, (name, _): LinkKind) -> String {
-        format!("{name}-{}", self.device.index)
-    }
-
     /// Switches the pinned link of `kind` to `program`, or else creates a link.
     fn attach_link(
         &mut self,
@@ -169,7 +203,7 @@ impl AttachedInterface {
         hook: Hook,
         pins: &Pins,
     ) -> io::Result<()> {
-        let name = self.get_pin_name(kind);
+        let name = get_pin_name(&self.device, kind);
         let link = match pins.find_object(&name)? {
             Some(link) if sys::update_link(&link, program).is_ok() => link,
             _ => sys::create_link(program, hook, self.device.index, kind.1)?,
@@ -180,8 +214,7 @@ impl AttachedInterface {
 
     pub(crate) fn pin_links(&mut self, pins: &mut Pins) -> io::Result<()> {
         self.owns_egress_filter &= !pins.is_persistent();
-        self.links
-            .iter()
+        (self.links.iter().chain(&self.component))
             .try_for_each(|(name, link)| pins.store_object(name, link))
     }
 }

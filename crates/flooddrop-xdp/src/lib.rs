@@ -23,6 +23,7 @@ mod closed_ports;
 mod config;
 mod data_plane;
 mod deferred;
+mod dispatcher;
 mod error;
 mod fast_path;
 mod flow_hash;
@@ -49,4 +50,5 @@ pub mod testing;
 
 pub use config::{AttachMode, XdpConfig};
 pub use data_plane::XdpDataPlane;
+pub use dispatcher::join_dispatchers;
 pub use setup::detach;

@@ -15,6 +15,8 @@ const HEADER_BYTES: usize = 16;
 const LINK_HEADER_BYTES: usize = 16;
 /// The kernel puts at most this much of a dump into one datagram.
 const MAX_DATAGRAM_BYTES: usize = 32 << 10;
+const IFLA_XDP_PROG_ID: u16 = 4;
+const IFLA_XDP_SKB_PROG_ID: u16 = 6;
 const TCA_BPF_FD: u16 = 6;
 const TCA_BPF_FLAGS: u16 = 8;
 const DIRECT_ACTION: u32 = 1;
@@ -156,6 +158,12 @@ impl Link {
     }
 }
 
+/// The XDP program of an interface.
+pub(crate) struct XdpAttachment {
+    pub(crate) program_id: u32,
+    pub(crate) is_generic: bool,
+}
+
 /// Identifies an interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LinkAddress {
@@ -202,7 +210,7 @@ impl Interface {
         Ok(Self { socket, index })
     }
 
-    fn query_own_name(&self) -> io::Result<String> {
+    pub(crate) fn query_own_name(&self) -> io::Result<String> {
         Ok(rustix::net::netdevice::index_to_name(
             &self.socket,
             self.index,
@@ -252,6 +260,15 @@ impl Interface {
         }
         let index = link.get_index();
         Ok(Self { index, ..interface })
+    }
+
+    pub(crate) fn query_xdp_attachment(&self) -> Option<XdpAttachment> {
+        let link = self.query_links(0, self.index, &[]).ok()?.swap_remove(0);
+        let attributes = find_attribute(link.0.get(LINK_HEADER_BYTES..)?, libc::IFLA_XDP)?;
+        Some(XdpAttachment {
+            program_id: read_value(find_attribute(attributes, IFLA_XDP_PROG_ID)?)?,
+            is_generic: find_attribute(attributes, IFLA_XDP_SKB_PROG_ID).is_some(),
+        })
     }
 
     /// Returns whether the interface has been deleted, which detaches its programs.

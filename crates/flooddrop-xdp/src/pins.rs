@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::lchown;
 use std::path::{Path, PathBuf};
 
 use crate::error::Context;
@@ -11,6 +12,10 @@ use crate::sys;
 const BPF_FILE_SYSTEM_MAGIC: u32 = 0xcafe_4a11;
 /// The start of every file name, so that other programs' objects in the directory are left alone.
 const NAME_PREFIX: &str = "flooddrop-";
+
+pub(crate) fn locate_object(directory: &Path, name: &str) -> PathBuf {
+    directory.join(format!("{NAME_PREFIX}{name}"))
+}
 
 /// Without a directory, it finds nothing and keeps nothing.
 pub(crate) struct Pins {
@@ -50,10 +55,17 @@ impl Pins {
         self.directory.is_some()
     }
 
+    pub(crate) fn get_directory(&self) -> Option<&Path> {
+        Some(&self.directory.as_ref()?.0)
+    }
+
     fn get_path(&self, name: &str) -> Option<PathBuf> {
-        self.directory
-            .as_ref()
-            .map(|(path, _)| path.join(format!("{NAME_PREFIX}{name}")))
+        Some(locate_object(self.get_directory()?, name))
+    }
+
+    /// Gives the objects that this process has stored to `user_id`.
+    pub(crate) fn change_owner(&self, user_id: u32) -> io::Result<()> {
+        (self.used_paths.iter()).try_for_each(|path| lchown(path, Some(user_id), None))
     }
 
     /// Returns the object that an earlier process pinned as `name`.

@@ -24,7 +24,10 @@ use crate::shared_memory::{PerCpuArray, SharedMemory};
 use crate::shedding::SheddingMap;
 use crate::sys::{self, MapType};
 use crate::tap::TapMaps;
-use crate::{AttachMode, XdpConfig, netlink, program};
+use crate::{AttachMode, XdpConfig, dispatcher, netlink, program};
+
+/// The filter, and the next program.
+pub(crate) const PROGRAM_COUNT: u32 = NEXT_PROGRAM + 1;
 
 pub(crate) struct KernelObjects {
     pub(crate) programs: OwnedFd,
@@ -50,18 +53,19 @@ impl KernelObjects {
             .interfaces
             .iter()
             .try_for_each(|name| netlink::Interface::find(name).map(drop))?;
-        if config.mode == AttachMode::Chained && config.pin_directory.is_none() {
+        if matches!(config.mode, AttachMode::Chained | AttachMode::Libxdp)
+            && config.pin_directory.is_none()
+        {
             return Err(io::Error::other(
-                "the attach mode \"chained\" needs a pin directory",
+                "the attach modes \"chained\" and \"libxdp\" need a pin directory",
             ));
         }
         check_capabilities()?;
         let pins = Pins::open(config.pin_directory.as_deref())?;
-        let programs = match pins.find_object(get_programs_name(config))? {
-            Some(map) => map,
-            None => sys::create_map("flooddrop_progs", MapType::ProgramArray(2))
-                .add_context("the bpf system call cannot create a map")?,
-        };
+        if config.mode != AttachMode::Libxdp {
+            dispatcher::detach_components(config, &pins)?;
+        }
+        let programs = open_program_array(&pins, config)?;
         let has_predecessor = pins.find_object(CONNECTION_MAP_NAME)?.is_some();
         let connections = Arc::new(open_connection_map(&pins)?);
         let objects = Self {
@@ -201,8 +205,16 @@ fn identify_namespace() -> Option<PathBuf> {
     std::fs::read_link("/proc/thread-self/ns/net").ok()
 }
 
+pub(crate) fn open_program_array(pins: &Pins, config: &XdpConfig) -> io::Result<OwnedFd> {
+    match pins.find_object(get_programs_name(config))? {
+        Some(map) => Ok(map),
+        None => sys::create_map("flooddrop_progs", MapType::ProgramArray(PROGRAM_COUNT))
+            .add_context("the bpf system call cannot create a map"),
+    }
+}
+
 /// An array holds only programs that agree on multi-buffer support.
-fn get_programs_name(config: &XdpConfig) -> &'static str {
+pub(crate) fn get_programs_name(config: &XdpConfig) -> &'static str {
     if config.is_multi_buffer {
         "programs"
     } else {
@@ -249,7 +261,10 @@ fn check_capabilities() -> io::Result<()> {
 /// Removes the programs that an [`XdpDataPlane`](crate::XdpDataPlane) with `config` has left pinned.
 /// That data plane must have been dropped.
 pub fn detach(config: &XdpConfig) -> io::Result<()> {
-    Pins::open(config.pin_directory.as_deref())?.remove_unused_objects()?;
+    let pins = Pins::open(config.pin_directory.as_deref())?;
+    dispatcher::detach_components(config, &pins)?;
+    pins.remove_unused_objects()?;
+    drop(pins);
     let interfaces = config
         .interfaces
         .iter()

@@ -28,6 +28,7 @@ enum Command {
     ObjGet = 7,
     ProgTestRun = 10,
     ProgGetFdById = 13,
+    ObjGetInfoByFd = 15,
     BtfLoad = 18,
     LinkCreate = 28,
     LinkUpdate = 29,
@@ -185,13 +186,14 @@ pub(crate) fn load_program(
         "cannot load the BPF program {}, which needs Linux 6.1 or later with CONFIG_DEBUG_INFO_BTF",
         program.name
     );
+    let types = program.types.encode_btf();
     let attributes = Attributes::default()
-        .add_pointer(program.btf.as_ptr())
+        .add_pointer(types.as_ptr())
         .add_words(&[0; 2]);
-    // SAFETY: the command reads the bytes of `btf`.
+    // SAFETY: the command reads the bytes of `types`.
     let btf = unsafe {
         attributes
-            .add_length(program.btf.len())
+            .add_length(types.len())
             .create_object(Command::BtfLoad)
     }
     .add_context(&context)?;
@@ -295,6 +297,28 @@ pub(crate) fn open_program(id: u32) -> io::Result<OwnedFd> {
     let attributes = Attributes::default().add_words(&[id]);
     // SAFETY: there are no pointers.
     unsafe { attributes.create_object(Command::ProgGetFdById) }
+}
+
+/// Identifies a loaded program.
+pub(crate) struct ProgramInfo {
+    pub(crate) id: u32,
+    pub(crate) name: String,
+}
+
+pub(crate) fn read_program_info(program: &OwnedFd) -> io::Result<ProgramInfo> {
+    // The start of `struct bpf_prog_info`, which ends here with the name.
+    let mut words = [0_u32; 20];
+    let mut attributes = Attributes::default()
+        .add_descriptor(program)
+        .add_length(size_of_val(&words))
+        .add_pointer(words.as_mut_ptr());
+    // SAFETY: the command writes at most the stated length, and the pointers in `words` are null.
+    unsafe { attributes.run_command(Command::ObjGetInfoByFd) }?;
+    let name = String::from_utf8_lossy(bytemuck::cast_slice(&words[16..]));
+    Ok(ProgramInfo {
+        id: words[1],
+        name: name.trim_end_matches('\0').to_owned(),
+    })
 }
 
 /// Runs `program` on `frame` `count` times, without any interface. Returns its last result, and the

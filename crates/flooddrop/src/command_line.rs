@@ -81,6 +81,9 @@ enum Command {
         /// Only remove the kernel filter that a stopped agent has left, for `install --remove`
         #[arg(long, hide = true, conflicts_with = "check")]
         detach: bool,
+        /// Only do the part of attaching that needs root, for the systemd unit
+        #[arg(long, hide = true, conflicts_with_all = ["check", "detach"])]
+        prepare: bool,
     },
     /// Run one replica of the rule log
     #[command(
@@ -156,12 +159,18 @@ impl CommandLine {
             Command::Analyze(command) => command.execute(self.output)?,
             Command::Init(command) => command.execute(self.output)?,
             Command::Join(command) => command.execute(self.output)?,
-            Command::Agent { options, detach } => {
+            Command::Agent {
+                options,
+                detach,
+                prepare,
+            } => {
                 let config = AgentConfig::load(&options.config)?;
                 if options.check {
                     config.node.load_credentials()?;
                 } else if detach {
                     flooddrop_agent::detach_data_plane(&config)?;
+                } else if prepare {
+                    flooddrop_agent::prepare_data_plane(&config)?;
                 } else {
                     flooddrop_agent::run_agent(config)?;
                 }

@@ -11,7 +11,7 @@ use crate::layout::convert_to_u32;
 pub(crate) struct Program {
     pub(crate) name: &'static str,
     pub(crate) instructions: Vec<Instruction>,
-    pub(crate) btf: Vec<u8>,
+    pub(crate) types: TypeTable,
     /// The first instruction and the BTF type of each function.
     pub(crate) function_info: Vec<[u32; 2]>,
     /// The kernel's `bpf_core_relo` for each offset of a [`TaskField`].
@@ -103,14 +103,14 @@ pub(crate) fn link_program<O: Copy + 'static, P>(
         name,
         instructions,
         relocations: types.add_relocations(&relocations),
-        btf: types.encode_btf(),
+        types,
         function_info,
     }
 }
 
 /// BTF under construction. The kernel's `Documentation/bpf/btf.rst` defines the format.
 #[derive(Default)]
-struct TypeTable {
+pub(crate) struct TypeTable {
     type_count: u32,
     words: Vec<u32>,
     /// Each name follows a zero byte, which ends the previous name.
@@ -118,24 +118,26 @@ struct TypeTable {
 }
 
 impl TypeTable {
-    const INT: u32 = 1 << 24;
-    const PTR: u32 = 2 << 24;
-    const ARRAY: u32 = 3 << 24;
-    const STRUCT: u32 = 4 << 24;
+    pub(super) const INT: u32 = 1 << 24;
+    pub(super) const PTR: u32 = 2 << 24;
+    pub(super) const ARRAY: u32 = 3 << 24;
+    pub(super) const STRUCT: u32 = 4 << 24;
     const GLOBAL_FUNC: u32 = 12 << 24 | 1;
     const FUNC_PROTO: u32 = 13 << 24;
-    const MAGIC_AND_VERSION: u32 = 0x0001_eb9f;
-    const HEADER_BYTES: u32 = 24;
+    pub(super) const VAR: u32 = 14 << 24;
+    pub(super) const DATASEC: u32 = 15 << 24;
+    pub(super) const MAGIC_AND_VERSION: u32 = 0x0001_eb9f;
+    pub(super) const HEADER_BYTES: u32 = 24;
 
     /// Returns the offset of the new name.
-    fn add_name(&mut self, name: &str) -> u32 {
+    pub(super) fn add_name(&mut self, name: &str) -> u32 {
         self.names.push(0);
         self.names.extend(name.bytes());
         convert_to_u32(self.names.len() - name.len())
     }
 
     /// Returns the ID of the new type.
-    fn add_type(&mut self, name: Option<&str>, words: &[u32]) -> u32 {
+    pub(super) fn add_type(&mut self, name: Option<&str>, words: &[u32]) -> u32 {
         let name_offset = name.map_or(0, |name| self.add_name(name));
         self.words.push(name_offset);
         self.words.extend(words);
@@ -197,9 +199,9 @@ impl TypeTable {
         uses.iter().map(build_record).collect()
     }
 
-    fn encode_btf(mut self) -> Vec<u8> {
-        self.names.push(0);
-        let [type_bytes, name_bytes] = [4 * self.words.len(), self.names.len()].map(convert_to_u32);
+    pub(crate) fn encode_btf(&self) -> Vec<u8> {
+        let [type_bytes, name_bytes] =
+            [4 * self.words.len(), self.names.len() + 1].map(convert_to_u32);
         let header = [
             Self::MAGIC_AND_VERSION,
             Self::HEADER_BYTES,
@@ -212,6 +214,7 @@ impl TypeTable {
             bytemuck::cast_slice(&header),
             bytemuck::cast_slice(&self.words),
             &self.names[..],
+            &[0],
         ]
         .concat()
     }

@@ -8,6 +8,7 @@ mod encode;
 mod expression;
 mod function;
 mod link;
+mod object;
 mod task_field;
 
 pub(crate) use encode::Instruction;
@@ -16,6 +17,7 @@ pub(crate) use expression::{
 };
 pub(crate) use function::{Argument, Function, Parameter};
 pub(crate) use link::{Program, link_program};
+pub(crate) use object::encode_object;
 pub(crate) use task_field::TaskField;
 
 use bytemuck::Zeroable;

@@ -9,7 +9,7 @@ use flooddrop_xdp::{AttachMode, XdpConfig, XdpDataPlane};
 use rustix::thread::CapabilitySet;
 
 use crate::model::parse_upsert;
-use crate::network::{Network, build_server_config, wait_until};
+use crate::network::{Network, build_server_config, pin_thread, wait_until};
 use crate::{apply_changes, create_data_plane};
 
 fn build_drop_rule(port: u16) -> FilterChange {
@@ -229,4 +229,67 @@ fn interface_that_takes_the_index_or_the_name_is_attached() {
 fn verifier_accepts_the_largest_arena() {
     let data_plane = create_data_plane(&crate::build_config());
     flooddrop_xdp::testing::load_largest_filter(&data_plane).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, xdp-tools, and a kernel that permits extension programs"]
+fn libxdp_shares_an_interface_in_either_order() {
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    let run_command = |command| network.server.run_command(command).unwrap();
+    let load_other_program = || {
+        run_command("xdp-filter load --features udp eth0");
+        run_command("xdp-filter port --proto udp 2");
+    };
+    // Port 2 comes first, so the others show that its datagram is not just late.
+    let get_deliveries = || {
+        let receiver = &network.receivers[1];
+        let sender = network.connect_udp(receiver.local_addr().unwrap());
+        sender.send(b"probe").unwrap();
+        let [first, third] = [1, 3].map(|port| network.is_delivered(port));
+        receiver.set_nonblocking(true).unwrap();
+        [first, receiver.recv(&mut [0; 8]).is_ok(), third]
+    };
+    let mut config = XdpConfig {
+        pin_directory: Some(pins.get_path().join("agent")),
+        ..build_server_config()
+    };
+    pin_thread();
+
+    load_other_program();
+    let result = XdpDataPlane::attach(Filter::new(), &config);
+    // Later kernels refuse a tail call in a component of Debian 12's libxdp.
+    if let Err(error) = &result
+        && !run_command("uname -r").starts_with("6.1.")
+    {
+        assert!(error.to_string().contains("a later libxdp"), "{error}");
+        return assert_eq!(get_deliveries(), [true, false, true]);
+    }
+    let data_plane = result.unwrap();
+    apply_changes(&data_plane, [build_drop_rule(1)]);
+    assert_eq!(data_plane.get_status().attachments[0].mode, "libxdp-native");
+    drop(data_plane);
+    assert_eq!(get_deliveries(), [false, false, true]);
+    flooddrop_xdp::detach(&config).unwrap();
+    assert_eq!(get_deliveries(), [true, false, true]);
+    run_command("xdp-filter unload eth0");
+    assert!(!network.has_program());
+
+    // The mode changes from a link of its own to libxdp, and back.
+    drop(create_data_plane(&config));
+    config.mode = AttachMode::Libxdp;
+    let data_plane = create_data_plane(&config);
+    apply_changes(&data_plane, [build_drop_rule(3)]);
+    load_other_program();
+    assert_eq!(get_deliveries(), [true, false, false]);
+    run_command("xdp-filter unload eth0");
+    assert_eq!(get_deliveries(), [true, true, false]);
+    run_command("xdp-loader unload eth0 --all");
+    wait_until(|| {
+        data_plane.renew_lease();
+        !network.is_delivered(3)
+    });
+    drop(data_plane);
+    config.mode = AttachMode::Native;
+    let attachments = create_data_plane(&config).get_status().attachments;
+    assert_eq!(attachments[0].mode, "xdp-native");
 }

@@ -15,7 +15,7 @@ pub(crate) struct Network {
     pub(crate) server: Namespace,
     pub(crate) client: Namespace,
     /// On ports 1 to 3. They stay bound, because another test's child process can briefly keep a closed socket alive.
-    receivers: [UdpSocket; 3],
+    pub(crate) receivers: [UdpSocket; 3],
 }
 
 impl Network {

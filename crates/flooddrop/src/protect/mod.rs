@@ -40,8 +40,8 @@ pub(crate) struct ProtectCommand {
     /// Also protect this prefix, such as that of routed containers
     #[arg(long = "protect", value_name = "PREFIX")]
     prefixes: Vec<Prefix>,
-    /// Where the filter runs. `auto` uses the driver, and falls back to `generic`
-    #[arg(long, value_name = "MODE", default_value = "auto", value_parser = ["auto", "native", "generic"])]
+    /// Where the filter runs. `auto` uses the driver, and falls back to `generic`. `libxdp` lets other XDP programs join later
+    #[arg(long, value_name = "MODE", default_value = "auto", value_parser = ["auto", "native", "generic", "libxdp"])]
     xdp_mode: String,
     /// Where keys and rules are kept. Other commands then need `--fleet DIR`
     #[arg(long, value_name = "DIR", default_value = PROTECT_DIRECTORY)]
