@@ -60,6 +60,9 @@ pub struct DirectorySite {
     pub id: SiteId,
     /// The site's name in the inventory.
     pub name: String,
+    /// The site's labels in the inventory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<String>,
     /// The site's agents and replicas.
     pub hosts: Vec<DirectoryHost>,
 }
@@ -81,6 +84,9 @@ impl FleetDirectory {
     /// The sites of a large fleet that take the rule log's stream from the leader, and pass it on.
     pub const HUB_COUNT: usize = 16;
 
+    /// Precedes a label where a site's name can stand.
+    pub const LABEL_SELECTOR: &str = "label=";
+
     /// The number of aggregators, each of which sums the suspected floods of the whole fleet.
     pub const AGGREGATOR_GROUP_COUNT: u16 = 5;
 
@@ -101,6 +107,19 @@ impl FleetDirectory {
         } else {
             Ok(Self::default())
         }
+    }
+
+    /// Returns the sites that `selector` stands for: all with the label of `label=VALUE`, or else the
+    /// one with that name, or else with that number. Letter case is ignored.
+    pub fn select_sites(&self, selector: &str) -> Vec<&DirectorySite> {
+        let sites = self.sites.iter();
+        if let Some(label) = selector.strip_prefix(Self::LABEL_SELECTOR) {
+            let is_label = |other: &String| other.eq_ignore_ascii_case(label);
+            return (sites.filter(|site| site.labels.iter().any(is_label))).collect();
+        }
+        let by_name = (sites.clone()).find(|site| site.name.eq_ignore_ascii_case(selector));
+        let by_number = || (sites.clone()).find(|site| selector.parse() == Ok(site.id.0));
+        by_name.or_else(by_number).into_iter().collect()
     }
 
     /// Returns every host with its site.

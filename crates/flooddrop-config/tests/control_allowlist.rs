@@ -30,6 +30,7 @@ fn build_directory(
         DirectorySite {
             id: SiteId(site),
             name: format!("site-{site}"),
+            labels: Vec::new(),
             hosts: (0..site_size)
                 .map(|index| build_host(site, index))
                 .collect(),

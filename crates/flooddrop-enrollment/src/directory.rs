@@ -17,7 +17,9 @@ pub fn build_log_directory(inventory: &FleetDirectory, keys: KeyState) -> Direct
             server: host.server,
             address: host.address,
         });
-        Arc::new(Site::new(site.id, &site.name, hosts))
+        let mut entry = Site::new(site.id, &site.name, hosts);
+        entry.labels = (site.labels.iter().map(|label| label.as_str().into())).collect();
+        Arc::new(entry)
     });
     Directory {
         inventory_version: inventory.version,
@@ -52,6 +54,7 @@ pub fn build_fleet_directory(roster: &Roster) -> FleetDirectory {
         directory.sites.push(DirectorySite {
             id: site.id,
             name: site.name.to_string(),
+            labels: site.labels.iter().map(ToString::to_string).collect(),
             hosts,
         });
     }

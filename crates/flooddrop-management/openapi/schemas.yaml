@@ -578,6 +578,7 @@ Directory:
         properties:
           id: { type: integer }
           name: { type: string }
+          labels: { type: array, items: { type: string } }
           hosts:
             type: array
             items:

@@ -95,6 +95,11 @@ pub fn list_alerts(
             ),
         );
     }
+    add_source_alerts(context, add_alert);
+    alerts
+}
+
+fn add_source_alerts(context: &AgentContext, mut add_alert: impl FnMut(AlertCode, &str)) {
     let sources = context.sources.list_sources();
     if let Some((name, reason)) =
         (sources.iter()).find_map(|source| Some((&source.name, source.fallback_reason.as_ref()?)))
@@ -116,7 +121,6 @@ pub fn list_alerts(
             "agent.interfaces is empty and no packet processor runs the filter, so this server drops no real packets",
         );
     }
-    alerts
 }
 
 fn is_suppressed_flood(node: &Node, status: &NodeStatus, site: SiteId) -> bool {

@@ -199,6 +199,7 @@ impl FleetConfig {
             .extend((0..self.site_count).map(|site| DirectorySite {
                 id: SiteId(site),
                 name: String::new(),
+                labels: Vec::new(),
                 hosts: self.get_site_agents(site).map(build_host).collect(),
             }));
         FleetLayout::new(directory.iter_aggregator_rankings())

@@ -49,7 +49,7 @@ impl<'a> ExistingRules<'a> {
         let sites = rule
             .sites
             .iter()
-            .map(|site| self.site_names.resolve_name(site));
+            .flat_map(|site| self.site_names.resolve_names(site));
         (
             build_key(rule),
             rule.mode.unwrap_or(Mode::Enforce),

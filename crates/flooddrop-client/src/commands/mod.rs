@@ -194,8 +194,20 @@ struct Session {
 impl Session {
     /// Returns the directory's entry for the site with this name or number.
     fn fetch_site(&self, site: impl std::fmt::Display) -> Result<serde_json::Value> {
-        let query = QueryParameters::default().with("site", site);
-        Ok(self.client.query_json("/v1/directory", &query)?["sites"][0].clone())
+        let [entry] = <[_; 1]>::try_from(self.fetch_sites(&site)?).map_err(|sites| {
+            anyhow::anyhow!(
+                "{site} selects {} sites, but this command takes one",
+                sites.len()
+            )
+        })?;
+        Ok(entry)
+    }
+
+    /// Like [`Self::fetch_site`], but `label=VALUE` can select several.
+    fn fetch_sites(&self, selector: impl std::fmt::Display) -> Result<Vec<serde_json::Value>> {
+        let query = QueryParameters::default().with("site", selector);
+        let mut directory = self.client.query_json("/v1/directory", &query)?;
+        Ok(serde_json::from_value(directory["sites"].take())?)
     }
 
     /// Sends a write to the log, and prints `confirmation` with the ID and revision of the reply.

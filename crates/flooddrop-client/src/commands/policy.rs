@@ -14,7 +14,7 @@ use super::policy_changes::{
     remove_nulls,
 };
 use super::site_names::SiteNames;
-use crate::arguments::{UsageError, WriteOptions, parse_duration, parse_path_segment};
+use crate::arguments::{UsageError, WriteOptions, parse_duration};
 use crate::client::{WriteMethod, parse_body};
 use crate::output::{format_properties, print_text};
 use crate::query::QueryParameters;
@@ -53,8 +53,8 @@ pub(super) struct SetCommand {
     /// The settings to change
     #[arg(value_name = "KEY=VALUE", required_unless_present = "file")]
     settings: Vec<String>,
-    /// Change them only at this site
-    #[arg(long, conflicts_with = "prefix", value_parser = parse_path_segment)]
+    /// Change them only at this site or, with label=VALUE, at all that now have the label
+    #[arg(long, conflicts_with = "prefix")]
     site: Option<String>,
     /// Change them only for destinations in this prefix
     #[arg(long)]
@@ -189,11 +189,13 @@ impl SetCommand {
     }
 
     fn edit_policy(&self, session: &Session, mut policy: Value) -> Result<Value> {
-        let selector = match (&self.site, self.prefix) {
-            (Some(name), _) => Some(("site", session.fetch_site(name)?["id"].take())),
-            (None, prefix) => prefix.map(|prefix| ("prefix", json!(prefix))),
-        };
-        let Some((key, value)) = selector else {
+        if let Some(selector) = &self.site {
+            for site in session.fetch_sites(selector)? {
+                self.edit_override(&mut policy, "site", &site["id"])?;
+            }
+        } else if let Some(prefix) = self.prefix {
+            self.edit_override(&mut policy, "prefix", &json!(prefix))?;
+        } else {
             let previous_mode = policy["mode"].take();
             self.apply_settings(&mut policy)?;
             match policy.get("mode") {
@@ -201,19 +203,23 @@ impl SetCommand {
                 Some(mode) if mode == "observe" => apply_observe_mode(&mut policy),
                 _ => {}
             }
-            return Ok(policy);
-        };
+        }
+        Ok(policy)
+    }
+
+    /// Changes the override whose `key`, which is `site` or `prefix`, has `value`.
+    fn edit_override(&self, policy: &mut Value, key: &str, value: &Value) -> Result<()> {
         let entries = policy[format!("{key}_overrides")]
             .as_array_mut()
             .context("the policy has no overrides")?;
-        let index = entries.iter().position(|entry| entry[key] == value);
+        let index = entries.iter().position(|entry| entry[key] == *value);
         let mut entry = index.map_or_else(|| json!({key: value}), |index| entries.remove(index));
         self.apply_settings(&mut entry)?;
         let entry = remove_nulls(&entry);
         if entry != json!({key: value}) {
             entries.insert(index.unwrap_or(entries.len()), entry);
         }
-        Ok(policy)
+        Ok(())
     }
 
     fn apply_settings(&self, target: &mut Value) -> Result<()> {

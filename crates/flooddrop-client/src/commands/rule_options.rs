@@ -65,7 +65,7 @@ pub(super) struct RuleOptions {
     /// Expire after this long, such as 90s, 10m or 7d [default for a new rule: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(super) ttl: Option<Duration>,
-    /// Apply only at these sites [default for a new rule: all]
+    /// Apply only at these sites; label=VALUE is all that now have the label [default for a new rule: all]
     #[arg(long = "site", value_name = "SITE", value_delimiter = ',')]
     pub(super) sites: Vec<String>,
     /// With observe, only count what matches [default for a new rule: enforce]

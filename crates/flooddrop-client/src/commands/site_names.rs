@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use flooddrop_config::FleetDirectory;
 use serde_json::Value;
 
 use super::Session;
@@ -12,13 +13,15 @@ use crate::rule_file::SiteReference;
 pub(super) struct SiteNames<'a> {
     session: &'a Session,
     names_by_number: Option<HashMap<String, String>>,
+    names_by_selector: HashMap<String, Vec<String>>,
 }
 
 impl<'a> SiteNames<'a> {
-    pub(super) const fn new(session: &'a Session) -> Self {
+    pub(super) fn new(session: &'a Session) -> Self {
         Self {
             session,
             names_by_number: None,
+            names_by_selector: HashMap::new(),
         }
     }
 
@@ -35,7 +38,27 @@ impl<'a> SiteNames<'a> {
         names.get(number).map_or(number, String::as_str).to_owned()
     }
 
-    /// Returns the directory's name of `site`. Text is a name before it is a number, as in the API.
+    /// Returns the directory's name of `site`, or of each site that it selects by a label.
+    pub(super) fn resolve_names(&mut self, site: &SiteReference) -> Vec<String> {
+        let selector = site.to_string();
+        if !selector.starts_with(FleetDirectory::LABEL_SELECTOR) {
+            return vec![self.resolve_name(site)];
+        }
+        let fetch_names = |selector: &String| match self.session.fetch_sites(selector) {
+            Ok(sites) => sites
+                .iter()
+                .map(|site| format_text(&site["name"]))
+                .collect(),
+            Err(_) => vec![selector.clone()],
+        };
+        (self
+            .names_by_selector
+            .entry(selector)
+            .or_insert_with_key(fetch_names))
+        .clone()
+    }
+
+    /// Text is a name before it is a number, as in the API.
     pub(super) fn resolve_name(&mut self, site: &SiteReference) -> String {
         let by_number = self.get_name(&site.to_string());
         let mut names = self.names_by_number.iter().flat_map(HashMap::values);

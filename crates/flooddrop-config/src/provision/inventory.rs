@@ -47,6 +47,8 @@ struct Site {
     name: String,
     /// The number that the site must have.
     id: Option<SiteId>,
+    #[serde(default)]
+    labels: Vec<String>,
     /// This and the next four replace those of the `[agent]` table.
     interfaces: Option<Vec<String>>,
     #[serde(default, deserialize_with = "deserialize_optional_count")]
@@ -173,6 +175,9 @@ impl Inventory {
                 .site
                 .iter()
                 .filter_map(|site| Some((site.name.clone(), site.id?)))
+                .collect(),
+            site_labels: (self.site.iter())
+                .map(|site| (site.name.clone(), site.labels.clone()))
                 .collect(),
             is_local: false,
             rotation_step: options.rotation_step,

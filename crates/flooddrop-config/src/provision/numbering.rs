@@ -63,6 +63,7 @@ impl Numbering {
             directory.sites.push(DirectorySite {
                 id: SiteId(id.map_err(|_| format!("site {:?} has no valid number", site.name))?),
                 name: site.name.clone(),
+                labels: (plan.site_labels.get(&site.name).cloned()).unwrap_or_default(),
                 hosts: hosts.collect(),
             });
         }

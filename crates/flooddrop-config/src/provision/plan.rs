@@ -23,6 +23,8 @@ pub struct FleetPlan {
     pub sites: Vec<SitePlan>,
     /// The numbers that these sites must have, by name.
     pub site_ids: BTreeMap<String, SiteId>,
+    /// The labels of these sites, by name.
+    pub site_labels: BTreeMap<String, Vec<String>>,
     /// The numbers of renamed sites, for those that the output directory does not know.
     pub site_lock: super::SiteLock,
     /// Whether the replicas' data directories are on this machine. If so, those of a new fleet get
@@ -120,6 +122,10 @@ impl FleetPlan {
         }
         check_names("site", self.sites.iter().map(|site| &site.name))?;
         check_names("host", self.iter_hosts().map(|host| &host.name))?;
+        for (name, labels) in &self.site_labels {
+            check_names("label", labels.iter())
+                .map_err(|cause| format!("site {name:?}: {cause}"))?;
+        }
         let mut addresses = BTreeSet::new();
         for HostPlan {
             name, peer_address, ..

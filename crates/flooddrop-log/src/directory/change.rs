@@ -182,6 +182,7 @@ impl Directory {
                 && iter_enrolled(site.id).any(|host| !revoked_servers.contains(&host.server))
         });
         let unlisted = unlisted.map(|site| Site {
+            labels: Vec::new(),
             is_in_inventory: false,
             ..site.with_hosts(iter_enrolled(site.id))
         });

@@ -106,6 +106,7 @@ impl From<ControlStopped> for ApiError {
 impl From<FleetError> for ApiError {
     fn from(error: FleetError) -> Self {
         match error {
+            FleetError::SeveralSites(..) => ErrorCode::InvalidRequest.with_message(error),
             FleetError::UnknownName { .. } => ErrorCode::NotFound.with_message(error),
             _ => ErrorCode::Unavailable.with_message(error),
         }

@@ -149,19 +149,20 @@ async fn is_listed_by_rule(api: &Api, site: SiteId) -> bool {
     scan.await.unwrap_or(false)
 }
 
-async fn resolve_site(api: &Api, reference: &SiteReference) -> Result<SiteId, FleetError> {
-    match reference {
-        SiteReference::Name(name) => Ok(api.fleet.find_site(name.trim()).await?.id),
+async fn resolve_sites(api: &Api, reference: &SiteReference) -> Result<Vec<SiteId>, FleetError> {
+    let sites = match reference {
+        SiteReference::Name(name) => api.fleet.select_sites(name.trim()).await?,
         SiteReference::Id(id) => {
             let directory = api.fleet.get_directory().await?;
             if directory.sites.iter().any(|site| site.id == *id)
                 || is_listed_by_rule(api, *id).await
             {
-                return Ok(*id);
+                return Ok(vec![*id]);
             }
-            Ok(api.fleet.find_site(&id.to_string()).await?.id)
+            api.fleet.select_sites(&id.to_string()).await?
         }
-    }
+    };
+    Ok(sites.iter().map(|site| site.id).collect())
 }
 
 /// Resolves the sites of `rules`. The inner error is a site that this server's directory lacks.
@@ -169,7 +170,8 @@ pub(super) async fn resolve_rules(
     api: &Api,
     rules: Vec<RuleBody>,
 ) -> ApiResult<Result<Vec<RuleSpec>, Refusal>> {
-    let (mut specs, mut site_ids) = (Vec::with_capacity(rules.len()), HashMap::new());
+    let mut specs = Vec::with_capacity(rules.len());
+    let mut site_ids = HashMap::<_, Vec<SiteId>>::new();
     for RuleBody(mut rule) in rules {
         if rule.keep_expiry {
             return Err(
@@ -180,15 +182,17 @@ pub(super) async fn resolve_rules(
             return Err(ErrorCode::InvalidRequest.with_message("feed applies only to an import"));
         }
         for reference in rule.sites.into_iter().flatten() {
-            rule.spec.sites.push(match site_ids.entry(reference) {
-                Entry::Occupied(entry) => *entry.get(),
-                Entry::Vacant(entry) => match resolve_site(api, entry.key()).await {
-                    Ok(id) => *entry.insert(id),
-                    Err(error) => {
-                        return Ok(Err(RefusalKind::Invalid.with_message(error.to_string())));
-                    }
-                },
-            });
+            rule.spec
+                .sites
+                .extend_from_slice(match site_ids.entry(reference) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => match resolve_sites(api, entry.key()).await {
+                        Ok(ids) => entry.insert(ids),
+                        Err(error) => {
+                            return Ok(Err(RefusalKind::Invalid.with_message(error.to_string())));
+                        }
+                    },
+                });
         }
         specs.push(rule.spec);
     }

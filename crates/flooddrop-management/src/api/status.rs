@@ -149,7 +149,7 @@ pub(super) async fn get_directory(
         Json(json!({"sites": sites.collect::<Value>()})).into_response()
     };
     Ok(match &parameters.site {
-        Some(name) => build_response(&[api.fleet.find_site(name).await?]),
+        Some(name) => build_response(&api.fleet.select_sites(name).await?),
         None => build_response(&api.fleet.get_directory().await?.sites),
     })
 }

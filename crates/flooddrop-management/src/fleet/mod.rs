@@ -49,6 +49,8 @@ pub(crate) enum FleetError {
     Directory(#[from] ConfigError),
     #[error("the fleet directory has no {kind} {name:?}")]
     UnknownName { kind: &'static str, name: String },
+    #[error("{0} selects {1} sites, but this request takes one")]
+    SeveralSites(String, usize),
     #[error("no server of site {site} answered: {cause}")]
     Unreachable { site: SiteId, cause: io::Error },
     #[error(transparent)]
@@ -175,23 +177,32 @@ impl FleetClient {
         Ok(Arc::clone(&self.get_cache().await?.directory))
     }
 
-    /// Returns the site whose name, or else whose number, is `name`.
-    pub(crate) async fn find_site(&self, name: &str) -> Result<DirectorySite, FleetError> {
+    /// Returns [`FleetDirectory::select_sites`], unless that is empty.
+    pub(crate) async fn select_sites(
+        &self,
+        selector: &str,
+    ) -> Result<Vec<DirectorySite>, FleetError> {
         let directory = self.get_directory().await?;
-        let by_name = directory
-            .sites
-            .iter()
-            .find(|site| site.name.eq_ignore_ascii_case(name));
-        let site = by_name.or_else(|| {
-            directory
-                .sites
-                .iter()
-                .find(|site| name.parse() == Ok(site.id.0))
-        });
-        site.cloned().ok_or_else(|| FleetError::UnknownName {
-            kind: "site",
-            name: name.to_owned(),
+        let sites: Vec<_> = directory
+            .select_sites(selector)
+            .into_iter()
+            .cloned()
+            .collect();
+        if !sites.is_empty() {
+            return Ok(sites);
+        }
+        let label = selector.strip_prefix(FleetDirectory::LABEL_SELECTOR);
+        Err(FleetError::UnknownName {
+            kind: label.map_or("site", |_| "site with the label"),
+            name: label.unwrap_or(selector).to_owned(),
         })
+    }
+
+    /// Returns the one site that `selector` stands for.
+    pub(crate) async fn find_site(&self, selector: &str) -> Result<DirectorySite, FleetError> {
+        let [site] = <[_; 1]>::try_from(self.select_sites(selector).await?)
+            .map_err(|sites| FleetError::SeveralSites(selector.to_owned(), sites.len()))?;
+        Ok(site)
     }
 
     fn create_client(&self, endpoints: impl IntoIterator<Item = Endpoint>) -> QueryClient {

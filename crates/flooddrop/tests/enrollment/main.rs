@@ -2,6 +2,7 @@
 
 mod fleet;
 mod flood;
+mod labels;
 
 use std::fs;
 use std::thread::{self, sleep};
