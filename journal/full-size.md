@@ -120,6 +120,8 @@ Counting suspects took a third of the control thread, even after every vector wa
 
 Hubs add 100 ms at a uniform round trip, and cut the busiest replica's traffic from 97 to 7 Mbit/s.
 
-## What remains
+## 18,000 agents
 
-18,000 agents have not run. At this density they would need 3,200 cores, although a server of a site of 60 has less of an attack to count.
+**The question.** Do 300 sites of 60 real agents keep all five promises in that scenario, and where does their time go? Sites of 6 cannot show rounds of 60 servers beside the rule path,
+relays with 59 subscribers, 18,000 writers at the leader, or a directory of that size in the log. On one VM, a server of a site of 60 took 5% of a core with its generator, and 7% under attack.
+So the smallest cluster is also the largest available: 250 VMs of 8 cores with 72 agents each, which I expect to be 45% busy, and 65% under attack.
