@@ -69,7 +69,15 @@ function describeWithdrawal(rule) {
 async function fetchEqualVersion(rule) {
   /** @type {Rule} */
   const current = await fetchJson(`v1/rules/${rule.id}`);
-  const keys = /** @type {const} */ (["origin", "action", "pps", "per_source", "match", "rule_mode", "sites"]);
+  const keys = /** @type {const} */ ([
+    "origin",
+    "action",
+    "pps",
+    "per_source",
+    "match",
+    "rule_mode",
+    "sites",
+  ]);
   const isEqual = keys.every((key) => JSON.stringify(current[key]) === JSON.stringify(rule[key]));
   return isEqual ? current.version : null;
 }

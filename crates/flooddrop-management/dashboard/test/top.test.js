@@ -96,7 +96,10 @@ test("a set leads to its rules, and one without rules can be removed", async (co
   await sets.getByRole("link", { name: "bots" }).click();
   await page.waitForURL(/search=src_addr%3D%40bots/);
   await page.getByRole("row", { name: /limit 50.*per source.*@bots/ }).waitFor();
-  await sets.getByRole("row", { name: /unused.*<img/ }).getByRole("button").click();
+  await sets
+    .getByRole("row", { name: /unused.*<img/ })
+    .getByRole("button")
+    .click();
   assert.equal(await sets.getByRole("button").count(), 1);
   assert.equal(await page.locator("#rules-view img").count(), 0);
   await page.getByRole("dialog").getByRole("textbox").last().fill("test");
