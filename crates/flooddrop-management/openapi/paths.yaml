@@ -474,6 +474,70 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Overloaded" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/sets:
+    get:
+      operationId: listSets
+      summary: List the named sets of source addresses
+      responses:
+        "200":
+          description: The sets
+          content: { application/json: { schema: { $ref: "#/components/schemas/SetList" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/sets/{name}:
+    get:
+      operationId: getSet
+      summary: Read the addresses of a set, with adjacent ones joined
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, example: scanners }
+      responses:
+        "200":
+          description: The addresses
+          content: { application/json: { schema: { $ref: "#/components/schemas/SetAddresses" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    put:
+      operationId: replaceSet
+      summary: Create a set, or replace all of its addresses atomically
+      description: Needs an operator's token without prefixes. It repeats the breadth check of the rules that use the set.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, example: scanners }
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SetRequest" } } }
+      responses:
+        "200":
+          description: Saved, or checked
+          content: { application/json: { schema: { $ref: "#/components/schemas/SetReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/RuleLimit" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: removeSet
+      summary: Remove a set that no rule uses
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, example: scanners }
+        - $ref: "#/components/parameters/User"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Saved
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+        "400": { $ref: "#/components/responses/InvalidRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/blackholes:
     get:
       operationId: listBlackholes

@@ -156,7 +156,7 @@ pub(crate) struct IndexCopy {
     observed_destinations: AddressSetCopy,
     tunnel_sources: AddressSetCopy,
     protected_destinations: AddressSetCopy,
-    source_sets: SetCopies,
+    pub(crate) source_sets: SetCopies,
     table_records: Block,
     root: Block,
     limiters: Block,

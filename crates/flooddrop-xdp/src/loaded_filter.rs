@@ -133,7 +133,7 @@ pub(crate) fn check_table_count(view: &IndexView) -> io::Result<()> {
     }
 }
 
-/// Copies `view` to the smallest arena that leaves a quarter free.
+/// Copies `view` to the smallest arena that leaves a quarter free, also while a set is replaced.
 fn copy_index(
     view: &IndexView,
     slot_capacity: Slot,
@@ -148,7 +148,8 @@ fn copy_index(
             view,
             slot_capacity,
             max_row_count,
-        ) && (copy.arena.used_bytes <= byte_count / 4 * 3 || byte_count == MAX_ARENA_BYTES)
+        ) && (copy.arena.used_bytes + copy.source_sets.get_max_bytes() <= byte_count / 4 * 3
+            || byte_count == MAX_ARENA_BYTES)
         {
             return Ok(copy);
         }

@@ -13,7 +13,8 @@ mod synchronizer;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use flooddrop_node::{Atomicity, BatchKind, Event, EventBatch, EventKind};
+use flooddrop_log::Setting;
+use flooddrop_node::{Atomicity, BatchKind, Event, EventBatch, EventKind, PolicyChange};
 use parking_lot::{Condvar, Mutex};
 
 use self::heap::HeapTrimmer;
@@ -32,6 +33,20 @@ type EventSink = Box<dyn Fn(Vec<Event>) + Send + Sync>;
 
 fn is_large_snapshot(event: &Event) -> bool {
     matches!(&event.kind, EventKind::Snapshot { rules, .. } if rules.len() > IMPORT_SLICE_LENGTH)
+}
+
+/// Returns whether `events` change only settings, among them a set. Its search tree takes up to tens
+/// of milliseconds to build.
+fn replaces_only_sets(events: &[Event]) -> bool {
+    let mut has_set = false;
+    let are_settings = events.iter().all(|event| match &event.kind {
+        EventKind::Policy(change) if let PolicyChange::Setting(setting, _) = &**change => {
+            has_set |= matches!(setting, Setting::SetReplaced(_));
+            true
+        }
+        _ => false,
+    });
+    are_settings && has_set
 }
 
 /// Only the enforcer thread runs steps, so the filter changes in order whatever the disk does.
@@ -140,6 +155,9 @@ impl Enforcer {
             (BatchKind::Incremental(Atomicity::Deferred), events)
                 if events.len() > IMPORT_SLICE_LENGTH =>
             {
+                self.apply_deferred_batch(context, batch);
+            }
+            (BatchKind::Incremental(_), events) if replaces_only_sets(events) => {
                 self.apply_deferred_batch(context, batch);
             }
             // The first event of a process is its snapshot, so nothing overtakes that one.

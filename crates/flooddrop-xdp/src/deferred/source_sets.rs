@@ -22,6 +22,7 @@ struct SetCopy {
     source: Option<Arc<SourceSet>>,
     records: [TreeRecord; 2],
     blocks: Vec<Block>,
+    byte_count: usize,
 }
 
 impl Default for SetCopy {
@@ -30,6 +31,7 @@ impl Default for SetCopy {
             source: None,
             records: Zeroable::zeroed(),
             blocks: Vec::new(),
+            byte_count: 0,
         }
     }
 }
@@ -49,6 +51,7 @@ impl SetCopy {
             let block = self.blocks.push_mut(Block::default());
             arena.replace_block(block, nodes)?;
             *offset = block.offset;
+            self.byte_count += size_of_val(&**nodes);
         }
         Ok(record)
     }
@@ -62,6 +65,15 @@ pub(crate) struct SetCopies {
 }
 
 impl SetCopies {
+    /// Returns the size of the largest set. Its replacement needs as much again, for one batch.
+    pub(crate) fn get_max_bytes(&self) -> usize {
+        self.copies
+            .iter()
+            .map(|copy| copy.byte_count)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Writes those of `sets` that have changed, and returns the table of every set's [`TreeRecord`]s.
     pub(crate) fn write_sets(
         &mut self,

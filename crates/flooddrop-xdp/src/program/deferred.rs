@@ -1,7 +1,7 @@
 //! Tests the conditions that a header does not decide, for a packet whose header has matched.
 //!
 //! The functions of a search have no register for the context, so they cannot read the frame. The
-//! first row that needs the payload requests it and fails. The main function then copies the payload
+//! first row that needs the payload requests it and ends the search. The main function then copies the payload
 //! to its processor's [`PayloadBuffer`], and searches again.
 
 use flooddrop_core::dns::{
@@ -197,6 +197,9 @@ fn test_payload(
     let [address, start] = code.allocate_registers();
     code.run_if(!at!(packet.payload_state).equals(PAYLOAD_LOADED), |code| {
         code.set(at!(packet.payload_state), PAYLOAD_REQUESTED);
+        // This ends the search, which would otherwise test each further row twice.
+        code.set(at!(packet.search.tables.length), 0);
+        code.set(at!(packet.search.entries.length), 0);
         code.return_value(0);
     });
     let (buffer, name_length) = (

@@ -1,7 +1,7 @@
 //! What a set, a condition on the payload or a limit per source adds to a packet that reaches it.
 //!
 //! Each figure is CPU time above that of the same rules with only their header conditions, which
-//! drop every frame of the trace.
+//! match every frame of the trace. Where the frames pass, those rules only observe.
 
 use std::time::Instant;
 
@@ -133,7 +133,7 @@ impl Case {
             .into();
             Ok(FilterChange::Upsert {
                 rule,
-                observe: false,
+                observe: is_baseline && !self.is_dropped,
             })
         };
         (0..self.rule_count).map(build_rule).collect()
