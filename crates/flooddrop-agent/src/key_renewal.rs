@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_config::{Credentials, HostKey};
-use flooddrop_enrollment::{KeyRequest, LeaderClient, Request};
+use flooddrop_enrollment::{KeyRequest, Request};
 use flooddrop_log::{Host, Refusal, RefusalKind, Roster};
 use flooddrop_net::Network;
 use flooddrop_runtime::AgentContext;
@@ -42,7 +42,6 @@ struct Occasion {
 
 pub(crate) struct KeyRenewal {
     context: Arc<AgentContext>,
-    leader: LeaderClient,
     credentials: Credentials,
     /// Every attempt offers the same key, so that a delayed request cannot replace a later one's.
     next_key: Option<HostKey>,
@@ -51,7 +50,6 @@ pub(crate) struct KeyRenewal {
 impl KeyRenewal {
     pub(crate) fn new(context: Arc<AgentContext>, credentials: Credentials) -> Self {
         Self {
-            leader: LeaderClient::new(context.network.clone()),
             context,
             credentials,
             next_key: None,
@@ -143,7 +141,7 @@ impl KeyRenewal {
             address: config.node.peer_address,
         });
         let replicas = context.list_replicas().await;
-        let answer: Option<Credentials> = self.leader.send_request(&replicas, &request).await?;
+        let answer: Option<Credentials> = context.leader.send_request(&replicas, &request).await?;
         let Some(mut credentials) = answer else {
             return Ok(false);
         };

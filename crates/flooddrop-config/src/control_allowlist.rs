@@ -7,10 +7,12 @@ use std::net::IpAddr;
 
 use flooddrop_core::{AddressRange, Endpoint, Family, Field, Match, Role, ValueRange, protocol};
 
-use crate::FleetDirectory;
+use crate::{DirectorySite, FleetDirectory};
 
 /// A quarter of the log's limit on allowlist entries.
 const MAX_ENTRY_COUNT: usize = 50_000;
+/// Enough for a site with a few subnets. Each range takes about 130 entries in a fleet with hubs.
+const MAX_CHANGING_SITE_RANGES: usize = 8;
 /// A TCP client's port is never below this, so a reply's entry covers no well-known service.
 const MIN_CLIENT_PORT: u32 = 1024;
 
@@ -45,6 +47,24 @@ pub struct ControlAllowlist {
 impl ControlAllowlist {
     /// Builds the narrowest allowlist for `directory` that fits the limit on entries.
     pub fn new(directory: &FleetDirectory) -> Self {
+        Self::with_changing_sites(directory, |_| false)
+    }
+
+    /// Like [`Self::new`], but covers each site that `is_changing` with at most 8 ranges. Its entries
+    /// are the square of its ranges, and a host that joins inside a range changes none.
+    pub fn with_changing_sites(
+        directory: &FleetDirectory,
+        is_changing: impl Fn(&DirectorySite) -> bool,
+    ) -> Self {
+        let sites = directory.sites.iter();
+        let min_gaps = sites.map(|site| {
+            if is_changing(site) {
+                find_min_gap(site)
+            } else {
+                0
+            }
+        });
+        let sites: Vec<_> = directory.sites.iter().zip(min_gaps).collect();
         let replicas: Vec<_> = directory.iter_endpoints(Role::Replica).collect();
         let mut servers = [directory.list_aggregator_candidates(), replicas.clone()].concat();
         let fleet_listeners = group_listeners(&servers, 0);
@@ -59,7 +79,7 @@ impl ControlAllowlist {
                 _ => MAX_ENTRY_COUNT,
             };
             let build = |listeners: &[Listeners], entry_limit| {
-                build_entries(directory, listeners, max_address_gap, entry_limit)
+                build_entries(&sites, listeners, max_address_gap, entry_limit)
             };
             let entries = build(&fleet_listeners, entry_limit);
             if let Some(entries) = entries {
@@ -67,7 +87,7 @@ impl ControlAllowlist {
                 // QUIC uses TCP, so neither is worth a wider gap.
                 let build_quic = |servers: &[Endpoint], used_count: usize| {
                     let entry_limit = MAX_ENTRY_COUNT.saturating_sub(used_count);
-                    build_quic_entries(directory, servers, max_address_gap, entry_limit)
+                    build_quic_entries(&sites, servers, max_address_gap, entry_limit)
                 };
                 let to_replicas = build_quic(&replicas, entries.len());
                 let entry_limit = MAX_ENTRY_COUNT - to_replicas.len();
@@ -86,18 +106,31 @@ impl ControlAllowlist {
     }
 }
 
+/// A site, and how many foreign addresses its ranges may skip even if exact ones would fit.
+type SiteWithGap<'a> = (&'a DirectorySite, u128);
+
+/// Returns the least `max_gap` that covers `site` with [`MAX_CHANGING_SITE_RANGES`] ranges. As a power
+/// of two less one, it seldom changes with one host.
+fn find_min_gap(site: &DirectorySite) -> u128 {
+    let addresses = site.hosts.iter().map(|host| host.address.ip());
+    let mut gaps = (0..u128::BITS).map(|exponent| (1 << exponent) - 1);
+    gaps.find(|gap| merge_addresses(addresses.clone(), *gap).len() <= MAX_CHANGING_SITE_RANGES)
+        .unwrap_or(u128::MAX)
+}
+
 /// The addresses of hosts that listen on the same peer port, and that port.
 type Listeners = (AddressRange, u16);
 
 /// Returns `None` if there would be more than `entry_limit` entries.
 fn build_entries(
-    directory: &FleetDirectory,
+    sites: &[SiteWithGap],
     fleet_listeners: &[Listeners],
     max_gap: u128,
     entry_limit: usize,
 ) -> Option<BTreeSet<Match>> {
     let mut entries = BTreeSet::from_iter(build_link_local_allowlist());
-    for site in &directory.sites {
+    for &(site, min_gap) in sites {
+        let max_gap = max_gap.max(min_gap);
         let agents: Vec<_> = site.iter_endpoints(Role::Agent).collect();
         let site_listeners = group_listeners(&agents, max_gap);
         for &(clients, _) in &site_listeners {
@@ -116,7 +149,7 @@ fn build_entries(
 /// Returns matches for both directions of QUIC between the peer ports of every agent and of
 /// `servers`, or none if there would be more than `entry_limit`.
 fn build_quic_entries(
-    directory: &FleetDirectory,
+    sites: &[SiteWithGap],
     servers: &[Endpoint],
     max_gap: u128,
     entry_limit: usize,
@@ -129,7 +162,8 @@ fn build_quic_entries(
         entry.set_range(Field::SrcPort, Some(ValueRange::exact(src_port.into())));
         entry
     };
-    for site in &directory.sites {
+    for &(site, min_gap) in sites {
+        let max_gap = max_gap.max(min_gap);
         let agents: Vec<_> = site.iter_endpoints(Role::Agent).collect();
         for client in group_listeners(&agents, max_gap) {
             // An agent's UDP socket reaches only its own family.

@@ -11,8 +11,10 @@ use crate::context::ReplicaContext;
 use crate::inventory::build_control_allowlist;
 use crate::service::ServiceHandle;
 
-/// Enrollments within this time share one update.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A burst of enrollments shares one update in this time. In a fleet with hubs, each update
+/// replaces about 100 entries for each site that has changed, and every agent syncs it.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 /// An earlier leader's last update may be applied after this one has compared the entries.
 const RECHECK_INTERVAL: Duration = Duration::from_mins(5);
 
@@ -56,6 +58,7 @@ pub(crate) async fn maintain_control_feed(
                 if let Err(refusal) = reply.await {
                     tracing::warn!(%refusal, "cannot update the control allowlist yet");
                 }
+                sleep(UPDATE_INTERVAL).await;
             }
         }
     }

@@ -222,6 +222,14 @@ impl Session<'_> {
     async fn renew_keys(&self, request: KeyRequest) -> Result<Option<Credentials>, Refusal> {
         let (identity, step, next_key) = (self.peer, request.step, &request.next_public_key);
         check_public_key(next_key).map_err(|cause| RefusalKind::Invalid.with_message(cause))?;
+        let log_step = self.read_log(|log| log.state().directory().map(|it| it.keys.step));
+        // Otherwise the agent would take the old keys for the current ones, and not ask again.
+        if log_step.await? > Some(self.get_key_step()) {
+            return Err(build_failure(format!(
+                "the leader {} lacks the files of the last rotation step",
+                self.context.config.node.name
+            )));
+        }
         if self.certificate.retired_generation.is_none()
             && self.certificate.issued_public_key.is_some()
             && matches!(self.describe_host(identity).await, Err(it) if it.kind == RefusalKind::NotFound)

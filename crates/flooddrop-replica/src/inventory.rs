@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use flooddrop_config::{ControlAllowlist, FleetDirectory, ReplicaConfig};
+use flooddrop_config::{ControlAllowlist, DirectorySite, FleetDirectory, ReplicaConfig};
 use flooddrop_core::{Action, Match, Role, ServerId};
 use flooddrop_enrollment::build_log_directory;
 use flooddrop_log::{
-    Directory, DirectoryOperation, Genesis, KeyState, LogServer, RuleSpec, SiteSizes,
+    Directory, DirectoryOperation, Genesis, Host, KeyState, LogServer, RuleSpec, SiteSizes,
 };
 
 /// Returns the content of a new log.
@@ -26,7 +26,9 @@ pub(crate) fn build_control_allowlist(directory: &FleetDirectory) -> Vec<Match> 
     if directory.is_local {
         return Vec::new();
     }
-    ControlAllowlist::new(directory).entries
+    let has_enrolled_host =
+        |site: &DirectorySite| (site.hosts.iter()).any(|it| Host::has_enrolled_number(it.server));
+    ControlAllowlist::with_changing_sites(directory, has_enrolled_host).entries
 }
 
 /// What a leader commits from its `directory.json`, unless the log has that of a later version.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use flooddrop_bgp::SessionStatus;
 use flooddrop_config::AgentConfig;
 use flooddrop_core::Endpoint;
+use flooddrop_enrollment::LeaderClient;
 use flooddrop_filter::{DataPlane, Filter};
 use flooddrop_log::Roster;
 use flooddrop_net::Network;
@@ -31,6 +32,8 @@ pub struct AgentContext {
     pub started_at_unix_ms: u64,
     /// Opens connections to other nodes.
     pub network: Network,
+    /// Sends requests of the Enrollment service.
+    pub leader: LeaderClient,
     /// The enforced rules.
     pub filter: Filter,
     /// Enforces the rules of `filter`, and has the counters of all traffic.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use flooddrop_config::{AgentConfig, Credentials};
+use flooddrop_enrollment::LeaderClient;
 use flooddrop_filter::DataPlane;
 use flooddrop_net::Network;
 use flooddrop_net::host::read_system_unix_ms;
@@ -79,8 +80,10 @@ impl AgentRuntime {
             &config.node.runtime_directory,
             Box::new(publish_events),
         ));
+        let network = Network::new(&config.node, credentials)?;
         let context = Arc::new(AgentContext {
-            network: Network::new(&config.node, credentials)?,
+            leader: LeaderClient::new(network.clone()),
+            network,
             config,
             started_at_unix_ms: read_system_unix_ms(),
             filter: data_plane.get_filter().clone(),

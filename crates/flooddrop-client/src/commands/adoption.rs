@@ -12,6 +12,9 @@ use crate::arguments::WriteOptions;
 use crate::client::WriteMethod;
 use crate::format::{format_text, get_items};
 
+/// A host that was enrolled, or added to the inventory, has at least this number.
+const MIN_HASHED_NUMBER: u64 = 1 << 30;
+
 /// The revoked hosts and the named tokens in one agent's state.
 struct AccessState {
     revocations: Value,
@@ -43,15 +46,20 @@ impl AccessState {
     ) -> Vec<(String, String, WriteMethod<'static>)> {
         let hosts =
             subtract_items(&self.revocations, &adopted.revocations, &["server"]).map(|host| {
-                // A name takes precedence over a number, so a number is sent only without one.
                 let name = format_text(if host["name"].is_string() {
                     &host["name"]
                 } else {
                     &host["server"]
                 });
+                // A small number could be another host's name. The name of an enrolled host could be
+                // its replacement's, or be unknown to the log.
+                let number = host["server"]
+                    .as_u64()
+                    .filter(|it| *it >= MIN_HASHED_NUMBER);
+                let segment = number.map_or_else(|| name.clone(), |number| number.to_string());
                 (
                     format!("the host {name}"),
-                    format!("/v1/revocations/{name}"),
+                    format!("/v1/revocations/{segment}"),
                     WriteMethod::PutEmpty,
                 )
             });

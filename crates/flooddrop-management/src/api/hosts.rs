@@ -10,16 +10,14 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use flooddrop_config::choose_site_id;
 use flooddrop_core::FeatureLevel;
-use flooddrop_enrollment::{
-    InvitationToken, IssuedCertificate, KeyProgress, LeaderClient, Request,
-};
+use flooddrop_enrollment::{InvitationToken, IssuedCertificate, KeyProgress, Request};
 use flooddrop_log::{Directory, DirectoryOperation, Invitation, Operation, TokenVerifier};
 use flooddrop_net::KeyGenerations;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::auth::OperatorRequest;
 use super::body::JsonBody;
@@ -33,6 +31,8 @@ const DEFAULT_TTL: Duration = Duration::from_mins(30);
 /// An application needs no bearer token, so everything that it can occupy is bounded.
 const MAX_APPLICATION_BYTES: usize = 4096;
 const APPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refused one keeps its permit for this long, which bounds the load on the leader.
+const REFUSAL_DELAY: Duration = Duration::from_millis(500);
 static APPLICATION_PERMITS: Semaphore = Semaphore::const_new(32);
 
 pub(super) fn build_router() -> Router<Arc<Api>> {
@@ -61,9 +61,8 @@ async fn get_log_directory(api: &Api) -> ApiResult<Arc<Directory>> {
 }
 
 async fn ask_leader<T: DeserializeOwned>(api: &Api, request: &Request) -> ApiResult<T> {
-    let (context, replicas) = (&api.context, api.context.list_replicas().await);
-    let leader = LeaderClient::new(context.network.clone());
-    Ok(leader.send_request(&replicas, request).await?)
+    let replicas = api.context.list_replicas().await;
+    Ok(api.context.leader.send_request(&replicas, request).await?)
 }
 
 #[derive(Deserialize)]
@@ -131,9 +130,11 @@ async fn forward_application(
     })?;
     // A replica of the previous release would only refuse the connection.
     get_log_directory(&api).await?;
-    ask_leader(&api, &Request::Enroll(application))
-        .await
-        .map(Json)
+    let result = ask_leader(&api, &Request::Enroll(application)).await;
+    if result.is_err() {
+        sleep(REFUSAL_DELAY).await;
+    }
+    result.map(Json)
 }
 
 async fn revoke_site(
