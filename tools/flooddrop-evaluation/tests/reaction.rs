@@ -8,7 +8,7 @@ const STALL: &str = "reaction = { kind = 'stall' }";
 /// A hundred tunnels with one length, which the detector takes for a flood.
 const TUNNELS: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 100 }, protocol = 'gre', length = 578, payload_prefix = 0x6558 }";
 /// So it takes hosts that repeat one message on a connection from every port.
-const PROXIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.0.0', protocol = 'tcp', dst_port = 443, connection = 'established', src_addr = { over = '51.0.0.0/8', count = 40 }, src_port = '32768-60999', tcp_flags = 'PA', length = 1377, tcp_window = 502 }";
+const PROXIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.0.0', protocol = 'tcp', dst_port = 443, connection = 'established', src_addr = { over = '51.0.0.0/8', count = 40 }, src_port = '1024-65535', tcp_flags = 'PA', length = 1377, tcp_window = 502 }";
 const ALL_RULES: &str = "reaction_test = 'all'";
 
 /// Runs `flows`, which are inline tables without their names, beside a web service.
