@@ -104,7 +104,7 @@ the whole protected prefix, so the count itself is as designed: one for each vec
 | A carpet over a /36 was listed address by address | about 750 | A fault of the detector, in [many-victims.md](many-victims.md#carpets-and-hops) |
 | Hundreds of IPv4 victims, for 100 routes and three counts a round | about 1,050 | Groups |
 | Hundreds of IPv6 victims, each in another /44 | 283 | None: a route may be no wider |
-| One run's challenges, one for each victim | 276 | None: a router cannot challenge |
+| One run's rules for 0.5% of its flood's ports, one for each victim | 276 | None: its routes match over 90% of the flood without them |
 
 With both changes, 3,068 of 3,653 (84.0%) are exported, and routes match 90% of the bytes in 190 of 209 runs instead of 182. The share still rests on
 about a dozen runs.
