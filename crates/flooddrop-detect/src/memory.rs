@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flooddrop_core::{MonotonicTime, PacketHeader};
 
-use crate::candidate::Candidate;
+use crate::candidate::{Candidate, Selector};
 use crate::prefix_set::PrefixSet;
 
 /// Twice the attacks that a site must handle at once.
@@ -19,6 +19,8 @@ const MAX_SPREAD_PAUSE: Duration = Duration::from_secs(1);
 const MAX_HEADER_COUNT: usize = 64;
 /// The most destinations that are kept for one vector. A site's table holds no more rules.
 const MAX_DESTINATION_COUNT: usize = 8192;
+/// A suspect is mined again after this long, which is well before an aggregator forgets it.
+const SUSPECT_RETENTION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct RememberedVector {
@@ -69,6 +71,8 @@ impl RememberedVector {
 pub(crate) struct VectorMemory {
     /// The least recently dropped first.
     vectors: Vec<RememberedVector>,
+    /// The floods below the site's threshold that it has just reported to the fleet, and when.
+    suspects: Vec<(Selector, MonotonicTime)>,
 }
 
 impl VectorMemory {
@@ -107,6 +111,24 @@ impl VectorMemory {
             self.vectors.remove(0);
         }
         self.vectors.push(vector);
+    }
+
+    /// Takes note that only the fleet's total can give `candidate` a rule.
+    pub(crate) fn record_suspect(&mut self, now: MonotonicTime, candidate: &Candidate) {
+        (self.suspects).retain(|(selector, time)| {
+            now - *time < SUSPECT_RETENTION && *selector != candidate.selector
+        });
+        if self.suspects.len() < MAX_VECTOR_COUNT {
+            self.suspects.push((candidate.selector.clone(), now));
+        }
+    }
+
+    /// Returns the suspects that need not be mined again yet.
+    pub(crate) fn list_suspects(&self, now: MonotonicTime) -> Vec<&Selector> {
+        (self.suspects.iter())
+            .filter(|(_, time)| now - *time < SUSPECT_RETENTION)
+            .map(|(selector, _)| selector)
+            .collect()
     }
 
     /// Takes note that the counts contradict `candidate` at its destinations.

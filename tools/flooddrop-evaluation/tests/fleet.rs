@@ -106,14 +106,13 @@ fn known_bug_half_second_pulses_at_the_fleets_threshold_are_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "Deadline")]
-fn known_bug_dozens_of_floods_below_every_sites_threshold_are_dropped_in_time() {
+fn dozens_of_floods_below_every_sites_threshold_are_dropped_in_time() {
     let floods: [_; 36] = std::array::from_fn(|index| {
         let (port, length) = ([123, 1900, 389, 11211, 19][index % 5], 400 + 5 * index);
         let fields = format!("dst_addr = '198.19.{index}.7'; src_port = {port}; length = {length}");
         format_udp_flood(index, "pps = 275_000", &fields)
     });
-    // The miss is narrow, so not every count shows it.
+    // The margin is narrow, so not every count would show a miss.
     for flood_count in [30, 36, 33, 27, 24, 21] {
         assert_eq!(list_misses(&floods[..flood_count].concat()), "[]");
     }

@@ -18,7 +18,8 @@ use crate::volume::scale_count;
 
 /// A rate is measured over the time in which the fleet's threshold amounts to this many samples.
 const THRESHOLD_SAMPLE_COUNT: u64 = 800;
-const MIN_RATE_WINDOW_MS: u64 = 400;
+/// A younger flood is counted too low. If that spends the burst of rounds, its next count takes 0.4 s.
+const MIN_RATE_WINDOW_MS: u64 = 200;
 const MAX_RATE_WINDOW_MS: u64 = 1200;
 /// An exporter may send a second's samples at once.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(1200);

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sketch::RareSketch;
-pub(crate) use self::table::KeyTable;
+pub(crate) use self::table::{AcceptedMatch, KeyTable};
 use crate::rules::NewRule;
 use crate::suspect::Suspect;
 

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, PacketHeader, Prefix};
+use flooddrop_core::{Action, Evidence, MonotonicTime, PacketHeader, Prefix};
 use itertools::Itertools;
 
 use super::{ImportCause, KeyCount};
+use crate::candidate::Selector;
 use crate::parameters::PARAMETERS;
 use crate::prefix_set::PrefixSet;
 use crate::query::keys::{Confirmation, KeyState, KeyTally, MAX_KEY_COUNT};
@@ -33,6 +34,9 @@ const FIRST_RECOUNT_INTERVALS: [Duration; 2] =
 const UNCONFIRMED_RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 /// A flood verdict stands for this long, and is repeated in the last third.
 const EVIDENCE_RETENTION: Duration = Duration::from_secs(6);
+/// A match that has passed the site's tests becomes a rule without new ones for this long: the age of
+/// the oldest samples that they would use.
+const ACCEPTANCE_RETENTION: Duration = Duration::from_millis(2500);
 /// The least interval between queries that are not urgent, and the mean one between urgent ones.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const URGENT_QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,6 +46,14 @@ const MAX_QUERY_BYTES: usize = 4096;
 /// An excess below this part of the fleet's threshold is sampling noise: by default, 10 samples a second.
 const MIN_EXCESS_DIVISOR: u64 = 1000;
 const MAX_PENDING_COUNT: usize = 4096;
+
+/// A match that has passed this site's tests.
+#[derive(Debug)]
+pub(crate) struct AcceptedMatch {
+    pub(crate) selector: Selector,
+    pub(crate) action: Action,
+    pub(crate) evidence: Evidence,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Key {
@@ -55,6 +67,8 @@ pub(crate) struct Key {
     recount_time: Option<MonotonicTime>,
     /// The excess that the last flood verdict measured, and when that verdict ends.
     evidence: (u64, MonotonicTime),
+    /// The matches of that verdict that wait for a confirmation, and when they end.
+    accepted: (Vec<AcceptedMatch>, MonotonicTime),
     /// The rate that the suspects matched at the last count.
     matched_pps: u64,
     /// The site's last count.
@@ -146,6 +160,19 @@ impl Key {
         self.apply_evidence(now);
         (!previous.has_evidence || previous.excess_pps < self.count.excess_pps / 10 * 9)
             .then_some(self.count)
+    }
+
+    pub(crate) fn set_accepted(&mut self, now: MonotonicTime, matches: Vec<AcceptedMatch>) {
+        self.accepted = (matches, now + ACCEPTANCE_RETENTION);
+    }
+
+    /// Returns the matches that have waited for the key's confirmation, if it has come in time.
+    pub(crate) fn take_confirmed(&mut self, now: MonotonicTime) -> Vec<AcceptedMatch> {
+        if self.is_confirmed(now) && now < self.accepted.1 {
+            std::mem::take(&mut self.accepted.0)
+        } else {
+            Vec::new()
+        }
     }
 
     /// A count subtracts all older traffic, but a verdict finds the onset of a ramp or a challenged flood.

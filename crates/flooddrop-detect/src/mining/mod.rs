@@ -44,6 +44,8 @@ use crate::volume::PPM;
 
 /// About as many candidates as fit in a query.
 pub(crate) const MAX_MINED_VECTOR_COUNT: usize = 16;
+/// Fewer suspects than this leave room in a round for the exchange's queries.
+const MIN_SKIPPED_SUSPECT_COUNT: usize = 8;
 
 /// What mining knows besides the shared headers.
 pub(crate) struct Miner<'a> {
@@ -87,6 +89,18 @@ impl Miner<'_> {
         headers: &Headers<'a>,
         is_passing: impl Fn(&Vector) -> bool,
     ) -> Vec<(Score, Vector<'a>)> {
+        // Counting many suspects again would spend the rounds that the exchange needs to confirm them.
+        let mut suspects = self.memory.list_suspects(self.now);
+        if suspects.len() < MIN_SKIPPED_SUSPECT_COUNT {
+            suspects.clear();
+        }
+        let is_passing = |vector: &Vector| {
+            let is_reported = |suspect: &&Selector| {
+                let mut headers = vector.headers.iter();
+                headers.all(|header| suspect.matches(header))
+            };
+            is_passing(vector) && !suspects.iter().any(is_reported)
+        };
         let mut groups = group_services(headers, self.baseline, self.is_overdue);
         groups.retain(|group| is_passing(group) && self.owns_group(group));
         if groups.len() > MAX_MINED_VECTOR_COUNT {

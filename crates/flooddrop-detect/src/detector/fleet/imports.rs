@@ -7,7 +7,7 @@ use super::has_grown_alone;
 use crate::candidate::Mitigation;
 use crate::decision::Decision;
 use crate::detector::{Detector, Round};
-use crate::fleet::{Finding, ImportCause};
+use crate::fleet::{AcceptedMatch, Finding, ImportCause};
 use crate::parameters::PARAMETERS;
 use crate::query::keys::{Confirmation, KeyState, MAX_HEADER_KEY_COUNT};
 use crate::query::{Query, QueryKind};
@@ -112,24 +112,40 @@ impl Detector {
         let pairs = candidates.iter().zip(&query.keys);
         for (victim, group) in &pairs.chunk_by(|(_, state)| state.victim) {
             let (mut flood, mut has_refusal) = (Volume::default(), false);
+            let mut unconfirmed = Vec::new();
             for (counted, state) in group {
+                let (mut action, mut is_judged) = (None, false);
                 if counted.candidate.example_headers.is_empty() {
                     // A part without samples rests on the evidence for the key's earlier candidates.
                     if !has_refusal && !counted.has_collateral() {
-                        self.import_candidate(counted, Action::Drop, state, decision);
+                        action = Some(Action::Drop);
                     }
-                } else if let Some(action) = self.judge_import(round.now, victim, counted) {
+                } else if let Some(judged) = self.judge_import(round.now, victim, counted) {
                     flood += counted.get_excess(SECOND_WINDOW);
-                    self.import_candidate(counted, action, state, decision);
+                    action = Some(judged);
+                    is_judged = true;
                 } else if counted.candidate.mitigation == Mitigation::Challenge
                     && has_enough_samples(counted)
                     && counted.has_grown()
                 {
                     // A challenge harms no client, so the evidence of other sites suffices.
-                    self.import_candidate(counted, Action::Challenge, state, decision);
+                    action = Some(Action::Challenge);
                 } else {
                     has_refusal = true;
                 }
+                if let Some(action) = action {
+                    let accepted = AcceptedMatch {
+                        selector: counted.candidate.selector.clone(),
+                        action,
+                        evidence: counted.build_evidence(SECOND_WINDOW, &self.thresholds),
+                    };
+                    let is_imported =
+                        self.import_matches(std::slice::from_ref(&accepted), state, decision);
+                    unconfirmed.extend((is_judged && !is_imported).then_some(accepted));
+                }
+            }
+            if let Some(key) = self.fleet.keys.get_key_mut(victim) {
+                key.set_accepted(round.now, unconfirmed);
             }
             if flood.packets > 0
                 && let Some(key) = self.fleet.keys.get_key_mut(victim)
@@ -140,34 +156,42 @@ impl Detector {
         }
     }
 
-    /// Adds the rules of `counted` for the destinations that `state` confirms.
-    fn import_candidate(
+    /// Adds the rules of `matches` for the destinations that `state` confirms. Returns whether there are any.
+    pub(super) fn import_matches(
         &mut self,
-        counted: &CountedCandidate,
-        action: Action,
+        matches: &[AcceptedMatch],
         state: &KeyState,
         decision: &mut Decision,
-    ) {
-        let selector = &counted.candidate.selector;
-        let evidence = counted.build_evidence(SECOND_WINDOW, &self.thresholds);
-        for prefix in selector.destinations.iter() {
-            let Some((cause, excess)) = self.convert_confirmation(state.confirmation, prefix)
-            else {
-                continue;
-            };
-            for range in self.thresholds.list_exceeded_ranges(excess, *prefix) {
-                for matcher in selector.list_matches(range) {
+    ) -> bool {
+        let previous_count = decision.fleet.imports.len();
+        for AcceptedMatch {
+            selector,
+            action,
+            evidence,
+        } in matches
+        {
+            for prefix in selector.destinations.iter() {
+                let Some((cause, excess)) = self.convert_confirmation(state.confirmation, prefix)
+                else {
+                    continue;
+                };
+                let ranges = self
+                    .thresholds
+                    .list_exceeded_ranges(excess, *prefix)
+                    .into_iter();
+                for matcher in ranges.flat_map(|range| selector.list_matches(range)) {
                     self.attacks
-                        .record_rules(state.victim, &evidence, [&matcher].into_iter());
+                        .record_rules(state.victim, evidence, [&matcher].into_iter());
                     let rule = NewRule {
                         matcher,
-                        action,
+                        action: *action,
                         evidence: evidence.clone(),
                     };
                     decision.fleet.imports.push((rule, cause));
                 }
             }
         }
+        decision.fleet.imports.len() > previous_count
     }
 
     /// Returns the action for a candidate that passes this site's evidence and collateral tests.

@@ -158,6 +158,7 @@ impl Detector {
         decision: &mut Decision,
     ) {
         let (mut judged_keys, findings) = (Vec::new(), &mut decision.fleet.findings);
+        let mut confirmed = Vec::new();
         // A site without a baseline counts all matching traffic as excess.
         let site_pps = round.merged.site_rate.get_pps() * u64::from(!query.is_starting_up);
         for (index, (state, counts)) in query.keys.iter().zip(&tally.fleet.keys).enumerate() {
@@ -181,6 +182,16 @@ impl Detector {
                     .filter(|suspect| suspect.is_challenged && !suspect.has_rule);
                 findings.extend(suspects.cloned().map(Finding::Suspect));
             }
+            // Another import query would take two rounds, which are slow after many floods have begun.
+            let accepted = key.take_confirmed(round.now);
+            if is_passing && !accepted.is_empty() {
+                let confirmation = key.get_confirmation(round.now);
+                confirmed.push((
+                    KeyState::from_confirmation(state.victim, confirmation),
+                    accepted,
+                ));
+                continue;
+            }
             // Only some of the keys with passing packets get headers.
             let headers = tally.fleet.list_headers(index);
             let is_due = !headers.is_empty() || key.needs_verdict(round.now);
@@ -191,6 +202,9 @@ impl Detector {
                     headers,
                 });
             }
+        }
+        for (state, matches) in confirmed {
+            self.import_matches(&matches, &state, decision);
         }
         if round.merged.miner.server == self.config.server {
             self.propose_imports(round.now, query, judged_keys, decision);

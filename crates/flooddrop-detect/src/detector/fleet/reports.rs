@@ -13,14 +13,28 @@ use crate::rules::NewRule;
 use crate::verdict::{CountedCandidate, Verdict};
 
 impl Detector {
+    /// Returns whether `counted` is below its threshold, and not merely too young to have reached it.
+    fn stays_below_threshold(&self, counted: &CountedCandidate) -> bool {
+        let [latest, longer] = [0, 1].map(|window| counted.get_excess(window));
+        let victim = counted.candidate.get_victim();
+        longer.sample_count > latest.sample_count
+            && (self.thresholds).get_load_percent(latest.max_rate(longer), &victim) < 100
+    }
+
     /// Reports a vector that this site has mined, if it gets rules or would at the suspect threshold.
     pub(in crate::detector) fn report_vector(
-        &self,
+        &mut self,
         counted: &CountedCandidate,
         all: &[CountedCandidate],
         verdict: &Verdict,
         decision: &mut Decision,
     ) {
+        if matches!(verdict, Verdict::BelowThreshold)
+            && self.stays_below_threshold(counted)
+            && self.build_suspect_rules(counted, all).is_some()
+        {
+            (self.memory).record_suspect(self.last_round_time, counted.candidate);
+        }
         if !self.fleet.is_delegate {
             return;
         }
