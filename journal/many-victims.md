@@ -116,3 +116,41 @@ a SYN without options or window, or an amplifier's port with one length or paylo
 
 0.3.0 covered the /8 after the third victim. Waiting for a victim in each quarter takes 8 moves on average, and in each eighth 22, so a slow hop leaks less than it did but is scored as late.
 My first version also covered adjacent protected prefixes, which the detector merges; `list_of_two_thousand_victims_is_completed_without_a_wide_rule` caught that.
+
+## Dozens of floods below every site's threshold
+
+One real run's log showed the cause. Each site spent its burst of rounds in 250 ms, on counting 42 suspects about five times each. After that a round takes 200 ms
+and a query two rounds, and a late flood still needed a count, a verdict, a second count after the confirmation, and a second verdict. Its first count was a quarter of its rate,
+because it was averaged over 400 ms.
+
+Virtual time, 20 sites, three seeds. Each cell has the range of the slowest flood's time, in ms.
+
+| change | 1 server a site | 3 servers |
+| --- | --- | --- |
+| None | 1,959 to 2,060 | 1,864 to 2,356 |
+| From eight suspects on, a reported one is not mined for 1 s | 1,998 to 2,356 | 502 to 1,829 |
+| A count averages over 100 ms | 1,937 to 2,056 | 1,682 to 2,073 |
+| A judged match becomes a rule when its key is confirmed | 1,479 to 1,658 | 1,538 to 2,312 |
+| All three | 1,635 to 1,755 | 401 to 681 |
+| All three, with 200 ms (chosen, for half the variance) | 1,577 to 2,156 | 499 to 930 |
+
+A site of one server gains least. It is charged for datagrams that it never sends, and its rounds take no time, so it spends the burst before the floods have samples.
+I left that, since the target has 60 servers a site. 21 to 36 floods near 5% of the threshold now meet the 3 s, which was a known bug.
+
+## The cases of many victims, again
+
+Ten seeds in virtual time, and one on real processes of a 32-core VM whose cores were all busy for over 90% of each run, at load averages of 60 to 130.
+
+| case | virtual: seeds that pass, worst ms | real processes: worst ms, leaked |
+| --- | --- | --- |
+| 1,000 customers | 10, 498 | 1,515, 7.4% |
+| 400 addresses in a /8, then a tunnel | 10, 39 | 403, 2.9% |
+| 78 victims of mixed TCP vectors | 10, 243 | 163, 1.2% |
+| 42 floods below every site's threshold | 10, 2,775 | Four seeds: 2,397, 2,557, **3,108** and **4,067**; 13 to 30% |
+| Eight TCP vectors during a crowd | **9**, 176 | 31, 0.6% |
+| Mixed flags at a quiet port | 10, 32 | 43, 0.5% |
+| A new NTP client | 10, no rule | No rule |
+| A flood on established connections | 10, 291 | 445, 4.4% |
+| Moved connections | Undecidable: all get the rule that passes 1 in 256 | The same |
+
+In the failing seed, also before these changes and 1 of 20, a FIN flood has no evidence of its own beside the crowd. It is then dropped only by a match for all eight vectors, which takes the crowd's late FINs too.
