@@ -1,0 +1,52 @@
+# Payload, DNS name, address sets and limits per source
+
+## Problem
+
+A header does not decide `payload`, `dns_name` or `src_addr=@NAME`. Rules without these conditions may cost no more memory, wire bytes or time than before,
+and both data planes must agree with the reference matcher. The target for a set is 500,000 prefixes, stored once for 1,000 rules, at 150 ns per packet that reaches it.
+
+The index ignores these conditions, and a candidate whose header has matched is tested afterwards. So the code calls them deferred.
+The options below were compared by design, unless they have a figure.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How the kernel's search reads the frame | The first such row ends the search with a request. The main function copies the payload and searches again | Passing the context down: the search has no free register, so every packet would pay. Copying the payload up front: every packet would pay once one such rule exists |
+| The structure of a set | A static B+ tree of the addresses at which membership changes, with 16 keys per node and no branch on a comparison | One rule per prefix: 1,000 copies. The kernel's LPM trie: a pointer per branching bit, and a second structure for the in-memory filter. An LC-trie or partial keys: faster for IPv6 at best, and the depth depends on the list |
+| What a limit per source decides | Only the packets over the limit | Every packet, as a total limit does: the admitted part of a flood would be hidden from the other rules and the detector |
+| Its state | One table of 4 MB with four sources per bucket. A new source replaces the one with the least debt | An LRU map: a spoofed flood displaces the heavy senders. A sketch: a collision drops a client's packets |
+| FlowSpec | No route for such a rule | A route for its header conditions, which is wider than the rule |
+
+## Figures
+
+`flooddrop-benchmark condition-cost`, three runs on an idle 32-core VM. Each figure is the time per packet above that of the same rules with only their header conditions.
+
+They predate the first three entries of "Wrong guesses", so the misses are overstated. A set has 500,000 prefixes and 1,000 rules.
+
+| case | kernel, ns | in memory, ns |
+| --- | --- | --- |
+| Set, IPv4, hit | 100 to 151, median 105 | 148 to 214 |
+| Set, IPv4, miss | 142 to 220 | |
+| Set, IPv6, hit | 249 to 287 | 319 to 393 |
+| Set, IPv6, miss | 212 to 260 | |
+| `payload`, hit | 70 to 77 | 46 to 48 |
+| `dns_name`, hit | 72 to 82 | 96 |
+| `dns_name`, miss | 174 to 193 | 76 |
+| 100 names with one header, miss | 4,400 | 2,150 |
+| Limit per source, heavy senders | 16 to 18 | 41 |
+| Limit per source, spoofed sources | 178 to 209 | 80 to 99 |
+
+Only the kernel's IPv4 hit meets the target. With 5,000 prefixes, which stay in the cache, a kernel hit takes 56 ns in IPv4 and 89 ns in IPv6 (on a busy machine). The rest is memory latency.
+
+## Wrong guesses
+
+- The first search continued after a row had requested the payload. Each of 100 name rules was then visited twice.
+- The arena had no room for a second copy of a set, so each replacement loaded the program again: 300 ms for 500,000 prefixes. It now takes 24 to 70 ms on a busy machine.
+- The first baseline of the passing cases was a drop rule. It skipped the work of a passed packet, and overstated their cost.
+- [Loading both halves of an IPv6 leaf at once](deferred-conditions-prefetch.patch) should have saved a cache miss. At a load average of 80, a hit took 375 to 456 ns with it and 393 to 414 ns without. It was not measured on an idle machine.
+
+## What remains
+
+- Rules with equal header conditions are tested one after the other. A table of name suffixes would make a list of names cost one lookup per label.
+- If a flood shares its source address with the players, the detector's own rule for that source stays until it expires, although the operator's payload rule already stops the flood.
