@@ -233,3 +233,30 @@ fn host_of_another_family_reaches_the_replica() {
         );
     }
 }
+
+#[test]
+fn a_changing_site_with_scattered_hosts_takes_few_entries_and_widens_no_other() {
+    let directory = build_directory(7, 200, |site, index| match site {
+        6 => build_ipv4(site, index * 37 % 200 * 19),
+        _ => build_ipv4(site, index + index / 100),
+    });
+    let allowlist = ControlAllowlist::with_changing_sites(&directory, |site| site.id == SiteId(6));
+    assert_eq!(allowlist.max_address_gap, 0);
+    assert!(
+        allowlist.entries.len() < 2000,
+        "{}",
+        allowlist.entries.len()
+    );
+    let agents: Vec<_> = directory.sites[6].iter_endpoints(Role::Agent).collect();
+    for pair in agents.windows(2) {
+        assert_eq!(
+            check_paths(&allowlist, pair[0].address.ip(), pair[1]),
+            [true; 3]
+        );
+    }
+    let other_agent = directory.sites[5]
+        .iter_endpoints(Role::Agent)
+        .next()
+        .unwrap();
+    assert!(!check_paths(&allowlist, build_ipv4(5, 100), other_agent)[2]);
+}

@@ -92,7 +92,8 @@ impl Fleet {
     }
 
     pub(crate) fn get_api_url(&self, name: &str) -> String {
-        format!("http://{}:7401", self.get_address(name))
+        let port = if REPLICAS.contains(&name) { 7411 } else { 7401 };
+        format!("http://{}:{port}", self.get_address(name))
     }
 
     pub(crate) fn get_sflow_address(&self, name: &str) -> SocketAddr {

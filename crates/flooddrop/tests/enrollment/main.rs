@@ -291,6 +291,41 @@ fn a_host_that_misses_a_rotation_keeps_dropping_and_returns_but_a_copy_of_old_ke
 }
 
 #[test]
+fn an_agent_asks_again_after_a_leader_that_lacked_the_last_step() {
+    let mut fleet = Fleet::start(BINARY);
+    fleet.add_agent("fra", "fra-1");
+    fleet.kill_node("fra-1");
+    let files = ["credentials.toml", "issuer.toml"];
+    let paths =
+        REPLICAS.map(|name| files.map(|it| fleet.get_path(&format!("fleet/hosts/{name}/{it}"))));
+    let old_contents: Vec<_> = paths
+        .iter()
+        .flatten()
+        .map(|it| fs::read(it).unwrap())
+        .collect();
+    let wait_for_generations = |fleet: &Fleet, name: &str, count: usize| {
+        wait_until(&format!("{name} accepts {count} generations"), || {
+            let status = fleet.fetch_json(name, "/v1/status");
+            status["accepted_key_generations"].as_array().map(Vec::len) == Some(count)
+        });
+    };
+    fleet.run_init("--rotate-keys introduce");
+    wait_for_generations(&fleet, SEED, 2);
+    for (path, content) in paths.iter().flatten().zip(old_contents) {
+        fs::write(path, content).unwrap();
+    }
+    for name in REPLICAS {
+        wait_for_generations(&fleet, name, 1);
+    }
+    fleet.start_node("fra-1");
+    fleet.wait_until_connected("fra-1");
+    // The agent asks within 2 s of its first state.
+    sleep(Duration::from_secs(4));
+    fleet.run_init("");
+    wait_for_generations(&fleet, "fra-1", 2);
+}
+
+#[test]
 fn a_restore_keeps_later_hosts_and_revocations_and_accepts_no_earlier_invitation() {
     let mut fleet = Fleet::start(BINARY);
     for name in ["fra-1", "fra-2", "fra-3"] {
