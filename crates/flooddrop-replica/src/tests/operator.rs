@@ -507,7 +507,8 @@ async fn leader_compacts_its_log_for_a_replica_that_rejoins() {
         async || {
             cluster.agent.submit_operation(feed.clone()).await.unwrap();
             let size = get_size();
-            let entry_bytes = 256 << 10..size.snapshot_bytes / 2;
+            // Fewer entries than an eighth of the snapshot are not worth a new one.
+            let entry_bytes = (size.snapshot_bytes / 8).max(256 << 10)..size.snapshot_bytes / 2;
             (size.snapshot_bytes > 1 << 20 && entry_bytes.contains(&size.bytes_after_snapshot))
                 .then_some(())
         },
