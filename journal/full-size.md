@@ -21,7 +21,7 @@ Six servers a site keep every WAN connection and the whole attack, with a tenth 
 | The VMs' clocks agree only to tens of milliseconds | The barrier's polls measure each offset, to 1.1 ms or better at the start | |
 | Packet threads woke 125 times a second | They wake 40 times, and faster only in a flow's first second. With recording, they take 0.6% of a core | Generating inside the agent's own wake-ups needs a hook in the control thread, and would count the generator as the agent's cost. The profile is flat: no function has over 6% of the thread |
 
-Preparing 1,000 sites of 20 takes 6 s. Scoring 18,000 agents, whose records were copies of the 1,800 below, takes 81 core-seconds and 460 MB. No run of 18,000 real agents has used this harness.
+Preparing 1,000 sites of 20 takes 6 s. Scoring 18,000 agents, whose records were copies of the 1,800 below, takes 81 core-seconds and 460 MB.
 
 ## The runs
 
@@ -125,3 +125,43 @@ Hubs add 100 ms at a uniform round trip, and cut the busiest replica's traffic f
 **The question.** Do 300 sites of 60 real agents keep all five promises in that scenario, and where does their time go? Sites of 6 cannot show rounds of 60 servers beside the rule path,
 relays with 59 subscribers, 18,000 writers at the leader, or a directory of that size in the log. On one VM, a server of a site of 60 took 5% of a core with its generator, and 7% under attack.
 So the smallest cluster is also the largest available: 250 VMs of 8 cores with 72 agents each, which I expect to be 45% busy, and 65% under attack.
+
+**The answer: not on these VMs.** The rule path held, and the median server had a single flood's rule after 0.65 to 0.77 s. But the run **failed P3 and P4** on a few VMs that had lost 40% or more of their time to other tenants.
+P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337c365f with the tunnel, libxdp and label changes, with the agents on tmpfs and the replicas on 8-core VMs. It took 232 core-hours.
+
+| flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
+| --- | --: | --- | --: | --: | --: | --: | --- | --- |
+| syn-flood | 101 | attacked sites | 357 | 766 | 1,238 | **6,891** | 60 / 2 / 0 / 16 / 22 | 180 starved; 33% stolen |
+| udp-carpet | 101 | attacked sites | 347 | 769 | 1,231 | **7,284** | 60 / 2 / 0 / 16 / 22 | 180 starved; 33% stolen |
+| dns-reflection | 104 | attacked sites | 585 | 904 | 1,989 | **9,007** | 61 / 2 / 0 / 16 / 21 | 180 starved; 43% stolen |
+| dns-fragments | 104 | attacked sites | 415 | 815 | 1,578 | **6,891** | 61 / 2 / 0 / 16 / 21 | 180 starved; 43% stolen |
+| lone-5x | 120 | attacked sites | 166 | 185 | 233 | 233 | 45 / 2 / 0 / 18 / 35 | |
+| | | first other server | | | | 607 | 9 / 2 / 0 / 12 / 76 | |
+| | | other sites | 766 | 862 | 1,088 | 1,724 | 36 / 2 / 0 / 17 / 45 | 180 starved; 49% stolen |
+| lone-50x | 102 | attacked sites | 56 | 61 | 63 | 63 | 64 / 1 / 0 / 3 / 32 | |
+| | | first other server | | | | 506 | 9 / 2 / 0 / 11 / 78 | |
+| | | other sites | 653 | 749 | 1,024 | 2,051 | 39 / 2 / 0 / 18 / 41 | 132 starved, 48 waited; 38% stolen |
+| lone-third-killed | 120 | attacked sites | 81 | 84 | 85 | 85 | 42 / 2 / 0 / 0 / 56 | |
+| | | first other server | | | | 614 | 7 / 2 / 0 / 10 / 82 | |
+| | | other sites | 773 | 864 | 1,131 | 2,910 | 42 / 2 / 0 / 17 / 40 | 180 starved; 50% stolen |
+| lone-during-attack | 120 | attacked sites | 84 | 88 | 95 | 95 | 46 / 1 / 0 / 1 / 52 | |
+| | | first other server | | | | 506 | 5 / 1 / 0 / 5 / 88 | |
+| | | other sites | 652 | 737 | 1,325 | **9,381** | 48 / 1 / 0 / 15 / 36 | 180 starved; 41% stolen |
+| lone-leader-killed | 120 | attacked sites | 75 | 81 | 84 | 84 | 57 / 2 / 0 / 2 / 39 | |
+| | | first other server | | | | 1,126 | 10 / 2 / 0 / 11 / 76 | |
+| | | other sites | 1,327 | 1,535 | 1,823 | **9,288** | 51 / 1 / 0 / 16 / 32 | 180 starved; 35% stolen |
+| lone-at-reconnection | 120 | attacked sites | 76 | 79 | 81 | 81 | 44 / 2 / 0 / 0 / 54 | |
+| | | first other server | | | | 544 | 18 / 2 / 0 / 12 / 68 | |
+| | | other sites | 688 | 735 | 5,565 | **14,769** | 32 / 2 / 0 / 20 / 45 | 123 after the cut; 35% stolen |
+
+- **The log had room.** The leader's death cost one election, and no write failed then. The median write took 0.65 s throughout. The leader's VM used about one core of eight, and the busiest replica's sent 13 to 36 Mbit/s.
+- **My estimate left out stolen time.** The agents' VMs computed for 33 to 43% of the time before the attack and 46 to 59% during it, as expected. But other tenants took 13% of the median VM, 36% or more of a tenth of them, and up to 52%.
+- **The tail is a few VMs.** The report lists 30 of about 300 violations, and they name three VMs. The worst computed for 49% of the run, lost 45%, and was idle for 3%. Its agents fell up to 14 s behind, and 32 of their writes failed without a fault.
+- **Catching up is slow at this density.** After the cut, 60 servers of a site apply 25,000 changes each on 7 cores: 2.9 s at the median and 6.6 s at the 99th percentile, against a target of 3 s.
+- **Three lapses** had a [new cause](lapses.md#a-third-cause-at-18000-servers), which is fixed.
+- 2,183 times, an agent took late datagrams for lost ones, and reduced their size. That is not traced.
+- The scorer took 12 s on 8 cores, for 989 MB of records.
+
+## What remains
+
+A run that keeps the promises at 18,000 needs cheaper agents, or fewer of them on the VMs that lose the most time.

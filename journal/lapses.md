@@ -18,6 +18,11 @@ Enforcing a rule removes only the last 2 s of its flood from the history. After 
 A site in virtual time repeats this when a round takes 0.7 s or more: the second count held the rule for most delays from 1.5 to 4.4 s. Now the verdict that clears a rule also
 removes its samples since the onset, as a mined flood's does. None of the 170 combinations of rate, round and delay then held the rule.
 
+## A third cause, at 18,000 servers
+
+That run had 3 lapses, of 0.3 to 1.5 s, on starved hosts. A wider rule replaced the one that dropped the flood. The servers found the rest of the flood in their history and held the wider rule,
+so nothing dropped it until the site had counted. A server whose replaced rule has matched a sample now enforces its successor while it asks. The simulator repeats the lapse without any starvation.
+
 ## What was rejected
 
 - Making "cleared" final. The first count can lack the only server that has the harmed flow, and its later question must still be able to hold the rule.

@@ -112,6 +112,17 @@ impl Guard {
         self.question_rule(now, candidate, now + RETRY_INTERVAL, is_held)
     }
 
+    /// Enforces `rule` until the site's verdict, if only this server's own history holds it.
+    pub(crate) fn defer_to_site(&mut self, rule: RuleId) -> Option<Hold> {
+        let Some((GuardState::Questioned { is_held, .. }, _)) = self.rules.get_mut(&rule) else {
+            return None;
+        };
+        std::mem::take(is_held).then_some(Hold {
+            rule,
+            is_held: false,
+        })
+    }
+
     pub(crate) fn record_verdict(
         &mut self,
         now: MonotonicTime,

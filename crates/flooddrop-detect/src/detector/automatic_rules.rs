@@ -75,6 +75,11 @@ impl AutomaticRules {
         self.matched_rules.remove(id);
     }
 
+    /// Returns whether the global rule `id` has matched a sample.
+    pub(super) fn has_matched(&self, id: RuleId) -> bool {
+        self.matched_rules.contains(id)
+    }
+
     /// Returns whether `id` is a global rule, and this is its first sample. The earlier samples of a
     /// local rule are marked as covered when it is added.
     pub(super) fn record_match(&mut self, id: RuleId) -> bool {

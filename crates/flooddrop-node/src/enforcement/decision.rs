@@ -156,7 +156,7 @@ impl Enforcement {
         }
     }
 
-    fn apply_hold(&mut self, state: &LogState, hold: Hold) {
+    pub(super) fn apply_hold(&mut self, state: &LogState, hold: Hold) {
         if let Some(rule) = state.rules().get(hold.rule)
             && self.modes.set_held(hold.rule, hold.is_held)
         {

@@ -212,6 +212,11 @@ impl Enforcement {
         applied: AppliedChange,
         ended_rule: Option<EncodedRule>,
     ) -> Option<EventKind> {
+        if let Change::Merge { id, merged_into } = applied.change
+            && let Some(hold) = (context.detection.detector).handle_rule_merged(id, merged_into)
+        {
+            self.apply_hold(context.state, hold);
+        }
         let end_rule = || {
             let rule = ended_rule?;
             self.unregister_rule(context, rule.decode_id());
