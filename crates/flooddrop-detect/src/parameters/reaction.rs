@@ -24,17 +24,19 @@ define_parameters! {
         recovery_timeout: Duration = Duration::from_millis(2200),
         /// They are recovering from this percentage of the dropped sources' rate.
         recovering_contrast_percent: u64 = 150,
-        /// A probe ends once it has passed this much of the reference. Half of the 0.3 s that a pausing
-        /// flood may gain is left for the delay of a round.
-        max_probe_leak: Duration = Duration::from_millis(150),
-        /// Dropped sources that return to this rate do not react.
-        return_percent: u64 = 60,
+        /// A probe ends once it has passed this much of the reference. The rest of the 0.3 s that a
+        /// pausing flood may gain is left for the delay of a round.
+        max_probe_leak: Duration = Duration::from_millis(250),
+        /// Dropped sources that return to this rate do not react. Connections that stalled together
+        /// also retransmit together, which fills up to three quarters of one window.
+        return_percent: u64 = 90,
         /// The rate that the released sources must regain: two round trips before slow start ends.
         recovery_percent: u64 = 25,
         /// Their least rate as a percentage of that of the dropped sources. New clients reach 330%.
         contrast_percent: u64 = 250,
-        /// Their least rate as a multiple of their lowest in this probe.
-        min_growth_ratio: u64 = 2,
+        /// Their least rate as a percentage of their lowest in this probe. Retransmissions keep
+        /// half of the rate of connections that have one request in flight.
+        growth_percent: u64 = 150,
         /// The fewest samples of released sources that a release rests on.
         min_recovery_sample_count: u64 = 16,
         /// What does not react must be below the threshold, in percent of it, with a margin for sampling.

@@ -56,7 +56,7 @@ pub(super) fn judge_probe(
         && released.sample_count >= limits.min_recovery_sample_count
         && released.packets >= scale_count(reference_pps, limits.recovery_percent, 100)
         && released.packets >= scale_count(dropped.packets, limits.contrast_percent, 100)
-        && counts.released.packets / limits.min_growth_ratio >= lowest_pps;
+        && counts.released.packets >= scale_count(lowest_pps, limits.growth_percent, 100);
     if has_recovered {
         ProbeOutcome::Recovered { released, dropped }
     } else if released.sample_count >= limits.min_recovery_sample_count / 2
@@ -102,6 +102,6 @@ mod tests {
         let steady = |is_released, _| if is_released { 20 } else { 2 };
         assert_eq!(judge_counts(steady, 160), ProbeOutcome::Recovering);
         assert_eq!(judge_counts(|_, _| 15, 0), ProbeOutcome::Undecided);
-        assert_eq!(judge_counts(|_, _| 30, 0), ProbeOutcome::Failed);
+        assert_eq!(judge_counts(|_, _| 38, 0), ProbeOutcome::Failed);
     }
 }

@@ -250,8 +250,7 @@ impl Trial {
                 let find_stratum =
                     |sample: &RecentSample| plan.find_stratum(sample.header.source());
                 let is_released = |sample: &&RecentSample| plan.is_released(find_stratum(sample));
-                // The time before the fall would count as a return.
-                let window = limits.probe_window.min(limits.watch_window + age);
+                let window = limits.probe_window;
                 let samples = self.select_samples(now, recent, window, &matches);
                 counts.strata = vec![0; plan.count_strata()];
                 for sample in &samples {

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use flooddrop_agent::{Agent, AgentHandle};
 use flooddrop_config::{
     AgentConfig, AgentSettings, FIRST_START_FILE, FleetPlan, HostPlan, ProvisionedFleet, SitePlan,
     XdpSettings, provision, write_file_atomically,
 };
-use flooddrop_core::Policy;
+use flooddrop_core::{Evidence, Match, Policy};
+use flooddrop_log::{Operation, Proposal};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -125,6 +127,29 @@ impl KernelFleet {
         self.kill_node(server);
         self.start_node(server)?;
         self.wait_until_ready(server)
+    }
+
+    /// Replaces the agent on `server` with one in this process that has no interface, and makes it
+    /// propose a drop rule, as if it had derived one.
+    pub fn propose_rule(
+        &mut self,
+        server: usize,
+        matcher: Match,
+        evidence: Evidence,
+    ) -> Result<AgentHandle> {
+        self.kill_node(server);
+        let mut config = self.load_config(server)?;
+        config.agent.interfaces.clear();
+        let agent = self.network.servers[server].run_inside(|| Agent::start(config))?;
+        self.wait_until_ready(server)?;
+        let request = Operation::Propose(Proposal {
+            evidence: Some(evidence.into()),
+            ..Proposal::new(matcher)
+        });
+        let executor = tokio::runtime::Builder::new_current_thread().build()?;
+        executor
+            .block_on(async { agent.control().submit_request(request.into()).await.await })??;
+        Ok(agent)
     }
 
     /// Returns the path by which this process reaches the pins of the agent on `server`.

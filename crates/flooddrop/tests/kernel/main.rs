@@ -6,6 +6,7 @@ mod inspection;
 mod install;
 mod legitimate;
 mod protect;
+mod reaction;
 mod restarts;
 mod saturation;
 mod services;
