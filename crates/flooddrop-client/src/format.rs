@@ -230,3 +230,17 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
     }
     properties
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rule_that_refuses_new_clients_does_not_show_a_collateral_of_zero() {
+        let factors = [serde_json::json!({"name": "refuses_new_clients", "points": 0})];
+        let evidence = serde_json::json!({"baseline_sample_count": 900, "factors": factors});
+        let properties = list_evidence_properties(&evidence);
+        let collateral = properties.iter().find(|(name, _)| *name == "Collateral");
+        assert!(collateral.unwrap().1.starts_with("every new client"));
+    }
+}

@@ -47,3 +47,35 @@ pub(crate) fn mark_refusal(matcher: &Match, evidence: &mut Evidence, victim_samp
         evidence.estimated_collateral_ppm = evidence.estimated_collateral_ppm.max(sample_ppm);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flooddrop_core::PacketHeader;
+
+    use super::*;
+
+    #[test]
+    fn only_a_rule_that_spares_no_opening_packet_is_marked() {
+        for (port, state, condition, expected) in [
+            (27_015, Connection::New, "spare=opening", true),
+            (53, Connection::New, "", true),
+            (53, Connection::New, "spare=opening", false),
+            (27_015, Connection::New, "length=92", false),
+            (27_015, Connection::New, "src_addr=192.0.2.0/24", false),
+            (27_015, Connection::Closed, "", false),
+        ] {
+            let mut header = PacketHeader::new([198, 18, 0, 1].into(), protocol::UDP);
+            header.dst_port = port;
+            header.set_connection(state);
+            let service = format!("dst_addr=198.18.0.1 protocol=udp dst_port={port}");
+            let matcher = format!("{service} connection=new+closed {condition}").parse().unwrap();
+            let mut evidence = Evidence {
+                example_headers: vec![header],
+                ..Evidence::default()
+            };
+            mark_refusal(&matcher, &mut evidence, 998);
+            assert_eq!(refuses_new_clients(&evidence), expected, "{matcher}");
+            assert_eq!(evidence.estimated_collateral_ppm, 1000 * u32::from(expected));
+        }
+    }
+}
