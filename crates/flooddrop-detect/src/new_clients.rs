@@ -68,14 +68,19 @@ mod tests {
             header.dst_port = port;
             header.set_connection(state);
             let service = format!("dst_addr=198.18.0.1 protocol=udp dst_port={port}");
-            let matcher = format!("{service} connection=new+closed {condition}").parse().unwrap();
+            let matcher = format!("{service} connection=new+closed {condition}")
+                .parse()
+                .unwrap();
             let mut evidence = Evidence {
                 example_headers: vec![header],
                 ..Evidence::default()
             };
             mark_refusal(&matcher, &mut evidence, 998);
             assert_eq!(refuses_new_clients(&evidence), expected, "{matcher}");
-            assert_eq!(evidence.estimated_collateral_ppm, 1000 * u32::from(expected));
+            assert_eq!(
+                evidence.estimated_collateral_ppm,
+                1000 * u32::from(expected)
+            );
         }
     }
 }

@@ -43,12 +43,16 @@ define_parameters! {
         max_residual_load_percent: u64 = 85,
 
         /// The window in which released traffic is measured.
-        release_window: Duration = Duration::from_secs(1),
-        /// The *level* of released traffic is this percentage of its reference, or of any lower rate that
-        /// it has since had. An excess over the level counts as a new flood.
-        level_percent: u64 = 133,
-        /// The sources that were dropped for longest need this time to resume.
-        settling_time: Duration = Duration::from_secs(4),
+        release_window: Duration = Duration::from_millis(500),
+        /// The *level* of released traffic starts at its reference, and an excess over it counts as
+        /// a new flood. It falls to the peak of each interval of this length, in the first of
+        /// which the senders resume.
+        level_interval: Duration = Duration::from_secs(4),
+        /// After that first interval, it also falls at once to this percentage of the rate.
+        max_level_percent: u64 = 133,
+        /// An excess that is smaller than the level ends the release after this long. Senders that
+        /// are still resuming have then reached their rate, so one more test suffices.
+        excess_delay: Duration = Duration::from_millis(800),
         /// A probe or a release ends if no majority has measured it for this long.
         measurement_timeout: Duration = Duration::from_secs(1),
     }

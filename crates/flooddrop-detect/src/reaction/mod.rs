@@ -7,6 +7,7 @@
 
 mod eligibility;
 mod judgment;
+mod level;
 mod plan;
 mod reference;
 mod report;

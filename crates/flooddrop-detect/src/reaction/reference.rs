@@ -57,12 +57,23 @@ impl ReferenceRates {
         }
     }
 
+    fn iter_rates(&self) -> impl Iterator<Item = Volume> {
+        std::iter::zip(self.0, WINDOWS).filter_map(|(rate, (_, _, min_count))| {
+            (rate.sample_count >= min_count).then_some(rate)
+        })
+    }
+
     /// Returns no traffic if no window has enough samples.
     pub(super) fn get_rate(&self) -> Volume {
-        std::iter::zip(self.0, WINDOWS)
-            .filter(|(rate, (_, _, min_count))| rate.sample_count >= *min_count)
-            .fold(Volume::default(), |highest, (rate, _)| {
-                highest.max_rate(rate)
-            })
+        self.iter_rates().fold(Volume::default(), Volume::max_rate)
+    }
+
+    /// Does the same with each window's rate less one standard deviation.
+    pub(super) fn get_lower_bound(&self) -> Volume {
+        let subtract_deviation = |rate: Volume| {
+            let count = rate.sample_count;
+            rate.scale_by(count - count.isqrt(), count)
+        };
+        (self.iter_rates().map(subtract_deviation)).fold(Volume::default(), Volume::max_rate)
     }
 }

@@ -8,6 +8,7 @@ use flooddrop_core::{Match, MonotonicTime, PacketHeader, Prefix, RuleId, convert
 use itertools::Itertools;
 
 use super::judgment::{ProbeOutcome, judge_probe};
+use super::level::Level;
 use super::plan::ProbePlan;
 use super::reference::{REFERENCE_DELAY, REFERENCE_LEAD, ReferenceRates};
 use super::report::{Counts, Phase, Report, Stage};
@@ -43,8 +44,7 @@ pub(super) struct Trial {
     lowest_pps: u64,
     /// The matches at the time of the release.
     released_matches: Vec<Match>,
-    /// The level of the released traffic, in percent of the threshold.
-    level_percent: u64,
+    level: Level,
     reason: Arc<str>,
 }
 
@@ -64,7 +64,7 @@ impl Trial {
             is_applied: false,
             lowest_pps: u64::MAX,
             released_matches: Vec::new(),
-            level_percent: 0,
+            level: Level::default(),
             reason: ADOPTED_REASON.into(),
         }
     }
@@ -275,7 +275,7 @@ impl Trial {
                 .cloned()
                 .collect_vec();
                 counts.dropped = measure_rate(limits.release_window, &later);
-                counts.level_percent = Some(self.level_percent);
+                counts.level_percent = Some(self.level.percent());
             }
         }
         let phase = self.phase.clone();
@@ -292,7 +292,7 @@ impl Trial {
         let (now, limits) = (site.now, &PARAMETERS.reaction);
         if let Some(report) = report.filter(|report| report.phase > self.phase) {
             self.enter_phase(now, report.phase.clone());
-            self.level_percent = report.counts.level_percent.unwrap_or(0);
+            self.level = Level::new(report.counts.level_percent.unwrap_or(0));
             self.reason = ADOPTED_REASON.into();
         }
         if let Some(Report { phase, counts, .. }) = report
@@ -332,6 +332,7 @@ impl Trial {
             );
             site.thresholds.get_load_percent(site_rate, &victim)
         };
+        let is_below_threshold = |rate| get_load_percent(rate) < limits.max_residual_load_percent;
         let overload_pps = site.thresholds.resolve_destination(&victim).overload_pps;
         let is_overload =
             |rate: Volume| rate.packets / u64::from(counts.server_count) >= overload_pps;
@@ -343,7 +344,9 @@ impl Trial {
                     && get_load_percent(reference) >= limits.min_reference_load_percent
                     && counts.dropped.packets
                         < scale_count(reference.packets, limits.fall_percent, 100);
+                // The flood that has ended a release is already late, so no probe may pass it again.
                 if has_fallen
+                    && (self.phase.attempt == 0 || is_below_threshold(counts.dropped))
                     && !site.is_saturated
                     && !is_overload(reference)
                     && self.list_matches().len() <= MAX_PROBED_MATCH_COUNT
@@ -360,11 +363,8 @@ impl Trial {
                 self.lowest_pps = self.lowest_pps.min(counts.released.packets);
                 match judge_probe(plan, counts, reference.packets, self.lowest_pps) {
                     ProbeOutcome::Failed => self.enter_stage(now, Stage::Failed),
-                    ProbeOutcome::Undecided if age >= limits.probe_timeout => {
-                        self.enter_stage(now, Stage::Failed);
-                    }
                     ProbeOutcome::Recovered { released, dropped }
-                        if get_load_percent(dropped) < limits.max_residual_load_percent =>
+                        if is_below_threshold(dropped) =>
                     {
                         let get_percent =
                             |rate: Volume| scale_count(rate.packets, 100, reference.packets);
@@ -374,10 +374,13 @@ impl Trial {
                             reference.packets,
                             get_percent(released)
                         ).into();
-                        let load_percent = get_load_percent(reference.max_rate(released));
-                        self.level_percent = scale_count(load_percent, limits.level_percent, 100);
+                        // A level that is too high hides a flood.
+                        self.level =
+                            Level::new(get_load_percent(counts.reference.get_lower_bound()));
                         self.enter_stage(now, Stage::Released);
                     }
+                    ProbeOutcome::Recovering if is_below_threshold(counts.dropped) => {}
+                    _ if age >= limits.probe_timeout => self.enter_stage(now, Stage::Failed),
                     _ => {}
                 }
             }
@@ -386,17 +389,11 @@ impl Trial {
                 let load_percent = get_load_percent(counts.released);
                 if is_overload(counts.released) {
                     self.start_attempt(now, Stage::Failed);
-                } else if load_percent
-                    >= self
-                        .level_percent
-                        .saturating_add(PARAMETERS.rule_load_percent)
+                } else if self.level.record_load(age, load_percent)
                     || counts.dropped.sample_count >= limits.min_recovery_sample_count
                 {
                     // A flood may have joined the traffic, or another rule drops a part of it.
                     self.start_attempt(now, Stage::Watching);
-                } else if age >= limits.settling_time {
-                    let level_percent = scale_count(load_percent, limits.level_percent, 100);
-                    self.level_percent = self.level_percent.min(level_percent);
                 }
             }
         }

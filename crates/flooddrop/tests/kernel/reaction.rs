@@ -116,7 +116,9 @@ fn run_false_rule(scope: &str, script: &str, (protocol, port): (u8, u16)) -> [Ve
         let evidence = build_false_evidence(protocol);
         let _proposer = (fleet.propose_rule(2, matcher.parse().unwrap(), evidence)).unwrap();
         std::thread::sleep(TEST_DURATION);
-        let link = remote.run_command("ip -json -statistics link show eth0").unwrap();
+        let link = remote
+            .run_command("ip -json -statistics link show eth0")
+            .unwrap();
         let link: Value = serde_json::from_str(&link).unwrap();
         let reply_count = link[0]["stats64"]["rx"]["packets"].as_u64().unwrap();
         assert!(reply_count > THRESHOLD_PPS, "{}", clients.read_output());
