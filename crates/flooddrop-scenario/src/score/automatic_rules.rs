@@ -101,7 +101,9 @@ fn measure_duration_s(
             .collect();
         for server in &score.servers {
             let times = server.enforcements.collect_times(is_part);
-            let harmful_times = times.intersect(&sending_times);
+            let harmful_times = times
+                .intersect(&sending_times)
+                .intersect(&server.receiving_times);
             duration_s =
                 duration_s.max(harmful_times.get_longest_duration(0.0..scenario.duration_s));
         }

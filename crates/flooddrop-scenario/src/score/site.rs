@@ -43,6 +43,7 @@ pub(super) struct ServerScore {
     /// When the server first held each definition of an automatic rule.
     pub(super) automatic_definitions: HashMap<RuleDefinition, f64>,
     pub(super) enforcements: EnforcementHistory,
+    pub(super) receiving_times: IntervalSet,
     /// When the log refused an automatic rule.
     pub(super) refusal_times: Vec<f64>,
     pub(super) classified_packets: u64,
@@ -213,6 +214,8 @@ impl Scorer<'_> {
                 .last()
                 .map(|step| step.1.min(scenario.duration_s))
                 .filter(|end_s| self.facts.availability.get_phase(*end_s).is_receiving[node]),
+            receiving_times: (self.facts.availability)
+                .select_times(|phase| phase.is_receiving[node]),
             ..ServerScore::default()
         };
 
