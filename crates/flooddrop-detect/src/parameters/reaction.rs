@@ -30,6 +30,10 @@ define_parameters! {
         /// Dropped sources that return to this rate do not react. Connections that stalled together
         /// also retransmit together, which fills up to three quarters of one window.
         return_percent: u64 = 90,
+        /// Nor do they if they keep this rate for `return_delay`, with the released ones no higher.
+        lasting_return_percent: u64 = 50,
+        /// Released sources outgrow the others within two round trips of their first retransmission.
+        return_delay: Duration = Duration::from_millis(250),
         /// The rate that the released sources must regain: two round trips before slow start ends.
         recovery_percent: u64 = 25,
         /// Their least rate as a percentage of that of the dropped sources. New clients reach 330%.

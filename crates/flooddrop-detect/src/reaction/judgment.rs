@@ -13,6 +13,8 @@ pub(super) enum ProbeOutcome {
     Undecided,
     /// The released sources send more than the dropped ones, but not yet enough.
     Recovering,
+    /// All sources send again, which may be one wave of retransmissions.
+    Returning,
     /// The dropped sources have returned too, or the probe has passed too much.
     Failed,
     /// Only the released sources have recovered. Each rate is extrapolated to all sources.
@@ -63,6 +65,8 @@ pub(super) fn judge_probe(
         && released.packets > scale_count(dropped.packets, limits.recovering_contrast_percent, 100)
     {
         ProbeOutcome::Recovering
+    } else if dropped.packets > scale_count(reference_pps, limits.lasting_return_percent, 100) {
+        ProbeOutcome::Returning
     } else {
         ProbeOutcome::Undecided
     }
@@ -102,6 +106,7 @@ mod tests {
         let steady = |is_released, _| if is_released { 20 } else { 2 };
         assert_eq!(judge_counts(steady, 160), ProbeOutcome::Recovering);
         assert_eq!(judge_counts(|_, _| 15, 0), ProbeOutcome::Undecided);
+        assert_eq!(judge_counts(|_, _| 25, 0), ProbeOutcome::Returning);
         assert_eq!(judge_counts(|_, _| 38, 0), ProbeOutcome::Failed);
     }
 }

@@ -42,6 +42,8 @@ pub(super) struct Trial {
     is_applied: bool,
     /// The lowest rate of the released sources in this probe.
     lowest_pps: u64,
+    /// Since when the outcome of this probe has been [`ProbeOutcome::Returning`].
+    return_time: Option<MonotonicTime>,
     /// The matches at the time of the release.
     released_matches: Vec<Match>,
     level: Level,
@@ -63,6 +65,7 @@ impl Trial {
             sources: BTreeSet::new(),
             is_applied: false,
             lowest_pps: u64::MAX,
+            return_time: None,
             released_matches: Vec::new(),
             level: Level::default(),
             reason: ADOPTED_REASON.into(),
@@ -168,7 +171,7 @@ impl Trial {
         }
         self.is_applied = phase.stage == Stage::Released;
         self.released_matches = self.list_matches();
-        (self.phase, self.lowest_pps) = (phase, u64::MAX);
+        (self.phase, self.lowest_pps, self.return_time) = (phase, u64::MAX, None);
         (self.phase_start_time, self.measurement_time) = (now, now);
     }
 
@@ -361,7 +364,12 @@ impl Trial {
             }
             Stage::Probing(plan) => {
                 self.lowest_pps = self.lowest_pps.min(counts.released.packets);
-                match judge_probe(plan, counts, reference.packets, self.lowest_pps) {
+                let outcome = judge_probe(plan, counts, reference.packets, self.lowest_pps);
+                self.return_time =
+                    (outcome == ProbeOutcome::Returning).then(|| self.return_time.unwrap_or(now));
+                let has_returned =
+                    (self.return_time).is_some_and(|time| now - time >= limits.return_delay);
+                match outcome {
                     ProbeOutcome::Failed => self.enter_stage(now, Stage::Failed),
                     ProbeOutcome::Recovered { released, dropped }
                         if is_below_threshold(dropped) =>
@@ -380,7 +388,9 @@ impl Trial {
                         self.enter_stage(now, Stage::Released);
                     }
                     ProbeOutcome::Recovering if is_below_threshold(counts.dropped) => {}
-                    _ if age >= limits.probe_timeout => self.enter_stage(now, Stage::Failed),
+                    _ if has_returned || age >= limits.probe_timeout => {
+                        self.enter_stage(now, Stage::Failed)
+                    }
                     _ => {}
                 }
             }
