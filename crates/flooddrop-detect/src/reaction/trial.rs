@@ -389,7 +389,7 @@ impl Trial {
                     }
                     ProbeOutcome::Recovering if is_below_threshold(counts.dropped) => {}
                     _ if has_returned || age >= limits.probe_timeout => {
-                        self.enter_stage(now, Stage::Failed)
+                        self.enter_stage(now, Stage::Failed);
                     }
                     _ => {}
                 }
