@@ -8,7 +8,7 @@ use flooddrop_core::MonotonicTime;
 use super::upstream_set::Route;
 use super::{REQUEST_TIMEOUT, RequestId};
 use crate::request::Priority;
-use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL};
+use crate::timing::SEND_INTERVAL;
 use crate::usage::Usage;
 use crate::{Refusal, RefusalKind};
 
@@ -38,6 +38,11 @@ const MIN_THROTTLED_REQUESTS: f64 = 4.0;
 /// Longer than a round trip, and no longer than a request may wait at the leader.
 const THROUGHPUT_PERIOD: Duration = Duration::from_millis(750);
 
+/// Twice what a site has pending at 3,000 changes a second. With 32, the acknowledgements of the start
+/// of an overload overflowed a link of 10,000 packets a second.
+const MIN_GATHERED_REQUESTS: usize = 6;
+/// The interval of gathered requests grows by this factor with each packet.
+const FLUSH_INTERVAL_GAIN: u32 = 4;
 /// This many short requests fill a packet.
 const MIN_FULL_FLUSH_REQUESTS: usize = 16;
 /// A steady flow of routine requests waits at most this share of a reply's latency for its packet.
@@ -140,7 +145,7 @@ impl SendWindow {
     /// 300 sites, which no budget limits, would fill a slow link.
     pub(super) fn poll_flush(&mut self, now: MonotonicTime) -> bool {
         let (flushed_at, interval) = self.flush;
-        let is_busy = self.usage.request_count() >= MIN_COALESCED_REQUESTS
+        let is_busy = self.usage.request_count() >= MIN_GATHERED_REQUESTS
             || self.throttle.is_some_and(|(_, end)| now < end);
         let is_short = self.unsent.len() < MIN_FULL_FLUSH_REQUESTS;
         if self.priority != Priority::Routine || !is_busy || !is_short {
@@ -149,7 +154,12 @@ impl SendWindow {
             return false;
         } else if !self.unsent.is_empty() && now > flushed_at {
             let max_interval = self.min_latency.unwrap_or_default() / FLUSH_LATENCY_DIVISOR;
-            self.flush = (now, (interval * 2).max(SEND_INTERVAL).min(max_interval));
+            self.flush = (
+                now,
+                (interval * FLUSH_INTERVAL_GAIN)
+                    .max(SEND_INTERVAL)
+                    .min(max_interval),
+            );
         }
         true
     }

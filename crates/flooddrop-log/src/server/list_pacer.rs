@@ -13,14 +13,16 @@ use crate::timing::TICK_INTERVAL;
 
 /// An agent's control thread and its filter's each spend under 2 µs on a change.
 const MAX_CHANGES_PER_S: f64 = 300_000.0;
-/// A million changes then take 100 s.
-const MIN_CHANGES_PER_S: f64 = 10_000.0;
+/// A million changes then take 200 s.
+const MIN_CHANGES_PER_S: f64 = 5000.0;
 /// The first rate if the log has other writes, which a rate that is too high would delay.
-const INITIAL_CHANGES_PER_S: f64 = 25_000.0;
+const INITIAL_CHANGES_PER_S: f64 = 10_000.0;
 /// The queueing delay at which the rate is stable.
 const TARGET_DELAY: Duration = Duration::from_millis(40);
-/// The factor by which the rate changes per round trip, at most.
-const MAX_GAIN: f64 = 2.0;
+/// The factors by which the rate can change per round trip. A delay shows one round trip late, so
+/// the rate exceeds what servers can apply by about the greater.
+const MIN_GAIN: f64 = 0.25;
+const MAX_GAIN: f64 = 1.4;
 /// Without a WAN, the delay of a step still takes this long to show.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// For this long after another write, the log counts as having other writes.
@@ -105,8 +107,7 @@ impl ListPacer {
         delays: CommandDelays,
     ) -> Option<usize> {
         let elapsed = (now - std::mem::replace(&mut self.last_attempt_at, now)).min(TICK_INTERVAL);
-        let gain = (TARGET_DELAY.div_duration_f64(delays.queueing_delay))
-            .clamp(MAX_GAIN.recip(), MAX_GAIN);
+        let gain = (TARGET_DELAY.div_duration_f64(delays.queueing_delay)).clamp(MIN_GAIN, MAX_GAIN);
         let round_trips = elapsed.div_duration_f64(delays.round_trip.max(MIN_ROUND_TRIP));
         let rate = (self.get_rate(now) * gain.powf(round_trips.min(1.0)))
             .clamp(MIN_CHANGES_PER_S, MAX_CHANGES_PER_S);

@@ -151,6 +151,7 @@ impl Trial {
                 | Self::Overload
                 | Self::OverloadSlowLink
                 | Self::CpuShortage
+                | Self::Import
                 | Self::Reconnect
         ) {
             options.recovery_s = 0;

@@ -16,6 +16,8 @@ use crate::fanout::churn::{Write, generate_spec};
 use crate::fanout::rule_log::{ConnectedClient, build_request};
 use crate::process::read_clock;
 
+const MAX_IMPORT_DURATION: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum WriteKind {
     Create,
@@ -71,6 +73,8 @@ pub(super) struct Writer {
     /// Each is used once, so that no rule of this site replaces another.
     flood_destinations: HashSet<Option<Prefix>>,
     pending: HashMap<RequestId, WriteRecord>,
+    /// The import, which is repeated after a timeout as the command line does, and whether that is due.
+    import: Option<(Request, Option<WriteRecord>)>,
     pub(super) records: Vec<WriteRecord>,
     /// The least version of each rule that a saved write implies, or `None` if it was withdrawn.
     expected_versions: HashMap<u64, Option<u32>>,
@@ -86,6 +90,7 @@ impl Writer {
             flood_port: site + 1,
             flood_destinations: HashSet::new(),
             pending: HashMap::new(),
+            import: None,
             records: Vec::new(),
             expected_versions: HashMap::new(),
         }
@@ -99,7 +104,10 @@ impl Writer {
     pub(super) fn get_next_write_time(&self) -> Option<Duration> {
         let schedules = self.load.schedules.iter();
         let open_schedules = schedules.filter(|schedule| !schedule.times.is_empty());
-        open_schedules.map(|schedule| schedule.times.start).min()
+        let retries = self.import.iter().filter_map(|(_, record)| record.as_ref());
+        (open_schedules.map(|schedule| schedule.times.start))
+            .chain(retries.map(|record| record.replied_at))
+            .min()
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -107,6 +115,12 @@ impl Writer {
     }
 
     pub(super) fn submit_due_writes(&mut self, connection: &mut ConnectedClient) {
+        if let Some((request, retry)) = &mut self.import
+            && let Some(record) = retry.take()
+        {
+            let id = (connection.client).submit(connection.read_time(), request.clone());
+            self.pending.insert(id, record);
+        }
         let now = read_clock();
         let is_due = |schedule: &&mut Schedule| schedule.times.start < schedule.times.end.min(now);
         while let Some(schedule) = self.load.schedules.iter_mut().find(is_due) {
@@ -155,8 +169,10 @@ impl Writer {
                 let specs = (0..rule_count).map(|_| generate_spec(&mut self.random));
                 let request = Request {
                     token: Some(Arc::clone(&self.token)),
+                    idempotency_key: Some(format!("import {}", read_clock().as_nanos())),
                     ..Operation::Import(specs.collect()).into()
                 };
+                self.import = Some((request.clone(), None));
                 return Some((request, None));
             }
         };
@@ -166,6 +182,14 @@ impl Writer {
     pub(super) fn handle_reply(&mut self, id: RequestId, reply: Reply) -> Result<()> {
         let mut record = (self.pending.remove(&id)).context("a request was answered twice")?;
         record.replied_at = read_clock();
+        if matches!(record.kind, WriteKind::Import(_))
+            && let Some((request, _)) = self.import.take()
+            && matches!(&reply, Err(refusal) if refusal.kind == RefusalKind::Unavailable)
+            && record.replied_at < record.scheduled_at + MAX_IMPORT_DURATION
+        {
+            self.import = Some((request, Some(record)));
+            return Ok(());
+        }
         record.outcome = match reply {
             Ok(outcome) => {
                 if let Some((id, version)) = outcome.rule {
