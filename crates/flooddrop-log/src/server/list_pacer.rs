@@ -15,18 +15,14 @@ use crate::timing::TICK_INTERVAL;
 const MAX_CHANGES_PER_S: f64 = 300_000.0;
 /// A million changes then take 200 s.
 const MIN_CHANGES_PER_S: f64 = 5000.0;
-/// The first rate if the log has other writes, which a rate that is too high would delay.
+/// The first rate while urgent writes keep arriving, which a rate that is too high would delay.
 const INITIAL_CHANGES_PER_S: f64 = 10_000.0;
-/// The queueing delay at which the rate is stable.
-const TARGET_DELAY: Duration = Duration::from_millis(40);
 /// The factors by which the rate can change per round trip. A delay shows one round trip late, so
 /// the rate exceeds what servers can apply by about the greater.
 const MIN_GAIN: f64 = 0.25;
 const MAX_GAIN: f64 = 1.4;
 /// Without a WAN, the delay of a step still takes this long to show.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(50);
-/// For this long after another write, the log counts as having other writes.
-const WRITE_MEMORY: Duration = Duration::from_secs(2);
 /// While a command is this much later than usual, the replicas are still busy with earlier steps.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(20);
 
@@ -36,6 +32,9 @@ pub(super) struct CommandDelays {
     /// From a command to its subscribers' acknowledgements, and the part of that spent in queues.
     pub(super) round_trip: Duration,
     pub(super) queueing_delay: Duration,
+    /// The queueing delay at which the rate is stable.
+    pub(super) target_delay: Duration,
+    pub(super) has_urgent_writes: bool,
     /// How much longer than the shortest commit the oldest uncommitted command has taken.
     pub(super) commit_delay: Duration,
 }
@@ -50,15 +49,9 @@ pub(super) struct ListPacer {
     /// A list that is in consensus gets steps until this time, so that it loses no round trip.
     list_expected_until: MonotonicTime,
     queued_list_id: Option<u64>,
-    /// When the last two other writes arrived.
-    write_times: [Option<MonotonicTime>; 2],
 }
 
 impl ListPacer {
-    pub(super) const fn record_write(&mut self, now: MonotonicTime) {
-        self.write_times = [self.write_times[1], Some(now)];
-    }
-
     /// Says that the request `request_id` commits an upload.
     pub(super) const fn record_list(&mut self, request_id: u64) {
         self.queued_list_id = Some(request_id);
@@ -74,15 +67,6 @@ impl ListPacer {
         if self.queued_list_id.take_if(is_included).is_some() {
             self.list_expected_until = commit_time;
         }
-    }
-
-    fn get_rate(&self, now: MonotonicTime) -> f64 {
-        let has_other_writes = self.write_times[0].is_some_and(|time| now - time < WRITE_MEMORY);
-        (self.changes_per_s).unwrap_or(if has_other_writes {
-            INITIAL_CHANGES_PER_S
-        } else {
-            MAX_CHANGES_PER_S
-        })
     }
 
     /// Returns when the next step is due, if the state `has_work` or soon may have.
@@ -107,9 +91,15 @@ impl ListPacer {
         delays: CommandDelays,
     ) -> Option<usize> {
         let elapsed = (now - std::mem::replace(&mut self.last_attempt_at, now)).min(TICK_INTERVAL);
-        let gain = (TARGET_DELAY.div_duration_f64(delays.queueing_delay)).clamp(MIN_GAIN, MAX_GAIN);
+        let gain =
+            (delays.target_delay.div_duration_f64(delays.queueing_delay)).clamp(MIN_GAIN, MAX_GAIN);
         let round_trips = elapsed.div_duration_f64(delays.round_trip.max(MIN_ROUND_TRIP));
-        let rate = (self.get_rate(now) * gain.powf(round_trips.min(1.0)))
+        let initial_rate = if delays.has_urgent_writes {
+            INITIAL_CHANGES_PER_S
+        } else {
+            MAX_CHANGES_PER_S
+        };
+        let rate = (self.changes_per_s.unwrap_or(initial_rate) * gain.powf(round_trips.min(1.0)))
             .clamp(MIN_CHANGES_PER_S, MAX_CHANGES_PER_S);
         self.changes_per_s = is_writing.then_some(rate);
         let change_count = ((rate * elapsed.as_secs_f64()) as usize).min(MAX_STEP_CHANGES);

@@ -183,8 +183,6 @@ impl LogServer {
         self.pacer.record_arrival(now, kind);
         if is_list {
             self.list_pacer.record_list(request_id);
-        } else if kind != WriteKind::Import {
-            self.list_pacer.record_write(now);
         }
         if let Some(rule) = pending_rule {
             self.pending_rules.insert_request(now, request_id, *rule);
