@@ -363,11 +363,13 @@ pub enum Operation {
     ReplaceSet(crate::SetSpec),
     /// Removes a set that no rule refers to.
     RemoveSet(Arc<str>),
+    /// Commits the public keys of the fleet's operator tokens. The leader issues it.
+    SetOperatorKeys(Arc<[crate::TokenVerifier]>),
 }
 
 impl Operation {
     /// A replica stops at a committed operation with this variant index or a higher one.
-    pub(crate) const VARIANT_COUNT: u32 = 25;
+    pub(crate) const VARIANT_COUNT: u32 = 26;
 
     /// Returns whether an agent's own credential is insufficient.
     pub const fn needs_operator_token(&self) -> bool {
@@ -397,6 +399,9 @@ impl Operation {
             }
             Self::AddBlackhole { .. } | Self::RemoveBlackhole(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a blackhole", FeatureLevel::V4);
+            }
+            Self::SetOperatorKeys(_) if level < FeatureLevel::V4 => {
+                return refuse_feature("a public key of the operator token", FeatureLevel::V4);
             }
             Self::Retract(_) if level < FeatureLevel::V4 => {
                 return refuse_feature("a retraction", FeatureLevel::V4);

@@ -81,6 +81,8 @@ pub enum Setting {
     SetReplaced(Box<crate::NamedSet>),
     /// The set with this name was removed. Needs feature level 4.
     SetRemoved(Arc<str>),
+    /// The fleet's operator tokens have these public keys. Needs feature level 4.
+    OperatorKeys(Arc<[TokenVerifier]>),
 }
 
 impl Setting {
@@ -164,6 +166,13 @@ impl fmt::Display for Setting {
                     list.change_count
                 )
             }
+            Self::OperatorKeys(keys) => {
+                write!(
+                    formatter,
+                    "the number of the fleet's operator tokens is now {}",
+                    keys.len()
+                )
+            }
             Self::ListFinished(_) => formatter.write_str("the changes of a list were written"),
             Self::EpochEnded(tail) => write!(
                 formatter,
@@ -226,6 +235,7 @@ pub(crate) struct Level4Settings {
     pub(crate) sets: Arc<crate::SetTable>,
     pub(crate) uploaded_rules: Arc<BTreeMap<PartId, UploadedRules>>,
     pub(crate) directory: Option<Arc<Directory>>,
+    pub(crate) operator_keys: Arc<[TokenVerifier]>,
     pub(crate) unfinished_lists: Vec<Arc<UnfinishedList>>,
 }
 
@@ -281,6 +291,7 @@ impl ExtendedSettings {
             Setting::Directory(change) => {
                 Arc::make_mut(self.level_4.directory.get_or_insert_default()).apply_change(change);
             }
+            Setting::OperatorKeys(keys) => self.level_4.operator_keys = Arc::clone(keys),
             Setting::ListStarted(list) => self.level_4.unfinished_lists.push(Arc::clone(list)),
             Setting::ListFinished(id) => self.level_4.unfinished_lists.retain(|it| it.id != *id),
             Setting::SetReplaced(set) => {

@@ -114,6 +114,10 @@ impl LogState {
         &self.settings.extended.level_4.uploaded_rules
     }
 
+    pub(crate) fn operator_verifiers(&self) -> &[TokenVerifier] {
+        &self.settings.extended.level_4.operator_keys
+    }
+
     /// Returns the long lists of which [`Self::rules`] has only a part so far.
     pub fn unfinished_lists(&self) -> &[Arc<UnfinishedList>] {
         &self.settings.extended.level_4.unfinished_lists

@@ -1,5 +1,7 @@
 //! Named API tokens. Every agent receives the log, so it holds only what verifies a token.
 
+pub(crate) mod operator_keys;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,8 +73,12 @@ fn derive_key_pair(secret: &str) -> Ed25519KeyPair {
 }
 
 pub(crate) fn sign_message(secret: &str, message: &[u8]) -> Signature {
+    sign_with_key(&derive_key_pair(secret), message)
+}
+
+fn sign_with_key(key_pair: &Ed25519KeyPair, message: &[u8]) -> Signature {
     let mut signature = Signature::default();
-    let bytes = derive_key_pair(secret).sign(blake3::hash(message).as_bytes());
+    let bytes = key_pair.sign(blake3::hash(message).as_bytes());
     signature
         .0
         .as_flattened_mut()

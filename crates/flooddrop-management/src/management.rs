@@ -72,6 +72,7 @@ impl Management {
             inputs.feature_level.clone(),
         );
         Self(Arc::new(Responder {
+            used_grants: Arc::default(),
             attacks: Arc::new(AttackTracker::new(
                 Arc::clone(&context),
                 Arc::clone(&history),

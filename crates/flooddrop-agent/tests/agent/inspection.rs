@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use flooddrop_config::{Credentials, TokenHashes};
 use flooddrop_core::frame::{LinkType, build_ethernet};
 use flooddrop_core::{Match, PacketHeader, Verdict};
 use flooddrop_ingest::capture::visit_frames;
@@ -472,4 +473,56 @@ fn captures_are_limited_and_end_when_their_clients_leave() {
     wait_until("a tap is free", || {
         request_capture(&client, &short).status == 200
     });
+}
+
+/// The first agent accepts a token of its own, as whoever controls its host can arrange.
+#[test]
+fn agent_without_an_operators_token_gets_no_payloads_from_other_servers() {
+    const OWN_TOKEN: &str = "known only to the first agent";
+    let fleet = TestFleet::provision_sites(&[2, 1]);
+    let path = &fleet.configs[0].node.credentials_file;
+    let mut credentials = Credentials::load(path).unwrap();
+    (credentials.token_hashes.operator).push(TokenHashes::hash_token(OWN_TOKEN));
+    credentials.save(path).unwrap();
+    let fleet = fleet.start_nodes();
+    let frame = build_frame("dst_addr=198.18.0.1 dst_port=53", 7);
+    let _senders = [1, 2].map(|index| send_frames(&fleet, index, vec![frame.clone()]));
+    let client = fleet.create_client(0).with_token(OWN_TOKEN);
+    let reply = request_capture(&client, &json!({"all_sites": true, "duration_ms": 500}));
+    assert!(read_frames(&reply).is_empty());
+    for body in [
+        json!({"all_sites": true, "by": ["dns_name"]}),
+        json!({"all_sites": true, "match": {"dns_name": "bank.example"}}),
+    ] {
+        let reply = request_top(&client, &body).expect_status(200);
+        assert_eq!(reply["server_count"], 1, "{reply}");
+        assert!(
+            reply["warnings"].to_string().contains("signature"),
+            "{reply}"
+        );
+    }
+    let history = fleet
+        .create_client(2)
+        .get_json("/v1/history?category=policy");
+    assert!(!history.to_string().contains("capture"), "{history}");
+}
+
+#[test]
+fn capture_at_another_site_needs_no_log() {
+    let mut fleet = TestFleet::start_sites(&[1, 2]);
+    let operator = fleet.create_client(0);
+    let named = create_token(&operator, &json!({"name": "oncall", "access": "operator"}));
+    let frame = build_frame("dst_addr=198.18.0.1", 7);
+    let _sender = send_frames(&fleet, 2, vec![frame.clone()]);
+    for index in [1, 2] {
+        wait_until("the agent has the token", || {
+            let tokens = fleet.create_client(index).get_json("/v1/tokens");
+            tokens.to_string().contains("oncall")
+        });
+    }
+    fleet.stop_replica();
+    for client in [operator, named] {
+        let reply = request_capture(&client, &json!({"site": "site1", "count": 1}));
+        assert_eq!(read_frames(&reply), std::slice::from_ref(&frame));
+    }
 }

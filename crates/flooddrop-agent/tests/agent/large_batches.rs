@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use flooddrop_core::{PacketHeader, Verdict};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fleet::TestFleet;
 
@@ -39,6 +39,45 @@ fn packet_that_both_versions_of_a_large_feed_drop_never_passes() {
             worker.classify(&headers, &mut verdicts);
             assert_eq!(verdicts, [Verdict::Drop, Verdict::Pass]);
             std::thread::sleep(Duration::from_micros(200));
+        }
+    });
+}
+
+#[test]
+fn listings_never_show_a_part_of_a_long_list() {
+    const RULE_COUNT: u32 = 9000;
+    let fleet = TestFleet::start_sites(&[2]);
+    let [writer, reader] = [0, 1].map(|index| fleet.create_client(index));
+    let build_rule = |index| json!({"action": "drop", "match": {"src_addr": Ipv4Addr::from_bits(0x6440_0000 + index)}});
+    let body = json!({"rules": (0..RULE_COUNT).map(build_rule).collect::<Vec<_>>()});
+    std::thread::scope(|scope| {
+        let writes = scope.spawn(|| {
+            for _ in 0..3 {
+                (writer.send_request("PUT", "/v1/feeds/blocklist", &body)).expect_status(200);
+                (writer.send_request("DELETE", "/v1/feeds/blocklist", &Value::Null))
+                    .expect_status(200);
+            }
+        });
+        let count_feed_rules = || reader.get_json("/v1/feeds")["feeds"][0]["rule_count"].as_u64();
+        let count_rules = || {
+            Some(
+                reader.get_json("/v1/rules?limit=10000")["rules"]
+                    .as_array()?
+                    .len() as u64,
+            )
+        };
+        for count in [&count_feed_rules as &(dyn Fn() -> _ + Sync), &count_rules]
+            .into_iter()
+            .cycle()
+        {
+            let rule_count = count().unwrap_or(0);
+            assert!(
+                [0, RULE_COUNT.into()].contains(&rule_count),
+                "{rule_count} rules"
+            );
+            if writes.is_finished() {
+                break;
+            }
         }
     });
 }

@@ -7,8 +7,8 @@ use flooddrop_core::{Author, Digest, Match};
 use super::StateMachine;
 use super::derived_rules::DerivedRule;
 use crate::{
-    Change, NamedToken, Operation, Refusal, RefusalKind, Reply, RuleSpec, Setting, TokenAccess,
-    TokenSpec,
+    Change, NamedToken, Operation, Outcome, Refusal, RefusalKind, Reply, RuleSpec, Setting,
+    TokenAccess, TokenSpec, TokenVerifier,
 };
 
 /// The most named tokens, expired ones included.
@@ -75,7 +75,7 @@ impl StateMachine {
         };
         match operation {
             // Otherwise a token could outlive its expiry or its revocation under another name.
-            Operation::CreateToken(_) => Err(RefusalKind::Unauthorized.with_message(format!(
+            Operation::CreateToken(_) | Operation::SetOperatorKeys(_) => Err(RefusalKind::Unauthorized.with_message(format!(
                 "token {name} is a named token, and only the fleet's operator token creates tokens"
             ))),
             _ if token.spec.prefixes.is_empty() => Ok(()),
@@ -149,6 +149,13 @@ impl StateMachine {
         };
         Ok(self
             .commit_attributed_change(Change::Setting(Setting::TokenCreated(token.into())), author))
+    }
+
+    pub(super) fn set_operator_keys(&mut self, keys: &Arc<[TokenVerifier]>) -> Outcome {
+        if **keys != *self.state.operator_verifiers() {
+            self.commit_change(Change::Setting(Setting::OperatorKeys(Arc::clone(keys))));
+        }
+        self.build_outcome(None)
     }
 
     pub(super) fn revoke_token(&mut self, name: &Arc<str>, author: &Author) -> Reply {

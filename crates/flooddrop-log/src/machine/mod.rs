@@ -277,10 +277,13 @@ impl StateMachine {
         }
         self.check_author(&submission.author)?;
         let (preconditions, operation) = submission.decode_operation()?;
-        // Proposals and steps are harmless when repeated, so they take no space in the reply cache. An
+        // Proposals, steps and the leader's keys are harmless when repeated, so they take no space in the reply cache. An
         // operation in the log's first command cannot be a duplicate.
-        let is_step = matches!(operation, Operation::ContinueLists(_));
-        if !operation.needs_operator_token() || is_first_command || is_step {
+        let is_repeatable = matches!(
+            operation,
+            Operation::ContinueLists(_) | Operation::SetOperatorKeys(_)
+        );
+        if !operation.needs_operator_token() || is_first_command || is_repeatable {
             return self.execute_operation(&operation, &preconditions, submission);
         }
         let time_ms = self.state.time_ms();
@@ -415,6 +418,7 @@ impl StateMachine {
             Operation::RemoveBlackhole(address) => self.remove_blackhole(*address, author),
             Operation::ReplaceSet(spec) => self.replace_set(spec, author),
             Operation::RemoveSet(name) => self.remove_set(name, author),
+            Operation::SetOperatorKeys(keys) => Ok(self.set_operator_keys(keys)),
             Operation::RevokeToken(name) => self.revoke_token(name, author),
             Operation::Directory(operation) => self.run_directory_operation(operation, author),
             // It would end the enrolled hosts' entries of the control allowlist.

@@ -1,5 +1,7 @@
 //! Authenticates agents' requests, queues them for consensus and answers them.
 
+use std::sync::Arc;
+
 use flooddrop_core::{FeatureLevel, MonotonicTime, PeerIdentity, RequestKey};
 
 use super::LogServer;
@@ -8,6 +10,7 @@ use super::proposals::ProposalRoute;
 use crate::format::encode;
 use crate::message::{Authentication, ReplyMessage, RequestMessage, hash_reply_fields};
 use crate::request::Priority;
+use crate::token::operator_keys::derive_operator_verifiers;
 use crate::{Operation, Outcome, Refusal, RefusalKind, Reply, Submission};
 
 /// The longest operation that is decoded without a token.
@@ -76,6 +79,21 @@ impl LogServer {
         if self.leader_since.is_some() {
             drop(self.queue_submission(now, None, operation, submission));
         }
+    }
+
+    /// Returns the operation for the next command at `level`, if the log has other public keys than
+    /// those of this replica's operator tokens.
+    pub(super) fn poll_operator_keys(&mut self, level: FeatureLevel) -> Option<Operation> {
+        let keys = &self.config.request_keys;
+        if !keys.iter().map(|key| &key.0).eq(&self.operator_keys.0) {
+            let sources = keys.iter().map(|key| key.0).collect();
+            self.operator_keys = (sources, derive_operator_verifiers(keys));
+        }
+        let verifiers = &self.operator_keys.1;
+        // A leader that is replaying its log does not yet know the level.
+        let has_level = level >= FeatureLevel::V4 && !self.state().cursor().is_empty();
+        (has_level && **verifiers != *self.state().operator_verifiers())
+            .then(|| Operation::SetOperatorKeys(Arc::clone(verifiers)))
     }
 
     fn decode_authorized_operation(&self, request: &RequestMessage) -> Result<Operation, Refusal> {

@@ -29,9 +29,10 @@ use super::parameters::NoParameters;
 use super::reader::Reader;
 use super::state::Api;
 use crate::history::Note;
-use crate::inspection::{CoverageReport, SiteServers};
+use crate::inspection::{CoverageReport, GrantIssuer, SiteServers};
 use crate::query::{
-    CaptureTask, Coverage, Inspection, MAX_CAPTURE_BYTES, PeerQuery, Task, TopTask, Update,
+    CaptureTask, Coverage, Inspection, MAX_CAPTURE_BYTES, PAYLOAD_DIMENSIONS, PeerQuery, Task,
+    TopTask, Update,
 };
 
 const DEFAULT_TOP_DURATION_MS: u64 = 1000;
@@ -40,11 +41,6 @@ const DEFAULT_DIMENSIONS: [Dimension; 3] = [
     Dimension::Destination,
     Dimension::Field(flooddrop_core::Field::Protocol),
     Dimension::Field(flooddrop_core::Field::DstPort),
-];
-/// Their rows show what packets carry.
-const PAYLOAD_DIMENSIONS: [Dimension; 2] = [
-    Dimension::DnsName,
-    Dimension::Field(flooddrop_core::Field::PayloadPrefix),
 ];
 const DEFAULT_CAPTURE_DURATION_MS: u64 = 30_000;
 const DEFAULT_PACKET_COUNT: usize = 10_000;
@@ -99,16 +95,23 @@ async fn select_sites(
     Ok(Some(api.fleet.list_site_servers(site).await?))
 }
 
-fn start_inspection(
+async fn start_inspection(
     api: &Api,
+    headers: &HeaderMap,
     inspection: Inspection,
     sites: Option<Vec<SiteServers>>,
-) -> mpsc::Receiver<Update> {
-    let inspector = api.responder.create_inspector();
-    match sites {
-        Some(sites) => inspector.inspect_sites(inspection, sites),
-        None => inspector.inspect_server(inspection),
+) -> ApiResult<mpsc::Receiver<Update>> {
+    let mut inspector = api.responder.create_inspector();
+    let Some(sites) = sites else {
+        return Ok(inspector.inspect_server(inspection));
+    };
+    if inspection.find_operator_scope().is_some() {
+        let (secret, token) = check_token(api, headers, Access::Operator).await?;
+        let name = token.map(|token| Arc::clone(&token.spec.name));
+        let log_time_ms = api.get_snapshot().await?.log_time_ms;
+        inspector.issuer = Some(GrantIssuer::new(&api.context, &secret, name, log_time_ms).into());
     }
+    Ok(inspector.inspect_sites(inspection, sites))
 }
 
 /// Returns the error of a request that no server has taken.
@@ -184,7 +187,7 @@ pub(super) struct TopReply {
 /// Runs `task` on the servers that the arguments of [`select_sites`] in `scope` name.
 async fn collect_top(
     api: &Api,
-    reader: &Reader,
+    (reader, headers): (&Reader, &HeaderMap),
     matcher: Match,
     duration_ms: Option<u64>,
     task: TopTask,
@@ -200,7 +203,7 @@ async fn collect_top(
     super::sets::require_set(api, &inspection.matcher).await?;
     let _permit = api.inspection_permits.acquire_permit(reader)?;
     let sites = select_sites(api, site, all_sites).await?;
-    let mut updates = start_inspection(api, inspection, sites);
+    let mut updates = start_inspection(api, headers, inspection, sites).await?;
     let mut is_last = false;
     while !is_last {
         let update = receive_update(&mut updates).await.map_err(convert_error)?;
@@ -217,7 +220,7 @@ async fn collect_top(
 /// Measures the traffic of `matcher` at `site`, or at this server, for the default duration of `top`.
 pub(super) async fn measure_match(
     api: &Api,
-    reader: &Reader,
+    (reader, headers): (&Reader, &HeaderMap),
     matcher: Match,
     site: Option<&str>,
 ) -> ApiResult<Rates> {
@@ -226,7 +229,8 @@ pub(super) async fn measure_match(
         limit: 1,
         confinement: reader.confinement.clone(),
     };
-    let (table, _) = collect_top(api, reader, matcher, None, task, (site, false)).await?;
+    let (table, _) =
+        collect_top(api, (reader, headers), matcher, None, task, (site, false)).await?;
     Ok(table.into_result(1).total)
 }
 
@@ -260,8 +264,15 @@ pub(super) async fn measure_top(
         confinement: reader.confinement.clone(),
     };
     let scope = (body.site.as_deref(), body.all_sites);
-    let (table, coverage) =
-        collect_top(&api, &reader, body.matcher, body.duration_ms, task, scope).await?;
+    let (table, coverage) = collect_top(
+        &api,
+        (&reader, &headers),
+        body.matcher,
+        body.duration_ms,
+        task,
+        scope,
+    )
+    .await?;
     let top = table.into_result(limit);
     let rows = top.rows.into_iter().map(|(key, rates)| RowJson {
         key: (dimensions.iter().zip(&key))
@@ -408,10 +419,10 @@ pub(super) async fn capture_packets(
     let (note, is_local) = (inspection.build_note(), sites.is_none());
     let mut capture = CaptureStream {
         api: Arc::clone(&api),
-        headers,
         token_checked_at: Instant::now(),
         is_token_refused: false,
-        updates: start_inspection(&api, inspection, sites),
+        updates: start_inspection(&api, &headers, inspection, sites).await?,
+        headers,
         encoder: PcapNgEncoder::new().map_err(convert_error)?,
         coverage: Coverage::default(),
         byte_count: 0,

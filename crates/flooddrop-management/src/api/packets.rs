@@ -222,7 +222,7 @@ pub(super) async fn estimate_rule(
     // The samples have only headers, so a tap measures the other conditions.
     if !deferred.is_empty() {
         dry_run.apply_measurement(
-            measure_match(&api, &reader, spec.matcher.clone(), site_name).await?,
+            measure_match(&api, (&reader, &headers), spec.matcher.clone(), site_name).await?,
         );
     }
     dry_run.breadth = snapshot

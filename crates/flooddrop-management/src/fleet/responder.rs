@@ -17,7 +17,7 @@ use crate::attacks::AttackTracker;
 use crate::confinement::Confinement;
 use crate::events::EventBuffer;
 use crate::history::{Category, HistorySearch, HistoryService, StoredEntry, Subject};
-use crate::inspection::Inspector;
+use crate::inspection::{Inspector, UsedGrants};
 use crate::query::{
     FORMAT_VERSION, HistoryAnswer, InspectionRequest, MAX_REPORTED_RULES, MIN_FORMAT_VERSION,
     PeerQuery, ServerReport, SiteStatusReport, decode_query, encode_frame,
@@ -41,6 +41,7 @@ pub(crate) struct Responder {
     pub(crate) history: Arc<HistoryService>,
     pub(crate) attacks: Arc<AttackTracker>,
     pub(crate) traffic: Arc<TrafficRecorder>,
+    pub(crate) used_grants: Arc<UsedGrants>,
 }
 
 impl Responder {
@@ -321,6 +322,8 @@ impl Responder {
         Inspector {
             context: Arc::clone(&self.context),
             history: Arc::clone(&self.history),
+            used_grants: Arc::clone(&self.used_grants),
+            issuer: None,
             reports: ReportSource {
                 attacks: Arc::clone(&self.attacks),
                 traffic: Arc::clone(&self.traffic),

@@ -4,6 +4,7 @@
 //! server opens a tap or reads its records, and sends [`Update`]s, and each level merges those of the level below.
 //! Dropping the receiver of the updates closes every connection and tap beneath it.
 
+mod authority;
 mod coverage;
 mod merge;
 mod peers;
@@ -14,11 +15,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flooddrop_core::PeerIdentity;
 use flooddrop_net::Connection;
 use flooddrop_runtime::AgentContext;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use self::authority::Route;
+pub(crate) use self::authority::{GrantIssuer, UsedGrants};
 pub(crate) use self::coverage::{CoverageReport, join_names};
 pub(crate) use self::peers::SiteServers;
 use crate::history::HistoryService;
@@ -36,6 +40,9 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Inspector {
     pub(crate) context: Arc<AgentContext>,
     pub(crate) history: Arc<HistoryService>,
+    pub(crate) used_grants: Arc<UsedGrants>,
+    /// Set at the agent that has an operator's token, for a job that needs one.
+    pub(crate) issuer: Option<Arc<GrantIssuer>>,
     pub(crate) reports: ReportSource,
 }
 
@@ -82,21 +89,75 @@ impl Inspector {
         }
     }
 
+    /// Returns why `peer` may not have this server work on `request`, if it may not.
+    async fn find_refusal(
+        &self,
+        request: &InspectionRequest,
+        peer: PeerIdentity,
+    ) -> io::Result<Option<Failure>> {
+        let Job::Inspection(inspection) = &request.job else {
+            return Ok(None);
+        };
+        inspection.validate().map_err(io::Error::other)?;
+        let Some(scope) = inspection.find_operator_scope() else {
+            return Ok(None);
+        };
+        let (config, control) = (&self.context.config, &self.context.control);
+        let own = config.node.identity;
+        let (route, server_name) = match request.site_servers {
+            Some(_) => (
+                Route::ToSite {
+                    asker: peer.server,
+                    own: own.server,
+                },
+                None,
+            ),
+            None => {
+                let site_server = (peer.site == own.site).then_some(peer.server);
+                (
+                    Route::WithinSite { site_server },
+                    Some(config.node.name.clone()),
+                )
+            }
+        };
+        let state = control.read_node(|node, _| node.log_state().clone_without_rules());
+        let time = (
+            &state.await.map_err(io::Error::other)?,
+            config.node.emulation.read_unix_ms(),
+        );
+        let result = (self.used_grants).accept_grant(
+            request.grant.as_ref(),
+            (inspection, &scope),
+            route,
+            time,
+        );
+        Ok(result.err().map(|cause| {
+            tracing::warn!(%peer, "refused a request for packets' payloads: {cause}");
+            Failure {
+                cause,
+                ..Failure::new(config.site_name.clone(), server_name)
+            }
+        }))
+    }
+
     /// Answers a peer's `request` on its `connection`.
     pub(crate) async fn serve_request(
         &self,
         request: InspectionRequest,
         mut connection: Connection,
     ) -> io::Result<()> {
-        if let Job::Inspection(inspection) = &request.job {
-            inspection.validate().map_err(io::Error::other)?;
-            if let Some(note) = inspection.build_note() {
-                tracing::info!(peer = %connection.peer, "a peer {}", note.message);
-            }
+        let refusal = self.find_refusal(&request, connection.peer).await?;
+        if let (Job::Inspection(inspection), None) = (&request.job, &refusal)
+            && let Some(note) = inspection.build_note()
+        {
+            tracing::info!(peer = %connection.peer, "a peer {}", note.message);
         }
-        let mut updates = match request.site_servers {
-            Some(servers) => self.inspect_own_site(request.job, servers),
-            None => self.start_job(request.job),
+        let mut updates = match (refusal, request.site_servers) {
+            (Some(failure), _) => spawn_producer(|sender| async move {
+                sender.send_update(build_failure_update(failure)).await
+            }),
+            (None, Some(servers)) => self.inspect_own_site(request.job, request.grant, servers),
+            (None, None) => self.start_job(request.job),
         };
         loop {
             let update = tokio::select! {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flooddrop_core::Endpoint;
+use flooddrop_core::{Endpoint, ServerId};
 use flooddrop_net::{Connection, Network, Service};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -14,9 +14,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::merge::merge_updates;
-use super::{Inspector, UpdateSender, build_failure_update, spawn_producer};
+use super::{GrantIssuer, Inspector, UpdateSender, build_failure_update, spawn_producer};
 use crate::query::{
-    Failure, HEDGE_DELAY, InspectionRequest, Job, MAX_ATTEMPTS, MIN_DURATION, NamedServer,
+    Failure, Grant, HEDGE_DELAY, InspectionRequest, Job, MAX_ATTEMPTS, MIN_DURATION, NamedServer,
     PeerQuery, Task, Update, decode_frame, encode_query,
 };
 
@@ -63,6 +63,8 @@ struct PeerRequest {
     network: Network,
     candidates: Vec<Endpoint>,
     request: InspectionRequest,
+    /// Signs the request for the candidate that connects.
+    issuer: Option<Arc<GrantIssuer>>,
     connect_deadline: ConnectDeadline,
     /// If present, a distant or late site measures for less time, down to half, to answer by then.
     answer_time: Option<Instant>,
@@ -115,7 +117,7 @@ impl PeerRequest {
         }
     }
 
-    fn encode_request(&self, connect_duration: Duration) -> Vec<u8> {
+    fn encode_request(&self, peer: ServerId, connect_duration: Duration) -> Vec<u8> {
         let mut request = self.request.clone();
         if let (Some(answer_time), Job::Inspection(inspection)) =
             (self.answer_time, &mut request.job)
@@ -124,6 +126,9 @@ impl PeerRequest {
             let available = (answer_time - Instant::now()).saturating_sub(connect_duration / 2);
             let duration = &mut inspection.duration;
             *duration = available.clamp((*duration / 2).max(MIN_DURATION), *duration);
+        }
+        if let Some(issuer) = &self.issuer {
+            request.grant = issuer.issue_grant(&request.job, peer);
         }
         encode_query(&PeerQuery::Inspect(Box::new(request)))
     }
@@ -149,7 +154,7 @@ impl PeerRequest {
             if refusal.is_none() {
                 self.connect_deadline.record_progress();
             }
-            let frame = self.encode_request(connect_duration);
+            let frame = self.encode_request(connection.peer.server, connect_duration);
             let exchange = async {
                 connection.sender.send(&frame).await?;
                 self.receive_update(&mut connection).await
@@ -196,7 +201,9 @@ impl Inspector {
         });
         let start_site = |SiteServers { name, servers }| {
             if name == self.context.config.site_name {
-                return self.inspect_own_site(job.clone(), servers);
+                let own = self.context.config.node.identity.server;
+                let grant = (self.issuer.as_ref()).and_then(|it| it.issue_grant(&job, own));
+                return self.inspect_own_site(job.clone(), grant, servers);
             }
             let candidates = servers.sample(&mut rand::rng(), MAX_ATTEMPTS);
             let request = PeerRequest {
@@ -204,8 +211,10 @@ impl Inspector {
                 candidates: candidates.map(|server| server.endpoint).collect(),
                 request: InspectionRequest {
                     job: job.clone(),
+                    grant: None,
                     site_servers: Some(servers),
                 },
+                issuer: self.issuer.clone(),
                 connect_deadline: connect_deadline.clone(),
                 answer_time,
                 failure: Failure::new(name, None),
@@ -220,6 +229,7 @@ impl Inspector {
     pub(super) fn inspect_own_site(
         &self,
         job: Job,
+        grant: Option<Grant>,
         mut servers: Vec<NamedServer>,
     ) -> mpsc::Receiver<Update> {
         let inspector = self.clone();
@@ -254,8 +264,10 @@ impl Inspector {
                     candidates: vec![endpoint],
                     request: InspectionRequest {
                         job: job.clone(),
+                        grant: grant.clone(),
                         site_servers: None,
                     },
+                    issuer: None,
                     connect_deadline: [&absent_deadline, &live_deadline][usize::from(is_live)]
                         .clone(),
                     answer_time: None,

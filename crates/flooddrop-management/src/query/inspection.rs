@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{Author, Endpoint, Match, ValueError};
+use flooddrop_core::{Author, Endpoint, Field, Match, ServerId, Signature, ValueError};
 use flooddrop_inspect::top::{Dimension, TopRows};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ const MAX_ROW_COUNT: usize = 200;
 const MAX_PACKET_COUNT: usize = 100_000;
 /// The frames of one capture.
 pub(crate) const MAX_CAPTURE_BYTES: usize = 256 << 20;
+/// Their rows show what packets carry.
+pub(crate) const PAYLOAD_DIMENSIONS: [Dimension; 2] =
+    [Dimension::DnsName, Dimension::Field(Field::PayloadPrefix)];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TopTask {
@@ -95,6 +98,23 @@ impl Inspection {
         Ok(())
     }
 
+    /// Returns the packets for which the author needs an operator's token, if the answer tells what
+    /// packets carry.
+    pub(crate) fn find_operator_scope(&self) -> Option<Match> {
+        match &self.task {
+            Task::Top(task)
+                if !task
+                    .dimensions
+                    .iter()
+                    .any(|it| PAYLOAD_DIMENSIONS.contains(it)) =>
+            {
+                let payload_field = self.matcher.get_deferred().iter_payload_fields().next();
+                payload_field.map(|_| self.matcher.clone())
+            }
+            _ => Some(Match::default()),
+        }
+    }
+
     /// Returns the history's entry of a capture.
     pub(crate) fn build_note(&self) -> Option<Note> {
         let Task::Capture(task) = &self.task else {
@@ -146,8 +166,31 @@ impl From<Inspection> for Job {
     }
 }
 
+/// Who may have an inspection run, where and when.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GrantTerms {
+    /// The named token that signs. `None` is the fleet's operator token.
+    pub(crate) token_name: Option<Arc<str>>,
+    /// The agent that received the API request.
+    pub(crate) asker: ServerId,
+    /// The server that answers for its site.
+    pub(crate) site_server: ServerId,
+    pub(crate) unix_ms: u64,
+    pub(crate) log_time_ms: u64,
+    pub(crate) nonce: u64,
+}
+
+/// An operator's signature of an inspection and of `terms`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub(crate) terms: GrantTerms,
+    pub(crate) signature: Signature,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct InspectionRequest {
+    /// Needed if the job has an [`Inspection::find_operator_scope`].
+    pub(crate) grant: Option<Grant>,
     pub(crate) job: Job,
     /// If present, the receiver answers for these servers of its site, and for the site's other live
     /// ones. Otherwise it answers for itself.

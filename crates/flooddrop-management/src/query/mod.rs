@@ -15,8 +15,9 @@ pub(crate) use self::incident_sync::{
     IncidentRequest, IncidentSummary, NotificationState, NotifierRole, NotifierRoles, SiteAttack,
 };
 pub(crate) use self::inspection::{
-    CaptureTask, CapturedPacket, Coverage, Failure, Inspection, InspectionRequest, Job,
-    MAX_CAPTURE_BYTES, MIN_DURATION, NamedServer, Task, TopTask, Update,
+    CaptureTask, CapturedPacket, Coverage, Failure, Grant, GrantTerms, Inspection,
+    InspectionRequest, Job, MAX_CAPTURE_BYTES, MIN_DURATION, NamedServer, PAYLOAD_DIMENSIONS, Task,
+    TopTask, Update,
 };
 pub(crate) use self::protocol::{
     AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery,
