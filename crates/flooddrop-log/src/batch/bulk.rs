@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{Action, Author, Match, Mode, Origin, Rule, RuleId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::BatchEntry;
 use crate::format::{append_value, decode, encode};
 use crate::request::upload::PartId;
-use crate::{AppliedChange, Change, EncodedRule, LogState, RuleSpec};
+use crate::{AppliedChange, Change, EncodedRule, LogState, NamedSet, RuleSpec, Setting};
 
 /// Ascending numbers, as runs: the gap before each, and its length.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +77,17 @@ pub(crate) enum BulkChange {
     },
     /// Withdraws these rules without a suppression or, without an author, expires them.
     End(Option<Author>, NumberSet),
+    /// Gives a set, whose `content` is empty here, these chunks. It is one change.
+    ReplaceSet(NamedSet, Vec<SetChunk>),
+}
+
+/// Where a server finds a chunk of a set's next version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum SetChunk {
+    Uploaded(PartId),
+    /// At the same index in the current version.
+    Unchanged,
+    Inline(Bytes),
 }
 
 /// A rule's TTL, mode and sites.
@@ -152,6 +164,22 @@ impl LogState {
                 });
                 self.apply_changes(rules.into_iter().map(Change::Update), applied);
             }
+            BulkChange::ReplaceSet(set, chunks) => {
+                let chunks = chunks
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(index, chunk)| match chunk {
+                        SetChunk::Uploaded(id) => Some(&self.uploaded_rules().get(id)?.entries),
+                        SetChunk::Unchanged => self.get_set_chunk(&set.name, index),
+                        SetChunk::Inline(bytes) => Some(bytes),
+                    });
+                let next = NamedSet {
+                    content: SourceSet::from_chunks(chunks.cloned().collect()).into(),
+                    ..set.clone()
+                };
+                let change = Change::Setting(Setting::SetReplaced(next.into()));
+                applied.push(self.apply_attributed_change(change, Some(Arc::clone(&set.author))));
+            }
             BulkChange::End(author, numbers) => {
                 let ids: Vec<_> = numbers.iter().take(self.rules().len()).collect();
                 let ends = ids
@@ -160,6 +188,10 @@ impl LogState {
                 self.apply_changes(ends, applied);
             }
         }
+    }
+
+    pub(crate) fn get_set_chunk(&self, name: &str, index: usize) -> Option<&Bytes> {
+        self.sets().get(name)?.content.chunks().get(index)
     }
 
     fn apply_changes(

@@ -81,7 +81,7 @@ impl StateMachine {
             _ if token.spec.prefixes.is_empty() => Ok(()),
             Operation::RevokeToken(revoked_name) if revoked_name == name => Ok(()),
             // The commit checks the rules.
-            Operation::UploadPart(_) => Ok(()),
+            Operation::UploadPart(part) if part.set_chunk.is_none() => Ok(()),
             Operation::Create(spec) => check_spec(spec),
             Operation::Update(id, spec) => {
                 check_rule(*id).and(check_spec(spec))?;

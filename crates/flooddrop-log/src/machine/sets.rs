@@ -111,6 +111,12 @@ impl StateMachine {
         {
             return Err(refuse_broad_set(name, &format!("its rule {id}")));
         }
+        if !spec.confirm_broad && content.is_broad() && self.has_planned_set_rule(name) {
+            return Err(refuse_broad_set(
+                name,
+                "a rule that is being imported perhaps",
+            ));
+        }
         if self
             .state
             .sets()
@@ -164,6 +170,10 @@ impl StateMachine {
             )));
         }
         drop(rules);
+        if self.has_planned_set_rule(name) {
+            return Err(RefusalKind::Invalid
+                .with_message(format!("a rule that is being imported uses set {name}")));
+        }
         Ok(self.commit_attributed_change(
             Change::Setting(Setting::SetRemoved(Arc::clone(name))),
             author,

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::capacity::RuleUsage;
 use super::list_jobs::ListSource;
 use super::{MAX_SUBMISSION_AGE_MS, StateMachine};
-use crate::batch::bulk::{NumberSet, encode_entries};
+use crate::batch::BatchEntry;
+use crate::batch::bulk::{BulkChange, NumberSet, SetChunk, encode_entries};
 use crate::format::decode;
 use crate::request::upload::{PartId, RulePart, UploadKind, UploadScope, UploadedRules};
 use crate::{
@@ -116,11 +117,18 @@ impl StateMachine {
         if !self.fits_rule_quota(token.as_ref(), specs.len()) {
             (streamed_indexes, specs) = Default::default();
         }
-        if !specs.is_empty() {
+        let entries = match &part.set_chunk {
+            _ if !specs.is_empty() => Some(encode_entries(&specs)),
+            Some((name, chunk)) => {
+                (self.state.get_set_chunk(name, part.index) != Some(chunk)).then(|| chunk.clone())
+            }
+            None => None,
+        };
+        if let Some(entries) = entries {
             let rules = UploadedRules {
                 id,
                 rule_count: specs.len(),
-                entries: encode_entries(&specs),
+                entries,
             };
             self.commit_change(Change::Setting(Setting::PartUploaded(rules)));
         }
@@ -191,13 +199,17 @@ impl StateMachine {
         Ok(())
     }
 
-    pub(super) fn decode_part(&self, id: &PartId) -> Result<Vec<DecodedList>, Refusal> {
+    /// Returns the lists of the part `id`, and its chunk of a set.
+    pub(super) fn decode_part(
+        &self,
+        id: &PartId,
+    ) -> Result<(Vec<DecodedList>, Option<Bytes>), Refusal> {
         let uploaded = self
             .uploaded_parts
             .get(id)
             .ok_or_else(refuse_missing_part)?;
         let Operation::UploadPart(part) = decode(&uploaded.operation)? else {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         };
         let mut streamed = (0..).zip(uploaded.streamed_indexes.iter()).peekable();
         let mut positions = (0..).map(|index| {
@@ -207,7 +219,7 @@ impl StateMachine {
         let lists = part.lists.into_iter().map(|((feed, specs), _)| {
             (feed, positions.by_ref().take(specs.len()).collect(), specs)
         });
-        Ok(lists.collect())
+        Ok((lists.collect(), part.set_chunk.map(|(_, chunk)| chunk)))
     }
 
     /// Describes the list of `operation`, if that is a commit or writes a feed.
@@ -295,15 +307,37 @@ impl StateMachine {
         submission: &Submission,
     ) -> Reply {
         let (mut lists, mut locations) = (BTreeMap::<_, Vec<_>>::new(), PartLocations::new());
+        let (mut set_chunks, mut chunk_sources) = (Vec::new(), Vec::new());
         for id in ids {
-            for (feed, positions, mut specs) in self.decode_part(id)? {
+            let (part_lists, set_chunk) = self.decode_part(id)?;
+            if let (Some(chunk), UploadKind::ReplaceSet(spec)) = (set_chunk, kind) {
+                let streamed = self.state.uploaded_rules().get(id).map(|it| &it.entries);
+                chunk_sources.push(if streamed == Some(&chunk) {
+                    SetChunk::Uploaded(*id)
+                } else if self.state.get_set_chunk(&spec.name, set_chunks.len()) == Some(&chunk) {
+                    SetChunk::Unchanged
+                } else {
+                    SetChunk::Inline(chunk.clone())
+                });
+                set_chunks.push(chunk);
+            }
+            for (feed, positions, mut specs) in part_lists {
                 let part_locations = positions.into_iter().map(|position| Some((*id, position?)));
                 (locations.entry(feed.clone()).or_default()).extend(part_locations);
                 lists.entry(feed).or_default().append(&mut specs);
             }
         }
         self.batch.part_locations = locations;
-        let reply = self.execute_once_per_key(&kind.join_lists(lists), preconditions, submission);
+        let (operation, entry_count) =
+            (kind.join_parts(lists, set_chunks), self.batch.entries.len());
+        let reply = self.execute_once_per_key(&operation, preconditions, submission);
+        if let [entry] = &mut self.batch.entries[entry_count..]
+            && let BatchEntry::Change(Change::Setting(Setting::SetReplaced(set)), _) = entry
+        {
+            set.content = Arc::default();
+            *entry =
+                BatchEntry::Bulk(BulkChange::ReplaceSet((**set).clone(), chunk_sources).into());
+        }
         self.batch.part_locations.clear();
         self.release_parts(ids, submission);
         reply

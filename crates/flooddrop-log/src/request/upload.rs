@@ -1,4 +1,4 @@
-//! A long list of rules, sent in parts that have no effect until one short operation commits them.
+//! A long list of rules or a large set, sent in parts that have no effect until one short operation commits them.
 //!
 //! One entry with the whole list would hold up every urgent change behind it, on each link of the
 //! fleet. `journal/paced-imports.md` has the alternatives.
@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flooddrop_core::Action;
+use flooddrop_core::source_set::SourceSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, RuleSpec};
+use crate::SetSpec;
 
 /// A part takes the leader about 30 ms on a 20 Mbit/s link, with four followers and 16 streams.
 const PART_BYTES: usize = 8 << 10;
@@ -37,15 +39,17 @@ pub(crate) enum UploadScope {
     Key(u64, Option<Arc<str>>),
 }
 
-/// Consecutive rules of an import or of a feed's replacement.
+/// Consecutive rules of an import or of a feed's replacement, or one chunk of a set.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RulePart {
     /// With `index`, it gives equal rules of different requests or positions different IDs.
     pub(crate) scope: UploadScope,
-    index: usize,
+    pub(crate) index: usize,
     /// The [`crate::Preconditions::fingerprint`] of the whole request.
     pub(crate) fingerprint: u64,
     pub(crate) lists: Vec<(RuleList, ListLength)>,
+    /// The name of a set, and its chunk with `index`.
+    pub(crate) set_chunk: Option<(Arc<str>, Bytes)>,
 }
 
 /// The rules of a list in all of its parts, by which the log can refuse it at the first.
@@ -73,6 +77,7 @@ pub struct UploadedRules {
     pub(crate) id: PartId,
     pub(crate) rule_count: usize,
     /// For each rule, its encoded action and match as a byte string, then its TTL, mode and sites.
+    /// Or, without rules, a set's chunk.
     pub(crate) entries: Bytes,
 }
 
@@ -85,6 +90,8 @@ pub enum UploadKind {
     ImportWithFeeds,
     /// [`Operation::ReplaceFeed`] of this feed.
     ReplaceFeed(Arc<str>),
+    /// [`Operation::ReplaceSet`], without the addresses.
+    ReplaceSet(SetSpec),
 }
 
 impl UploadKind {
@@ -113,18 +120,24 @@ impl UploadKind {
         match self {
             Self::Import => feed.is_none(),
             Self::ImportWithFeeds => true,
+            Self::ReplaceSet(_) => false,
             Self::ReplaceFeed(name) => feed == Some(name),
         }
     }
 
-    /// Reverses [`Self::split_operation`]. Lists that this kind does not have are ignored.
-    pub(crate) fn join_lists(
+    /// Reverses [`split_into_parts`]. Lists that this kind does not have are ignored.
+    pub(crate) fn join_parts(
         &self,
         mut lists: BTreeMap<Option<Arc<str>>, Vec<RuleSpec>>,
+        set_chunks: Vec<Bytes>,
     ) -> Operation {
         let mut take_list = |name| lists.remove(&name).unwrap_or_default();
         match self {
             Self::Import => Operation::Import(take_list(None)),
+            Self::ReplaceSet(spec) => Operation::ReplaceSet(SetSpec {
+                content: SourceSet::from_chunks(set_chunks).into(),
+                ..spec.clone()
+            }),
             Self::ReplaceFeed(name) => Operation::ReplaceFeed {
                 name: Arc::clone(name),
                 rules: take_list(Some(Arc::clone(name))),
@@ -140,12 +153,29 @@ impl UploadKind {
     }
 }
 
-/// Cuts `lists` into parts. Equal arguments give equal parts, so a retry finds those of its predecessor.
-pub(crate) fn build_parts(
+/// Moves the rules or addresses of `operation` into parts, if it has any. Equal arguments give equal
+/// parts, so a retry finds those of its predecessor.
+pub(crate) fn split_into_parts(
+    operation: &mut Operation,
     scope: &UploadScope,
     fingerprint: u64,
-    lists: Vec<RuleList>,
-) -> Vec<RulePart> {
+) -> Option<(UploadKind, Vec<RulePart>)> {
+    let Operation::ReplaceSet(spec) = operation else {
+        let (kind, lists) = UploadKind::split_operation(operation)?;
+        return Some((kind, build_list_parts(scope, fingerprint, lists)));
+    };
+    let content = std::mem::take(&mut spec.content);
+    let parts = (content.chunks().iter().enumerate()).map(|(index, chunk)| RulePart {
+        scope: scope.clone(),
+        index,
+        fingerprint,
+        lists: Vec::new(),
+        set_chunk: Some((Arc::clone(&spec.name), chunk.clone())),
+    });
+    Some((UploadKind::ReplaceSet(spec.clone()), parts.collect()))
+}
+
+fn build_list_parts(scope: &UploadScope, fingerprint: u64, lists: Vec<RuleList>) -> Vec<RulePart> {
     let (mut parts, mut byte_count) = (Vec::<RulePart>::new(), PART_BYTES);
     for (name, specs) in lists {
         let length = ListLength::new(&specs);
@@ -158,6 +188,7 @@ pub(crate) fn build_parts(
                     index,
                     fingerprint,
                     lists,
+                    set_chunk: None,
                 });
                 byte_count = 0;
             }

@@ -8,10 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flooddrop_core::{FeatureLevel, Mode, Policy, Rule, SiteId};
+use flooddrop_core::source_set::SourceSet;
+use flooddrop_core::{Family, FeatureLevel, Mode, Policy, Prefix, Rule, SiteId};
 use flooddrop_log::{
-    Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RequestId, RuleSpec,
+    Effect, Operation, REQUEST_TIMEOUT, RefusalKind, Reply, Request, RequestId, RuleSpec, SetSpec,
 };
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::egress::{LoadedFleet, MAX_URGENT_LATENCY};
 use crate::fixture::*;
@@ -30,6 +33,17 @@ fn build_feed(indexes: impl Iterator<Item = u32>, ttl_s: u64) -> Operation {
         name: "bots".into(),
         rules: indexes.map(build_spec).collect(),
     }
+}
+
+fn build_random_set(address_count: usize, seed: u64) -> Operation {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let build_range = |_| Prefix::new(Family::V4, random.random(), 32).into();
+    Operation::ReplaceSet(SetSpec {
+        name: "bots".into(),
+        entry_count: address_count,
+        confirm_broad: false,
+        content: SourceSet::from_ranges((0..address_count).map(build_range).collect()).into(),
+    })
 }
 
 fn submit_with_key(
@@ -133,6 +147,51 @@ fn an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link() {
         );
     }
     assert_eq!(loaded.fleet.leader_state().list_feeds(|_| true), []);
+}
+
+#[test]
+fn a_large_set_delays_no_urgent_write_on_a_slow_link() {
+    let mut loaded = LoadedFleet::start(100.0);
+    let operation = build_random_set(500_000, 1);
+    let id = loaded.fleet.submit_operation(0, operation.clone());
+    let report = loaded.run_load(9, 1000, build_create);
+    assert!(loaded.fleet.agents[0].replies[&id].is_ok());
+    assert!(
+        report.max_urgent_latency <= MAX_URGENT_LATENCY,
+        "{report:?}"
+    );
+    let Operation::ReplaceSet(spec) = operation else {
+        unreachable!()
+    };
+    for client in loaded.fleet.iter_running_clients() {
+        assert!(client.state().sets()["bots"].content == spec.content);
+    }
+}
+
+#[test]
+fn only_the_changed_chunks_of_a_set_are_streamed() {
+    let mut fleet = Fleet::start(2, 1);
+    let Operation::ReplaceSet(mut spec) = build_random_set(50_000, 1) else {
+        unreachable!()
+    };
+    let chunks = spec.content.chunks().to_vec();
+    let last_changed = [&chunks[..chunks.len() - 2], &chunks[chunks.len() - 1..]].concat();
+    // Each streamed part, the set and the release of the parts take a revision.
+    let first_count = chunks.len() as u64 + 2;
+    for (chunks, revision_count) in [
+        (chunks.clone(), first_count),
+        (chunks, 0),
+        (last_changed, 3),
+    ] {
+        spec.content = SourceSet::from_chunks(chunks).into();
+        let revision = fleet.leader_state().revision().0;
+        (fleet.execute_operation(0, Operation::ReplaceSet(spec.clone()))).unwrap();
+        fleet.wait_until_current(Duration::from_secs(3));
+        let state = fleet.agents[1].client.state();
+        assert_eq!(state.revision().0 - revision, revision_count);
+        assert!(state.sets() == fleet.leader_state().sets());
+        assert!(state.sets()["bots"].content == spec.content);
+    }
 }
 
 #[test]

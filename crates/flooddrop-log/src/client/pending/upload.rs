@@ -14,7 +14,7 @@ use super::{PendingRequests, REQUEST_TIMEOUT, Request, RequestId};
 use crate::format::encode;
 use crate::preconditions::hash_idempotency_key;
 use crate::request::Priority;
-use crate::request::upload::{PartId, UploadKind, UploadScope, build_parts};
+use crate::request::upload::{PartId, UploadScope, split_into_parts};
 use crate::{LogState, Operation, Refusal, RefusalKind, Reply, find_token};
 
 /// About 2,000 addresses. A shorter list delays others less than its parts would delay the list.
@@ -100,26 +100,25 @@ impl PendingRequests {
             return self.queue_request(now, state, id, request, deadline);
         };
         super::check_operation_bytes(encoded.len(), MAX_UPLOAD_BYTES)?;
-        let Some((kind, mut lists)) = UploadKind::split_operation(&mut request.operation) else {
-            return self.queue_request(now, state, id, request, deadline);
-        };
         // The log takes the same fingerprint of a request that is sent whole.
         let fingerprint = xxh3_64(&encoded);
-        let request_fingerprint = *(request.preconditions.fingerprint).get_or_insert(fingerprint);
-        if request.preconditions.refusal.is_some() {
-            lists.clear();
-        }
+        let request_fingerprint = request.preconditions.fingerprint.unwrap_or(fingerprint);
         let token = (request.token.as_ref()).and_then(|secret| find_token(state.tokens(), secret));
         let token_name = token.map(|token| Arc::clone(&token.spec.name));
         let scope = match &request.idempotency_key {
             Some(key) => UploadScope::Key(hash_idempotency_key(key), token_name),
             None => self.build_keyless_scope(id, fingerprint, token_name.as_deref()),
         };
+        let split = split_into_parts(&mut request.operation, &scope, request_fingerprint);
+        let Some((kind, mut rule_parts)) = split else {
+            return self.queue_request(now, state, id, request, deadline);
+        };
+        request.preconditions.fingerprint = Some(request_fingerprint);
+        if request.preconditions.refusal.is_some() {
+            rule_parts.clear();
+        }
         let (mut parts, mut unanswered_parts) = (Vec::new(), BTreeSet::new());
-        for operation in build_parts(&scope, request_fingerprint, lists)
-            .into_iter()
-            .map(Operation::UploadPart)
-        {
+        for operation in rule_parts.into_iter().map(Operation::UploadPart) {
             let part_id = PartId::new(&encode(&operation));
             parts.push(part_id);
             // An earlier attempt has saved it.

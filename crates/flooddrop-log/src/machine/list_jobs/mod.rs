@@ -84,7 +84,8 @@ impl StateMachine {
     pub(super) fn needs_list_job(&self, source: &ListSource) -> bool {
         let feed_sizes = source.feeds.iter().map(|name| self.count_feed_rules(name));
         let mut others = self.list_jobs.iter().map(|job| &job.source.feeds);
-        source.rule_count + feed_sizes.sum::<usize>() > MAX_SINGLE_BATCH_CHANGES
+        let is_set = matches!(source.kind, UploadKind::ReplaceSet(_));
+        !is_set && source.rule_count + feed_sizes.sum::<usize>() > MAX_SINGLE_BATCH_CHANGES
             || others.any(|feeds| !feeds.is_disjoint(&source.feeds))
     }
 
@@ -97,6 +98,11 @@ impl StateMachine {
     /// Returns whether a job will store its reply under the idempotency key `key`.
     pub(super) fn has_list_key(&self, key: u64) -> bool {
         (self.list_jobs.iter()).any(|job| job.requests[0].idempotency_key == Some(key))
+    }
+
+    /// Returns whether a job may yet create a rule that refers to the set `name`.
+    pub(super) fn has_planned_set_rule(&self, name: &str) -> bool {
+        (self.list_jobs.iter()).any(|job| job.plan.set_names.contains(name))
     }
 
     /// Returns whether a step would do anything.

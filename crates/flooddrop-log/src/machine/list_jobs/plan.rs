@@ -84,6 +84,8 @@ pub(super) struct Plan {
     /// The number of IDs, and the first once they are reserved.
     id_count: u64,
     pub(super) first_number: u64,
+    /// The sets to which new rules refer.
+    pub(super) set_names: BTreeSet<Arc<str>>,
     listed_numbers: NumberBitmap,
     new_prefixes: PrefixFilter,
     /// How many rules of each list were read.
@@ -198,7 +200,7 @@ impl StateMachine {
     fn read_part(&self, job: &mut ListJob, index: usize) -> Result<usize, Refusal> {
         let part_id = job.source.part_ids.get(index).copied();
         let lists = if let Some(id) = &part_id {
-            self.decode_part(id)?
+            self.decode_part(id)?.0
         } else {
             let mut operation = job.requests[0].decode_operation()?.1;
             let lists = UploadKind::split_operation(&mut operation).into_iter();
@@ -252,8 +254,10 @@ impl StateMachine {
         else {
             plan.added = plan.added + RuleUsage::from_spec(&spec, author);
             plan.new_prefixes.insert_match(&spec.matcher);
+            let set_name = spec.matcher.get_source_set_name().cloned();
             let writes = phases.entry(Phase::select(spec.action, true)).or_default();
             writes.push((Target::New(plan.id_count, streamed_index), spec));
+            plan.set_names.extend(set_name);
             plan.id_count += 1;
             plan.counts.added += 1;
             return;

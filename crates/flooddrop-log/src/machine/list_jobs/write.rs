@@ -35,7 +35,7 @@ impl StateMachine {
         let counts = job.plan.counts;
         let first_rule = (counts.added > 0).then_some((RuleId::Global(job.plan.first_number), 1));
         let (rule, effect) = match job.source.kind {
-            UploadKind::Import => (first_rule, Effect::Applied),
+            UploadKind::Import | UploadKind::ReplaceSet(_) => (first_rule, Effect::Applied),
             UploadKind::ImportWithFeeds => (first_rule, Effect::Imported(counts.added as usize)),
             UploadKind::ReplaceFeed(_) => (None, Effect::FeedReplaced(counts)),
         };

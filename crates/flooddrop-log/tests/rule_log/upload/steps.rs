@@ -273,3 +273,22 @@ fn no_batch_of_a_long_list_is_long() {
     }
     assert!(fleet.agents[0].max_batch_length <= 5000);
 }
+
+#[test]
+fn a_set_stays_while_a_list_that_refers_to_it_is_written() {
+    let mut log = start_log(100_000);
+    log.execute_operation(&super::build_random_set(10, 0))
+        .unwrap();
+    let mut specs: Vec<_> = (0..10_000).map(build_drop_spec).collect();
+    specs.push(RuleSpec::new(
+        Action::Drop,
+        "src_addr=@bots".parse().unwrap(),
+    ));
+    let id = start_list(&mut log, &build_named_feed("bots", specs));
+    run_until_saved(&mut log);
+    let refusal = log
+        .execute_operation(&Operation::RemoveSet("bots".into()))
+        .unwrap_err();
+    assert!(refusal.message.contains("being imported"), "{refusal}");
+    log.finish_list(id).unwrap();
+}
