@@ -50,4 +50,4 @@ The commit is short on the wire, but not in CPU time. For 100,000 rules a replic
 on a busy 32-core VM and before the hash map. Each relay on the way then applies the batch before it passes it on. An urgent change that falls into that time waits.
 Passing a verified batch on first would make those waits overlap. Building rules and indexes as the parts arrive would shorten the replica's share.
 
-[rule-path-feedback.md](rule-path-feedback.md#imports) has the later changes to the upload's speed.
+[rule-path-feedback.md](rule-path-feedback.md#imports) has the later changes to the upload's speed, and [stepwise-lists.md](stepwise-lists.md) replaces the single batch.

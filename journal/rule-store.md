@@ -130,7 +130,7 @@ The remaining factor of three needs fewer batches, which a withdrawal's deadline
 ## A million rules
 
 The commit of an upload is one command, so that a feed is replaced atomically. It takes a replica about 2 µs per rule, spread over decoding the parts, comparing the feed and
-indexing the rules, and every other write waits for it. Each agent's control thread then needs about 0.8 s. Moving that work to the arrival of the parts was not built.
+indexing the rules, and every other write waits for it. Each agent's control thread then needs about 0.8 s. Moving that work to the arrival of the parts was not built. [Lists are now written in steps](stepwise-lists.md).
 
 A profile of a replacement is flat: no function has a tenth of the replica's 5 s. Beside other load, an allowlist entry waited 5.4 s for an import, 6.2 s for a replacement, and got 503 after 9.5 s
 when IPv6 entries with a TTL replaced the feed. Merging a feed's entries held the API's thread for 1.1 to 1.3 s, and now runs on the blocking pool.

@@ -59,7 +59,4 @@ With a matching flood, five estimates of 8.4 million packets were within 1.1%, f
 - An exporter's samples count when they arrive. With batches every 1 s, 7 measurements of 1 s were within 0.2%; with batches every 0.7 s they were 30% low or 40% high.
   The detector's pacer would smooth that, but it does not carry the bytes. [Each exporter now has its own duration](bugs/top-rate-skewed-by-batches.md).
 
-## Open
-
-Agents store only the hash of the shared token, so a server cannot check that a peer's request came from an operator. Asking the log would end captures at a site that is cut off.
-A compromised agent can therefore capture anywhere until it is revoked. Each capturing server writes the entry itself, and logs the node that asked.
+At first any agent could capture anywhere. [Servers now verify a signature by the token](signed-captures.md).
