@@ -51,7 +51,7 @@ fn listings_never_show_a_part_of_a_long_list() {
     let build_rule = |index| json!({"action": "drop", "match": {"src_addr": Ipv4Addr::from_bits(0x6440_0000 + index)}});
     let body = json!({"rules": (0..RULE_COUNT).map(build_rule).collect::<Vec<_>>()});
     std::thread::scope(|scope| {
-        let writes = scope.spawn(|| {
+        let replacements = scope.spawn(|| {
             for _ in 0..3 {
                 (writer.send_request("PUT", "/v1/feeds/blocklist", &body)).expect_status(200);
                 (writer.send_request("DELETE", "/v1/feeds/blocklist", &Value::Null))
@@ -75,7 +75,7 @@ fn listings_never_show_a_part_of_a_long_list() {
                 [0, RULE_COUNT.into()].contains(&rule_count),
                 "{rule_count} rules"
             );
-            if writes.is_finished() {
+            if replacements.is_finished() {
                 break;
             }
         }

@@ -104,21 +104,20 @@ impl Inspector {
         };
         let (config, control) = (&self.context.config, &self.context.control);
         let own = config.node.identity;
-        let (route, server_name) = match request.site_servers {
-            Some(_) => (
+        let (route, server_name) = if request.site_servers.is_some() {
+            (
                 Route::ToSite {
                     asker: peer.server,
                     own: own.server,
                 },
                 None,
-            ),
-            None => {
-                let site_server = (peer.site == own.site).then_some(peer.server);
-                (
-                    Route::WithinSite { site_server },
-                    Some(config.node.name.clone()),
-                )
-            }
+            )
+        } else {
+            let site_server = (peer.site == own.site).then_some(peer.server);
+            (
+                Route::WithinSite { site_server },
+                Some(config.node.name.clone()),
+            )
         };
         let state = control.read_node(|node, _| node.log_state().clone_without_rules());
         let time = (
