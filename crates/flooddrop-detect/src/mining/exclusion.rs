@@ -11,7 +11,7 @@ use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
 use crate::protocols::FIRST_UNPRIVILEGED_PORT;
 use crate::statistics::{
-    Bounds, Headers, add_margin, compute_surprise, count_values, find_heaviest_run,
+    Bounds, Headers, ShapeFilter, add_margin, compute_surprise, find_heaviest_run,
 };
 use crate::volume::PPM;
 
@@ -168,8 +168,11 @@ impl FloodDistribution {
             self.hull.1.saturating_add(margin),
         );
         let get_width = |(low, high): Bounds| {
+            // Converting 128 bits is a library call.
+            let convert =
+                |width| u64::try_from(width).map_or_else(|_| width as f64, |it| it as f64);
             high.checked_sub(low)
-                .map_or(0.0, |width| width as f64 + 1.0)
+                .map_or(0.0, |width| convert(width) + 1.0)
         };
         get_width((low.max(hull.0), high.min(hull.1))) / get_width(hull)
     }
@@ -189,9 +192,13 @@ impl FloodDistribution {
     }
 
     /// Returns the flood's share in a range. Where it has few samples, it is taken to be uniform.
-    pub(super) fn estimate_share(&self, (low, high): Bounds) -> f64 {
-        let uniform_share = self.get_uniform_share((low, high), 0);
-        let count = self.count_values((low, high));
+    pub(super) fn estimate_share(&self, bounds: Bounds) -> f64 {
+        self.smooth_share(bounds, self.count_values(bounds))
+    }
+
+    /// Like [`Self::estimate_share`], for `bounds` that hold `count` samples.
+    fn smooth_share(&self, bounds: Bounds, count: f64) -> f64 {
+        let uniform_share = self.get_uniform_share(bounds, 0);
         let expected_count = uniform_share * self.values.len() as f64;
         // What passes in the margin around a port is shared more often than what is dropped.
         let is_margin = self.is_port()
@@ -209,6 +216,13 @@ impl FloodDistribution {
 
     /// Returns the ranges in which `legitimate` values are dense and the flood is not, with margins.
     fn list_dense_ranges(&self, legitimate: &[(usize, u128)], total_count: usize) -> Vec<Bounds> {
+        // The ranges ascend, so one pass over the flood's values counts them all.
+        let mut remaining = &self.values[..];
+        let mut estimate_share = |(low, high): Bounds| {
+            remaining = &remaining[remaining.iter().take_while(|it| **it < low).count()..];
+            let count = remaining.iter().take_while(|it| **it <= high).count();
+            self.smooth_share((low, high), count as f64)
+        };
         // Each value is followed by the gap to the next.
         let steps = legitimate
             .iter()
@@ -220,9 +234,9 @@ impl FloodDistribution {
                 [
                     (
                         count as f64 / total_count as f64,
-                        self.estimate_share((value, value)),
+                        estimate_share((value, value)),
                     ),
-                    (0.0, gap.map_or(0.0, |gap| self.estimate_share(gap))),
+                    (0.0, gap.map_or(0.0, &mut estimate_share)),
                 ]
             });
         let steps = steps.collect_vec();
@@ -279,7 +293,8 @@ fn find_cut(part: &Part, whole: &Match, family: Family) -> Option<(FloodDistribu
         let distribution = part.build_distribution(dimension, whole, family);
         // A port identifies a service better than the fields after it.
         let earlier_rank = best_rank;
-        let values = count_values(dimension.iter_values(&part.legitimate));
+        let values = dimension.sort_values(&part.legitimate).into_iter();
+        let values = values.dedup_with_count().collect_vec();
         for bounds in distribution.list_dense_ranges(&values, total_count) {
             let inside = values
                 .iter()
@@ -346,11 +361,12 @@ fn find_cut(part: &Part, whole: &Match, family: Family) -> Option<(FloodDistribu
 pub(super) fn exclude_services(shape: &Match, flood: &Headers, legitimate: &Headers) -> Vec<Match> {
     let family = shape.get_family().unwrap_or(Family::V4);
 
+    let filter = ShapeFilter::new(shape);
     let [flood, legitimate]: [Vec<_>; 2] = [flood, legitimate].map(|headers| {
         headers
             .iter()
             .copied()
-            .filter(|header| shape.may_match(header))
+            .filter(|header| filter.may_match(header))
             .collect()
     });
     let mut pending = vec![Part {
@@ -373,7 +389,10 @@ pub(super) fn exclude_services(shape: &Match, flood: &Headers, legitimate: &Head
             leak_budget -= if leaks { *share } else { 0.0 };
             !leaks
         });
-        match find_cut(&part, shape, family).filter(|_| !part.shapes.is_empty()) {
+        if part.shapes.is_empty() {
+            continue;
+        }
+        match find_cut(&part, shape, family) {
             Some((distribution, bounds)) if cut_count < MAX_CUT_COUNT => {
                 cut_count += 1;
                 pending.extend(
