@@ -61,6 +61,11 @@ pub(crate) struct ReceiveQueue {
 }
 
 impl SampleRecord {
+    /// Only admission control drops a packet that has no rule.
+    pub(crate) const fn is_shed(&self) -> bool {
+        self.action == crate::program::XDP_DROP && self.generation == 0
+    }
+
     pub(crate) const fn get_queue(&self) -> ReceiveQueue {
         ReceiveQueue {
             interface_index: self.interface_index,

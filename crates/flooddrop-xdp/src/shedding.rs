@@ -9,6 +9,7 @@ use crate::{XdpConfig, program, sys};
 pub(crate) const QUEUE_STATE_COUNT: usize = 1024;
 pub(crate) const QUEUES_PER_INTERFACE: usize = 128;
 pub(crate) const SHARE_COUNT: usize = 256;
+pub(crate) const CACHED_DESTINATION_COUNT: usize = 4096;
 pub(crate) const SOURCE_SET_COUNT: usize = 1 << 17;
 
 define_records! {
@@ -78,6 +79,8 @@ define_records! {
 #[repr(C)]
 pub(crate) struct SheddingMap {
     pub(crate) queues: [QueueState; QUEUE_STATE_COUNT],
+    /// Hashes of a destination that may be shed, and of the version of the rules that says so.
+    pub(crate) sheddable_destinations: [u64; CACHED_DESTINATION_COUNT],
     pub(crate) served_sources: [u64; SOURCE_SET_COUNT],
     /// Those that have been sent a UDP datagram. Spoofed queries fill it, so it is a table of its own.
     pub(crate) answered_sources: [u64; SOURCE_SET_COUNT],

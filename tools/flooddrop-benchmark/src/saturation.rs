@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use flooddrop_core::Policy;
 use flooddrop_core::number::round_to_u64;
 use flooddrop_testbed::kernel::FloodVector::{Ack, BareSyn, DnsQuery, RandomUdp, Syn};
-use flooddrop_testbed::kernel::saturation::{Load, Trial, TrialReport};
+use flooddrop_testbed::kernel::saturation::{Load, Poller, Trial, TrialReport};
 
 use crate::Product;
 use crate::report::{Report, Series};
@@ -36,9 +36,9 @@ pub(crate) struct Arguments {
     /// Run the agents with `admission_control = false`
     #[arg(long)]
     without_admission_control: bool,
-    /// Poll in software interrupts, as most hosts do. The agents then cannot count the lost packets
-    #[arg(long)]
-    softirq: bool,
+    /// What polls the servers' receive queues
+    #[arg(long, default_value = "real-time-thread")]
+    poller: Poller,
 }
 
 /// Returns each case with its name.
@@ -55,7 +55,7 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
         sample_rate: const { NonZeroU32::new(20).unwrap() },
         has_operator: false,
         has_admission_control: true,
-        is_polled_in_softirq: false,
+        poller: Poller::RealTimeThread,
     };
     let site = Trial {
         server_count: 3,
@@ -124,17 +124,19 @@ fn list_cases(duration: Duration) -> Vec<(String, Trial)> {
 /// Makes the `load_percent` of `trial` count the usual clients too, and refer to what a saturated
 /// server really receives. That is less than `capacity_pps`, which leaves out the stack's own time.
 fn calibrate_load(trial: &mut Trial) -> Result<()> {
-    let measure_rate = |load_percent| {
+    let measure_rate = |load, load_percent| {
         let duration = CALIBRATION_DURATION;
         let calibration = Trial {
             server_count: 1,
+            load,
             load_percent,
             duration,
             ..*trial
         };
         anyhow::Ok(calibration.run(None)?.received_pps)
     };
-    let (low_pps, half_pps, max_pps) = (measure_rate(1)?, measure_rate(51)?, measure_rate(150)?);
+    let (low_pps, half_pps) = (measure_rate(trial.load, 1)?, measure_rate(trial.load, 51)?);
+    let max_pps = measure_rate(Load::Flood(DnsQuery), 200)?;
     let pps_per_percent = (half_pps - low_pps) / 50.0;
     let expected_pps = max_pps * f64::from(trial.load_percent) / 100.0;
     trial.load_percent =
@@ -231,6 +233,10 @@ fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialRepo
         ),
         ("shed", shed.to_string()),
         (
+            "flood neither lost nor shed, %",
+            collect_percentages(|result| result.admitted_ratio).to_string(),
+        ),
+        (
             "flood lost, %",
             collect_percentages(|result| result.lost_ratio).to_string(),
         ),
@@ -256,7 +262,7 @@ impl Arguments {
         );
         for (name, mut trial) in cases {
             trial.has_admission_control = !self.without_admission_control;
-            trial.is_polled_in_softirq = self.softirq;
+            trial.poller = self.poller;
             if name.ends_with('%') {
                 calibrate_load(&mut trial)?;
             }

@@ -155,13 +155,36 @@ impl DataPlane for SheddingDataPlane {
     }
 }
 
-#[test]
-fn shed_packets_are_in_the_attack_the_status_the_metrics_and_an_alert() {
+fn start_shedding_fleet() -> TestFleet {
     let mut fleet = TestFleet::start_sites(&[1]);
     fleet.stop_agent(0);
     let data_plane = Arc::new(SheddingDataPlane::default());
     let agent = Agent::start_with_data_plane(fleet.configs[0].clone(), |_| Ok(data_plane.clone()));
     fleet.agents[0] = Some(agent.unwrap());
+    fleet
+}
+
+#[test]
+fn shed_flood_below_the_threshold_gets_a_rule() {
+    let fleet = start_shedding_fleet();
+    let client = fleet.create_client(0);
+    let mut policy = client.get_json("/v1/policy");
+    policy["threshold_pps"] = 1_000_000_000.into();
+    (client.send_request("PUT", "/v1/policy", &policy.to_string())).expect_status(200);
+    let _flood_guard = start_flood(&fleet);
+    wait_for_attack(&client, "it is dropped", |it| it["status"] == "mitigated");
+    let rule = &client.get_json("/v1/rules?origin=automatic")["rules"][0];
+    assert!(
+        rule["author"]["reason"]
+            .as_str()
+            .is_some_and(|reason| reason.starts_with("saturation")),
+        "{rule}"
+    );
+}
+
+#[test]
+fn shed_packets_are_in_the_attack_the_status_the_metrics_and_an_alert() {
+    let fleet = start_shedding_fleet();
     let client = fleet.create_client(0);
     // It keeps the flood from being dropped.
     set_mode(&client, "observe");

@@ -4,11 +4,9 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use flooddrop_xdp::testing::Namespace;
-use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
-use rustix::thread::CpuSet;
 
 use crate::{KillOnDrop, wait_until};
 
@@ -43,20 +41,10 @@ impl TestNetwork {
         Self::create_with_processors(&vec![None; server_count.into()])
     }
 
-    /// Like [`Self::create`], but each server's frames interrupt a processor of its own, as a card's
-    /// do. Up to 1,000 wait for it, and the server's loss counters miss the others.
-    pub fn create_with_interrupts(server_count: u8) -> Result<Self> {
-        let allowed = rustix::thread::sched_getaffinity(None)?;
-        let mut processors: Vec<_> = (0..CpuSet::MAX_CPU)
-            .filter(|cpu| allowed.is_set(*cpu))
-            .map(Some)
-            .collect();
-        ensure!(
-            processors.len() > server_count.into(),
-            "{server_count} servers need more processors than that"
-        );
-        processors.shuffle(&mut rand::rng());
-        Self::create_with_processors(&processors[..server_count.into()])
+    /// Like [`Self::create`], but each server's frames interrupt one of `processors`, as a card's
+    /// do. They wait in that processor's backlog, whose loss the server's counters miss.
+    pub fn create_with_interrupts(processors: &[usize]) -> Result<Self> {
+        Self::create_with_processors(&processors.iter().copied().map(Some).collect::<Vec<_>>())
     }
 
     fn create_with_processors(processors: &[Option<usize>]) -> Result<Self> {

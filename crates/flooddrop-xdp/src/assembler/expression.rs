@@ -72,6 +72,11 @@ impl<T: Zeroable> Memory<T> {
         usize::try_from(self.offset - parent.offset).expect("a field is inside its parent")
     }
 
+    /// Returns the register that the address is in, for other use once this value is no longer needed.
+    pub(crate) const fn get_register(self) -> Register {
+        self.base
+    }
+
     pub(crate) fn get_address(self) -> Expression {
         self.base + i32::from(self.offset)
     }

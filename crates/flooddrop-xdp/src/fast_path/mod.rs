@@ -28,6 +28,8 @@ use crate::socket_list::SocketList;
 
 /// The shortest interval over which the rate of refused packets is measured.
 const RATE_INTERVAL_NS: u64 = 100_000_000;
+/// The pauses of a pulsed flood keep the summary.
+const SHEDDING_HOLD_NS: u64 = 10_000_000_000;
 
 /// Runs one task at a time on a thread of its own. Without a flood there is no task, and no thread.
 #[derive(Default)]
@@ -63,6 +65,8 @@ pub(crate) struct Tuner {
     /// Absent if the kernel has no `sock_diag`. Only `summary_worker` holds the lock for long.
     sockets: Option<Arc<Mutex<(SocketList, LinkMonitor)>>>,
     needs_summary: bool,
+    /// Until then admission control needs the summary too.
+    shedding_end_ns: u64,
     summary_worker: Worker,
     /// A time, and the number of refused packets until then.
     refusal_reading: (u64, u64),
@@ -81,6 +85,7 @@ impl Tuner {
             selection_worker: Worker::default(),
             sockets: sockets.map(Mutex::new).map(Arc::new),
             needs_summary: false,
+            shedding_end_ns: 0,
             summary_worker: Worker::default(),
             refusal_reading: (clock.read_time_ns(), 0),
             log_worker: Worker::default(),
@@ -97,6 +102,9 @@ impl Tuner {
         self.selector.add_samples(samples, Instant::now());
         if !self.selection_worker.is_busy() {
             self.select_hot_rules();
+        }
+        if records.iter().any(SampleRecord::is_shed) {
+            self.shedding_end_ns = self.clock.read_time_ns() + SHEDDING_HOLD_NS;
         }
         if !self.summary_worker.is_busy() {
             self.rotate_summary(objects);
@@ -130,8 +138,11 @@ impl Tuner {
         let is_invalidated = (self.sockets.as_ref())
             .is_some_and(|sockets| sockets.lock().1.take_changes())
             && summary.invalidate_sockets();
-        let side = (summary.rotate_sides(self.needs_summary, || clock.read_time_ns()))
-            .or_else(|| summary.get_complete_side().filter(|_| is_invalidated));
+        let side = (summary.rotate_sides(
+            self.needs_summary || clock.read_time_ns() < self.shedding_end_ns,
+            || clock.read_time_ns(),
+        ))
+        .or_else(|| summary.get_complete_side().filter(|_| is_invalidated));
         if let Some(side) = side {
             let (summary, connections) = (Arc::clone(summary), Arc::clone(&objects.connections));
             let sockets = self.sockets.clone();

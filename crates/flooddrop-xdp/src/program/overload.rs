@@ -3,7 +3,7 @@
 //! The kernel hands a queue that it cannot empty in an interrupt to a thread, which sleeps only once
 //! the queue is empty. So the queue has had a backlog for as long as that thread has not slept.
 
-use super::shedding::{SHEDDABLE_BIT, check_sheddable, start_shedding};
+use super::shedding::{hash_class, start_shedding};
 use super::{Code, Context, Packet};
 use crate::assembler::{
     Expression, Helper, Integer, Memory, Operand, RESULT, Register, TaskField, arguments, at,
@@ -124,12 +124,12 @@ pub(super) fn check_queue(
         code.set(at!(busy.batch_start_ns), now_ns);
     });
     let share = at!(busy.sheddable_share);
-    let flags = code.call(check_sheddable, arguments![context, packet]);
-    code.set(
-        share,
-        share - share / SHARE_CHECK_COUNT
-            + (flags & SHEDDABLE_BIT) * (FULL_SHARE / SHARE_CHECK_COUNT),
-    );
+    code.set(share, share - share / SHARE_CHECK_COUNT);
+    code.run_block(|code, is_exempt| {
+        hash_class(code, context, packet, now_ns, is_exempt);
+        code.add(share, FULL_SHARE / SHARE_CHECK_COUNT);
+    });
+    code.set(now_ns, at!(queue.counted_at_ns));
     // The packets that the earlier arrival rate does not explain were a backlog, or are new load.
     let backlog = RESULT;
     let expected_count =

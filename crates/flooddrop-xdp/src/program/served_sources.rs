@@ -15,7 +15,7 @@ const SERVED: usize = offset_of!(SheddingMap, served_sources);
 const ANSWERED: usize = offset_of!(SheddingMap, answered_sources);
 
 /// Sets `hash` for the packet's IPv4 source, or the /64 of its IPv6 source.
-pub(super) fn hash_source(code: &mut Code, packet: Memory<Packet>, hash: Register) {
+fn hash_source(code: &mut Code, packet: Memory<Packet>, hash: Register) {
     code.set(hash, 0);
     mix_words(code, hash, [split_address(at!(packet.header.src_addr))[0]]);
 }
@@ -60,15 +60,16 @@ fn insert_entry(code: &mut Code, table_offset: usize, [hash, entry]: [Register; 
     code.set_if(!newer.equals(entry), newer, entry);
 }
 
-/// Returns whether the source with `hash` has been served.
-pub(super) fn is_source_served(code: &mut Code, hash: Register) -> Expression {
-    let [entry] = code.allocate_registers();
+/// Sets `hash` for the packet's source, and jumps to `is_absent` unless that has been served.
+pub(super) fn find_served_source(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    [hash, entry]: [Register; 2],
+    is_absent: Label,
+) {
+    hash_source(code, packet, hash);
     build_entry(code, hash, entry);
-    code.run_block(|code, is_absent| {
-        find_age(code, SERVED, [hash, entry], is_absent);
-        code.return_value(1);
-    });
-    0.into()
+    find_age(code, SERVED, [hash, entry], is_absent);
 }
 
 /// Records the peer of a TCP flow that has become open, or of the first reply on a UDP flow. A

@@ -110,6 +110,19 @@ impl Namespace {
         self.write_interface_file(interface, "threaded", "1")
     }
 
+    /// Does the same with a real-time thread on `processor`. It needs Linux 6.2, which can rename a running interface.
+    pub fn enable_real_time_napi(&self, interface: &str, processor: usize) -> io::Result<()> {
+        // The thread keeps the name that its interface had, and nothing else identifies it.
+        let unique_name = format!("q{:08x}", rand::random::<u32>());
+        self.run_command(&format!("ip link set {interface} name {unique_name}"))?;
+        self.enable_threaded_napi(&unique_name)?;
+        self.run_command(&format!("ip link set {unique_name} name {interface}"))?;
+        let thread_id = self.run_command(&format!("pgrep ^napi/{unique_name}"))?;
+        self.run_command(&format!("taskset --pid --cpu-list {processor} {thread_id}"))?;
+        self.run_command(&format!("chrt --fifo --pid 1 {thread_id}"))
+            .map(drop)
+    }
+
     fn write_interface_file(&self, interface: &str, file: &str, value: &str) -> io::Result<()> {
         let script =
             format!("mount -t sysfs sysfs /sys; echo {value} >/sys/class/net/{interface}/{file}");

@@ -8,6 +8,9 @@ use flooddrop_core::{Action, FilterChange, Mode, PacketHeader, RuleId, Verdict, 
 use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{FrameSocket, PinDirectory, get_busy_period, set_backlog};
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
 
 use crate::connections::{connect_tcp, transfer_bytes};
 use crate::fast_path::{build_segment, check_cost};
@@ -89,6 +92,41 @@ fn busy_period_lasts_until_the_poll_thread_sleeps() {
     let sleep_count = periods[1][0] - periods[0][0];
     assert!((1..=sent_count).contains(&sleep_count), "{periods:?}");
     assert_eq!(data_plane.get_shed_packet_count(), 0);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn full_rate_overload_is_shed_only_if_most_of_it_can_be() {
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    network.server.enable_threaded_napi("eth0").unwrap();
+    let data_plane = create_protecting_data_plane(&XdpConfig {
+        next_program: Some(pins.pin_delay_program(50_000).unwrap()),
+        sample_rate: XdpConfig::default().sample_rate,
+        ..build_server_config()
+    });
+    apply_changes(&data_plane, [parse_upsert(1, "dst_port=1", Action::Allow)]);
+    let socket = FrameSocket::open(&network.client, "eth0").unwrap();
+    // A full send buffer would slow the sender down to the server's pace.
+    set_socket_send_buffer_size_force(&socket, 8 << 20).unwrap();
+    let frames = [1, 2].map(|port| build_frame(&build_header(port)));
+    let (mut rng, mut allowlisted_count) = (SmallRng::seed_from_u64(1), 0);
+    let mut send_frames = |allowlisted_share| {
+        for _ in 0..5000 {
+            let is_allowlisted = rng.random_bool(allowlisted_share);
+            let sent_count = socket.send_frames(&[&frames[usize::from(!is_allowlisted)]]);
+            allowlisted_count += sent_count.unwrap() as u64 * u64::from(is_allowlisted);
+        }
+    };
+    wait_until(|| {
+        send_frames(0.9);
+        data_plane.get_totals().passed.packets > 6000
+    });
+    assert_eq!(data_plane.get_shed_packet_count(), 0);
+    wait_until(|| {
+        send_frames(0.05);
+        data_plane.get_shed_packet_count() > 20_000
+    });
+    wait_until(|| data_plane.get_totals().allowed.packets == allowlisted_count);
 }
 
 #[test]
@@ -271,7 +309,7 @@ fn shed_packet_stays_within_its_instruction_count() {
         ([192, 0, 2, 1], 80).into(),
         SYN,
     );
-    for (header, limits) in [(syn, [820.0, 8.25]), (build_header(9000), [980.0, 11.25])] {
+    for (header, limits) in [(syn, [495.0, 1.25]), (build_header(9000), [665.0, 4.25])] {
         assert!(flood_class(&data_plane, &header));
         set_backlog(&data_plane, SHORT_BACKLOG).unwrap();
         let frames = vec![build_frame(&header); 200];

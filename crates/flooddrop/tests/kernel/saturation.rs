@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use flooddrop_testbed::kernel::FloodVector;
-use flooddrop_testbed::kernel::saturation::{Load, Trial};
+use flooddrop_testbed::kernel::saturation::{Load, Poller, Trial};
 
 use crate::{EXECUTABLE, MAX_TIME_TO_DROP};
 
@@ -19,7 +19,7 @@ const TRIAL: Trial = Trial {
     sample_rate: NonZeroU32::new(10).unwrap(),
     has_operator: false,
     has_admission_control: false,
-    is_polled_in_softirq: false,
+    poller: Poller::Thread,
 };
 
 #[test]
@@ -29,6 +29,25 @@ fn saturated_site_drops_its_flood_and_raises_an_alert() {
     println!("{report:?}");
     assert!(report.rule_time.is_some() && report.alert_time.is_some());
     assert_eq!(report.actions, ["drop"]);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn known_clients_are_preferred_during_a_flood_that_no_rule_separates() {
+    for poller in [Poller::Thread, Poller::Softirq] {
+        let trial = Trial {
+            server_count: 1,
+            load: Load::Flood(FloodVector::DnsQuery),
+            has_admission_control: true,
+            poller,
+            ..TRIAL
+        };
+        let report = trial.run(Some(EXECUTABLE.as_ref())).unwrap();
+        println!("{poller:?}: {report:?}");
+        assert!(report.actions.is_empty() && report.alert_time.is_some());
+        assert!(report.shed_count > 0);
+        assert!(report.known_on_time_ratio > report.first_time_on_time_ratio);
+    }
 }
 
 #[test]

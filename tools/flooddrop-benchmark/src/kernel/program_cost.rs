@@ -11,7 +11,7 @@ use flooddrop_core::tcp_flags::{ACK, PSH, SYN};
 use flooddrop_core::{Action, Family, FilterChange, Origin, PacketHeader, Rule, RuleId, protocol};
 use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{
-    FrameTrace, Namespace, TraceRunner, XdpAction, count_instructions, process_frame,
+    FrameTrace, Namespace, TraceRunner, XdpAction, count_instructions, process_frame, set_backlog,
 };
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
 use rand::rngs::SmallRng;
@@ -33,6 +33,9 @@ const LONG_RUN_LENGTH: u32 = 2_000_000;
 const WARM_UP_TIME: Duration = Duration::from_millis(1500);
 const MIN_WARM_UP_RUN_COUNT: usize = 5;
 const INTERPRETED_FRAME_COUNT: usize = 10_000;
+/// A backlog at which a heavy class is shed only after the lookup of its source.
+const SHEDDING_BACKLOG: u64 = 50;
+const PROTECTED_PREFIX_COUNT: u32 = 100;
 const FLOODED_PORT: u16 = 443;
 /// xdp-filter's 140 ns, divided by the target of each kind of case.
 const TARGETS: [(&str, f64); 4] = [
@@ -59,6 +62,9 @@ pub(crate) struct Arguments {
     /// Keep an interface up that the filter is not attached to, so that it must look TCP sockets up
     #[arg(long)]
     unattached_interface: bool,
+    /// Generate the programs without admission control, so that the cases `shed_*` fail
+    #[arg(long)]
+    without_admission_control: bool,
     /// The number of alternating measurements
     #[arg(long, default_value_t = 15)]
     repetitions: usize,
@@ -126,7 +132,10 @@ const MAIN_CASES: [Case; 4] = [
         Some((Action::Challenge, "tcp_flags=S")),
     ),
 ];
-const IPV4_CASES: [Case; 7] = [
+const IPV4_CASES: [Case; 10] = [
+    define_case("shed_syn", Traffic::Flood(protocol::TCP, SYN), None),
+    define_case("shed_ack", ACK_FLOOD, None),
+    define_case("shed_udp", Traffic::Flood(protocol::UDP, 0), None),
     define_case(
         "stateful_drop_udp",
         Traffic::Flood(protocol::UDP, 0),
@@ -193,7 +202,7 @@ impl Arguments {
             framing,
             flow_count: self.flow_count,
         };
-        let data_plane = workload.start_data_plane(case)?;
+        let data_plane = workload.start_data_plane(case, !self.without_admission_control)?;
         let frames = workload.generate_frames(case.traffic);
         let (trace, is_ingress) = (
             workload.create_trace(case.traffic, &frames)?,
@@ -318,6 +327,10 @@ pub(super) fn warm_up(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result
 
 /// Returns the CPU time per frame of one run, and then does the agent's periodic work.
 pub(super) fn measure_run(runner: &TraceRunner, data_plane: &XdpDataPlane) -> Result<f64> {
+    // The filter would adapt the backlog of a case that sheds.
+    if data_plane.get_shed_packet_count() > 0 {
+        set_backlog(data_plane, SHEDDING_BACKLOG)?;
+    }
     let mut result = Ok(());
     let time = measure_cpu_time(|| result = runner.run_frames(RUN_LENGTH));
     result?;
@@ -439,7 +452,7 @@ impl Workload {
     }
 
     /// Returns a data plane with the rules, whose host has accepted the flows and sent data on them.
-    fn start_data_plane(&self, case: Case) -> Result<XdpDataPlane> {
+    fn start_data_plane(&self, case: Case, has_admission_control: bool) -> Result<XdpDataPlane> {
         let filter = self.rules.build_filter();
         if let Some((action, conditions)) = case.rule {
             let victim = self.build_header(0, protocol::TCP, 0).destination();
@@ -455,7 +468,12 @@ impl Workload {
                 observe: false,
             }]);
         }
-        let mut config = XdpConfig::default();
+        let prefixes = (0..PROTECTED_PREFIX_COUNT).map(|index| self.rules.get_victim(1000 + index));
+        filter.apply([FilterChange::SetProtectedPrefixes(prefixes.collect())]);
+        let mut config = XdpConfig {
+            has_admission_control,
+            ..XdpConfig::default()
+        };
         if case.name.ends_with("without_samples") {
             config.sample_rate = u32::MAX;
         }
@@ -464,6 +482,9 @@ impl Workload {
             data_plane.synchronize_rules()?.is_empty(),
             "the rules do not fit"
         );
+        if case.name.starts_with("shed") {
+            set_backlog(&data_plane, SHEDDING_BACKLOG)?;
+        }
         for tcp_flags in [SYN | ACK, ACK | PSH] {
             let indexes = 0..self.flow_count.next_power_of_two();
             let frames: Vec<_> = indexes

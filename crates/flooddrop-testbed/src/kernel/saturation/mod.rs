@@ -11,14 +11,17 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use flooddrop_config::{AgentSettings, XdpSettings};
 use flooddrop_core::Policy;
 use flooddrop_net::host::read_system_unix_ms;
 use flooddrop_xdp::testing::{FrameSocket, Namespace, PinDirectory};
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::net::sockopt::set_socket_send_buffer_size_force;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::Value;
 
 use self::requests::{ClientKind, RequestKind, create_runtime, send_requests, start_services};
@@ -78,6 +81,18 @@ impl Load {
     }
 }
 
+/// What polls a server's receive queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Poller {
+    /// Threaded NAPI. The queue overflows whenever the thread waits 1 ms for a processor
+    Thread,
+    /// The same on a processor of its own and with a real-time priority, so that it preempts other tasks as an interrupt does
+    RealTimeThread,
+    /// Software interrupts and ksoftirqd, as on most hosts. The queue has net.core.netdev_max_backlog
+    /// frames, and the agents cannot count its loss
+    Softirq,
+}
+
 /// The settings of one trial.
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
@@ -101,8 +116,8 @@ pub struct Trial {
     pub has_operator: bool,
     /// The agents' `admission_control`.
     pub has_admission_control: bool,
-    /// Whether the servers poll in software interrupts and `ksoftirqd`, and not with threaded NAPI.
-    pub is_polled_in_softirq: bool,
+    /// What polls the servers' queues.
+    pub poller: Poller,
 }
 
 /// What one trial measured. A time is that of the slowest server, and `None` if it never came.
@@ -118,6 +133,8 @@ pub struct TrialReport {
     pub crowd_on_time_ratio: f64,
     /// The packets per second that left one server's queue during the load.
     pub received_pps: f64,
+    /// The share of a flood's frames that were neither lost nor shed.
+    pub admitted_ratio: f64,
     /// The packets that the servers have shed.
     pub shed_count: u64,
     /// The share of a flood's frames that found their queue full.
@@ -182,6 +199,38 @@ fn compute_on_time_ratio<'a>(outcomes: impl Iterator<Item = &'a (Instant, bool)>
     f64::from(on_time_count) / f64::from(request_count)
 }
 
+/// Grows the table of descriptors, which would stall every client if a crowd did it.
+fn reserve_descriptors() -> Result<()> {
+    const DESCRIPTOR_COUNT: u16 = u16::MAX;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?;
+    let count = maximum.map_or(DESCRIPTOR_COUNT, |count| {
+        count.try_into().unwrap_or(DESCRIPTOR_COUNT)
+    });
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), i32::from(count) / 2)?;
+    Ok(())
+}
+
+/// Takes `count` processors away from the calling thread, and returns them.
+fn reserve_processors(count: usize) -> Result<Vec<usize>> {
+    let mut allowed = sched_getaffinity(None)?;
+    let numbers = (0..CpuSet::MAX_CPU).filter(|number| allowed.is_set(*number));
+    let reserved = numbers.sample(&mut rand::rng(), count);
+    reserved.iter().for_each(|number| allowed.unset(*number));
+    ensure!(
+        allowed.count() > 0,
+        "{count} servers need more than {count} processors"
+    );
+    sched_setaffinity(None, &allowed)?;
+    Ok(reserved)
+}
+
 fn read_received_count(server: &Namespace) -> Result<f64> {
     let table = server.run_inside(|| std::fs::read_to_string("/proc/thread-self/net/dev"))?;
     let counters = table.split_once("eth0:").unwrap_or_default().1;
@@ -202,17 +251,34 @@ fn add_operator_rule(fleet: &KernelFleet, time: Instant) -> u64 {
 impl Trial {
     /// Runs the trial with agents of the flooddrop at `executable`, or without any defense.
     pub fn run(&self, executable: Option<&Path>) -> Result<TrialReport> {
-        let network = if self.is_polled_in_softirq {
-            TestNetwork::create_with_interrupts(self.server_count)?
+        reserve_descriptors()?;
+        // The threads and processes of the trial inherit this thread's processors.
+        let run_trial = || match self.poller {
+            Poller::Thread => self.run_on(&[], executable),
+            _ => self.run_on(&reserve_processors(self.server_count.into())?, executable),
+        };
+        thread::scope(|scope| scope.spawn(run_trial).join())
+            .ok()
+            .context("the trial panicked")?
+    }
+
+    /// Runs the trial with one of `processors` for each server's queue, if the poller needs that.
+    fn run_on(&self, processors: &[usize], executable: Option<&Path>) -> Result<TrialReport> {
+        let network = if self.poller == Poller::Softirq {
+            TestNetwork::create_with_interrupts(processors)?
         } else {
             TestNetwork::create(self.server_count)?
         };
         let (network, pins) = (Arc::new(network), PinDirectory::create()?);
         let delay_program = pins.pin_delay_program(1_000_000_000 / self.capacity_pps)?;
         let mut services = Vec::new();
-        for server in &network.servers {
-            if !self.is_polled_in_softirq {
-                server.enable_threaded_napi("eth0")?;
+        for (index, server) in network.servers.iter().enumerate() {
+            match self.poller {
+                Poller::Thread => server.enable_threaded_napi("eth0")?,
+                Poller::RealTimeThread => {
+                    server.enable_real_time_napi("eth0", processors[index])?
+                }
+                Poller::Softirq => {}
             }
             services.push(start_services(server)?);
             if executable.is_none() {
@@ -268,6 +334,7 @@ impl Trial {
         sleep_until(start_time);
         let start_count = read_received_count(&network.servers[0])?;
         let (start_unix_ms, mut report) = (read_system_unix_ms(), TrialReport::default());
+        let (mut sent_count, mut lost_count) = (0, 0);
         let operator_unix_ms = thread::scope(|scope| {
             let floods: Vec<_> = (0..self.server_count)
                 .map(|server| scope.spawn(move || self.send_flood(network, server, end_time)))
@@ -282,8 +349,8 @@ impl Trial {
             let received_count = read_received_count(&network.servers[0])? - start_count;
             report.received_pps = received_count / self.duration.as_secs_f64();
             for flood in floods {
-                let lost_ratio = flood.join().ok().context("a generator panicked")??;
-                report.lost_ratio += lost_ratio / f64::from(self.server_count);
+                let counts = flood.join().ok().context("a generator panicked")??;
+                (sent_count, lost_count) = (sent_count + counts.0, lost_count + counts.1);
             }
             anyhow::Ok(operator.and_then(|operator| operator.join().ok()))
         })?;
@@ -303,6 +370,9 @@ impl Trial {
         if let Some(fleet) = fleet {
             self.read_agents(fleet, start_unix_ms, operator_unix_ms, &mut report)?;
         }
+        report.lost_ratio = lost_count as f64 / sent_count.max(1) as f64;
+        report.admitted_ratio =
+            1.0 - report.lost_ratio - report.shed_count as f64 / sent_count.max(1) as f64;
         Ok(report)
     }
 
@@ -342,10 +412,15 @@ impl Trial {
         Ok(())
     }
 
-    /// Floods `server` until `end_time`, and returns the share of frames that found its queue full.
-    fn send_flood(&self, network: &TestNetwork, server: u8, end_time: Instant) -> Result<f64> {
+    /// Floods `server` until `end_time`, and returns how many frames it sent, and how many found the queue full.
+    fn send_flood(
+        &self,
+        network: &TestNetwork,
+        server: u8,
+        end_time: Instant,
+    ) -> Result<(usize, usize)> {
         if let Load::Crowd = self.load {
-            return Ok(0.0);
+            return Ok((0, 0));
         }
         let socket = FrameSocket::open(&network.clients, &format!("server{server}"))?;
         // A full send buffer would slow the flood down to the server's pace.
@@ -368,6 +443,6 @@ impl Trial {
                 sent_count += 1;
             }
         }
-        Ok(lost_count as f64 / f64::from(sent_count))
+        Ok((sent_count, lost_count))
     }
 }

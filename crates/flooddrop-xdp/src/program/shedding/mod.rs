@@ -3,20 +3,21 @@
 //! Each packet that passes adds its cost to a virtual backlog, which falls with time. A packet without
 //! a flow is shed if that backlog exceeds its allowance, which is lowest for the heaviest class.
 
+mod class;
+
 use std::mem::offset_of;
 
-use flooddrop_core::Connection;
-use flooddrop_filter::export::{ALLOW_RANK, VACANT_RANK};
+use flooddrop_filter::export::VACANT_RANK;
 
+pub(super) use self::class::hash_class;
 use super::accounting::RECEIVE_QUEUE_OFFSETS;
-use super::connection::{Purpose, classify_flow};
-use super::flow_table::{locate_port, mix_words};
 use super::ingress::{is_version_stale, locate_header};
 use super::overload::{CHECK_INTERVAL, COST_SHIFT, check_queue, continue_busy_period};
-use super::search::run_if_member;
-use super::served_sources::{hash_source, is_source_served};
-use super::{Code, Context, Packet, XDP_DROP, XDP_PASS, read_ticks, split_address};
-use crate::assembler::{Expression, Helper, Memory, Operand, RESULT, Register, arguments, at};
+use super::served_sources::find_served_source;
+use super::{Code, Context, Packet, XDP_DROP, XDP_PASS};
+use crate::assembler::{
+    Expression, Helper, Label, Memory, Operand, RESULT, Register, arguments, at,
+};
 use crate::layout::{MapIndex, Statistics};
 use crate::shedding::{
     QUEUE_STATE_COUNT, QUEUES_PER_INTERFACE, QueueState, SHARE_COUNT, ShareRecord, Shedder,
@@ -25,10 +26,6 @@ use crate::shedding::{
 
 /// After a packet of a queue that sheds, its processor looks at the queues of this many further packets.
 const ATTENTION_PACKET_COUNT: u32 = 1024;
-
-pub(super) const SHEDDABLE_BIT: u8 = 1;
-/// Something listens at the packet's port.
-const LISTENER_BIT: u8 = 2;
 
 /// The backlog, in packets, up to which any packet passes: two batches of the kernel's receive path.
 const MIN_ALLOWANCE: u32 = 16;
@@ -89,7 +86,7 @@ pub(super) fn shed_excess(
     });
 }
 
-/// Returns whether the packet is shed.
+/// Returns whether the packet is shed. Its common paths have no further call, as those of the filter have none.
 fn control_queue(
     code: &mut Code,
     context: Context,
@@ -110,8 +107,7 @@ fn control_queue(
     );
     code.run_if(!at!(queue.shedder.end_ns).is_zero(), |code| {
         code.set(attention_count, ATTENTION_PACKET_COUNT);
-        let is_shed = code.call(shed_packet, arguments![context, packet, address]);
-        code.return_value(is_shed);
+        shed_packet(code, context, packet, queue, statistics.get_register());
     });
     code.set_if(
         !attention_count.is_zero(),
@@ -192,14 +188,16 @@ fn finish_interval(code: &mut Code, shedder: Memory<Shedder>, now_ns: Register) 
     0.into()
 }
 
-/// Returns whether the packet of a queue that sheds is shed.
+/// Ends the function with whether the packet of a queue that sheds is shed. It overwrites `now_ns`
+/// and the register of `context`.
 fn shed_packet(
     code: &mut Code,
     context: Context,
     packet: Memory<Packet>,
     queue: Memory<QueueState>,
-) -> Expression {
-    let ([now_ns], shedder) = (code.allocate_registers(), at!(queue.shedder));
+    now_ns: Register,
+) {
+    let shedder = at!(queue.shedder);
     let (backlog, streak_length) = (at!(shedder.backlog), at!(shedder.streak_length));
     // No thread tells of idle time while interrupts poll, but a packet that the model does not wait for does.
     let end_streak =
@@ -229,18 +227,14 @@ fn shed_packet(
         end_streak(code);
     });
     code.run_block(|code, is_passed| {
-        let flags = code.call(check_sheddable, arguments![context, packet]);
-        code.jump_if(flags.is_zero(), is_passed);
+        let hash = now_ns;
+        hash_class(code, context, packet, hash, is_passed);
         code.add(at!(shedder.sheddable_count), 1);
         code.add(at!(shedder.packet_index), 1);
-        code.call(
-            exceeds_allowance,
-            arguments![packet, queue.get_address(), flags],
-        );
-        code.jump_if(RESULT.is_zero(), is_passed);
+        check_allowance(code, packet, queue, [hash, context.0], is_passed);
         let header = locate_header(code, RESULT);
         code.jump_if(
-            now_ns
+            at!(shedder.updated_at_ns)
                 .is_above(at!(header.lease_end_ns))
                 .or(is_version_stale(header, packet)),
             is_passed,
@@ -248,8 +242,9 @@ fn shed_packet(
         end_streak(code);
         code.return_value(1);
     });
+    code.set(now_ns, at!(shedder.updated_at_ns));
     charge_packet(code, queue, now_ns);
-    0.into()
+    code.return_value(0);
 }
 
 /// Adds a packet that passes to the backlog, and corrects the model if the queue does not drain.
@@ -290,56 +285,6 @@ fn charge_packet(code: &mut Code, queue: Memory<QueueState>, now_ns: Register) {
     code.clamp(backlog, cost * MAX_BACKLOG);
 }
 
-/// Returns zero if a packet that passes the rules must not be shed, and otherwise [`SHEDDABLE_BIT`],
-/// with [`LISTENER_BIT`] if a lookup has shown that.
-pub(super) fn check_sheddable(
-    code: &mut Code,
-    context: Context,
-    packet: Memory<Packet>,
-) -> Expression {
-    // A SYN that a challenge rule passes has used up its answer.
-    code.return_if(
-        at!(packet.rank)
-            .equals(ALLOW_RANK)
-            .or(!at!(packet.is_challenged).is_zero()),
-        0,
-    );
-    let (destination, states) = (at!(packet.header.dst_addr), at!(packet.states));
-    code.run_rarely_if(!at!(packet.has_observed_destinations).is_zero(), |code| {
-        run_if_member(
-            code,
-            packet,
-            destination,
-            |root| &root.observed_destinations,
-            |code| {
-                code.return_value(0);
-            },
-        );
-    });
-    run_if_member(
-        code,
-        packet,
-        destination,
-        |root| &root.protected_destinations,
-        |code| {
-            code.return_if(packet.is_syn().or(!packet.has_ports()), SHEDDABLE_BIT);
-            code.set(RESULT, states);
-            code.run_if(RESULT.is_zero(), |code| {
-                let state = code.call(
-                    classify_flow,
-                    arguments![context, packet, Purpose::Sample as u8],
-                );
-                code.set(RESULT, Expression::from(1) << state);
-            });
-            let has_state = |state: Connection| RESULT.has_any_bit(1_u8 << state as u8);
-            code.return_if(has_state(Connection::Established), 0);
-            code.return_if(has_state(Connection::New), SHEDDABLE_BIT | LISTENER_BIT);
-            code.return_value(SHEDDABLE_BIT);
-        },
-    );
-    0.into()
-}
-
 /// Counts the packet in the record for `hash`, of the `table` that the queue has. It leaves the share
 /// of the earlier packets in [`RESULT`].
 fn update_share(
@@ -364,43 +309,18 @@ fn update_share(
     code.set(at!(record.packet_index), packet_index);
 }
 
-/// Replaces the flags of [`check_sheddable`] in `hash` with the hash of the packet's destination and service.
-/// Ports without a listener are one service, so that random ports cannot spread a flood over many classes.
-fn hash_class(code: &mut Code, packet: Memory<Packet>, [hash, now]: [Register; 2]) {
-    let header = at!(packet.header);
-    code.run_if(packet.is_syn(), |code| {
-        read_ticks(code, now);
-        let port = locate_port(code, packet, RESULT);
-        code.set_if(at!(port.listening_until).is_above(now), hash, LISTENER_BIT);
-    });
-    code.set_if(
-        hash.has_any_bit(LISTENER_BIT),
-        hash,
-        at!(header.dst_port) << 16 | hash,
-    );
-    // This is the type of an ICMP packet.
-    code.set_if(!packet.has_ports(), hash, at!(header.src_port) << 16);
-    code.set(hash, at!(header.protocol) << 8 | hash);
-    mix_words(code, hash, split_address(at!(header.dst_addr)));
-}
-
-/// Returns whether the backlog is too long for the class and source of a packet with these `flags`.
-fn exceeds_allowance(
+/// Jumps to `is_passed` unless the backlog is too long for the packet's source and its class, whose
+/// hash is in the first of `registers`.
+fn check_allowance(
     code: &mut Code,
     packet: Memory<Packet>,
     queue: Memory<QueueState>,
-    flags: Register,
-) -> Expression {
-    let ([scratch], hash, allowance) = (
-        code.allocate_registers(),
-        flags,
-        code.declare_local::<u64>(),
-    );
-    let registers = [hash, scratch];
+    registers @ [hash, scratch]: [Register; 2],
+    is_passed: Label,
+) {
     let is_allowed = |extra: u32| {
-        !at!(queue.shedder.backlog).is_above((allowance + extra) * at!(queue.shedder.cost))
+        !at!(queue.shedder.backlog).is_above((scratch + extra) * at!(queue.shedder.cost))
     };
-    hash_class(code, packet, registers);
     update_share(
         code,
         queue,
@@ -408,22 +328,22 @@ fn exceeds_allowance(
         CLASS_WINDOW_SHIFT,
         registers,
     );
+    let lost_allowance = RESULT >> (FULL_SHARE / CLASS_ALLOWANCE).ilog2();
     code.set(
-        allowance,
-        Expression::from(MIN_ALLOWANCE + CLASS_ALLOWANCE) - RESULT / (FULL_SHARE / CLASS_ALLOWANCE),
+        scratch,
+        Expression::from(MIN_ALLOWANCE + CLASS_ALLOWANCE) - lost_allowance,
     );
-    code.return_if(is_allowed(0), 0);
-    code.return_if(!is_allowed(SOURCE_ALLOWANCE), 1);
-    hash_source(code, packet, hash);
-    let is_served = code.call(is_source_served, arguments![hash]);
-    code.return_if(is_served.is_zero(), 1);
-    update_share(
-        code,
-        queue,
-        at!(queue.sources),
-        SOURCE_WINDOW_SHIFT,
-        registers,
-    );
-    code.return_if(RESULT.is_above(MAX_SOURCE_SHARE), 1);
-    0.into()
+    code.jump_if(is_allowed(0), is_passed);
+    code.run_block(|code, is_shed| {
+        code.jump_if(!is_allowed(SOURCE_ALLOWANCE), is_shed);
+        find_served_source(code, packet, [hash, scratch], is_shed);
+        update_share(
+            code,
+            queue,
+            at!(queue.sources),
+            SOURCE_WINDOW_SHIFT,
+            registers,
+        );
+        code.jump_if(!RESULT.is_above(MAX_SOURCE_SHARE), is_passed);
+    });
 }
