@@ -20,7 +20,7 @@ define_records! {
         /// How often the thread had slept before.
         sleep_count: u64,
         start_ns: u64,
-        /// The queue's `recent_packet_count` at `start_ns`.
+        /// The queue's `peak_packet_count` at `start_ns`.
         prior_packet_count: u64,
         /// The packets that have passed without shedding.
         packet_count: u64,
@@ -67,9 +67,11 @@ define_records! {
         busy: BusyPeriod,
         /// An exponentially decaying count of the packets until `counted_at_ns`.
         recent_packet_count: u64,
+        /// Its maximum, which decays more slowly.
+        peak_packet_count: u64,
         counted_at_ns: u64,
         /// Keeps queues from sharing a cache line.
-        padding: [u64; 3],
+        padding: [u64; 2],
         classes: [ShareRecord; SHARE_COUNT],
         sources: [ShareRecord; SHARE_COUNT],
     }

@@ -18,6 +18,8 @@ pub(super) const COST_SHIFT: u32 = 8;
 const MAX_BATCH_NS: u32 = 200_000 << COST_SHIFT;
 /// The base-2 logarithm of the time constant of `recent_packet_count`, which is 34 ms.
 const RATE_SHIFT: u32 = 25;
+/// The same for `peak_packet_count`: 1 s. The end of a pause in a high load must not look like new load.
+const PEAK_SHIFT: u32 = 30;
 /// Shedding starts after a backlog of this many packets, and of this much work. Less is a burst.
 const MIN_BACKLOG_PACKET_COUNT: u32 = 512;
 const MIN_BACKLOG_NS: u32 = 4_000_000;
@@ -85,7 +87,7 @@ pub(super) fn continue_busy_period(
     code.return_if(thread.is_zero(), 0);
     read_task_field(code, thread, TaskField::SleepCount, at!(busy.sleep_count));
     code.set(at!(busy.start_ns), now_ns);
-    code.set(at!(busy.prior_packet_count), at!(queue.recent_packet_count));
+    code.set(at!(busy.prior_packet_count), at!(queue.peak_packet_count));
     code.set(at!(busy.packet_count), 0);
     code.set(at!(busy.sheddable_share), FULL_SHARE / 2);
     code.set(at!(busy.batch_start_ns), now_ns);
@@ -105,12 +107,14 @@ pub(super) fn check_queue(
     let (recent_count, packet_count) = (at!(queue.recent_packet_count), at!(busy.packet_count));
     code.call_helper(Helper::KtimeGetNs, &[]);
     code.set(now_ns, RESULT);
-    code.set(RESULT, now_ns - at!(queue.counted_at_ns));
-    code.clamp(RESULT, 1 << RATE_SHIFT);
-    code.set(
-        recent_count,
-        recent_count - ((recent_count * RESULT) >> RATE_SHIFT) + CHECK_INTERVAL,
-    );
+    let peak_count = at!(queue.peak_packet_count);
+    for (count, shift) in [(recent_count, RATE_SHIFT), (peak_count, PEAK_SHIFT)] {
+        code.set(RESULT, now_ns - at!(queue.counted_at_ns));
+        code.clamp(RESULT, 1 << shift);
+        code.set(count, count - ((count * RESULT) >> shift));
+    }
+    code.add(recent_count, CHECK_INTERVAL);
+    code.set_if(peak_count.is_below(recent_count), peak_count, recent_count);
     code.set(at!(queue.counted_at_ns), now_ns);
     let is_busy = code.call(
         continue_busy_period,
