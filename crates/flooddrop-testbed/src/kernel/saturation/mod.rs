@@ -88,7 +88,7 @@ pub enum Poller {
     Thread,
     /// The same on a processor of its own and with a real-time priority, so that it preempts other tasks as an interrupt does
     RealTimeThread,
-    /// Software interrupts and ksoftirqd, as on most hosts. The queue has net.core.netdev_max_backlog
+    /// Software interrupts and ksoftirqd, as on most hosts. The queue has `netdev_max_backlog`
     /// frames, and the agents cannot count its loss
     Softirq,
 }
@@ -222,7 +222,9 @@ fn reserve_processors(count: usize) -> Result<Vec<usize>> {
     let mut allowed = sched_getaffinity(None)?;
     let numbers = (0..CpuSet::MAX_CPU).filter(|number| allowed.is_set(*number));
     let reserved = numbers.sample(&mut rand::rng(), count);
-    reserved.iter().for_each(|number| allowed.unset(*number));
+    for number in &reserved {
+        allowed.unset(*number);
+    }
     ensure!(
         allowed.count() > 0,
         "{count} servers need more than {count} processors"
@@ -276,7 +278,7 @@ impl Trial {
             match self.poller {
                 Poller::Thread => server.enable_threaded_napi("eth0")?,
                 Poller::RealTimeThread => {
-                    server.enable_real_time_napi("eth0", processors[index])?
+                    server.enable_real_time_napi("eth0", processors[index])?;
                 }
                 Poller::Softirq => {}
             }
