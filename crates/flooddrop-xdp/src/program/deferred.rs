@@ -14,7 +14,8 @@ use super::source_set::test_source_set;
 use super::{Code, Context, Packet, locate_in_arena};
 use crate::arena::PAYLOAD_BUFFERS;
 use crate::assembler::{
-    Expression, Helper, Label, Memory, Operand, RESULT, Register, SPARE, arguments, at,
+    Argument, Condition, Expression, Helper, Label, Memory, Operand, Parameter, RESULT, Register,
+    SPARE, arguments, at,
 };
 use crate::deferred::{
     DeferredRecord, MAX_PAYLOAD_BYTES, MaskedWord, NAME_WORD_COUNT, PayloadBuffer,
@@ -164,22 +165,57 @@ pub(super) fn test_deferred(
     mismatch: Label,
 ) {
     let record = locate_record(code);
-    code.run_if(!at!(record.has_source_set).is_zero(), |code| {
-        let is_member = code.call(test_source_set, arguments![packet, at!(record.set_number)]);
-        code.jump_if(is_member.is_zero(), mismatch);
-        locate_record(code);
+    let call_test = |code: &mut Code| {
+        let is_match = code.call(test_conditions, arguments![packet, record.get_address()]);
+        code.jump_if(is_match.is_zero(), mismatch);
+    };
+    // Linux 6.1 verifies every branch here once per iteration of the search's loops.
+    let Some(context) = context else {
+        return call_test(code);
+    };
+    let is_needed = reads_payload(record).or(!at!(record.has_source_set).is_zero());
+    code.run_if(is_needed, |code| {
+        code.run_if(reads_payload(record), |code| {
+            require_payload(code, context, packet);
+            locate_record(code);
+        });
+        call_test(code);
     });
-    code.run_if(
-        !(at!(record.payload_end) | at!(record.name_length)).is_zero(),
-        |code| {
-            if let Some(context) = context {
-                require_payload(code, context, packet);
-                locate_record(code);
-            }
-            let is_match = code.call(test_payload, arguments![packet, record.get_address()]);
-            code.jump_if(is_match.is_zero(), mismatch);
-        },
+}
+
+fn reads_payload(record: Memory<DeferredRecord>) -> Condition {
+    !(at!(record.payload_end) | at!(record.name_length)).is_zero()
+}
+
+/// A pointer argument whose register the function reuses.
+struct RecordPointer(Register);
+
+impl Argument for RecordPointer {
+    const PARAMETER: Parameter = Memory::<DeferredRecord>::PARAMETER;
+
+    fn from_register(register: Register) -> Self {
+        Self(register)
+    }
+}
+
+/// Returns whether `packet` meets all conditions of the record at `pointer`.
+fn test_conditions(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    RecordPointer(pointer): RecordPointer,
+) -> Expression {
+    let (record, registers) = (
+        pointer.dereference::<DeferredRecord>(),
+        code.allocate_registers(),
     );
+    code.run_block(|code, is_matched| {
+        code.jump_if(!reads_payload(record), is_matched);
+        test_payload(code, packet, record, registers, is_matched);
+    });
+    code.return_if(at!(record.has_source_set).is_zero(), 1);
+    let number = pointer;
+    code.set(number, at!(record.set_number));
+    test_source_set(code, packet, number, registers)
 }
 
 /// Ends the function with 0 unless `word` matches `expected`.
@@ -187,14 +223,15 @@ fn require_word(code: &mut Code, word: Memory<u64>, expected: Memory<MaskedWord>
     code.return_if(!(word & at!(expected.mask)).equals(at!(expected.value)), 0);
 }
 
-/// Returns whether `packet` meets the conditions of `record` on its payload. Before [`require_payload`] it does
-/// not, and the payload is requested.
+/// Continues at `is_matched` if `packet` meets the conditions of `record` on its payload, or else ends the
+/// function with 0. Before [`require_payload`] it does not meet them, and the payload is requested.
 fn test_payload(
     code: &mut Code,
     packet: Memory<Packet>,
     record: Memory<DeferredRecord>,
-) -> Expression {
-    let [address, start] = code.allocate_registers();
+    [address, start]: [Register; 2],
+    is_matched: Label,
+) {
     code.run_if(!at!(packet.payload_state).equals(PAYLOAD_LOADED), |code| {
         code.set(at!(packet.payload_state), PAYLOAD_REQUESTED);
         // This ends the search, which would otherwise test each further row twice.
@@ -209,17 +246,14 @@ fn test_payload(
     code.return_if(at!(buffer.length).is_below(at!(record.payload_end)), 0);
     let word = locate_bytes(code, buffer, at!(record.payload_offset));
     require_word(code, word, at!(record.payload));
-    code.return_if(name_length.is_zero(), 1);
+    code.jump_if(name_length.is_zero(), is_matched);
     code.return_if(at!(buffer.name_end).is_below(name_length), 0);
     code.set(start, at!(buffer.name_end) - name_length);
     let label_starts = locate_label_starts(code, buffer, start);
     code.return_if(!(label_starts >> (start & 63)).has_any_bit(1), 0);
     let words = locate_bytes::<[u64; NAME_WORD_COUNT]>(code, buffer, start);
-    code.run_block(|code, is_matched| {
-        for index in 0..NAME_WORD_COUNT {
-            require_word(code, at!(words[index]), at!(record.name[index]));
-            code.jump_if(!name_length.is_above(8 * (index + 1)), is_matched);
-        }
-    });
-    1.into()
+    for index in 0..NAME_WORD_COUNT {
+        require_word(code, at!(words[index]), at!(record.name[index]));
+        code.jump_if(!name_length.is_above(8 * (index + 1)), is_matched);
+    }
 }

@@ -12,13 +12,13 @@ use crate::layout::Root;
 /// A node takes two steps, each of which selects one of four parts. Its three loads run in parallel.
 const PART_COUNT: usize = NODE_KEY_COUNT.isqrt();
 
-/// Returns whether the source of `packet` is in the set with `number`.
+/// Returns whether the source of `packet` is in the set with `number`, or ends the function with 0.
 pub(super) fn test_source_set(
     code: &mut Code,
     packet: Memory<Packet>,
     number: Register,
+    [keys, index]: [Register; 2],
 ) -> Expression {
-    let [keys, index] = code.allocate_registers();
     let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
     code.return_if(!number.is_below(at!(root.source_sets.length)), 0);
     let family_index =
