@@ -45,6 +45,8 @@ Only the kernel's IPv4 hit meets the target. With 5,000 prefixes, which stay in 
 - The arena had no room for a second copy of a set, so each replacement loaded the program again: 300 ms for 500,000 prefixes. It now takes 24 to 70 ms on a busy machine.
 - The first baseline of the passing cases was a drop rule. It skipped the work of a passed packet, and overstated their cost.
 - [Loading both halves of an IPv6 leaf at once](deferred-conditions-prefetch.patch) should have saved a cache miss. At a load average of 80, a hit took 375 to 456 ns with it and 393 to 414 ns without. It was not measured on an idle machine.
+- The verifier's cost on a new kernel (11,634 instructions) said nothing of Linux 6.1 (208,710), which verifies each branch of a row's test once per iteration of the search.
+  One call for all deferred conditions cut that to 188,741. It also put the payload's test before the set's; the figures above predate it.
 
 ## What remains
 
