@@ -12,3 +12,5 @@ The real hosts were saturated, and their late sites made many more variants and 
 | Count a dropped flood's new variants only with the next periodic count ([patch](counting-keys-skip-variants.patch)) | 14% fewer counts, but the slowest flood took 148 ms instead of 104 | No |
 
 **Wrong guess:** that five aggregators with different variants cause five counts a second. On a world map, where they do differ, it was still one.
+
+A later profile of real agents found [the larger causes](attack-cost.md).

@@ -69,7 +69,7 @@ counting, selected headers without sorting, and searched only the victim's sampl
 A control thread waited 0.13 to 0.16 ms for a core per wake-up, in both. The prototype also waited after periodic rounds, which delayed floods behind the mining of false alarms; the product does not.
 Three later runs of the product, still with the full scan in `forget_flood`, gave **52, 39 and 33 ms** (50-52, 33-43 and 31-35). The server that saw the shortest round still often interrupts the miner.
 In virtual time, 16 floods each at a quiet site of 60 took a median of 68 / 61 ms at 1.2x (worst 116 / 137) and 33 / 34 ms at 2x.
-In 6 of the 9 series before and 4 of 9 after, a flood of 300 ms was never dropped. Those that were printed had random UDP ports at 5x, each behind repeated minings of 85 ms, or DNS replies at 300x. Neither was traced.
+In 6 of the 9 series before and 4 of 9 after, a flood of 300 ms was never dropped. Those that were printed had random UDP ports at 5x, each behind repeated minings of 85 ms, or DNS replies at 300x. They had been dropped from the start: see [the later trace](attack-cost.md), which also corrects the next paragraph.
 
 **Mining is what stands in the way.** The pool holds 250 to 1,200 headers, of which a round adds about 190. The others are legitimate packets to earlier victims, which are the site's busiest addresses here.
 They form up to seven vectors, each with its own decision tree and fitted match. They also count as a lasting anomaly, which turns off dense samples and the thinned baseline.

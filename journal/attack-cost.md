@@ -1,0 +1,72 @@
+# What an attack costs an agent, and why mining was slow
+
+## The problem
+
+An attack doubled an agent's CPU time for as long as it lasted, also after every vector was dropped ([the run](full-size.md)). At a site of 60, mining took 15 to 90 ms
+against a floor of 2, and about 1 in 30 floods seemed to get no rule ([early rounds](early-rounds.md)).
+
+**Both had one main cause: the site mined and counted legitimate packets.** The code was also slow, but that was the smaller part.
+
+| source of legitimate headers in the pool | how it showed | change |
+| --- | --- | --- |
+| A CUSUM score falls only when its feature occurs. Each cell that a flood had raised, such as a TTL or a range of ports, marked several later samples | 15 headers a second before the first flood, and about 800 between floods | A new rule clears the scores of the samples that it covers |
+| Packets to a victim were shared if the baseline had at most three of their kind. Those are FINs and resets of rare lengths | They formed vectors of 15 points, which every server counted three times a second, always to find no excess | A kind must be absent from the baseline, and a count at its normal rate makes it known for 30 s |
+| The false alarms that remain, at 60 Mpps, are near a quarter of the threshold | The site took them for a crowd, which turns off dense samples and the thinned baseline. No printed timeline had a thinned mining | A lasting anomaly also needs 2% of the site's packets, before the last 40 ms |
+
+An onset now mines only the vectors that have headers in its last 40 ms. Unlike the [earlier attempt](latest-window.patch), those vectors keep their older headers.
+A miner also repeats a flood's candidate that another miner's query lacks. Before, a query for false alarms could replace it, which cost about 100 ms in one trace.
+
+## The cost under attack
+
+100 real agents in 10 sites ran the traffic of `scenarios/scale/full-size.toml`, with a seventieth of its four vectors. The table has the samples of the control threads at 999 Hz,
+from one run each on a busy 32-core VM. The second build had the faster code and the counted kinds, but not the other changes above.
+
+| samples | first 4 s, before / after | 8 s with every vector dropped |
+| --- | --- | --- |
+| Counting suspects, candidates and probes | 4,864 / 1,361 | 5,430 / 746 |
+| Mining | 2,808 / 2,006 | 7,332 / 1,428 |
+| Scoring what a rule drops | under 180 / 150 | 1,007 / 931 |
+| Marking the samples that a new rule covers | 355 / 148 | |
+| **Control thread, % of a core** (1.0 to 1.1 without the attack) | **4.3 / 3.0** | **3.6 / 2.2** |
+
+The changes were not measured one at a time:
+
+- **A match is compiled** for scans into eight 16-bit lanes. The reference matcher's branches are unpredictable in mixed traffic.
+- **A key is counted on at most 4,096 baseline samples**, in one pass. It took two passes, one of them over all 30,000 samples of a busy /22.
+- **Sums of the history are cached by destination**, and recent samples go to their probes and keys through a hash table. Before, each probe scanned them all, and each count of keys sorted them.
+- Sorts that only grouped or searched became hash tables, and two quadratic searches for counterexamples became linear.
+
+## Time-to-drop
+
+One site of 60 agents on an idle 32-core VM, with debug logs, thinned 100 times. 6520d88 and d9c8167 alternated, three runs each, with 15 floods of each size per run.
+A cell is the median of the runs' medians, in ms, as before / after. A control thread waited 0.11 to 0.16 ms for a core per wake-up.
+
+| stage | 5x | 50x | 300x | floor, computed |
+| --- | --- | --- | --- | --- |
+| Until the round whose headers are mined opens | 15.2 / 24.1 | 3.0 / 1.9 | 1.2 / 1.2 | 9, 0.9 and 0.2 |
+| That round, until the miner starts | 3.4 / 3.4 | 4.6 / 4.5 | 5.5 / 5.3 | 0.8 |
+| Mining, until the miner's next round | 13.7 / 11.0 | 13.1 / 6.0 | 12.6 / 7.4 | 2 |
+| Until the verdict, with any further attempts | 10.9 / 8.7 | 7.4 / 6.7 | 14.2 / 8.2 | 2 with the next row |
+| Until the slowest server drops | 2.5 / 2.7 | 2.6 / 2.8 | 3.3 / 3.2 | |
+| **In all** | **50 / 46** | **34 / 26** | **34 / 27** | **14, 6 and 5** |
+| Range of the runs' medians, before; after | 48-52; 46-47 | 31-47; 24-28 | 30-51; 24-28 | |
+
+At 5x the wait grew, probably because legitimate headers no longer filled the 150 that mining waits for. That build still lacked the 2% condition, so it had no dense samples.
+
+**The slowest floods** had random UDP ports, whose match took about 25 ms to fit on the whole baseline, or arrived during such a mining. Peers then interrupted the miner, and the site needed two more rounds.
+
+**What stands in the way.** The two rounds and the installation take 14 to 17 ms without any mining, on two agents to a core. A count at a wide prefix reads most of the 2.4 MB history at every server;
+a compact column of ages and ports would read a fifth of that, and was not built.
+
+## Wrong guesses and failures
+
+- **No flood went without a rule.** The script that printed the timelines took a time-to-drop of 0 ms for a missing one. Those floods hit a wide rule for random UDP that was still in force.
+- **Rare packets at victims were blamed for the site of 60.** They were the cause under a lasting attack, but most headers between short floods were the scores' residue, at any address.
+- **Clearing every score delayed the rest of a flood.** With one constant source port at ports 443 and 80, the part at port 80 took about 120 ms longer to be shared again. That test failed in 28 of 40 seeds,
+  against 13 without clearing. The scores of a flood's rare constants now stay, and 11 fail. The test's flood scores within a point of the limit.
+- **A set of passing headers replaced a sorted list**, and its size was then compared with the least number of headers. A flood of identical packets got no rule. An IPFIX test found that.
+
+## Verdicts
+
+1,094 runs of the case sets, with and without connection state, had the same false rules, missed floods and collateral as before. Their median time stayed at 22 ms.
+That build lacked the 2% condition, which changes nothing below 12.5 Mpps per site at the default threshold.
