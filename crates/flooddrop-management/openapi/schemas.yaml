@@ -110,6 +110,7 @@ RulePage:
     revision: { $ref: "#/components/schemas/Count" }
     rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
     next_cursor: { type: [string, "null"] }
+    has_unfinished_list: { type: boolean, description: This server was cut off while a long list was written }
 WriteReply:
   type: object
   required: [id, version, revision]
@@ -594,6 +595,7 @@ FeedList:
   type: object
   required: [feeds]
   properties:
+    has_unfinished_list: { type: boolean, description: This server was cut off while a long list was written }
     feeds:
       type: array
       items:
