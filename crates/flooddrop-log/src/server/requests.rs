@@ -90,9 +90,10 @@ impl LogServer {
             self.operator_keys = (sources, derive_operator_verifiers(keys));
         }
         let verifiers = &self.operator_keys.1;
-        // A leader that is replaying its log does not yet know the level.
-        let has_level = level >= FeatureLevel::V4 && !self.state().cursor().is_empty();
-        (has_level && **verifiers != *self.state().operator_verifiers())
+        // Like the directory, the keys are in a new log's first command. Only a replica with an
+        // inventory delays that command until no replica of the previous release can receive it.
+        let is_committed = level >= FeatureLevel::V4 && self.inventory.is_some();
+        (is_committed && **verifiers != *self.state().operator_verifiers())
             .then(|| Operation::SetOperatorKeys(Arc::clone(verifiers)))
     }
 

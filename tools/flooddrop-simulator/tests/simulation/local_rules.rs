@@ -119,7 +119,7 @@ fn repeated_pulse_doubles_the_ttl() {
     let mut fleet = start_fleet();
     fleet.edit_policy(|policy| policy.rule_ttl = 4 * SECOND);
     for expected_ttl in [4 * SECOND, 8 * SECOND] {
-        let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0]));
+        let flood = fleet.start_syn_flood();
         fleet.run_for(2 * SECOND);
         fleet.stop_flood(flood);
         let lifetime = fleet

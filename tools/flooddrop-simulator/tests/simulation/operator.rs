@@ -35,10 +35,9 @@ fn find_widest_syn_rule(fleet: &Simulation, is_local: bool) -> flooddrop_core::R
 fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cleared() {
     for is_local in [false, true] {
         let mut fleet = start_fleet();
-        // One rule drops all of it. The rules of a SYN flood can each have too few of the probes.
-        let flood = fleet.start_flood(Flood::new(0, Vector::Ntp, [0, 1]));
+        let flood = fleet.start_flood(Flood::new(0, Vector::Syn, [0, 1]));
         fleet.run_for(4 * SECOND);
-        let id = fleet.list_automatic_ids(0, is_local)[0];
+        let id = find_widest_syn_rule(&fleet, is_local);
         let outcome = fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
         assert_eq!(outcome.rule.unwrap().0, id);
         assert!(!fleet.enforces_rule(0, id));
