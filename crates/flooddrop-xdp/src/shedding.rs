@@ -41,6 +41,8 @@ define_records! {
         /// The cost of one packet, as measured before shedding, and as adapted since.
         measured_cost: u64,
         cost: u64,
+        /// The overloaded intervals since `cost` last rose.
+        decay_interval_count: u64,
         /// The work that remains at `updated_at_ns`.
         backlog: u64,
         updated_at_ns: u64,
@@ -71,7 +73,7 @@ define_records! {
         peak_packet_count: u64,
         counted_at_ns: u64,
         /// Keeps queues from sharing a cache line.
-        padding: [u64; 2],
+        padding: [u64; 1],
         classes: [ShareRecord; SHARE_COUNT],
         sources: [ShareRecord; SHARE_COUNT],
     }

@@ -135,9 +135,12 @@ fn calibrate_load(trial: &mut Trial) -> Result<()> {
         };
         anyhow::Ok(calibration.run(None)?.received_pps)
     };
-    let (low_pps, half_pps) = (measure_rate(trial.load, 1)?, measure_rate(trial.load, 51)?);
+    let low_pps = measure_rate(trial.load, 1)?;
     let max_pps = measure_rate(Load::Flood(DnsQuery), 200)?;
-    let pps_per_percent = (half_pps - low_pps) / 50.0;
+    let pps_per_percent = match trial.load {
+        Load::Crowd => (measure_rate(Load::Crowd, 51)? - low_pps) / 50.0,
+        _ => f64::from(trial.capacity_pps) / 100.0,
+    };
     let expected_pps = max_pps * f64::from(trial.load_percent) / 100.0;
     trial.load_percent =
         round_to_u64(1.0 + (expected_pps - low_pps) / pps_per_percent).try_into()?;

@@ -50,8 +50,10 @@ const STREAK_CHECK_INTERVAL: u32 = 8;
 const MAX_STREAK_LENGTH: u32 = 24;
 /// Each time that this many have passed without idle time, the cost rises by an eighth.
 const COSTLY_STREAK_LENGTH: u32 = 64;
-/// Each overloaded interval lowers the cost by this fraction.
-const COST_DECAY_DIVISOR: u32 = 256;
+/// The Nth overloaded interval since then lowers the cost by N of these parts. So it rarely falls too
+/// low, and one that was measured during a stall is corrected within 0.4 s.
+const COST_DECAY_DIVISOR: u32 = 2048;
+const MAX_COST_DECAY: u32 = 128;
 
 /// An interval lasts for at least this time and this many packets.
 const INTERVAL_NS: u32 = 4_000_000;
@@ -138,6 +140,7 @@ pub(super) fn start_shedding(
     code.set(at!(shedder.measured_cost), measured_cost);
     code.set(at!(shedder.cost), get_initial_cost(shedder));
     code.set(at!(shedder.backlog), 0);
+    code.set(at!(shedder.decay_interval_count), 0);
     code.set(at!(shedder.streak_length), MAX_STREAK_LENGTH);
     start_interval(code, shedder, now_ns);
 }
@@ -153,7 +156,7 @@ fn start_interval(code: &mut Code, shedder: Memory<Shedder>, now_ns: Register) {
     code.set(at!(shedder.sheddable_count), 0);
 }
 
-/// Extends shedding if the interval was offered 1.25 times the capacity, mostly in packets that can be shed.
+/// Extends shedding if the interval was offered 1.5 times the capacity, mostly in packets that can be shed.
 fn finish_interval(code: &mut Code, shedder: Memory<Shedder>, now_ns: Register) -> Expression {
     let [duration_ns] = code.allocate_registers();
     let (cost, measured_cost, end_ns) = (
@@ -170,16 +173,19 @@ fn finish_interval(code: &mut Code, shedder: Memory<Shedder>, now_ns: Register) 
         |code, is_not_overloaded| {
             code.jump_if(
                 work_ns
-                    .is_below(duration_ns + (duration_ns >> 2))
+                    .is_below(duration_ns + (duration_ns >> 1))
                     .or((at!(shedder.sheddable_count) * 2).is_below(offered_count)),
                 is_not_overloaded,
             );
             code.add(end_ns, duration_ns * HOLD_FACTOR);
             code.clamp(end_ns, now_ns + MAX_HOLD_NS);
+            let decay = at!(shedder.decay_interval_count);
+            code.add(decay, 1);
+            code.clamp(decay, MAX_COST_DECAY);
             code.set_if(
                 cost.is_above(measured_cost >> 2),
                 cost,
-                cost - cost / COST_DECAY_DIVISOR,
+                cost - cost / COST_DECAY_DIVISOR * decay,
             );
         },
         |code| code.clamp(cost, get_initial_cost(shedder)),
@@ -278,6 +284,7 @@ fn charge_packet(code: &mut Code, queue: Memory<QueueState>, now_ns: Register) {
             !streak_length.has_any_bit(COSTLY_STREAK_LENGTH - 1),
             |code| {
                 code.add(cost, cost >> 3);
+                code.set(at!(shedder.decay_interval_count), 0);
                 code.clamp(cost, at!(shedder.measured_cost) * 2);
             },
         );
