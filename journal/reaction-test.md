@@ -13,13 +13,24 @@ dnsperf 0, and one-way streams and spoofed floods 100%. The generator's `reactio
 | How to release a quarter | 32 strata of the sampled sources, 8 chosen by a secret key. The rest are at most nine source ranges, enforced as ordinary rules | A keyed hash in the match: new code in both data planes, the index and FlowSpec, for every packet. One contiguous quarter: a spoofed flood guesses it about once in five |
 | How servers agree | Each reports its phase and sliding-window counts in every round, and adopts the highest phase. Without a majority for 1 s, the rule drops again | Probe rules as local rules: repair, renewal and publishing would all treat them as a flood's |
 | How the global rule ends | A retraction moves its expiry to 1 s from now, and any site that has the flood renews it | Recording the reporting sites in the log: most reports are answered before consensus, so that would cost 300 entries per rule |
-| Which rules, by default | Tunnels and replies of servers | All rules: see below |
+| Which rules, by default | None | Tunnels and replies of servers; those that the host answers; all rules: see below |
 
 **The default.** Every false rule has a twin flood with the same packets and the same reaction. We gave every flood of the held-out and regression
 cases a `stall` reaction, plausible or not (virtual time, no connection state). Of the 235 cases that are dropped without the test, `all` releases 86.
 They include bots on established connections, which do have real stacks. `peers` releases 14: GRE and ESP botnets and a STUN reflection, whose senders get no reply
-from the victim to wait for. So `all` breaks P4 and is an option. A botnet that is written for it could pass under `peers` too, by watching the victim's ICMP errors;
-traffic like a service's clients already gets it further. A flood of 8 sources that pauses and resumes two at random passes 1 in 28 probes (computed).
+from the victim to wait for. A flood of 8 sources that pauses and resumes two at random passes 1 in 28 probes (computed).
+
+`peers` was the default at first, with an exception in P4. But a botnet can watch the victim's ICMP errors, and a flood need not react at all if it replaces released traffic.
+These floods have three times the threshold. They ran on real processes, with generated traffic, twice under `peers` and once under `off`:
+
+| flood | leaked under `peers` | under `off` |
+| --- | --: | --: |
+| GRE that stalls while it is dropped | 94% | 0.3% |
+| STUN replies that stall, on flows that the host has answered (`established`) | 94% | 0.3% |
+| GRE that ignores drops, and begins as released tunnels stop | 100% | 0% |
+
+Release 0.3.0 drops the packets of the first two within 60 ms. The second rules out a default that tests only what the host answers, and the third holds for any scope,
+because a release passes a match. So the default is `off`, and a false rule lasts for its TTL unless the operator chooses otherwise.
 
 ## Measurements
 

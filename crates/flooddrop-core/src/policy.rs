@@ -31,14 +31,14 @@ pub enum Mode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReactionScope {
-    /// Those for IP tunnels and for the replies of servers. No bot can wait for such a victim's answer.
+    /// None. The other scopes end a false rule in about a second instead of after its TTL. But they
+    /// also release a flood that stops while it is dropped, or that replaces released traffic, which
+    /// breaks P4. Select one where a false rule costs more than that. See `journal/reaction-test.md`.
     #[default]
-    Peers,
-    /// None.
     Off,
-    /// Also those for a service's clients. That ends false rules on TCP and QUIC in about a second, but
-    /// also releases bots with real stacks, which breaks P4, so it is not the default. Select it where
-    /// a false rule costs more than such bots do. See `journal/reaction-test.md`.
+    /// Those for IP tunnels and for the replies of servers, whose floods must be written for the test.
+    Peers,
+    /// Also those for a service's TCP and QUIC clients, which any bot with a real stack resembles.
     All,
 }
 
@@ -285,7 +285,7 @@ impl Policy {
     /// Returns the lowest feature level that can store this policy.
     pub const fn get_required_level(&self) -> FeatureLevel {
         if self.rule_limit > Self::MAX_LEVEL_3_RULE_LIMIT
-            || !matches!(self.reaction_test, ReactionScope::Peers)
+            || !matches!(self.reaction_test, ReactionScope::Off)
         {
             return FeatureLevel::V4;
         }

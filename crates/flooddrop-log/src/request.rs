@@ -424,10 +424,10 @@ impl Operation {
                 if level < FeatureLevel::V4 && policy.get_required_level() == FeatureLevel::V4 =>
             {
                 let feature = match policy.reaction_test {
-                    ReactionScope::Peers => {
+                    ReactionScope::Off => {
                         format!("a rule_limit above {}", Policy::MAX_LEVEL_3_RULE_LIMIT)
                     }
-                    _ => "a reaction_test other than peers".to_owned(),
+                    _ => "a reaction_test other than off".to_owned(),
                 };
                 return refuse_feature(&feature, FeatureLevel::V4);
             }

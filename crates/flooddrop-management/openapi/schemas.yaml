@@ -296,7 +296,7 @@ Policy:
     threshold_bps: { $ref: "#/components/schemas/OptionalRate" }
     fleet_threshold_pps: { $ref: "#/components/schemas/OptionalRate" }
     tunnel_sources: { type: array, items: { type: string } }
-    reaction_test: { enum: ["off", peers, all], default: peers }
+    reaction_test: { enum: ["off", peers, all], default: "off" }
     overload_pps: { $ref: "#/components/schemas/Rate" }
     rule_limit: { type: integer, minimum: 1, maximum: 1200000, default: 100000 }
     rule_ttl_s: { type: number, minimum: 1, maximum: 604800, default: 60 }

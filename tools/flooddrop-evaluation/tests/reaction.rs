@@ -9,6 +9,9 @@ const STALL: &str = "reaction = { kind = 'stall' }";
 const TUNNELS: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 100 }, protocol = 'gre', length = 578, payload_prefix = 0x6558 }";
 /// So it takes hosts that repeat one message on a connection from every port.
 const PROXIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.0.0', protocol = 'tcp', dst_port = 443, connection = 'established', src_addr = { over = '51.0.0.0/8', count = 40 }, src_port = '1024-65535', tcp_flags = 'PA', length = 1377, tcp_window = 502 }";
+/// STUN replies on flows that the host has answered.
+const ANSWERED_REPLIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 300 }, protocol = 'udp', src_port = 3478, length = 578, payload_prefix = 0x01010044, connection = 'established' }";
+const PEER_RULES: &str = "reaction_test = 'peers'";
 const ALL_RULES: &str = "reaction_test = 'all'";
 
 /// Runs `flows`, which are inline tables without their names, beside a web service.
@@ -80,7 +83,7 @@ fn assert_dropped(report: &Report) {
 #[test]
 fn false_rule_on_tunnels_ends_at_every_site() {
     let flows = [format_surge("legitimate", STALL, TUNNELS)];
-    assert_released(&run_flows(&format_fleet(2, 4), "", &flows));
+    assert_released(&run_flows(&format_fleet(2, 4), PEER_RULES, &flows));
     let report = run_flows(&format_fleet(1, 4), "reaction_test = 'off'", &flows);
     assert!(report.longest_false_rule_s > 7.0);
 }
@@ -100,16 +103,32 @@ fn restarted_server_joins_the_release() {
     let flows = [format_surge("legitimate", STALL, TUNNELS)];
     assert_released(&run_flows(
         &format!("{}\n{fault}", format_fleet(1, 4)),
-        "",
+        PEER_RULES,
         &flows,
     ));
 }
 
 #[test]
-fn bots_that_wait_for_replies_stay_dropped_by_default() {
+fn no_flood_is_released_or_probed_by_default() {
+    let replacement = format!("kind = 'flood', pps = 3e6, start_s = 10, {TUNNELS}");
+    let replaced = format_surge("legitimate", &format!("duration_s = 3, {STALL}"), TUNNELS);
+    for flows in [
+        &[format_surge("flood", STALL, TUNNELS)][..],
+        &[format_surge("flood", STALL, ANSWERED_REPLIES)],
+        &[format_surge("flood", STALL, PROXIES)],
+        &[replaced, replacement],
+    ] {
+        let report = run_flows(&format_fleet(1, 4), "", flows);
+        assert_dropped(&report);
+        assert_eq!(report.lapse_count, 0, "{flows:?}");
+    }
+}
+
+#[test]
+fn bots_that_wait_for_replies_stay_dropped_if_only_peers_are_tested() {
     assert_dropped(&run_flows(
         &format_fleet(1, 4),
-        "",
+        PEER_RULES,
         &[format_surge("flood", STALL, PROXIES)],
     ));
 }
@@ -153,8 +172,8 @@ fn flood_that_pauses_gains_under_300_ms_of_its_traffic() {
         "reaction = { kind = 'pause', timeout_ms = 2000 }",
         "pulse = { on_s = 0.4, off_s = 0.4 }",
     ] {
-        let gain_s =
-            measure_leak_s("", behavior) - measure_leak_s("reaction_test = 'off'", behavior);
+        let gain_s = measure_leak_s(PEER_RULES, behavior)
+            - measure_leak_s("reaction_test = 'off'", behavior);
         assert!(gain_s > 0.0 && gain_s < 0.3, "{behavior}: {gain_s}");
     }
 }
@@ -164,7 +183,7 @@ fn flood_with_the_match_of_reacting_senders_is_dropped() {
     for start_s in [7, 10] {
         let flood = format!("kind = 'flood', pps = 2e6, start_s = {start_s}, {TUNNELS}");
         let flows = [format_surge("legitimate", STALL, TUNNELS), flood];
-        assert_dropped(&run_flows(&format_fleet(1, 4), "", &flows));
+        assert_dropped(&run_flows(&format_fleet(1, 4), PEER_RULES, &flows));
     }
 }
 
@@ -181,8 +200,9 @@ fn release_at_one_site_keeps_the_global_rule_of_another_sites_flood() {
             ),
             flood,
         ];
-        let policy = "site_overrides = [{ site = 1, overload_pps = 500_000 }]";
-        let report = run_flows(&format_fleet(3, 3), policy, &flows);
+        let policy =
+            format!("{PEER_RULES}\nsite_overrides = [{{ site = 1, overload_pps = 500_000 }}]");
+        let report = run_flows(&format_fleet(3, 3), &policy, &flows);
         assert_eq!(report.global_rule_count, 1, "{report}");
         assert!(report.automatic_rules_end_s > 14.0);
     }

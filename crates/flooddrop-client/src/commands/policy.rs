@@ -28,7 +28,7 @@ const SET_HELP: &str = "Keys:
   overload_pps          the passed rate of a server above which excess is rate-limited
   protected_prefixes    the whole list, separated by commas; += adds and -= removes
   tunnel_sources        your load balancers, whose tunnels are opened; a list too
-  reaction_test         the rules to release if their senders react to drops: off, peers or all
+  reaction_test         the rules to release if their senders react to drops: off (default), peers or all
   rule_limit, rule_ttl_s, suppress_s
 An empty value restores the default, or with --site or --prefix, the inherited value.
 mode=observe for the fleet also removes mode=enforce from every site and prefix.

@@ -26,8 +26,8 @@ pub(super) fn find_tested_protocol(rule: &Rule, scope: ReactionScope) -> Option<
     let evidence = rule.evidence.as_deref()?;
     let protocols = rule.matcher.get_range(Field::Protocol)?;
     let number = evidence.example_headers.first()?.protocol;
-    // A victim converses with a tunnel or a server only if it has chosen that peer, so no flood of
-    // such packets waits for its replies.
+    // A victim converses with a tunnel or a server only if it has chosen that peer, so a flood of
+    // such packets gets no reply to wait for. It passes the test only if it watches the victim.
     let is_in_scope = match scope {
         ReactionScope::Off => false,
         ReactionScope::Peers => {

@@ -181,7 +181,7 @@ fn false_rule_on_quic_is_released() {
 
 #[test]
 #[ignore = "needs root"]
-fn bots_with_real_stacks_stay_dropped_by_default() {
+fn bots_with_real_stacks_stay_dropped_if_only_peers_are_tested() {
     for events in run_false_rule("peers", &format_http_clients(), (protocol::TCP, 80)) {
         assert_eq!(find_release(&events), None);
         assert!(
