@@ -1,13 +1,14 @@
 //! The top-level commands and options.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{CommandFactory, FromArgMatches, Subcommand};
 use flooddrop_client::{ClientCommand, ConnectionOptions, Output, WaitCommand};
-use flooddrop_config::{AgentConfig, ReplicaConfig};
+use flooddrop_config::{AgentConfig, Credentials, NodeConfig, ReplicaConfig};
+use flooddrop_net::Network;
 use flooddrop_replica::LogCommand;
 use flooddrop_testbed::TestbedCommand;
 
@@ -84,6 +85,9 @@ enum Command {
         /// Only do the part of attaching that needs root, for the systemd unit
         #[arg(long, hide = true, conflicts_with_all = ["check", "detach"])]
         prepare: bool,
+        /// Only check that FILE has this agent's keys of a later rotation step, for `install`
+        #[arg(long, hide = true, value_name = "FILE", conflicts_with_all = ["check", "detach", "prepare"])]
+        check_newer_keys: Option<PathBuf>,
     },
     /// Run one replica of the rule log
     #[command(
@@ -163,10 +167,13 @@ impl CommandLine {
                 options,
                 detach,
                 prepare,
+                check_newer_keys,
             } => {
                 let config = AgentConfig::load(&options.config)?;
                 if options.check {
                     config.node.load_credentials()?;
+                } else if let Some(path) = check_newer_keys {
+                    check_key_step(&config.node, &path)?;
                 } else if detach {
                     flooddrop_agent::detach_data_plane(&config)?;
                 } else if prepare {
@@ -215,6 +222,21 @@ fn build_parser() -> clap::Command {
         };
         command.args(hidden_options.iter().filter(|option| !is_used(option)))
     })
+}
+
+/// Fails unless `path` has keys of `node` from a later rotation step than its `credentials_file`.
+fn check_key_step(node: &NodeConfig, path: &Path) -> Result<()> {
+    let read_step = |path: &Path| {
+        let network = Network::new(node, &Credentials::load(path)?)?;
+        anyhow::Ok(network.key_generations().get_step())
+    };
+    let (step, own_step) = (read_step(path)?, read_step(&node.credentials_file)?);
+    ensure!(
+        step > own_step,
+        "{} is at rotation step {step}, which is not after step {own_step}",
+        path.display()
+    );
+    Ok(())
 }
 
 #[cfg(test)]

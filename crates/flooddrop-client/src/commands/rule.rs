@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use flooddrop_config::FleetDirectory;
 use flooddrop_core::RuleId;
 use serde_json::{Value, json};
 
@@ -65,8 +66,17 @@ impl AddCommand {
         self.options.apply_options(action, &mut specification);
         let body = json!(specification);
         if self.dry_run {
-            let query =
-                QueryParameters::default().with_optional("site", self.options.sites.first());
+            let mut site = self.options.sites.first().cloned();
+            if let Some(selector) =
+                site.take_if(|it| it.starts_with(FleetDirectory::LABEL_SELECTOR))
+            {
+                let sites = session.fetch_sites(selector)?;
+                site = sites
+                    .first()
+                    .and_then(|it| it["name"].as_str())
+                    .map(str::to_owned);
+            }
+            let query = QueryParameters::default().with_optional("site", site);
             let estimate = session
                 .client
                 .post_query("/v1/rules/dry-run", &query, &body)?;

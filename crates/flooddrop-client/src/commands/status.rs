@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, ensure};
+use flooddrop_config::FleetDirectory;
 use serde_json::{Value, json};
 
 use super::Session;
@@ -21,8 +22,8 @@ const MAX_LISTED_SITES: usize = 24;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct StatusCommand {
-    /// List each server of this site instead
-    #[arg(long, value_parser = parse_path_segment)]
+    /// List each server of this site instead or, with label=VALUE, of all that have the label
+    #[arg(long, value_parser = parse_site_selector)]
     site: Option<String>,
     /// List every site, not only the 24 that need attention most
     #[arg(long, conflicts_with = "site")]
@@ -32,9 +33,10 @@ pub(super) struct StatusCommand {
 impl StatusCommand {
     pub(super) fn execute(self, session: &Session) -> Result<()> {
         if let Some(site) = self.site {
-            let reply = run_with_spinner("Asking the site's servers", || {
-                session.client.get_json(&format!("/v1/fleet/sites/{site}"))
-            })?;
+            if site.starts_with(FleetDirectory::LABEL_SELECTOR) {
+                return print_labeled_sites(session, &site);
+            }
+            let reply = fetch_servers(session, &site)?;
             return session.output.print_result(&reply, format_servers);
         }
         let status = run_with_spinner("Asking the sites", || collect_status(&session.client))?;
@@ -47,6 +49,33 @@ impl StatusCommand {
             .output
             .print_result(&status, |status| format_status(status, site_limit))
     }
+}
+
+fn parse_site_selector(text: &str) -> Result<String> {
+    let label = text.strip_prefix(FleetDirectory::LABEL_SELECTOR);
+    parse_path_segment(label.unwrap_or(text)).map(|_| text.to_owned())
+}
+
+fn fetch_servers(session: &Session, site: &str) -> Result<Value> {
+    run_with_spinner("Asking the site's servers", || {
+        session.client.get_json(&format!("/v1/fleet/sites/{site}"))
+    })
+}
+
+fn print_labeled_sites(session: &Session, selector: &str) -> Result<()> {
+    let sites = session.fetch_sites(selector)?.into_iter();
+    let sites = sites.map(|site| fetch_servers(session, site["name"].as_str().unwrap_or_default()));
+    let reply = json!({"sites": sites.collect::<Result<Value>>()?});
+    session.output.print_result(&reply, |reply| {
+        let sections = get_items(&reply["sites"]).iter().map(|site| {
+            format!(
+                "Site {}\n{}",
+                format_text(&site["name"]),
+                format_servers(site)
+            )
+        });
+        sections.collect::<Vec<_>>().join("\n\n")
+    })
 }
 
 /// Returns the server's status with further keys. If one of those fails, the rest is still shown.

@@ -139,7 +139,16 @@ impl StateMachine {
     }
 
     fn commit_directory_change(&mut self, change: DirectoryChange, author: &Author) {
+        let previous_step = self.get_key_step();
         self.commit_attributed_change(Change::Setting(Setting::Directory(change.into())), author);
+        // A rotation replaces the token that created an invitation, and the authority that it names.
+        if self.get_key_step() != previous_step {
+            self.enrollment.invitations = Arc::default();
+        }
+    }
+
+    fn get_key_step(&self) -> Option<u32> {
+        self.state.directory().map(|directory| directory.keys.step)
     }
 
     /// Returns the change that merges `inventory`, unless the log has that version or a later one.
@@ -232,7 +241,7 @@ impl StateMachine {
         let refuse = |message: &str| RefusalKind::Unauthorized.with_message(message);
         let entry = self.enrollment.invitations.get(&signed.secret_hash);
         let entry = entry.ok_or_else(|| {
-            refuse("the invitation is unknown: it has expired, its site was revoked, or the log was recovered since")
+            refuse("the invitation is unknown: it has expired, or since then its site was revoked, the keys were rotated or the log was recovered")
         })?;
         signed.check_signature(&entry.invitation.verifier)?;
         let is_author_valid = |name: &Arc<str>| {

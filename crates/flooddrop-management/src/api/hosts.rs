@@ -95,7 +95,12 @@ async fn create_invitation(
         .or_else(|| choose_site_id(&site_name, |id| directory.get_site(id).is_some()))
         .ok_or_else(|| ErrorCode::InvalidRequest.with_message("no number is left for a site"))?;
     let [high, low]: [u128; 2] = rand::random();
-    let authorities = api.context.network.list_authorities();
+    let network = &api.context.network;
+    let (mut authorities, generations) = (network.list_authorities(), network.key_generations());
+    // `join` announces the first one's generation, and only for the newest does a replica accept both.
+    if generations.accepted_key_generations.last() != Some(&generations.key_generation) {
+        authorities.reverse();
+    }
     let token = InvitationToken::format_text(&format!("{high:032x}{low:032x}"), &authorities);
     let ttl = body.ttl_s.map_or(DEFAULT_TTL, |ttl| ttl.0);
     let invitation = DirectoryOperation::Invite(Invitation {

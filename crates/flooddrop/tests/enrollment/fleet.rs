@@ -256,11 +256,15 @@ impl Fleet {
         });
     }
 
-    /// Takes the three steps of a rotation, and waits for every agent after each.
+    /// Takes one step of a rotation, and waits for every agent.
+    pub(crate) fn take_rotation_step(&self, step: &str) {
+        self.run_init(&format!("--rotate-keys {step}"));
+        self.get_text(&format!("host keys --wait {step} --timeout 1m"));
+    }
+
     pub(crate) fn rotate_keys(&self) {
         for step in ["introduce", "activate", "retire"] {
-            self.run_init(&format!("--rotate-keys {step}"));
-            self.get_text(&format!("host keys --wait {step} --timeout 1m"));
+            self.take_rotation_step(step);
         }
     }
 }

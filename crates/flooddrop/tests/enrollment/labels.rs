@@ -55,3 +55,26 @@ fn a_label_selects_the_sites_of_a_rule_and_of_the_policy() {
         expect_error(&fleet.run_command_at(SEED, arguments), expected);
     }
 }
+
+#[test]
+fn a_label_selects_the_sites_of_the_status_and_of_a_dry_run() {
+    let mut fleet = Fleet::start(BINARY);
+    for (site, name) in [("fra", "fra-1"), ("sin", "sin-1")] {
+        fleet.add_agent(site, name);
+    }
+    let path = fleet.get_path("inventory.toml");
+    let sites = "[[site]]\nname = 'fra'\nlabels = ['canary']\n\
+                 [[site]]\nname = 'sin'\nlabels = ['canary']\n";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + sites).unwrap();
+    fleet.run_init("");
+    wait_until("the log has the labels", || {
+        fleet.fetch_json(SEED, "/v1/directory?site=label%3Dcanary")["sites"][1].is_object()
+    });
+
+    let text = fleet.get_text("status --site label=canary");
+    let is_listed = ["fra-1", "sin-1", SEED].map(|name| text.contains(name));
+    assert_eq!(is_listed, [true, true, false], "{text}");
+    let text = fleet.get_text("rule add 192.0.2.7 --site label=canary --dry-run --json");
+    let estimate: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(estimate["server_count"], 1);
+}

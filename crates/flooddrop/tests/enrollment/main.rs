@@ -3,6 +3,7 @@
 mod fleet;
 mod flood;
 mod labels;
+mod rotation;
 
 use std::fs;
 use std::thread::{self, sleep};

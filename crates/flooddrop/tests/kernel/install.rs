@@ -1,4 +1,4 @@
-//! The `install` script of `init`, with stubs for systemd and the node.
+//! The `install` script of `init`, with stubs for systemd and the running node.
 
 use std::process::Command;
 
@@ -15,7 +15,7 @@ echo flooddrop-agent:x:9: >/etc/group
 write_stub() { printf '#!/bin/sh\n%s\n' "$2" >"/usr/local/sbin/$1"; chmod +x "/usr/local/sbin/$1"; }
 write_stub journalctl :
 write_stub systemctl '[ "$1" != restart ] || [ ! -e /etc/has-wrong-keys ] || touch /etc/is-cut-off'
-write_stub flooddrop 'case "$*" in *connected*) [ ! -e /etc/is-cut-off ] ;; esac'
+write_stub flooddrop 'case "$*" in *connected*) [ ! -e /etc/is-cut-off ] ;; agent*) "$FLOODDROP" "$@" ;; esac'
 run_install() { ./install >&2 && echo 0 || echo $?; }
 "#;
 
@@ -26,6 +26,8 @@ fn list_exit_codes(script: &str) -> Vec<String> {
     provision_inventory(inventory.as_ref(), directory.path(), InitOptions::default()).unwrap();
     let output = Command::new("unshare")
         .args(["--mount", "sh", "-ec", &format!("{SETUP}{script}")])
+        .env("FLOODDROP", env!("CARGO_BIN_EXE_flooddrop"))
+        .env("INVENTORY", inventory)
         .current_dir(directory.path().join("hosts/sjc-1"))
         .output()
         .unwrap();
@@ -71,5 +73,19 @@ fn install_lets_the_agent_replace_only_its_keys_and_keeps_those_of_an_enrolled_o
         "0",
         "format_version = 1",
     ];
+    assert_eq!(list_exit_codes(script), expected);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn install_keeps_the_keys_of_a_later_rotation_step() {
+    let script = r#"installed=/etc/flooddrop/agent/credentials.toml
+        compare_keys() { cmp -s "$1/credentials.toml" $installed && echo same || echo different; }
+        cp -r . ../before; run_install
+        "$FLOODDROP" init "$INVENTORY" --output ../.. --rotate-keys introduce >&2
+        run_install; compare_keys .
+        cd ../before; run_install; compare_keys ../sjc-1
+        echo corrupt >$installed; run_install; compare_keys ."#;
+    let expected = ["0", "0", "same", "0", "same", "0", "same"];
     assert_eq!(list_exit_codes(script), expected);
 }

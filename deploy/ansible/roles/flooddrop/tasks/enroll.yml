@@ -7,14 +7,31 @@
       To enroll that host, set flooddrop_site and flooddrop_api_url.
     quiet: true
 
-# An interrupted enrollment continues with the same invitation.
+- name: Build the command that joins the fleet
+  ansible.builtin.set_fact:
+    flooddrop_join_command: >-
+      {{ ["flooddrop", "join", flooddrop_api_url, "--name", flooddrop_host_name,
+          "--token-file", "invitation-" ~ flooddrop_site, "--output", "files"] + flooddrop_join_arguments }}
+
 - name: Look for an earlier invitation
   ansible.builtin.stat:
-    path: "{{ flooddrop_source_directory }}/files/pending-key.pem"
-  register: flooddrop_pending_key
+    path: "{{ flooddrop_source_directory }}/invitation-{{ flooddrop_site }}"
+  register: flooddrop_earlier_invitation
+
+# The host may be enrolled already, so only an invitation that has ended is replaced.
+- name: Continue an interrupted enrollment
+  ansible.builtin.command:
+    chdir: "{{ flooddrop_source_directory }}"
+    argv: "{{ flooddrop_join_command }}"
+    creates: files/agent.toml
+  when: flooddrop_earlier_invitation.stat.exists
+  register: flooddrop_continuation
+  failed_when:
+    - flooddrop_continuation.rc != 0
+    - flooddrop_continuation.stderr is not search("unauthorized|UnknownIssuer")
 
 - name: Get an invitation
-  when: not flooddrop_pending_key.stat.exists
+  when: flooddrop_continuation.rc | default(1) != 0
   block:
     - name: Invite the host
       ansible.builtin.command:
@@ -37,14 +54,12 @@
     - name: Copy the invitation
       ansible.builtin.copy:
         content: "{{ flooddrop_invitation.stdout }}"
-        dest: "{{ flooddrop_source_directory }}/invitation"
+        dest: "{{ flooddrop_source_directory }}/invitation-{{ flooddrop_site }}"
         mode: "0600"
       no_log: true
 
 - name: Join the fleet
   ansible.builtin.command:
     chdir: "{{ flooddrop_source_directory }}"
-    argv: >-
-      {{ ["flooddrop", "join", flooddrop_api_url, "--name", flooddrop_host_name,
-          "--token-file", "invitation", "--output", "files"] + flooddrop_join_arguments }}
+    argv: "{{ flooddrop_join_command }}"
     creates: files/agent.toml
