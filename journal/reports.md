@@ -39,7 +39,9 @@ interpolates those, and therefore adds up to the totals exactly. Attacks of one 
 | Three victims, which the detector joined into one /15, 6 s | 450M | 515M; the three rules had 445M |
 | One victim, 16 s; half of all agents killed for 2 s | 800M | 791M |
 
-The 14% in the second row are not traced.
+The 14% in the second row are a fixed error, which does not come from the joining. When a flood stops, a server with under 128 samples per second falls back to a longer probe window,
+which has the flood's last seconds again. With 50 normal samples per second, floods of 3, 6 and 20 s were 28%, 12% and 4% too high; with 250, one of 6 s was 0.4% too low. The rules' totals are not affected.
+A fix either changes the window that detection uses, or adds totals of the short window to each probe's tally. Neither was built.
 
 Counting each sample's source and ports took 8% of the control thread during a flood with random sources. Each doubling of a victim's samples now halves their probability.
 
@@ -52,7 +54,7 @@ Counting each sample's source and ports took 8% of the control thread during a f
 | A coordinator sends the webhook | It would need the retries, the storage and the takeover that the sites already have |
 | **A coordinator with soft state picks one site, which holds its end until the last site's** | Chosen. The receiver gets the same types and keys as before, with one attack ID |
 
-A site counts as covered only once the receiver has accepted another site's start, so a site that cannot reach the receiver silences nobody. Every site tells three candidates, and
+A site is on standby (`bugs/announcing-site-silences-others.md`) only once the receiver has accepted another site's start, so a site that cannot reach the receiver silences nobody. Every site tells three candidates, and
 announces by itself if none answers. With 20 sites of 2 agents, a 200 ms round trip and a busy VM, each of four floods gave one start and one end, and at most one update.
 That included killing half of all agents, and all of them. The start came 1.3 to 2.5 s after the flood's, and the end 6.0 to 6.8 s after it stopped.
 

@@ -206,6 +206,30 @@ fn flood_at_three_sites_has_one_start_and_one_end_after_its_last_site() {
 }
 
 #[test]
+fn another_site_announces_the_flood_if_the_announcing_site_stays_down() {
+    let (mut fleet, webhook) = start_sites_with_webhook(&[1; 3]);
+    let floods = [0, 1, 2].map(|index| Flood::start(&fleet, index));
+    let [start] = wait_for_notifications(&webhook, 1).try_into().unwrap();
+    let site = usize::try_from(start["attack"]["site"].as_u64().unwrap()).unwrap();
+    // The other sites learn of the start within two of their sync intervals of 1 s.
+    std::thread::sleep(Duration::from_secs(4));
+    fleet.stop_agent(site);
+    drop(floods);
+    // The coordinator waits 16 s for the stopped site.
+    std::thread::sleep(Duration::from_secs(12));
+    let bodies = Value::from(wait_for_notifications(&webhook, 2));
+    assert_eq!(
+        collect_values(&bodies, "type"),
+        ["attack_started", "attack_ended"]
+    );
+    assert_eq!(bodies[0]["attack"]["id"], bodies[1]["attack"]["id"]);
+    assert_ne!(bodies[0]["site_name"], start["site_name"]);
+    // The third site syncs every 5 s.
+    std::thread::sleep(Duration::from_secs(6));
+    assert_eq!(wait_for_notifications(&webhook, 0), [Value::Null; 0]);
+}
+
+#[test]
 fn site_that_reaches_no_coordinator_announces_its_attack_itself() {
     let (mut fleet, webhook) = start_sites_with_webhook(&[1; 4]);
     // One of the four is no candidate.

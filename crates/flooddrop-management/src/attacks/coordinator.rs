@@ -1,6 +1,7 @@
 //! Groups the fleet's ongoing attacks into incidents, and lets one site announce each. It has no I/O.
 //!
 //! The sites repeat their attacks every few seconds, so a new coordinator needs no earlier state.
+//! If the announcing site stops doing so, another one announces the incident again, under its own ID.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -19,6 +20,8 @@ const GATHERING_TIME: Duration = Duration::from_millis(800);
 const ANNOUNCER_TERM: Duration = Duration::from_secs(15);
 /// An attack that its site has not repeated for three intervals has ended.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(16);
+/// The sites detect one flood within this time. A later attack on a part of its victim is another flood.
+const MAX_NESTED_JOIN_DELAY: Duration = Duration::from_secs(4);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The 1,024 attacks of each of 300 sites fit, in about 60 MB. Further ones are announced by their sites.
 const MAX_MEMBER_COUNT: usize = 400_000;
@@ -29,6 +32,8 @@ type MemberKey = (SiteId, u64);
 struct Member {
     attack: SiteAttack,
     report_time: Instant,
+    /// When the site first reported the attack's end.
+    end_time: Option<Instant>,
 }
 
 struct Incident {
@@ -42,8 +47,8 @@ struct Incident {
     ended_status: Option<flooddrop_detect::AttackStatus>,
     /// The member that may send the start, and since when.
     candidate: Option<(MemberKey, Instant)>,
-    /// The member whose start the receiver has accepted.
-    announcer: Option<MemberKey>,
+    /// The latest report of a member whose start the receiver has accepted, and whose end is still due.
+    announcer_report: Option<(MemberKey, Instant)>,
 }
 
 impl Incident {
@@ -52,24 +57,22 @@ impl Incident {
         active.map(|(key, _)| key)
     }
 
-    /// Two simultaneous attacks at one site are two floods. An incident that has ended stays ended,
-    /// and so does one whose announcer will send nothing more.
+    /// Two simultaneous attacks at one site are two floods. An incident that has ended stays ended.
     fn accepts_attack(
         &self,
-        new_key: MemberKey,
+        now: Instant,
+        site: SiteId,
         request: &IncidentRequest,
-        victim: Prefix,
+        attack: &SiteAttack,
     ) -> bool {
-        let is_announcing = |key| {
-            let member = self.members.get(&key);
-            key == new_key
-                || member.is_some_and(|it| it.attack.state == NotificationState::Announced)
-        };
-        self.victim.overlaps(&victim)
+        let covers_member = |it: &Member| attack.victim.covers(&it.attack.victim);
+        self.victim.overlaps(&attack.victim)
+            && (attack.state != NotificationState::Pending
+                || now - self.start_time < MAX_NESTED_JOIN_DELAY
+                || self.members.values().any(covers_member))
             && self.receiver_digest == request.receiver_digest
-            && self.announcer.is_none_or(is_announcing)
             && self.iter_active_keys().next().is_some()
-            && self.iter_active_keys().all(|key| key.0 != new_key.0)
+            && self.iter_active_keys().all(|key| key.0 != site)
     }
 
     fn update_member(&mut self, now: Instant, site: SiteId, attack: SiteAttack) {
@@ -82,14 +85,17 @@ impl Incident {
             let statuses = self.ended_status.into_iter().chain([attack.status]);
             self.ended_status = statuses.max_by_key(|it| get_severity(*it));
         }
+        let key = (site, attack.id);
         if attack.state == NotificationState::Announced {
-            self.announcer.get_or_insert((site, attack.id));
+            (self.announcer_report, self.candidate) = (Some((key, now)), None);
         }
+        let end_time = self.members.get(&key).and_then(|it| it.end_time);
         let member = Member {
             attack,
             report_time: now,
+            end_time: (!attack.is_active).then(|| end_time.unwrap_or(now)),
         };
-        self.members.insert((site, attack.id), member);
+        self.members.insert(key, member);
     }
 
     fn summarize(&self, own: &SiteAttack, site_names: &HashMap<SiteId, String>) -> IncidentSummary {
@@ -113,6 +119,27 @@ impl Incident {
             site_count: sites.len(),
             sites: names.take(MAX_NAMED_SITE_COUNT).cloned().collect(),
         }
+    }
+
+    /// Returns the role of the member `key`, which has sent nothing, unless it may send the start now.
+    fn find_silent_role(&mut self, now: Instant, key: MemberKey) -> Option<NotifierRole> {
+        let member = self.members.get(&key)?;
+        let has_announcer = match self.announcer_report {
+            Some((_, time)) if member.end_time.is_some_and(|end_time| end_time <= time) => {
+                return Some(NotifierRole::Covered);
+            }
+            Some((announcer, _)) => (self.members.get(&announcer))
+                .is_some_and(|it| it.attack.state == NotificationState::Announced),
+            // The announcer may not have reached this coordinator yet.
+            None => {
+                member.attack.state == NotificationState::Standby
+                    && now - self.start_time < MEMBER_TIMEOUT
+            }
+        };
+        if has_announcer {
+            return Some(NotifierRole::Standby);
+        }
+        (!self.grant_term(now, key)).then_some(NotifierRole::Waiting)
     }
 
     /// Returns whether the member `key`, whose start nobody has delivered, may send it now.
@@ -164,9 +191,8 @@ impl IncidentCoordinator {
     ) -> u64 {
         // An attack that ended unannounced may be long past.
         let may_join = attack.is_active || attack.state == NotificationState::Announced;
-        let accepting = (self.incidents.iter()).filter(|(_, it)| {
-            may_join && it.accepts_attack((site, attack.id), request, attack.victim)
-        });
+        let accepting = (self.incidents.iter())
+            .filter(|(_, it)| may_join && it.accepts_attack(now, site, request, attack));
         let closest = accepting
             .min_by_key(|(id, it)| (it.victim.length().abs_diff(attack.victim.length()), **id));
         if let Some((id, _)) = closest {
@@ -181,7 +207,7 @@ impl IncidentCoordinator {
             site_peaks: HashMap::new(),
             ended_status: None,
             candidate: None,
-            announcer: None,
+            announcer_report: None,
         };
         self.incidents.insert(self.last_incident_id, incident);
         self.last_incident_id
@@ -203,6 +229,11 @@ impl IncidentCoordinator {
                 None if !attack.is_active && attack.state == NotificationState::Finished => {
                     continue;
                 }
+                // Otherwise a restart of the coordinator would make each such site announce its own.
+                None if !attack.is_active && attack.state == NotificationState::Standby => {
+                    roles.push((attack.id, NotifierRole::Covered));
+                    continue;
+                }
                 None if self.incident_ids.len() >= MAX_MEMBER_COUNT => {
                     roles.push((attack.id, NotifierRole::Announcer(None)));
                     continue;
@@ -216,13 +247,14 @@ impl IncidentCoordinator {
             incident.update_member(now, site, *attack);
             let role = match attack.state {
                 NotificationState::Finished => continue,
-                NotificationState::Pending if incident.announcer.is_some_and(|it| it != key) => {
-                    NotifierRole::Covered
+                NotificationState::Pending | NotificationState::Standby => {
+                    (incident.find_silent_role(now, key)).unwrap_or_else(|| {
+                        NotifierRole::Candidate(incident.summarize(attack, &self.site_names))
+                    })
                 }
-                NotificationState::Pending if !incident.grant_term(now, key) => {
-                    NotifierRole::Waiting
+                NotificationState::Announced => {
+                    NotifierRole::Announcer(Some(incident.summarize(attack, &self.site_names)))
                 }
-                _ => NotifierRole::Announcer(Some(incident.summarize(attack, &self.site_names))),
             };
             roles.push((attack.id, role));
         }
@@ -232,7 +264,7 @@ impl IncidentCoordinator {
 
 #[cfg(test)]
 mod tests {
-    use NotificationState::{Announced, Finished, Pending};
+    use NotificationState::{Announced, Finished, Pending, Standby};
     use flooddrop_detect::AttackStatus;
 
     use super::*;
@@ -277,7 +309,7 @@ mod tests {
             };
             let now = self.origin + Duration::from_secs(second);
             match (self.coordinator.handle_request(now, SiteId(site), &request)).pop() {
-                Some((_, NotifierRole::Announcer(Some(it)))) => {
+                Some((_, NotifierRole::Announcer(Some(it)) | NotifierRole::Candidate(it))) => {
                     let activity = if it.active { "active" } else { "ended" };
                     format!("{activity} {} {:?} {}", it.victim, it.status, it.peak_pps)
                 }
@@ -311,7 +343,7 @@ mod tests {
                 Announced,
                 "active 192.0.2.0/30 Unmitigated 200",
             ),
-            (2, SECOND, true, Pending, "Covered"),
+            (2, SECOND, true, Pending, "Standby"),
             (
                 5,
                 FIRST,
@@ -319,8 +351,8 @@ mod tests {
                 Announced,
                 "active 192.0.2.0/30 Unmitigated 200",
             ),
-            (6, (1, 2, "192.0.2.1"), true, Pending, "Covered"),
-            (7, SECOND, false, Finished, ""),
+            (6, (1, 2, "192.0.2.1"), true, Pending, "Standby"),
+            (7, SECOND, false, Standby, "Standby"),
             (
                 7,
                 FIRST,
@@ -328,7 +360,9 @@ mod tests {
                 Announced,
                 "active 192.0.2.0/30 Mitigated 200",
             ),
-            (8, (1, 2, "192.0.2.1"), false, Finished, ""),
+            (8, SECOND, false, Standby, "Covered"),
+            (8, SECOND, false, Finished, ""),
+            (8, (1, 2, "192.0.2.1"), false, Standby, "Standby"),
             (9, (2, 1, "192.0.2.1"), true, Pending, "Waiting"),
             (
                 9,
@@ -366,6 +400,62 @@ mod tests {
         assert!(role.starts_with("active"), "{role}");
         let role = fixture.report_attack(61, FIRST, false, Announced);
         assert!(role.starts_with("ended"), "{role}");
+    }
+
+    #[test]
+    fn one_site_replaces_an_announcer_that_stops_or_ends_early() {
+        const THIRD: (u16, u64, &str) = (3, 1, "192.0.2.1");
+        for (is_active, ends_early) in [(true, false), (false, false), (true, true)] {
+            let mut fixture = Fixture::new();
+            fixture.report_attack(0, FIRST, true, Announced);
+            for (second, is_active) in [(1, true), (15, is_active)] {
+                for attack in [SECOND, THIRD] {
+                    let role = fixture.report_attack(second, attack, is_active, Standby);
+                    assert_eq!(role, "Standby", "at {second} s");
+                }
+            }
+            if ends_early {
+                fixture.report_attack(15, FIRST, false, Finished);
+            }
+            let roles = [SECOND, THIRD].map(|it| fixture.report_attack(16, it, is_active, Standby));
+            assert!(
+                roles[0].ends_with(" 300") && roles[1] == "Waiting",
+                "{roles:?}"
+            );
+            fixture.report_attack(17, SECOND, is_active, Announced);
+            let role = fixture.report_attack(18, THIRD, is_active, Pending);
+            assert_eq!(role, if is_active { "Standby" } else { "Covered" });
+        }
+    }
+
+    #[test]
+    fn new_coordinator_waits_for_the_announcer_of_a_standby_site() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.report_attack(0, SECOND, false, Standby), "Covered");
+        for second in [0, 15] {
+            assert_eq!(
+                fixture.report_attack(second, FIRST, true, Standby),
+                "Standby"
+            );
+        }
+        let role = fixture.report_attack(16, FIRST, true, Standby);
+        assert_eq!(role, "active 192.0.2.1 Mitigated 100");
+    }
+
+    #[test]
+    fn later_flood_on_a_part_of_a_wide_victim_gets_its_own_notifications() {
+        let mut fixture = Fixture::new();
+        fixture.report_attack(0, SECOND, true, Announced);
+        for (second, attack, expected) in [
+            (3, FIRST, "Standby"),
+            (9, (2, 1, "192.0.2.1"), "Standby"),
+            (9, (3, 1, "192.0.2.0/30"), "Standby"),
+            (9, (4, 1, "192.0.2.2"), "Waiting"),
+            (10, (4, 1, "192.0.2.2"), "active 192.0.2.2 Mitigated 100"),
+        ] {
+            let role = fixture.report_attack(second, attack, true, Pending);
+            assert_eq!(role, expected, "{attack:?} at {second} s");
+        }
     }
 
     #[test]

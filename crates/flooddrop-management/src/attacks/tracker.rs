@@ -168,7 +168,7 @@ impl AttackTracker {
 
     pub(super) fn needs_lease(&self) -> bool {
         !self.is_yielding_lease.load(Ordering::Relaxed)
-            && self.table.lock().has_undelivered_notification()
+            && (self.table.lock()).has_undelivered_notification(Instant::now())
     }
 
     pub(super) fn holds_lease(&self) -> bool {

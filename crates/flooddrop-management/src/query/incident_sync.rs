@@ -10,6 +10,8 @@ use crate::attack_record::AttackRecord;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum NotificationState {
     Pending,
+    /// Nothing, because its latest role is [`NotifierRole::Standby`].
+    Standby,
     /// The start, and not yet the end.
     Announced,
     /// Nothing more is due: the end was sent, or another site's notifications cover the attack.
@@ -71,8 +73,13 @@ impl IncidentSummary {
 pub(crate) enum NotifierRole {
     /// Send nothing yet.
     Waiting,
-    /// Send nothing: the receiver has accepted another site's start of the same incident.
+    /// Send nothing for now: the receiver has accepted another site's start of the same incident.
+    /// This site may have to replace that one.
+    Standby,
+    /// Send nothing, ever: the attack has ended, and the site that sent the start has outlived it.
     Covered,
+    /// Send the start. The end waits until the coordinator knows of it, or other sites would repeat both.
+    Candidate(IncidentSummary),
     /// Send them for the whole incident. Without a summary, no coordinator has answered.
     Announcer(Option<IncidentSummary>),
 }

@@ -24,6 +24,8 @@ pub(super) struct IncidentMembership {
     role: Option<(NotifierRole, Instant)>,
     /// When the incident was last known to go on, if it has outlasted this attack.
     outlasted_until: Option<Instant>,
+    /// When the role was last [`NotifierRole::Standby`].
+    standby_until: Option<Instant>,
 }
 
 impl TrackedAttack {
@@ -34,9 +36,17 @@ impl TrackedAttack {
 
     pub(super) fn get_incident(&self) -> Option<&IncidentSummary> {
         match &self.membership.role {
-            Some((NotifierRole::Announcer(summary), _)) => summary.as_ref(),
+            Some((
+                NotifierRole::Announcer(Some(summary)) | NotifierRole::Candidate(summary),
+                _,
+            )) => Some(summary),
             _ => None,
         }
+    }
+
+    /// Returns the time before which this site had no start to send.
+    pub(super) fn get_start_due_time(&self) -> Instant {
+        self.membership.standby_until.unwrap_or(self.start_time)
     }
 
     /// Returns the attack's duration, or that of its incident if that has outlasted it.
@@ -98,6 +108,9 @@ impl AttackRecordTable {
             let record = &entry.record;
             let is_active = record.is_active() || self.is_active_at_peer(now, entry);
             let state = match entry.delivery {
+                Delivery::None if *self.get_role(now, entry) == NotifierRole::Standby => {
+                    NotificationState::Standby
+                }
                 Delivery::None => NotificationState::Pending,
                 Delivery::Start if !entry.is_covered() => NotificationState::Announced,
                 Delivery::Start | Delivery::End => NotificationState::Finished,
@@ -135,6 +148,9 @@ impl AttackRecordTable {
             let Some(role) = roles.remove(&entry.record.id) else {
                 continue;
             };
+            if role == NotifierRole::Standby {
+                entry.membership.standby_until = Some(now);
+            }
             entry.membership.role = Some((role, now));
             let incident = entry.get_incident();
             if !entry.record.is_active()

@@ -33,10 +33,10 @@ impl PendingNotification {
 
 impl AttackRecordTable {
     /// Unlike [`Self::find_notification`], includes those that the next sync may release.
-    pub(crate) fn has_undelivered_notification(&self) -> bool {
+    pub(crate) fn has_undelivered_notification(&self, now: Instant) -> bool {
         self.has_webhook
             && self.entries.iter().any(|entry| match entry.delivery {
-                Delivery::None => true,
+                Delivery::None => *self.get_role(now, entry) != NotifierRole::Standby,
                 Delivery::Start => !entry.record.is_active() || entry.update_due_since.is_some(),
                 Delivery::End => false,
             })
@@ -57,12 +57,17 @@ impl AttackRecordTable {
             let is_active = record.is_active() || peer.is_some_and(|peer| peer.is_active(now));
             let is_active = match self.get_role(now, entry) {
                 _ if entry.is_covered() => is_active,
-                NotifierRole::Waiting => return None,
+                NotifierRole::Waiting | NotifierRole::Standby => return None,
+                NotifierRole::Candidate(_) => true,
                 NotifierRole::Announcer(Some(incident)) => is_active || incident.active,
                 NotifierRole::Announcer(None) | NotifierRole::Covered => is_active,
             };
             match entry.delivery {
-                Delivery::None => Some((age, AttackEventKind::Started, entry)),
+                Delivery::None => Some((
+                    now - entry.get_start_due_time(),
+                    AttackEventKind::Started,
+                    entry,
+                )),
                 Delivery::Start if is_active => Some((
                     now - entry.update_due_since?,
                     AttackEventKind::Updated,
