@@ -88,8 +88,9 @@ pub(crate) struct RuleSpecification {
         skip_serializing_if = "Option::is_none"
     )]
     pub(crate) pps: Option<u64>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) per_source: bool,
+    /// An update of a limit per source must give it, even as false.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) per_source: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) ttl_s: Option<Number>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -132,7 +133,7 @@ impl From<ListedRule> for RuleSpecification {
             action: Some(rule.action),
             matcher: rule.matcher,
             pps: rule.pps,
-            per_source: rule.per_source,
+            per_source: rule.per_source.then_some(true),
             ttl_s: remaining.map(|remaining| (remaining.as_secs() + 1).into()),
             mode: rule.rule_mode,
             sites: rule.sites,
@@ -176,7 +177,11 @@ impl RuleSpecification {
                 self.matcher
             )),
             self.pps.map(|pps| {
-                let source = if self.per_source { "source and " } else { "" };
+                let source = if self.per_source == Some(true) {
+                    "source and "
+                } else {
+                    ""
+                };
                 format!("to {pps} pps per {source}server")
             }),
             (self.mode == Some(Mode::Observe)).then(|| "only counting".to_owned()),

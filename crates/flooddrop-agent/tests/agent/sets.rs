@@ -105,3 +105,27 @@ fn token_with_prefixes_uses_a_set_but_neither_reads_nor_writes_it() {
         assert_eq!(set["author"].is_null(), rule_count == 1);
     }
 }
+
+/// A client of release 0.3.0 writes back only the keys that it knows.
+#[test]
+fn update_that_omits_per_source_does_not_make_a_limit_total() {
+    let fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let mut rule = json!({"action": "rate_limit", "pps": 100, "match": {"dst_addr": "198.18.0.1"}});
+    let total_limit = rule.clone();
+    rule["per_source"] = true.into();
+    let id = (client.send_request("POST", "/v1/rules", &rule)).expect_status(201)["id"].take();
+    let path = format!("/v1/rules/{}", id.as_str().unwrap());
+
+    let refusal = (client.send_request("PUT", &path, &total_limit)).expect_status(400);
+    assert!(refusal["message"].as_str().unwrap().contains("per_source"));
+    let batch = json!({"operations": [{"operation": "update", "id": id, "rule": total_limit}]});
+    let reply = (client.send_request("POST", "/v1/rules/batch", &batch)).expect_status(200);
+    assert_eq!(reply["results"][0]["status"], 400);
+
+    rule["per_source"] = false.into();
+    for (body, version) in [(rule, 2), (total_limit, 3)] {
+        let reply = client.send_request("PUT", &path, &body).expect_status(200);
+        assert_eq!(reply["version"], version);
+    }
+}

@@ -15,7 +15,12 @@ type RuleKey = (Option<String>, Option<u64>, bool, Match);
 
 fn build_key(rule: &RuleSpecification) -> RuleKey {
     let action = rule.action.as_deref().map(str::to_ascii_lowercase);
-    (action, rule.pps, rule.per_source, rule.matcher.clone())
+    (
+        action,
+        rule.pps,
+        rule.per_source == Some(true),
+        rule.matcher.clone(),
+    )
 }
 
 pub(super) struct ExistingRules<'a> {

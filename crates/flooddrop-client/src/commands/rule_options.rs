@@ -89,9 +89,9 @@ impl RuleOptions {
             specification.pps = action
                 .pps
                 .or(specification.pps.filter(|_| name == "rate_limit"));
-            specification.per_source &= name == "rate_limit";
+            specification.per_source.take_if(|_| name != "rate_limit");
         }
-        specification.per_source = action.per_source.unwrap_or(specification.per_source);
+        specification.per_source = action.per_source.or(specification.per_source);
         specification
             .action
             .get_or_insert_with(|| "drop".to_owned());

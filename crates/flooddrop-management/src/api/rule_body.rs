@@ -21,10 +21,6 @@ pub(super) struct Ttl(#[serde(with = "seconds")] pub(super) Duration);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-#[expect(
-    clippy::struct_excessive_bools,
-    reason = "they are the keys of a request"
-)]
 struct RuleFields {
     action: String,
     #[serde(rename = "match")]
@@ -32,8 +28,7 @@ struct RuleFields {
     ttl_s: Option<Ttl>,
     #[serde(default, deserialize_with = "deserialize_optional_count")]
     pps: Option<u64>,
-    #[serde(default)]
-    per_source: bool,
+    per_source: Option<bool>,
     #[serde(default)]
     confirm_broad: bool,
     #[serde(default)]
@@ -64,6 +59,9 @@ pub(super) struct ParsedRule {
     confirm_mapped: bool,
     /// An update takes this before the rule is resolved.
     pub(super) keep_expiry: bool,
+    /// Not in a batch's fingerprint, which must equal that of release 0.3.0.
+    #[serde(skip)]
+    pub(super) omits_per_source: bool,
     /// An import takes this before the rule is resolved.
     pub(super) feed: Option<Arc<str>>,
 }
@@ -101,7 +99,7 @@ impl TryFrom<RuleFields> for ParsedRule {
             confirm_broad: fields.confirm_broad,
             mode: fields.mode,
             ..RuleSpec::new(
-                parse_action(&fields.action, fields.pps, fields.per_source)?,
+                parse_action(&fields.action, fields.pps, fields.per_source == Some(true))?,
                 fields.matcher,
             )
         };
@@ -110,6 +108,7 @@ impl TryFrom<RuleFields> for ParsedRule {
             sites: fields.sites,
             confirm_mapped: fields.confirm_mapped,
             keep_expiry: fields.keep_expiry,
+            omits_per_source: fields.per_source.is_none(),
             feed: fields.feed,
         })
     }
@@ -244,8 +243,11 @@ pub(super) async fn queue_rule_request<'a>(
     operator: &'a OperatorRequest,
     mut request: Request,
 ) -> ApiResult<impl Future<Output = ApiResult<Outcome>> + use<'a>> {
-    let is_unresolved = request.preconditions.refusal.is_some();
-    check_breadth(api, &mut request).await?;
+    let is_refused = request.preconditions.refusal.is_some();
+    let is_unresolved = is_refused && request.operation.iter_specs().next().is_none();
+    if !is_refused {
+        check_breadth(api, &mut request).await?;
+    }
     let copy = request
         .preconditions
         .policy_revision

@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
-use flooddrop_core::{Revision, RuleId};
-use flooddrop_log::{BatchKey, Operation, Outcome, Request};
+use flooddrop_core::{Action, Revision, RuleId};
+use flooddrop_log::{BatchKey, Operation, Outcome, Refusal, RefusalKind, Request};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,24 @@ async fn build_creation(
     Ok(build_rule_request(operator, operation))
 }
 
+/// Refuses `update` if it makes rule `id` a total limit only by omitting `per_source`, as a client
+/// of release 0.3.0 does. All sources would then share the rate of one.
+async fn check_per_source_omission(
+    api: &Api,
+    id: RuleId,
+    update: &ParsedRule,
+) -> ApiResult<Option<Refusal>> {
+    let is_omitted = update.omits_per_source
+        && matches!(update.spec.action, Action::RateLimit { .. })
+        && (find_rule(api, id).await?)
+            .is_some_and(|rule| rule.get_encoded_rule().decode_match().0.is_per_source());
+    Ok(is_omitted.then(|| {
+        RefusalKind::Invalid.with_message(format!(
+            "rule {id} limits each source, but the update has no per_source; give true or false, or upgrade the client"
+        ))
+    }))
+}
+
 async fn build_update(
     api: &Api,
     operator: &OperatorRequest,
@@ -66,9 +84,11 @@ async fn build_update(
     mut rule: RuleBody,
 ) -> ApiResult<Request> {
     let keeps_expiry = std::mem::take(&mut rule.0.keep_expiry);
+    let omission = check_per_source_omission(api, id, &rule.0).await?;
     let specs = resolve_rules(api, vec![rule]).await?;
     let operation = specs.map(|mut specs| Operation::Update(id, specs.remove(0)));
     let mut request = build_rule_request(operator, operation);
+    request.preconditions.refusal = request.preconditions.refusal.or(omission);
     request.preconditions.rule_version = if_version;
     request.preconditions.keeps_expiry = keeps_expiry;
     Ok(request)
