@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct QueryParameters(pub(crate) Vec<(&'static str, String)>);
 
 impl QueryParameters {

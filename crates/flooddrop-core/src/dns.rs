@@ -128,6 +128,8 @@ impl FromStr for DnsSuffix {
     fn from_str(text: &str) -> Result<Self, ValueError> {
         let cause = if text.starts_with("*.") || text == "*" {
             "omit the wildcard, because a name matches its subdomains too".to_owned()
+        } else if text.contains("://") || text.rsplit('.').take(1).any(|it| it.contains(':')) {
+            "give only the name, without a scheme or a port".to_owned()
         } else if !text.is_ascii() {
             "write an internationalized name in its xn-- form".to_owned()
         } else {

@@ -1,9 +1,12 @@
 //! Finds rules among those that this server enforces.
 
+use std::collections::HashMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use flooddrop_core::{Match, Origin, Prefix, Revision, Rule, RuleId, ValueError};
+use flooddrop_core::source_set::SourceSets;
+use flooddrop_core::{AddressRange, Match, Origin, Prefix, Revision, Rule, RuleId, ValueError};
 use flooddrop_log::EncodedRule;
 use flooddrop_node::EnforcedRule;
 use flooddrop_runtime::{AgentContext, ControlStopped};
@@ -26,6 +29,27 @@ pub(crate) fn names_address(matcher: &Match, address: &Prefix) -> bool {
         .flatten()
         .peekable();
     ranges.peek().is_none() || ranges.any(|range| range.overlaps((*address).into()))
+}
+
+/// Tells which sets have some of a search's addresses.
+#[derive(Default)]
+struct SetLookup {
+    sets: SourceSets,
+    /// The lookup of a range reads the set up to it, so each is done once.
+    results: HashMap<(Arc<str>, AddressRange), bool>,
+}
+
+impl SetLookup {
+    fn overlaps_range(&mut self, name: &Arc<str>, range: AddressRange) -> bool {
+        let Some(set) = self.sets.get(name) else {
+            return false;
+        };
+        let [first, last] = range.bounds();
+        *(self.results.entry((Arc::clone(name), range))).or_insert_with(|| {
+            set.contains(range.family(), first)
+                || first != last && set.iter_ranges().any(|other| other.overlaps(range))
+        })
+    }
 }
 
 fn is_field_name(name: &str) -> bool {
@@ -93,6 +117,26 @@ impl Term {
         )
     }
 
+    /// Like [`Self::matches_rule`], but a rule's set counts as its addresses.
+    fn matches_live_rule(&self, rule: &EncodedRule, lookup: &mut SetLookup) -> bool {
+        match self {
+            Self::Address(address) => {
+                let (matcher, range) = (rule.decode_match().1, AddressRange::from(*address));
+                let Some(name) = matcher.get_source_set_name() else {
+                    return names_address(&matcher, address);
+                };
+                matcher.get_address_ranges()[0].is_some_and(|other| other.overlaps(range))
+                    || lookup.overlaps_range(name, range)
+            }
+            Self::Field { value, .. } if let [_, Some(range)] = value.get_address_ranges() => {
+                self.matches_rule(rule)
+                    && (rule.decode_match().1.get_source_set_name())
+                        .is_none_or(|name| lookup.overlaps_range(name, range))
+            }
+            _ => self.matches_rule(rule),
+        }
+    }
+
     /// Decodes only the part of `rule` that the term needs.
     pub(crate) fn matches_rule(&self, rule: &EncodedRule) -> bool {
         match self {
@@ -151,17 +195,23 @@ pub(crate) async fn search_rules(
     } else {
         MAX_SCAN_LENGTH
     };
-    let mut rules = Vec::new();
+    let (mut rules, mut lookup) = (Vec::new(), SetLookup::default());
     loop {
         let scan = context.control.call_node(move |node, now| {
             let rules: Vec<_> = node.list_rules(now, after).take(scan_length).collect();
-            (get_enforced_revision(&node.get_status(now)), rules)
+            let sets = node.log_state().list_source_sets();
+            (get_enforced_revision(&node.get_status(now)), rules, sets)
         });
-        let (revision, mut scanned) = scan.await?;
+        let (revision, mut scanned, sets) = scan.await?;
+        lookup.sets = sets;
         after = scanned
             .get(scan_length - 1)
             .map(|entry| entry.rule.decode_id());
-        scanned.retain(|entry| terms.iter().all(|term| term.matches_rule(&entry.rule)));
+        scanned.retain(|entry| {
+            terms
+                .iter()
+                .all(|term| term.matches_live_rule(&entry.rule, &mut lookup))
+        });
         rules.append(&mut scanned);
         if after.is_none() || rules.len() >= limit {
             rules.truncate(limit);

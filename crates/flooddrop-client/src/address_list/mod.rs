@@ -14,7 +14,7 @@ mod tests;
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use flooddrop_core::Match;
 
 use self::labels::LabelChecker;
@@ -22,12 +22,30 @@ use self::layout::Layout;
 pub(crate) use self::layout::{ListOptions, format_list_entry};
 pub(crate) use self::record::is_address;
 
+/// Refuses a table with a line of JSON, of whose addresses one column would select only some.
+fn refuse_embedded_json(text: &str) -> Result<()> {
+    let is_json = |line: &str| {
+        let line = line.trim_start();
+        let content = line.trim_start_matches(['{', '[', ' ']);
+        // In a quoted cell of several lines, each quote is doubled.
+        content.len() < line.len() && content.starts_with('"') && !content.starts_with("\"\"")
+    };
+    if let Some(index) = text.lines().position(is_json) {
+        bail!(
+            "line {} is JSON, which allows no comment or title; remove the lines before it",
+            index + 1
+        );
+    }
+    Ok(())
+}
+
 /// Returns the distinct matches of a list, or an error that names the first bad entry.
 pub(crate) fn parse_address_list(text: &str, options: &ListOptions) -> Result<Vec<Match>> {
     let is_json = text.trim_start().starts_with(['{', '[']);
     let table = if is_json {
         json::read_records(text)?
     } else {
+        refuse_embedded_json(text)?;
         table::read_records(text)?
     };
     let label_checker = LabelChecker {

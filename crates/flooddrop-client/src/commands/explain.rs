@@ -208,12 +208,19 @@ fn find_candidate_rules(
         [None, Some(given)] => vec![select_address(given), select_field("dst_addr", given)],
         [None, None] => vec![query.clone()],
     };
-    let is_candidate = |rule: &&Value| may_take_precedence(rule, packet, deciding_rule);
+    let source_query = packet.src_addr.map(select_address);
     let actions = list_preceding_actions(deciding_rule);
     for (query, action) in queries
         .iter()
         .flat_map(|query| std::iter::repeat(query).zip(actions.iter().rev()))
     {
+        // Only the search for the source tells whether a set has it.
+        let includes_sets = source_query.as_ref().is_none_or(|other| other == query);
+        let is_candidate = |rule: &&Value| {
+            may_take_precedence(rule, packet, deciding_rule)
+                && (includes_sets
+                    || parse_match(rule).is_some_and(|it| it.get_source_set_name().is_none()))
+        };
         let mut cursor = Some(String::new());
         while cursor.is_some() && candidates.len() < MAX_CANDIDATE_RULES {
             let query = query

@@ -1,11 +1,14 @@
 //! Conditions on the payload and on sets, compared with the reference matcher.
 
+use std::time::Instant;
+
+use flooddrop_core::dns::DnsSuffix;
 use flooddrop_core::frame::{LinkType, parse_frame};
-use flooddrop_core::{Action, PacketView, Verdict};
+use flooddrop_core::{Action, PacketHeader, PacketView, Verdict, protocol};
 use flooddrop_filter::{Filter, RuleMatch, WorkerConfig};
 use rand::RngExt;
 
-use crate::model::{Generator, ReferenceFilter, generate_changes, get_verdict};
+use crate::model::{Generator, ReferenceFilter, generate_changes, get_verdict, parse_upsert};
 
 #[test]
 fn frames_get_the_reference_verdicts_with_deferred_conditions_and_limits_per_source() {
@@ -68,5 +71,33 @@ fn frames_get_the_reference_verdicts_with_deferred_conditions_and_limits_per_sou
     assert!(
         match_counts.iter().all(|count| *count > packet_count / 100),
         "the conditions decided {match_counts:?} of {packet_count} packets"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the names are tested one by one")]
+fn known_bug_time_per_packet_grows_with_the_names_of_one_destination() {
+    let name: DnsSuffix = "other.example".parse().unwrap();
+    let query = name.build_query(protocol::UDP);
+    let headers = [PacketHeader::new([198, 18, 0, 1].into(), protocol::UDP); 16];
+    let [short_time, long_time] = [10, 20_000].map(|rule_count| {
+        let filter = Filter::new();
+        let build_rule = |id| {
+            let terms = format!("dst_addr=198.18.0.1 dns_name=n{id}.example");
+            parse_upsert(id, &terms, Action::Drop)
+        };
+        filter.apply((1..=rule_count).map(build_rule));
+        let measure_time = |_| {
+            let start_time = Instant::now();
+            let verdicts = filter.classify_packets(&headers, &|_| &query);
+            assert_eq!(verdicts, [Verdict::Pass; 16]);
+            start_time.elapsed()
+        };
+        // The least of several times excludes preemption.
+        (0..20).map(measure_time).min().unwrap()
+    });
+    assert!(
+        long_time < 20 * short_time,
+        "the names are tested one by one: {long_time:?} against {short_time:?}"
     );
 }

@@ -5,14 +5,17 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use flooddrop_config::FleetDirectory;
-use flooddrop_core::dns::{DNS_PORT, DnsSuffix};
+use flooddrop_core::dns::DNS_PORT;
 use flooddrop_core::source_set::SourceSets;
 use flooddrop_core::{
-    AddressRange, Family, Field, Fragment, Match, PacketHeader, Prefix, Role, ValueRange, protocol,
+    AddressRange, DeferredConditions, Family, Field, Fragment, Match, PacketHeader, Prefix, Role,
+    ValueRange, protocol,
 };
 
 /// A smaller baseline says too little about shares.
 const MIN_BASELINE_COUNT: usize = 100;
+/// With this many rules on its payload, a packet takes 30 µs, so 33,000 pps occupy a processor.
+const MAX_EQUAL_HEADER_COUNT: usize = 1000;
 const CLIENT_PORTS: ValueRange = ValueRange::new(1024, 65_535);
 
 /// The left-aligned source and the other fields of packets that differ in every field.
@@ -133,6 +136,37 @@ fn selects_payloads(matcher: &Match) -> bool {
     let deferred = matcher.get_deferred();
     (deferred.payload).is_some_and(|payload| payload.mask().iter().any(|mask| *mask != 0))
         || deferred.dns_name.is_some()
+}
+
+/// Returns whether the sample `header` shows that its packet meets the conditions on the payload.
+fn shows_payload_match(matcher: &Match, header: &PacketHeader) -> bool {
+    let deferred = matcher.get_deferred();
+    // A sample has the first four bytes, which are zero in a packet without a payload.
+    deferred.payload.is_none_or(|payload| {
+        header.payload_prefix != 0 && payload.matches(&header.payload_prefix.to_be_bytes())
+    })
+        // Every query meets the name of the root.
+        && (deferred.dns_name.as_ref())
+            .is_none_or(|name| name.is_root() && header.dst_port == DNS_PORT)
+}
+
+/// Says so if too many of `matches` differ only in conditions that the filter's index ignores.
+pub(super) fn check_deferred_counts(matches: &[&Match]) -> Option<String> {
+    let mut counts = HashMap::<_, usize>::new();
+    let mut deferred = matches
+        .iter()
+        .filter(|it| it.get_deferred().reads_payload());
+    deferred.find_map(|&matcher| {
+        let mut header_conditions = matcher.clone();
+        header_conditions.replace_deferred(DeferredConditions::NONE);
+        let count = counts.entry(header_conditions).or_default();
+        *count += 1;
+        (*count > MAX_EQUAL_HEADER_COUNT).then(|| {
+            format!(
+                "over {MAX_EQUAL_HEADER_COUNT} rules have the header conditions of \"{matcher}\", and each packet is tested against all of them, at about 30 ns per rule"
+            )
+        })
+    })
 }
 
 /// Returns whether the conditions besides the destination exclude no ordinary TCP or UDP packet.
@@ -259,18 +293,11 @@ impl BaselineSample {
             .filter(|_| self.headers.len() >= MIN_BASELINE_COUNT)
         {
             let side = usize::from(matcher.src_addr.is_some());
-            // The samples have no payload, but every query meets the name of the root.
-            let deferred = matcher.get_deferred();
-            let is_any_query = deferred.payload.is_none()
-                && deferred.dns_name.as_ref().is_some_and(DnsSuffix::is_root);
-            let is_decided = |header: &PacketHeader| {
-                !selects_payloads(matcher) || (is_any_query && header.dst_port == DNS_PORT)
-            };
             for &(_, index) in select_range(&self.indexes[side], matcher.get_address_ranges()[side])
             {
                 let header = &self.headers[index];
                 is_matched[index] |= matcher.matches_header_conditions(header)
-                    && is_decided(header)
+                    && (!selects_payloads(matcher) || shows_payload_match(matcher, header))
                     && admits_source(matcher, sets, (header.family(), header.src_addr));
             }
         }
@@ -405,6 +432,25 @@ mod tests {
         assert_breadth(&cases, |matches| {
             ControlEndpoints(hosts.into()).check_matches(matches, &SETS, 7401)
         });
+    }
+
+    #[test]
+    fn payload_that_most_of_the_baseline_starts_with_is_broad() {
+        let build_header = |index| PacketHeader {
+            payload_prefix: if index < 110 { 0x1703_0305 } else { 0 },
+            ..PacketHeader::new([198, 18, 0, 1].into(), protocol::TCP)
+        };
+        let baseline = BaselineSample::new((0..200).map(build_header).collect());
+        let cases = [
+            ("payload=0:17030305", true),
+            ("payload=1:0303", true),
+            ("payload=0:10/f0", true),
+            ("payload=0:16", false),
+            // The samples do not show the fifth byte, or a name.
+            ("payload=0:1703030500", false),
+            ("payload=0:17 dns_name=example", false),
+        ];
+        assert_breadth(&cases, |matches| baseline.check_matches(matches, &SETS));
     }
 
     #[test]

@@ -12,7 +12,9 @@ use flooddrop_log::TokenTable;
 use flooddrop_runtime::AgentContext;
 use tokio::sync::Mutex;
 
-use super::breadth::{BaselineSample, ControlEndpoints, check_protected_prefixes};
+use super::breadth::{
+    BaselineSample, ControlEndpoints, check_deferred_counts, check_protected_prefixes,
+};
 use super::error::ApiResult;
 use crate::fleet::FleetClient;
 
@@ -38,7 +40,8 @@ pub(super) struct NodeSnapshot {
 impl NodeSnapshot {
     /// Returns why `matches`, taken together, need `confirm_broad`.
     pub(super) fn find_breadth(&self, matches: &[&Match]) -> Option<String> {
-        self.find_breadth_with_sets(matches, &self.sets)
+        (self.find_breadth_with_sets(matches, &self.sets))
+            .or_else(|| check_deferred_counts(matches))
     }
 
     /// Like [`Self::find_breadth`], if the sets that `matches` refer to were `sets`.

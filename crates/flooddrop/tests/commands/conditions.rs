@@ -62,3 +62,30 @@ fn payload_and_name_are_staged_explained_exported_and_imported() {
     expected.push(json!({"src_addr": "192.0.2.7"}));
     crate::wait_until("the imports are enforced", || list_matches() == expected);
 }
+
+#[test]
+fn long_list_of_names_for_one_destination_needs_confirmation() {
+    let fleet = Fleet::start();
+    let import_names = |rule_count: usize, destination_count: usize| {
+        let format_rule = |index| {
+            let host = index % destination_count;
+            format!("dst_addr=198.18.0.{host} dns_name=n{index}.example")
+        };
+        let lines: Vec<_> = (0..rule_count).map(format_rule).collect();
+        fleet.write_file("names.txt", &lines.join("\n"));
+        "rule import names.txt"
+    };
+    fleet.assert_error(import_names(1001, 1), "each packet is tested against");
+    fleet.get_text(&format!("{} --confirm-broad", import_names(1001, 1)));
+    fleet.get_text(import_names(2000, 2));
+}
+
+#[test]
+fn url_is_not_taken_for_a_name() {
+    let fleet = Fleet::start();
+    let format_command = |name| format!("rule add dst_addr=198.18.0.1 dns_name={name}");
+    for name in ["https://bank.example/", "bank.example:53"] {
+        fleet.assert_error(&format_command(name), "only the name");
+    }
+    fleet.get_text(&format_command("a:b.0/25.2.0.192.in-addr.arpa"));
+}

@@ -93,3 +93,47 @@ fn limit_stays_per_source_through_an_update_and_an_export() {
         [0, 1].map(|index| rules[index]["per_source"].clone()) == [json!(null), json!(true)]
     });
 }
+
+#[test]
+fn searches_and_explanations_look_an_address_up_in_the_sets() {
+    let fleet = Fleet::start();
+    fleet.write_file("bots.txt", "192.0.2.64/26\n");
+    fleet.get_text("set import bots bots.txt");
+    fleet.get_text("rule add dst_addr=198.18.0.1 src_addr=@bots");
+    fleet.get_text("rule add src_addr=@bots dst_port=123");
+    for (options, expected_count) in [
+        ("--address 192.0.2.65", 2),
+        ("--address 192.0.2.0/24", 2),
+        ("--address 192.0.2.0/26", 0),
+        ("--address 192.0.2.128", 0),
+        ("--address 198.18.0.1", 1),
+        ("--search src_addr=192.0.2.127", 2),
+        ("--search src_addr=192.0.2.128", 0),
+        ("--search src_addr=192.0.2.63-192.0.2.64", 2),
+        ("--search src_addr=::/0", 0),
+        ("--search src_addr=@bots", 2),
+    ] {
+        let rules = fleet.get_json(&format!("rule list --action drop {options}"))["rules"].take();
+        assert_eq!(rules.as_array().unwrap().len(), expected_count, "{options}");
+    }
+    for (terms, expected) in [
+        ("src_addr=192.0.2.1", true),
+        ("src_addr=192.0.2.65", false),
+        ("dst_addr=198.18.0.2 src_addr=192.0.2.1", true),
+        ("dst_addr=198.18.0.2 src_addr=192.0.2.65", false),
+        ("dst_addr=198.18.0.2", false),
+    ] {
+        let reply = fleet.get_json(&format!("explain {terms}"));
+        assert_eq!(reply["is_decided"], expected, "{terms}");
+    }
+}
+
+#[test]
+fn json_after_other_lines_is_not_read_as_a_table() {
+    let fleet = Fleet::start();
+    let list = r#"{"addresses":["192.0.2.0/24","198.51.100.1","2001:db8::/48"]}"#;
+    for first_line in ["// exported today", "# bots", "Blocked hosts"] {
+        fleet.write_file("bots.json", &format!("{first_line}\n{list}\n"));
+        fleet.assert_error("set import bots bots.json", "line 2 is JSON");
+    }
+}

@@ -119,8 +119,11 @@ fn rule_with_a_set_gets_no_route_for_its_header_conditions() {
         // An export takes under a second.
         std::thread::sleep(std::time::Duration::from_secs(3));
         fleet.assert_output("upstream list", "No routes.");
-        fleet.get_text(&format!("rule update {} {terms}", id.as_str().unwrap()));
+        let command = format!("rule update {} {terms}", id.as_str().unwrap());
+        fleet.get_text(&command);
         wait_for_routes(&tables, 1);
+        fleet.get_text(&format!("{command} payload=8:c0ffee"));
+        wait_for_routes(&tables, 0);
     });
 }
 
