@@ -234,6 +234,12 @@ impl HistoryService {
         read.await.unwrap_or_else(read_system_unix_ms)
     }
 
+    /// Returns the time since which this server has counted the rules' packets, or else the current time.
+    pub(crate) async fn read_counting_start_unix_ms(self: &Arc<Self>) -> u64 {
+        let read = self.run_search(|it| it.lock_current_store().read_counting_start_unix_ms());
+        read.await.unwrap_or_else(read_system_unix_ms)
+    }
+
     fn lock_current_store(&self) -> MutexGuard<'_, HistoryStore> {
         let mut store = self
             .store

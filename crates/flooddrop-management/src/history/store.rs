@@ -192,6 +192,21 @@ impl HistoryStore {
             .find_map(|segment| segment.read_entries().map(|entry| entry.time_unix_ms).min())
     }
 
+    /// Returns the time since which the data directory has served a release that counts the rules'
+    /// packets. Each process of one starts with [`Subject::Modes`], which release 0.3.0 lacks.
+    pub(super) fn read_counting_start_unix_ms(&self) -> Option<u64> {
+        let find_first_modes = |segment: &Segment| {
+            let modes =
+                (segment.read_entries()).filter(|it| matches!(it.subject, Subject::Modes(..)));
+            modes.map(|entry| entry.time_unix_ms).min()
+        };
+        let mut segments = self.logs[Category::Policy as usize].list_segments();
+        // The size limit may have removed the first modes.
+        segments.retain(|_| !self.is_full(Category::Policy));
+        (segments.iter().rev().find_map(find_first_modes))
+            .or_else(|| self.read_start_unix_ms(Category::Policy))
+    }
+
     /// Returns whether the size limit may have removed entries of `category`.
     pub(super) fn is_full(&self, category: Category) -> bool {
         self.logs[category as usize].is_full()
@@ -340,6 +355,21 @@ mod tests {
         let record = Box::new(build_attack_record("192.0.2.0/30"));
         let subject = Subject::Attack(AttackEventKind::Started, record);
         store.append_subject(time_unix_ms, subject).unwrap();
+    }
+
+    #[test]
+    fn counting_starts_with_the_upgrade_and_not_with_the_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = HistoryStore::open_directory(directory.path(), LIMIT_BYTES);
+        let modes = Subject::Modes(flooddrop_core::Mode::Enforce, Vec::new());
+        let policy = Subject::Policy(Arc::default(), Author::default());
+        for (time_unix_ms, subject, expected) in
+            [(10, policy, 10), (20, modes.clone(), 20), (30, modes, 20)]
+        {
+            store.append_subject(time_unix_ms, subject).unwrap();
+            store.flush_files().unwrap();
+            assert_eq!(store.read_counting_start_unix_ms(), Some(expected));
+        }
     }
 
     fn search_times(store: &HistoryStore, mut search: HistorySearch) -> Vec<u64> {

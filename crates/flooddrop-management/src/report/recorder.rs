@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::ledger::{Ledger, RuleKey};
 use crate::blocking::run_blocking;
-use crate::history::{Category, HistoryService};
+use crate::history::HistoryService;
 use crate::query::{ReportPart, ReportTask};
 use crate::view::find_global_copy;
 
@@ -105,8 +105,8 @@ impl TrafficRecorder {
             read_part()
         });
         let mut part = search.await;
-        // A new disk has lost the earlier counters along with the history.
-        let history_start_ms = self.history.read_start_unix_ms(Category::Policy).await;
+        // A new disk has lost the earlier counters along with the history, and an earlier release kept none.
+        let history_start_ms = self.history.read_counting_start_unix_ms().await;
         part.rules_since_unix_ms = part.rules_since_unix_ms.max(history_start_ms);
         Ok(part)
     }
