@@ -12,7 +12,7 @@ dnsperf 0, and one-way streams and spoofed floods 100%. The generator's `reactio
 | --- | --- | --- |
 | How to release a quarter | 32 strata of the sampled sources, 8 chosen by a secret key. The rest are at most nine source ranges, enforced as ordinary rules | A keyed hash in the match: new code in both data planes, the index and FlowSpec, for every packet. One contiguous quarter: a spoofed flood guesses it about once in five |
 | How servers agree | Each reports its phase and sliding-window counts in every round, and adopts the highest phase. Without a majority for 1 s, the rule drops again | Probe rules as local rules: repair, renewal and publishing would all treat them as a flood's |
-| How the global rule ends | A retraction moves its expiry to 1 s from now, and any site that has the flood renews it | Recording the reporting sites in the log: most reports are answered before consensus, so that would cost 300 entries per rule |
+| How the global rule ends | A retraction moves its expiry to 1.5 s from now, and any site that has the flood renews it | Recording the reporting sites in the log: most reports are answered before consensus, so that would cost 300 entries per rule |
 | Which rules, by default | None | Tunnels and replies of servers; those that the host answers; all rules: see below |
 
 **The default.** Every false rule has a twin flood with the same packets and the same reaction. We gave every flood of the held-out and regression
@@ -57,5 +57,5 @@ With the default policy and no reacting sender, 1,750 runs of the case sets had 
 ## Rules that refuse new clients
 
 A rule that rests on connection state admitted 0 of 100 new players, and reported no collateral, because the baseline had only long sessions.
-Keeping such a rule at its site would leave the other sites without it. So it is published, has a TTL of 2 s, and is retracted after 0.9 s without a report.
+Keeping such a rule at its site would leave the other sites without it. So it is published, has a TTL of 2 s, and is retracted after 0.7 s without a report.
 A pulsing flood of this kind is therefore detected again at each pulse.

@@ -47,6 +47,8 @@ pub(crate) struct Publisher {
     log_full_until: MonotonicTime,
     /// The global rules that cover too many destinations, and until when this server does not renew them.
     suspended_rules: BTreeMap<RuleId, MonotonicTime>,
+    /// The global rules to retract, and the version that each had when it was queued.
+    retractions: BTreeMap<RuleId, u32>,
 }
 
 /// Returns the proposal of the local rule `id`, or the renewal of the global one, if it would
@@ -132,20 +134,26 @@ impl Publisher {
         proposal_count
     }
 
-    /// Asks the log to end each of the global rules `ids` that is not about to expire.
-    pub(crate) fn retract_rules(
+    /// Queues the retraction of the global rules `ids`. It stays queued, through any outage of the log,
+    /// until the rule changes: it has then been retracted, or renewed by a site that has its flood.
+    pub(crate) fn queue_retractions(
         &mut self,
-        now: MonotonicTime,
-        log: &mut LogClient,
+        state: &LogState,
         ids: impl IntoIterator<Item = RuleId>,
     ) {
-        for id in ids {
-            let state = log.state();
-            if state.feature_level() >= FeatureLevel::V4
-                && (self.attempts.get(&id)).is_none_or(|attempt| attempt.retry_time <= now)
-                && (state.rules().get(id))
-                    .is_some_and(|rule| !state.is_expiry_imminent(&rule.decode()))
-            {
+        let find_version = |id| {
+            let rule = state.rules().get(id)?.decode();
+            (state.feature_level() >= FeatureLevel::V4 && !state.is_expiry_imminent(&rule))
+                .then_some(rule.version)
+        };
+        (self.retractions).retain(|id, version| find_version(*id) == Some(*version));
+        (self.retractions).extend((ids.into_iter()).filter_map(|id| Some((id, find_version(id)?))));
+    }
+
+    /// Submits each queued retraction that is due.
+    pub(crate) fn retract_rules(&mut self, now: MonotonicTime, log: &mut LogClient) {
+        for &id in self.retractions.keys() {
+            if (self.attempts.get(&id)).is_none_or(|attempt| attempt.retry_time <= now) {
                 self.attempts.entry(id).or_default().retry_time = now + REPLY_TIMEOUT;
                 let request_id = log.submit(now, Operation::Retract(id).into());
                 self.pending_proposals.insert(request_id, id);

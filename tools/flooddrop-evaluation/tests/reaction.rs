@@ -1,5 +1,7 @@
 //! The reaction test, and the rules that refuse new clients, on whole fleets in virtual time.
 
+use std::ops::Range;
+
 use flooddrop_evaluation::{Case, evaluate_scenario};
 use flooddrop_scenario::ScenarioOverrides;
 use flooddrop_scenario::report::{Promise, Report};
@@ -11,6 +13,8 @@ const TUNNELS: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1',
 const PROXIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.0.0', protocol = 'tcp', dst_port = 443, connection = 'established', src_addr = { over = '51.0.0.0/8', count = 40 }, src_port = '1024-65535', tcp_flags = 'PA', length = 1377, tcp_window = 502 }";
 /// STUN replies on flows that the host has answered.
 const ANSWERED_REPLIES: &str = "per_source = ['ttl'], fields = { dst_addr = '198.18.4.1', src_addr = { over = '64.0.0.0/3', count = 300 }, protocol = 'udp', src_port = 3478, length = 578, payload_prefix = 0x01010044, connection = 'established' }";
+const GAME_SERVICE: &str =
+    "dst_addr = '198.18.1.1', src_addr = '32.0.0.0/3', protocol = 'udp', dst_port = 27015";
 const PEER_RULES: &str = "reaction_test = 'peers'";
 const ALL_RULES: &str = "reaction_test = 'all'";
 
@@ -20,7 +24,7 @@ fn run_flows(settings: &str, policy: &str, flows: &[String]) -> Report {
     let flows: Vec<_> =
         (flows.map(|(index, keys)| format!("{{ name = 'flow{index}', {keys} }}"))).collect();
     let text = format!(
-        "duration_s = 15
+        "duration_s = 17
          thinning = 1000
          {settings}
          flow = [
@@ -85,7 +89,7 @@ fn false_rule_on_tunnels_ends_at_every_site() {
     let flows = [format_surge("legitimate", STALL, TUNNELS)];
     assert_released(&run_flows(&format_fleet(2, 4), PEER_RULES, &flows));
     let report = run_flows(&format_fleet(1, 4), "reaction_test = 'off'", &flows);
-    assert!(report.longest_false_rule_s > 7.0);
+    assert!(report.longest_false_rule_s > 9.0);
 }
 
 #[test]
@@ -204,37 +208,89 @@ fn release_at_one_site_keeps_the_global_rule_of_another_sites_flood() {
             format!("{PEER_RULES}\nsite_overrides = [{{ site = 1, overload_pps = 500_000 }}]");
         let report = run_flows(&format_fleet(3, 3), &policy, &flows);
         assert_eq!(report.global_rule_count, 1, "{report}");
-        assert!(report.automatic_rules_end_s > 14.0);
+        assert!(report.automatic_rules_end_s > 16.0);
     }
+}
+
+fn format_players() -> String {
+    format!(
+        "kind = 'legitimate', pps = 4e5, sessions = {{ count = 4000 }}, fields = {{ {GAME_SERVICE}, length = '60-200', connection = 'established' }}"
+    )
+}
+
+/// Returns a flood of new flows at the players' port, which starts at 7 s.
+fn format_game_flood(schedule: &str, length: &str) -> String {
+    format!(
+        "kind = 'flood', start_s = 7, {schedule}, fields = {{ {GAME_SERVICE}, length = '{length}', connection = 'new' }}"
+    )
+}
+
+/// Runs the players and one flood for each of `schedules`, which must cause one global rule and no lapse.
+#[track_caller]
+fn run_game_floods(settings: &str, policy: &str, schedules: &[&str], length: &str) -> Report {
+    let floods = (schedules.iter()).map(|schedule| format_game_flood(schedule, length));
+    let flows: Vec<_> = std::iter::once(format_players()).chain(floods).collect();
+    let report = run_flows(settings, policy, &flows);
+    assert!(
+        report.lapse_count == 0 && report.global_rule_count <= 1,
+        "{report}"
+    );
+    report
+}
+
+#[track_caller]
+fn assert_rules_end_in(report: &Report, expected_s: Range<f64>) {
+    let end_s = report.automatic_rules_end_s;
+    assert!(expected_s.contains(&end_s), "the rules end at {end_s} s");
 }
 
 #[test]
 fn rule_that_refuses_new_players_ends_within_3_s_of_its_flood() {
-    let service =
-        "dst_addr = '198.18.1.1', src_addr = '32.0.0.0/3', protocol = 'udp', dst_port = 27015";
-    let players = format!(
-        "kind = 'legitimate', pps = 4e5, sessions = {{ count = 4000 }}, fields = {{ {service}, length = '60-200', connection = 'established' }}"
-    );
+    let schedules = [
+        "pps = 5e6, sites = [0], duration_s = 1",
+        "pps = 5e6, sites = [1], duration_s = 4",
+    ];
     // The first flood gets a drop rule, and the second a rate limit.
     for length in ["40-1200", "60-200"] {
-        let format_flood = |site, duration_s| {
-            format!(
-                "kind = 'flood', pps = 5e6, sites = [{site}], start_s = 7, duration_s = {duration_s}, fields = {{ {service}, length = '{length}', connection = 'new' }}"
-            )
-        };
-        let report = run_flows(
-            &format_fleet(3, 3),
-            "",
-            &[players.clone(), format_flood(0, 1), format_flood(1, 4)],
-        );
-        assert!(
-            (11.0..14.0).contains(&report.automatic_rules_end_s),
-            "{}",
-            report.automatic_rules_end_s
-        );
-        assert!(
-            report.lapse_count == 0 && report.global_rule_count <= 1,
-            "{report}"
-        );
+        let report = run_game_floods(&format_fleet(3, 3), "", &schedules, length);
+        assert_rules_end_in(&report, 11.0..14.0);
     }
+}
+
+#[test]
+fn imported_rule_that_refuses_new_players_ends_within_3_s_of_its_flood() {
+    let small_site = [
+        "pps = 5e6, sites = [0], duration_s = 6",
+        "pps = 2e5, sites = [1], duration_s = 6",
+    ];
+    for (policy, schedules) in [
+        ("", &small_site[..]),
+        (
+            "fleet_threshold_pps = 1_500_000",
+            &["pps = 2e6, duration_s = 6"],
+        ),
+    ] {
+        let report = run_game_floods(&format_fleet(3, 3), policy, schedules, "40-1200");
+        assert_rules_end_in(&report, 13.0..16.0);
+    }
+}
+
+#[test]
+fn site_that_is_cut_off_when_its_flood_ends_retracts_the_rule_on_reconnection() {
+    let fault = "fault = [{ at_s = 8, action = 'partition', site = 1, duration_s = 4 }]";
+    let settings = format!("{}\n{fault}", format_fleet(3, 3));
+    let schedules = ["pps = 5e6, sites = [1], duration_s = 1"];
+    let report = run_game_floods(&settings, "", &schedules, "40-1200");
+    assert_rules_end_in(&report, 12.0..15.0);
+}
+
+#[test]
+fn distant_site_renews_a_retracted_rule_before_it_expires() {
+    // The model commits in one round trip, so this has the delays of real replicas at 300 ms.
+    let fleet = "fleet = { sites = 3, servers_per_site = 3, log_replicas = 3, wan_rtt_ms = 500 }";
+    let schedules = [
+        "pps = 5e6, sites = [0], duration_s = 2",
+        "pps = 5e6, sites = [1]",
+    ];
+    assert_dropped(&run_game_floods(fleet, "", &schedules, "40-1200"));
 }

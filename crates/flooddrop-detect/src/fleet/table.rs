@@ -53,6 +53,8 @@ pub(crate) struct AcceptedMatch {
     pub(crate) selector: Selector,
     pub(crate) action: Action,
     pub(crate) evidence: Evidence,
+    /// The number of samples in the victim's baseline.
+    pub(crate) victim_sample_count: u64,
 }
 
 #[derive(Debug, Default)]

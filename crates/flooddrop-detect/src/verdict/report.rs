@@ -9,6 +9,11 @@ use crate::recent::WINDOWS_MS;
 use crate::thresholds::Thresholds;
 
 impl CountedCandidate<'_> {
+    /// Returns the number of samples in the victim's baseline.
+    pub(crate) fn count_victim_samples(&self) -> u64 {
+        self.sum_baseline(&self.counts.victim_baseline)
+    }
+
     pub(crate) fn build_evidence(&self, window: usize, thresholds: &Thresholds) -> Evidence {
         let victim = self.candidate.get_victim();
         let limits = thresholds.resolve_destination(&victim);

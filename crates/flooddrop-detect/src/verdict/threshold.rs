@@ -125,8 +125,7 @@ impl CountedCandidate<'_> {
                 .flat_map(|range| selector.list_matches(range))
                 .map(|matcher| {
                     let mut evidence = evidence.clone();
-                    let victim_count = self.sum_baseline(&self.counts.victim_baseline);
-                    mark_refusal(&matcher, &mut evidence, victim_count);
+                    mark_refusal(&matcher, &mut evidence, self.count_victim_samples());
                     NewRule {
                         matcher,
                         action,

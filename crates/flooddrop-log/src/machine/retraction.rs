@@ -11,8 +11,9 @@ use flooddrop_core::{Origin, Rule, RuleId};
 use super::StateMachine;
 use crate::{Effect, EncodedRule, LogState, Outcome, Reply, Submission};
 
-/// The time that other sites have to renew a retracted rule: a round trip, and one report of their flood.
-pub const RETRACTION_DELAY: Duration = Duration::from_secs(1);
+/// The time that other sites have to renew a retracted rule. At round trips of 300 ms, the retraction
+/// reaches them in up to 0.8 s, their next report takes up to 0.4 s, and its proposal up to 0.3 s.
+pub const RETRACTION_DELAY: Duration = Duration::from_millis(1500);
 
 impl LogState {
     /// Returns whether `rule` expires no later than a retraction would now make it.

@@ -174,7 +174,7 @@ fn a_retracted_rule_expires_unless_a_site_renews_it() {
         let mut log = TestLog::new(build_policy());
         let id = get_rule_id(log.execute_operation(&build_proposal(NARROW_MATCH)));
         log.execute_operation(&Operation::Retract(id)).unwrap();
-        log.advance_time_ms(900);
+        log.advance_time_ms(1400);
         // A second retraction does not postpone the expiry.
         log.execute_operation(&Operation::Retract(id)).unwrap();
         if is_renewed {

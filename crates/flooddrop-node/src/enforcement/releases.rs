@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flooddrop_core::{Action, Author, MonotonicTime, Origin, Rule, RuleId};
-use flooddrop_detect::{Release, refuses_new_clients};
+use flooddrop_detect::{ImportCause, Release, refuses_new_clients};
 use flooddrop_log::{EncodedRule, LogState};
 
 use super::decision::REFUSING_RULE_TTL;
@@ -18,8 +18,9 @@ use crate::{EnforcedRule, EventKind, PolicyChange};
 
 /// A released rule is retracted for this long, which spans the tests of other sites that derived it.
 const RETRACTION_DURATION: Duration = Duration::from_secs(5);
-/// The flood of a rule that refuses new clients has ended once it has missed two reports.
-const MIN_RETRACTION_IDLE_TIME: Duration = Duration::from_millis(900);
+/// The flood of a rule that refuses new clients has ended once it has missed two reports. If they
+/// were only lost, the next one renews the retracted rule.
+const MIN_RETRACTION_IDLE_TIME: Duration = Duration::from_millis(700);
 const PROBE_REASON: &str = "reaction test: drops the sources that are not released";
 
 #[derive(Debug, Default)]
@@ -72,7 +73,10 @@ impl Enforcement {
         let is_refusing = |rule: &Rule| rule.evidence.as_deref().is_some_and(refuses_new_clients);
         let refusing = (self.local_rules.iter())
             .filter(|entry| {
+                // A site that has only a trickle of another site's flood misses many reports.
                 entry.ttl <= REFUSING_RULE_TTL
+                    && (entry.is_proposed
+                        || ImportCause::from_rule(&entry.rule) != Some(ImportCause::SiteRule))
                     && entry.get_idle_time(now) >= MIN_RETRACTION_IDLE_TIME
                     && is_refusing(&entry.rule)
             })

@@ -115,6 +115,8 @@ impl Node {
     /// Proposes the local rules among `ids` and renews the global ones, if this server publishes.
     pub(super) fn publish_rules(&mut self, ids: impl IntoIterator<Item = RuleId>) {
         let (now, local_rules) = (self.clock.now, &self.enforcement.local_rules);
+        let retracted_ids = self.enforcement.list_retracted_rules(now, self.log.state());
+        (self.publisher).queue_retractions(self.log.state(), retracted_ids);
         if self.enforcement.is_active()
             && self.log.is_connected(now)
             && (self.log.is_relay()
@@ -128,8 +130,7 @@ impl Node {
             self.counters.proposals_sent +=
                 self.publisher
                     .publish_rules(now, &mut self.log, local_rules, ids, sample_headers);
-            let retracted_ids = self.enforcement.list_retracted_rules(now, self.log.state());
-            (self.publisher).retract_rules(now, &mut self.log, retracted_ids);
+            self.publisher.retract_rules(now, &mut self.log);
         }
     }
 

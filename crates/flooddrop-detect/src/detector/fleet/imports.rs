@@ -8,6 +8,7 @@ use crate::candidate::Mitigation;
 use crate::decision::Decision;
 use crate::detector::{Detector, Round};
 use crate::fleet::{AcceptedMatch, Finding, ImportCause};
+use crate::new_clients::mark_refusal;
 use crate::parameters::PARAMETERS;
 use crate::query::keys::{Confirmation, KeyState, MAX_HEADER_KEY_COUNT};
 use crate::query::{Query, QueryKind};
@@ -138,6 +139,7 @@ impl Detector {
                         selector: counted.candidate.selector.clone(),
                         action,
                         evidence: counted.build_evidence(SECOND_WINDOW, &self.thresholds),
+                        victim_sample_count: counted.count_victim_samples(),
                     };
                     let is_imported =
                         self.import_matches(std::slice::from_ref(&accepted), state, decision);
@@ -168,6 +170,7 @@ impl Detector {
             selector,
             action,
             evidence,
+            victim_sample_count,
         } in matches
         {
             for prefix in selector.destinations.iter() {
@@ -180,12 +183,14 @@ impl Detector {
                     .list_exceeded_ranges(excess, *prefix)
                     .into_iter();
                 for matcher in ranges.flat_map(|range| selector.list_matches(range)) {
+                    let mut evidence = evidence.clone();
+                    mark_refusal(&matcher, &mut evidence, *victim_sample_count);
                     self.attacks
-                        .record_rules(state.victim, evidence, [&matcher].into_iter());
+                        .record_rules(state.victim, &evidence, [&matcher].into_iter());
                     let rule = NewRule {
                         matcher,
                         action: *action,
-                        evidence: evidence.clone(),
+                        evidence,
                     };
                     decision.fleet.imports.push((rule, cause));
                 }
