@@ -256,7 +256,9 @@ impl Enforcement {
             .pulses
             .compute_ttl(clock.now, &matcher, state.policy().rule_ttl);
         // Release 0.3.0 would keep the rule for the policy's TTL, and repair would restore it here.
+        // The fleet's total takes too long to confirm each short pulse anew.
         if refuses_new_clients(&new_rule.evidence)
+            && !matches!(source, MatchSource::Imported(ImportCause::FleetTotal))
             && state.feature_level() >= FeatureLevel::V4
             && self.local_rules.len() < MAX_RULES_WITH_SHORT_TTL
         {
