@@ -29,6 +29,17 @@ impl PulseHistory {
         }
     }
 
+    /// Returns whether a rule that overlaps `matcher` has expired in the last `interval`.
+    pub(crate) fn has_recent_expiry(
+        &self,
+        now: MonotonicTime,
+        matcher: &Match,
+        interval: Duration,
+    ) -> bool {
+        (self.expiries.iter_overlapping(matcher))
+            .any(|(_, (expiry_time, _))| now - *expiry_time <= interval)
+    }
+
     /// Returns the TTL of a new rule: twice that of an overlapping expired rule, provided that the
     /// longest TTL would have spanned the interval between the two pulses.
     pub(crate) fn compute_ttl(

@@ -18,13 +18,17 @@ const GAME_SERVICE: &str =
 const PEER_RULES: &str = "reaction_test = 'peers'";
 const ALL_RULES: &str = "reaction_test = 'all'";
 
-/// Runs `flows`, which are inline tables without their names, beside a web service.
 fn run_flows(settings: &str, policy: &str, flows: &[String]) -> Report {
+    run_flows_until(17, settings, policy, flows)
+}
+
+/// Runs `flows`, which are inline tables without their names, beside a web service.
+fn run_flows_until(end_s: u32, settings: &str, policy: &str, flows: &[String]) -> Report {
     let flows = flows.iter().enumerate();
     let flows: Vec<_> =
         (flows.map(|(index, keys)| format!("{{ name = 'flow{index}', {keys} }}"))).collect();
     let text = format!(
-        "duration_s = 17
+        "duration_s = {end_s}
          thinning = 1000
          {settings}
          flow = [
@@ -265,6 +269,19 @@ fn imported_rule_that_refuses_new_players_ends_within_3_s_of_its_flood() {
     ];
     let report = run_game_floods(&format_fleet(3, 3), "", &schedules, "40-1200");
     assert_rules_end_in(&report, 13.0..16.0);
+}
+
+#[test]
+fn imported_rule_stays_once_its_flood_has_returned() {
+    let pulses = "pulse = { on_s = 1, off_s = 8 }, duration_s = 10";
+    let flows = [
+        format_players(),
+        format_game_flood(&format!("pps = 5e6, sites = [0], {pulses}"), "40-1200"),
+        format_game_flood(&format!("pps = 2e5, sites = [1], {pulses}"), "40-1200"),
+    ];
+    let report = run_flows_until(26, &format_fleet(2, 3), "", &flows);
+    assert_dropped(&report);
+    assert_rules_end_in(&report, 25.0..27.0);
 }
 
 /// Runs a flood on `schedule` that is at 40% of the threshold of each site, and above that of the fleet.

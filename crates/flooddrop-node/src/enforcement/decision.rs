@@ -255,10 +255,17 @@ impl Enforcement {
         let mut ttl = self
             .pulses
             .compute_ttl(clock.now, &matcher, state.policy().rule_ttl);
+        // The exchange takes too long to confirm each short pulse anew.
+        let needs_full_ttl = || match source {
+            MatchSource::Imported(ImportCause::FleetTotal) => true,
+            MatchSource::Imported(ImportCause::SiteRule) => {
+                (self.pulses).has_recent_expiry(clock.now, &matcher, state.policy().rule_ttl)
+            }
+            _ => false,
+        };
         // Release 0.3.0 would keep the rule for the policy's TTL, and repair would restore it here.
-        // The fleet's total takes too long to confirm each short pulse anew.
         if refuses_new_clients(&new_rule.evidence)
-            && !matches!(source, MatchSource::Imported(ImportCause::FleetTotal))
+            && !needs_full_ttl()
             && state.feature_level() >= FeatureLevel::V4
             && self.local_rules.len() < MAX_RULES_WITH_SHORT_TTL
         {
