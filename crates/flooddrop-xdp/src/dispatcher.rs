@@ -9,7 +9,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs, io};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
 
 use rustix::thread::CapabilitySet;
 
@@ -22,14 +23,20 @@ use crate::setup::{PROGRAM_COUNT, get_programs_name, open_program_array};
 use crate::{AttachMode, XdpConfig, program, sys};
 
 const LOADER: &str = "xdp-loader";
+/// Some versions fail with these messages while another instance runs, as one may during a boot.
+const LOCK_ERRORS: [&str; 2] = ["program lock", "lockfile"];
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After `xdpdump` at 1, and before `xdp-filter` at 10 and libxdp's default of 50.
 const RUN_PRIORITY: &str = "5";
 const MAX_COMPONENT_COUNT: usize = 10;
 /// libbpf finds a pinned map by the name of its variable, which cannot contain a hyphen.
 const MAP_NAME: &str = "flooddrop_programs";
+/// The name of a component's pin is this, and the index of its interface.
+const PIN_PREFIX: &str = "component-";
 
 fn get_pin_name(device: &Interface) -> String {
-    format!("component-{}", device.index)
+    format!("{PIN_PREFIX}{}", device.index)
 }
 
 fn is_privileged() -> bool {
@@ -97,14 +104,22 @@ pub(crate) fn resolve_mode(config: &XdpConfig) -> XdpConfig {
 }
 
 fn run_loader<'a>(arguments: impl IntoIterator<Item = &'a OsStr>) -> io::Result<()> {
+    let (mut command, deadline) = (Command::new(LOADER), Instant::now() + LOCK_TIMEOUT);
     // Only that level shows the verifier's log.
-    let output = (Command::new(LOADER).args(arguments).arg("-vv").output()).add_context(
-        format_args!("cannot run {LOADER}, which the package xdp-tools contains"),
-    )?;
-    if output.status.success() {
-        return Ok(());
-    }
-    let message = String::from_utf8_lossy(&output.stderr);
+    command.args(arguments).arg("-vv");
+    let message = loop {
+        let output = command.output().add_context(format_args!(
+            "cannot run {LOADER}, which the package xdp-tools contains"
+        ))?;
+        if output.status.success() {
+            return Ok(());
+        }
+        let message = String::from_utf8_lossy(&output.stderr).into_owned();
+        if !LOCK_ERRORS.iter().any(|text| message.contains(text)) || Instant::now() > deadline {
+            break message;
+        }
+        thread::sleep(LOCK_RETRY_INTERVAL);
+    };
     let advice = if message.contains("changes packet data") {
         "; this kernel needs a later libxdp for a component that calls another program"
     } else {
@@ -170,15 +185,17 @@ fn load_component(device: &Interface, programs: &OwnedFd, directory: &Path) -> i
     ))
 }
 
-/// Returns the name of the pin of `device`'s component, and that component, which it loads if necessary.
+/// Returns the name of the pin of `device`'s component, that component, and whether it had to be loaded.
 pub(crate) fn attach_component(
     device: &Interface,
     programs: &OwnedFd,
     pins: &Pins,
-) -> io::Result<(String, OwnedFd)> {
+) -> io::Result<(String, OwnedFd, bool)> {
     let name = get_pin_name(device);
     let component = match (pins.find_object(&name)?, pins.get_directory()) {
-        (Some(component), _) if is_component_attached(device, &component) => component,
+        (Some(component), _) if is_component_attached(device, &component) => {
+            return Ok((name, component, false));
+        }
         (_, Some(directory)) if is_privileged() => {
             remove_xdp_links(device, pins)?;
             load_component(device, programs, directory)?
@@ -190,20 +207,35 @@ pub(crate) fn attach_component(
             ));
         }
     };
-    Ok((name, component))
+    Ok((name, component, true))
 }
 
-/// Removes the components in `pins` from the dispatchers of `config.interfaces`.
-pub(crate) fn detach_components(config: &XdpConfig, pins: &Pins) -> io::Result<()> {
-    let names = config.interfaces.iter();
-    for device in names.filter_map(|name| Interface::find(name).ok()) {
-        if let Some(component) = pins.find_object(&get_pin_name(&device))?
-            && let Some(id) = find_component_id(&device, &component)
+/// Removes `component` from `device`'s dispatcher, if it is there.
+pub(crate) fn detach_component(device: &Interface, component: &OwnedFd) -> io::Result<()> {
+    find_component_id(device, component).map_or(Ok(()), |id| unload_program(device, id))
+}
+
+/// Removes the components in `pins` from their dispatchers, except at `retained_interfaces`. Unlike a
+/// link, a component stays attached without its pin.
+pub(crate) fn detach_components(pins: &Pins, retained_interfaces: &[String]) -> io::Result<()> {
+    let retained_names: Vec<_> = (retained_interfaces.iter())
+        .filter_map(|name| Some(get_pin_name(&Interface::find(name).ok()?)))
+        .collect();
+    for name in pins.list_names()? {
+        if let Some(Ok(index)) = name.strip_prefix(PIN_PREFIX).map(str::parse)
+            && !retained_names.contains(&name)
+            && let Some(component) = pins.find_object(&name)?
         {
-            unload_program(&device, id)?;
+            detach_component(&Interface::open(index)?, &component)?;
         }
     }
     Ok(())
+}
+
+/// Removes the components in `pins` that `config` does not use.
+pub(crate) fn detach_unused_components(config: &XdpConfig, pins: &Pins) -> io::Result<()> {
+    let is_used = config.mode == AttachMode::Libxdp;
+    detach_components(pins, if is_used { &config.interfaces } else { &[] })
 }
 
 /// Does the part of attaching with `config` that needs `CAP_SYS_ADMIN`, for a later process that
@@ -214,14 +246,15 @@ pub fn join_dispatchers(config: &XdpConfig) -> io::Result<()> {
         return Ok(());
     };
     let mut pins = Pins::open(Some(directory))?;
+    detach_unused_components(config, &pins)?;
     if config.mode != AttachMode::Libxdp {
-        return detach_components(config, &pins);
+        return Ok(());
     }
     let programs = open_program_array(&pins, config)?;
     pins.store_object(get_programs_name(config), &programs)?;
     for name in &config.interfaces {
         let device = Interface::find(name)?;
-        let (pin_name, component) = attach_component(&device, &programs, &pins).add_context(
+        let (pin_name, component, _) = attach_component(&device, &programs, &pins).add_context(
             format_args!("cannot attach to the network interface {name:?}"),
         )?;
         pins.store_object(&pin_name, &component)?;

@@ -39,6 +39,8 @@ pub(crate) struct AttachedInterface {
     links: Vec<(String, OwnedFd)>,
     /// The same for the component of libxdp's dispatcher, which takes the place of an XDP link.
     component: Option<(String, OwnedFd)>,
+    /// Whether the component is new and has no pin yet, so that no later process could find it.
+    owns_component: bool,
     owns_egress_filter: bool,
     /// The last result of `count_veth_transmissions`, while the hook may still become generic.
     transmission_counts: Option<[u64; 2]>,
@@ -60,6 +62,7 @@ impl AttachedInterface {
             device: netlink::Interface::find(name)?,
             links: Vec::new(),
             component: None,
+            owns_component: false,
             owns_egress_filter: false,
             transmission_counts: None,
         };
@@ -90,13 +93,17 @@ impl AttachedInterface {
     }
 
     fn attach_component(&mut self, programs: &OwnedFd, pins: &Pins) -> io::Result<()> {
-        self.component = Some(dispatcher::attach_component(&self.device, programs, pins)?);
+        let (name, component, is_new) = dispatcher::attach_component(&self.device, programs, pins)?;
+        (self.component, self.owns_component) = (Some((name, component)), is_new);
         let is_generic = (self.device.query_xdp_attachment()).is_some_and(|xdp| xdp.is_generic);
         self.attachment.mode = if is_generic {
             "libxdp-generic"
         } else {
             "libxdp-native"
         };
+        self.attachment.fallback_reason = is_generic.then(|| {
+            "libxdp's dispatcher is generic: another program chose that, or the driver refused native XDP, as it does for jumbo frames".to_owned()
+        });
         Ok(())
     }
 
@@ -215,12 +222,17 @@ impl AttachedInterface {
     pub(crate) fn pin_links(&mut self, pins: &mut Pins) -> io::Result<()> {
         self.owns_egress_filter &= !pins.is_persistent();
         (self.links.iter().chain(&self.component))
-            .try_for_each(|(name, link)| pins.store_object(name, link))
+            .try_for_each(|(name, link)| pins.store_object(name, link))?;
+        self.owns_component = false;
+        Ok(())
     }
 }
 
 impl Drop for AttachedInterface {
     fn drop(&mut self) {
+        if let Some((_, component)) = self.component.as_ref().filter(|_| self.owns_component) {
+            drop(dispatcher::detach_component(&self.device, component));
+        }
         if self.owns_egress_filter {
             self.device.detach_egress_filter();
         }

@@ -97,20 +97,31 @@ impl Pins {
             .map_or(Ok(()), |path| remove_pin(&path))
     }
 
+    /// Returns the names of the pinned objects.
+    pub(crate) fn list_names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in self
+            .get_directory()
+            .map(fs::read_dir)
+            .transpose()?
+            .into_iter()
+            .flatten()
+        {
+            let file_name = entry?.file_name();
+            let name = file_name
+                .to_str()
+                .and_then(|name| name.strip_prefix(NAME_PREFIX));
+            names.extend(name.map(str::to_owned));
+        }
+        Ok(names)
+    }
+
     /// Removes the objects that this process has not stored, which detaches their programs.
     pub(crate) fn remove_unused_objects(&self) -> io::Result<()> {
-        let Some((directory, _)) = &self.directory else {
-            return Ok(());
-        };
-        for entry in fs::read_dir(directory)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(NAME_PREFIX)
-                && !self.used_paths.contains(&entry.path())
-            {
-                remove_pin(&entry.path())?;
-            }
-        }
-        Ok(())
+        (self.list_names()?.iter())
+            .filter_map(|name| self.get_path(name))
+            .filter(|path| !self.used_paths.contains(path))
+            .try_for_each(|path| remove_pin(&path))
     }
 }
 

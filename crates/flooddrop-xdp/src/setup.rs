@@ -62,9 +62,7 @@ impl KernelObjects {
         }
         check_capabilities()?;
         let pins = Pins::open(config.pin_directory.as_deref())?;
-        if config.mode != AttachMode::Libxdp {
-            dispatcher::detach_components(config, &pins)?;
-        }
+        dispatcher::detach_unused_components(config, &pins)?;
         let programs = open_program_array(&pins, config)?;
         let has_predecessor = pins.find_object(CONNECTION_MAP_NAME)?.is_some();
         let connections = Arc::new(open_connection_map(&pins)?);
@@ -262,7 +260,7 @@ fn check_capabilities() -> io::Result<()> {
 /// That data plane must have been dropped.
 pub fn detach(config: &XdpConfig) -> io::Result<()> {
     let pins = Pins::open(config.pin_directory.as_deref())?;
-    dispatcher::detach_components(config, &pins)?;
+    dispatcher::detach_components(&pins, &[])?;
     pins.remove_unused_objects()?;
     drop(pins);
     let interfaces = config

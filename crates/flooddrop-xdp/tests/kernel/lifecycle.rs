@@ -231,9 +231,13 @@ fn verifier_accepts_the_largest_arena() {
     flooddrop_xdp::testing::load_largest_filter(&data_plane).unwrap();
 }
 
+/// Only one `xdp-loader` can run at a time.
+static LOADER_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 #[test]
 #[ignore = "needs root, xdp-tools, and a kernel that permits extension programs"]
 fn libxdp_shares_an_interface_in_either_order() {
+    let _guard = LOADER_LOCK.lock();
     let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
     let run_command = |command| network.server.run_command(command).unwrap();
     let load_other_program = || {
@@ -292,4 +296,49 @@ fn libxdp_shares_an_interface_in_either_order() {
     config.mode = AttachMode::Native;
     let attachments = create_data_plane(&config).get_status().attachments;
     assert_eq!(attachments[0].mode, "xdp-native");
+}
+
+#[test]
+#[ignore = "needs root, xdp-tools, and a kernel that permits extension programs"]
+fn libxdp_leaves_no_component_behind_and_reports_generic_xdp() {
+    let _guard = LOADER_LOCK.lock();
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    let run_command = |command: &str| network.server.run_command(command).unwrap();
+    // Later kernels refuse a tail call in a component of Debian 12's libxdp.
+    if !run_command("uname -r").starts_with("6.1.") {
+        return;
+    }
+    // Native XDP refuses that MTU without multi-buffer support.
+    run_command("ip link add jumbo mtu 9000 type veth peer name occupied mtu 9000");
+    let attach_interfaces = |names: &[&str]| {
+        let config = XdpConfig {
+            interfaces: names.iter().map(|name| (*name).to_owned()).collect(),
+            mode: AttachMode::Libxdp,
+            pin_directory: Some(pins.get_path().join("agent")),
+            ..build_server_config()
+        };
+        XdpDataPlane::attach(Filter::new(), &config)
+    };
+    let other_program = pins.pin_delay_program(0).unwrap();
+    let path = other_program.display();
+    run_command(&format!("ip link set occupied xdpgeneric pinned {path}"));
+    assert!(attach_interfaces(&["eth0", "occupied"]).is_err());
+    assert!(!network.has_program());
+
+    // Another instance of the loader runs for a while.
+    let lock_path = "/run/xdp-loader.lck";
+    let is_locked = std::fs::File::create_new(lock_path).is_ok();
+    let other_loader = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(2));
+        is_locked.then(|| std::fs::remove_file(lock_path).unwrap());
+    });
+    let status = attach_interfaces(&["eth0", "jumbo"]).unwrap().get_status();
+    other_loader.join().unwrap();
+    let has_fallen_back: Vec<_> = (status.attachments.iter())
+        .map(|attachment| attachment.fallback_reason.is_some())
+        .collect();
+    assert_eq!(has_fallen_back, [false, true]);
+    assert!(network.has_program());
+    drop(attach_interfaces(&["jumbo"]).unwrap());
+    assert!(!network.has_program());
 }
