@@ -3,6 +3,8 @@
 //! The kernel hands a queue that it cannot empty in an interrupt to a thread, which sleeps only once
 //! the queue is empty. So the queue has had a backlog for as long as that thread has not slept.
 
+use flooddrop_core::Fragment;
+
 use super::shedding::{hash_class, start_shedding};
 use super::{Code, Context, Packet};
 use crate::assembler::{
@@ -128,8 +130,13 @@ pub(super) fn check_queue(
         code.set(at!(busy.batch_start_ns), now_ns);
     });
     let share = at!(busy.sheddable_share);
-    code.set(share, share - share / SHARE_CHECK_COUNT);
     code.run_block(|code, is_exempt| {
+        // Only a first fragment shows whether its datagram's flow is established.
+        code.jump_if(
+            at!(packet.header.attributes).has_any_bit(Fragment::Later as u8),
+            is_exempt,
+        );
+        code.set(share, share - share / SHARE_CHECK_COUNT);
         hash_class(code, context, packet, now_ns, is_exempt);
         code.add(share, FULL_SHARE / SHARE_CHECK_COUNT);
     });

@@ -131,6 +131,38 @@ fn full_rate_overload_is_shed_only_if_most_of_it_can_be() {
 
 #[test]
 #[ignore = "needs root"]
+fn full_rate_fragments_of_an_established_flow_start_no_shedding() {
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    network.server.enable_threaded_napi("eth0").unwrap();
+    let data_plane = create_protecting_data_plane(&XdpConfig {
+        next_program: Some(pins.pin_delay_program(50_000).unwrap()),
+        sample_rate: XdpConfig::default().sample_rate,
+        ..build_server_config()
+    });
+    let receiver = bind_udp(SERVER_ADDRESSES[0], 4500);
+    receiver.connect("192.0.2.2:4500").unwrap();
+    let header = build_datagram(
+        receiver.peer_addr().unwrap(),
+        receiver.local_addr().unwrap(),
+    );
+    let frames = [[0x20, 0], [0x20, 10], [0x20, 20], [0, 30]].map(|fragment_field| {
+        let mut frame = build_frame(&header);
+        frame[20..22].copy_from_slice(&fragment_field);
+        frame
+    });
+    let socket = FrameSocket::open(&network.client, "eth0").unwrap();
+    set_socket_send_buffer_size_force(&socket, 8 << 20).unwrap();
+    wait_until(|| {
+        for _ in 0..2000 {
+            socket.send_frames(&frames).unwrap();
+        }
+        data_plane.get_totals().passed.packets > 10_000
+    });
+    assert_eq!(data_plane.get_shed_packet_count(), 0);
+}
+
+#[test]
+#[ignore = "needs root"]
 fn only_protected_destinations_are_shed_and_none_before_the_first_policy() {
     let _network = Network::create();
     let data_plane = create_data_plane(&build_server_config());

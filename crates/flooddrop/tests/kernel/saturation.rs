@@ -68,3 +68,19 @@ fn operator_rule_reaches_a_saturated_site() {
             .is_some_and(|time| time <= MAX_TIME_TO_DROP)
     );
 }
+
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "were shed")]
+fn known_bug_first_time_queries_slightly_above_the_capacity_are_not_shed() {
+    let trial = Trial {
+        server_count: 1,
+        load: Load::Flood(FloodVector::DnsQuery),
+        load_percent: 130,
+        has_admission_control: true,
+        ..TRIAL
+    };
+    let shed_count = trial.run(Some(EXECUTABLE.as_ref())).unwrap().shed_count;
+    // Shedding is meant to continue only above 1.5 times the capacity. This is 2% of the queries.
+    assert!(shed_count < 800, "{shed_count} packets were shed");
+}
