@@ -1,16 +1,14 @@
 //! The classifier, counters and sampler of one packet thread.
 
-use std::sync::Arc;
-
 use flooddrop_core::frame::{LinkType, ParsedPacket, parse_frame};
 use flooddrop_core::{Action, PacketHeader, Sample, Verdict};
 
-use crate::address_set::AddressSet;
 use crate::chunk::CHUNK_LENGTH;
 use crate::classifier::Classifier;
 use crate::deferred::{NO_PAYLOADS, PayloadSource};
 use crate::sampler::Sampler;
 use crate::simd::{Kernel, KernelTask};
+use crate::snapshot::Snapshot;
 use crate::tunnel_fragments::TunnelFragments;
 use crate::verdict_writer::VerdictWriter;
 use crate::{Filter, InstructionSet, RuleMatch};
@@ -129,7 +127,8 @@ impl Worker {
 
     /// Parses raw `frames` and classifies them as [`Worker::classify`] does. A frame may be cut off
     /// after 4 bytes of payload, but a condition on the payload then does not match.
-    /// For a tunnel from one of the tunnel sources, the inner header counts.
+    /// For a tunnel from one of the tunnel sources, the inner header counts, unless the allowlist
+    /// matches the outer one of GRE or VXLAN.
     /// One that holds no IP packet, such as ARP, passes and is not counted. Nor is a later
     /// fragment of such a tunnel, which passes unless this worker has just dropped its first fragment.
     ///
@@ -158,8 +157,7 @@ impl Worker {
 
     /// Returns the header that [`Worker::classify_frames`] classifies `frame` by, unless it counts no packet.
     pub fn parse_header(&self, link_type: LinkType, frame: &[u8]) -> Option<PacketHeader> {
-        let tunnel_sources = &self.filter.0.published.load().tunnel_sources;
-        parse_packet(link_type, frame, tunnel_sources).map(|packet| packet.header)
+        parse_packet(link_type, frame, &self.filter.0.published.load()).map(|packet| packet.header)
     }
 
     fn classify_frame_chunk(
@@ -171,7 +169,8 @@ impl Worker {
     ) {
         let mut headers = std::mem::take(&mut self.parsed_headers);
         headers.clear();
-        let tunnel_sources = Arc::clone(&self.filter.0.published.load().tunnel_sources);
+        let snapshot = self.filter.0.published.load();
+        let tunnel_sources = &snapshot.tunnel_sources;
         for (index, frame) in frames.iter().enumerate() {
             match parse_frame(link_type, frame.as_ref()) {
                 Some(packet)
@@ -181,7 +180,7 @@ impl Worker {
                     if packet.header.is_later_tunnel_fragment() {
                         self.skipped_indices.push(index);
                     } else {
-                        headers.push(packet.parse_inner_packet().unwrap_or(packet).header);
+                        headers.push(open_tunnel(packet, &snapshot).header);
                     }
                 }
                 Some(packet) => headers.push(packet.header),
@@ -194,7 +193,7 @@ impl Worker {
             let index = (skipped_indices.iter()).fold(header_index, |index, &skipped| {
                 index + usize::from(skipped <= index)
             });
-            parse_packet(link_type, frames[index].as_ref(), &tunnel_sources)
+            parse_packet(link_type, frames[index].as_ref(), &snapshot)
                 .map_or(&[][..], |packet| packet.payload)
         };
         self.classify_packets(
@@ -216,18 +215,29 @@ impl Worker {
     }
 }
 
-/// Returns the packet that rules see in `frame`: the inner one, for a tunnel from `tunnel_sources`.
+/// Returns the packet that rules see in `frame`: the inner one, for a tunnel from a tunnel source.
 fn parse_packet<'a>(
     link_type: LinkType,
     frame: &'a [u8],
-    tunnel_sources: &AddressSet,
+    snapshot: &Snapshot,
 ) -> Option<ParsedPacket<'a>> {
     let packet = parse_frame(link_type, frame)?;
-    if !tunnel_sources.contains(packet.header.family(), packet.header.src_addr) {
+    if !(snapshot.tunnel_sources).contains(packet.header.family(), packet.header.src_addr) {
         return Some(packet);
     }
-    (!packet.header.is_later_tunnel_fragment())
-        .then(|| packet.parse_inner_packet().unwrap_or(packet))
+    (!packet.header.is_later_tunnel_fragment()).then(|| open_tunnel(packet, snapshot))
+}
+
+/// Returns the inner packet of `packet`, unless it has none, or is GRE or VXLAN and allowlisted.
+fn open_tunnel<'a>(packet: ParsedPacket<'a>, snapshot: &Snapshot) -> ParsedPacket<'a> {
+    let header = &packet.header;
+    let is_allowlisted = header.is_gre_or_vxlan()
+        && (snapshot.find_slot(header, &[]))
+            .is_some_and(|slot| snapshot.describe_match(slot, header).action == Action::Allow);
+    if is_allowlisted {
+        return packet;
+    }
+    packet.parse_inner_packet().unwrap_or(packet)
 }
 
 struct Batch<'a, 'p> {

@@ -96,3 +96,31 @@ fn inner_header_counts_only_from_a_tunnel_source() {
         assert_eq!(verdicts, [expected]);
     }
 }
+
+#[test]
+fn allowlisted_gre_packet_is_not_opened() {
+    let (filter, mut frame) = (Filter::new(), Vec::new());
+    let outer = PacketHeader {
+        protocol: 47,
+        length: 124,
+        payload_prefix: 0x0800,
+        ..build_header(0)
+    };
+    build_ethernet(&outer, &mut frame);
+    frame.truncate(38);
+    build_ip(&build_header(53), &mut frame);
+    filter.apply([
+        parse_upsert(1, "dst_port=53", Action::Drop),
+        FilterChange::SetTunnelSources(vec!["0.0.0.0/8".parse().unwrap()]),
+    ]);
+    let mut worker = filter.create_worker(WorkerConfig::default());
+    for (text, expected) in [
+        ("protocol=4", Verdict::Drop),
+        ("protocol=gre", Verdict::Pass),
+    ] {
+        filter.apply([parse_upsert(2, text, Action::Allow)]);
+        let (mut verdicts, samples) = ([Verdict::Pass], &mut Vec::new());
+        worker.classify_frames(LinkType::Ethernet, &[&frame], &mut verdicts, samples);
+        assert_eq!(verdicts, [expected], "the allowlist has {text}");
+    }
+}

@@ -130,13 +130,14 @@ pub struct Collector {
 
 impl Collector {
     /// Takes a datagram from `source`. For a tunnel packet from one of
-    /// `tunnel_sources`, the inner header counts.
+    /// `tunnel_sources`, the inner header counts, unless it is GRE or VXLAN and `is_allowlisted`.
     pub fn add_datagram(
         &mut self,
         now: MonotonicTime,
         source: SocketAddr,
         datagram: &Datagram,
         tunnel_sources: &[Prefix],
+        is_allowlisted: impl Fn(&PacketHeader) -> bool,
     ) -> DatagramReport {
         let device = (source.ip(), datagram.agent_address);
         let key = (device, datagram.sub_agent_id, source.port());
@@ -171,6 +172,7 @@ impl Collector {
                 continue;
             }
             match details.inner_header {
+                Some(_) if sample.header.is_gre_or_vxlan() && is_allowlisted(&sample.header) => {}
                 Some(inner) if sample.header.is_from_any(tunnel_sources) => sample.header = inner,
                 Some(inner) => report
                     .unopened_tunnels

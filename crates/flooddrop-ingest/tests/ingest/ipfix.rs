@@ -296,7 +296,9 @@ fn estimate_fraction(loss_probability: f64, get_sequence_number: fn([u32; 3]) ->
                 &encode_samples(&[], record_count as usize),
             );
             let datagram = decoder.decode_datagram(build_sender(1), &message).unwrap();
-            collector.add_datagram(MonotonicTime::ZERO, build_sender(1), &datagram, &[]);
+            collector.add_datagram(MonotonicTime::ZERO, build_sender(1), &datagram, &[], |_| {
+                false
+            });
         }
     }
     let samples = collector.release_samples(MonotonicTime::from_millis(2000));
@@ -336,7 +338,9 @@ fn an_egress_sample_is_left_out_if_its_input_interface_samples() {
         );
         let datagram = decode_sets(&mut decoder, &sets);
         collector
-            .add_datagram(MonotonicTime::ZERO, build_sender(1), &datagram, &[])
+            .add_datagram(MonotonicTime::ZERO, build_sender(1), &datagram, &[], |_| {
+                false
+            })
             .egress_count
     });
     assert_eq!(egress_counts, [0, 1, 0]);

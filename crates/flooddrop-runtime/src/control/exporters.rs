@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Action, MonotonicTime, Policy, Sample};
+use flooddrop_core::{Action, MonotonicTime, PacketHeader, Policy, Sample};
 use flooddrop_ingest::exporter::{Collector, Datagram, FlowSample};
 use foldhash::quality::FixedState;
 
@@ -70,7 +70,10 @@ impl ExporterReceiver {
         } else {
             &mut self.collector
         };
-        let mut report = collector.add_datagram(now, sender, datagram, &policy.tunnel_sources);
+        let mut report =
+            collector.add_datagram(now, sender, datagram, &policy.tunnel_sources, |header| {
+                is_allowlisted(context, header)
+            });
         if is_local {
             self.deduct_duplicates(context, &mut report.backlog);
         }
@@ -129,9 +132,7 @@ impl ExporterReceiver {
         samples.retain_mut(|sample| {
             let (duplicates, header) = (&mut self.duplicate_filter, &sample.header);
             // The data plane counts allowlisted packets, but does not sample them.
-            let is_allowed =
-                (context.filter.find_rule(header)).is_some_and(|rule| rule.action == Action::Allow);
-            sample.sampling_rate = if !is_allowed {
+            sample.sampling_rate = if !is_allowlisted(context, header) {
                 duplicates.deduct_packets(header, sample.sampling_rate)
             } else if duplicates.has_destination(header) {
                 0
@@ -198,4 +199,8 @@ fn offer_to_taps(
         (context.taps).offer_packets(origin, samples.len(), get_packet, copy_section);
     }
     (context.taps).record_datagram(Instant::now(), exporter, is_offered);
+}
+
+fn is_allowlisted(context: &AgentContext, header: &PacketHeader) -> bool {
+    (context.filter.find_rule(header)).is_some_and(|rule| rule.action == Action::Allow)
 }

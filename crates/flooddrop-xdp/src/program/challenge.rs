@@ -126,8 +126,6 @@ pub(super) fn challenge_syn(
 ) {
     let (sequence, acknowledgment) = (at!(packet.sequence), at!(packet.acknowledgment));
     let answer_syn = |code: &mut Code, is_passed| {
-        // The labels or the session of a reply over MPLS or PPPoE are not known.
-        code.jump_if(at!(packet.link_bytes).is_zero(), is_passed);
         let cookie = compute_cookie(code, packet, scratch);
         code.set(
             acknowledgment,

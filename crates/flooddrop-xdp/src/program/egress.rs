@@ -1,5 +1,6 @@
 //! Records the flows on which the host sends.
 
+use flooddrop_core::frame::tunnel::IP_IN_IP_PROTOCOLS;
 use flooddrop_core::tcp_flags;
 
 use super::flow_summary::insert_handshake;
@@ -10,6 +11,7 @@ use super::flow_table::{
 use super::next_hop::record_router;
 use super::parse::parse_frame;
 use super::served_sources::record_served_source;
+use super::tunnel::{may_be_gre_or_vxlan, open_sent_packet};
 use super::vlan::record_vlan_tag;
 use super::{Code, Context, Packet};
 use crate::assembler::{
@@ -65,36 +67,57 @@ enum TcpFlowState {
 
 /// The egress program.
 pub(super) fn flooddrop_flows(code: &mut Code, context: Context) -> Expression {
-    let (packet, [value, now]) = (code.declare_local::<Packet>(), code.allocate_registers());
-    let has_flag = |flag: u8| at!(packet.header.tcp_flags).has_any_bit(flag);
+    let packet = code.declare_local::<Packet>();
+    let registers @ [value, now, _] = code.allocate_registers();
     code.run_block(|code, done| {
         parse_frame(code, context, packet, [value, now], done, |_| {});
-        code.jump_if(!packet.has_ports(), done);
-        code.jump_if(has_flag(tcp_flags::RST), done);
-        packet.reverse_direction(code);
-        hash_flow(code, packet, value);
-        code.run_if(packet.is_udp(), |code| {
-            record_udp_reply(code, context, packet, [value, now], done);
+        code.run_block(|code, is_no_handshake| {
+            record_flow(code, context, packet, registers, is_no_handshake);
+            code.run_block(|code, done| record_router(code, context, packet, [value, now], done));
+            record_vlan_tag(code, context, packet, value, done);
             code.jump(done);
         });
-        code.run_if(
-            !has_flag(tcp_flags::SYN).and(has_flag(tcp_flags::ACK)),
-            |code| {
-                record_tcp_segment(code, packet, [value, now], done);
-                code.jump(done);
-            },
-        );
-        insert_handshake(code, packet, value);
-        let (set, salt) = (
-            FingerprintSet::Handshakes,
-            (at!(packet.sequence) + 1).truncate(),
-        );
-        FingerprintBucket::locate(code, set, packet, salt, value).insert_fingerprint(code);
-        refresh_port(code, packet, now, PORT_RETENTION_TICKS);
-        code.run_block(|code, done| record_router(code, context, packet, [value, now], done));
-        record_vlan_tag(code, context, packet, value, done);
+        let is_ip_in_ip = at!(packet.header.protocol).is_any_of(IP_IN_IP_PROTOCOLS);
+        code.run_rarely_if(may_be_gre_or_vxlan(packet).or(is_ip_in_ip), |code| {
+            let is_opened = code.call(open_sent_packet, arguments![context, packet]);
+            code.jump_if(is_opened.is_zero(), done);
+            record_flow(code, context, packet, registers, done);
+        });
     });
     TC_ACT_UNSPEC.into()
+}
+
+/// Reverses the packet's direction and records its flow. It jumps to `done` unless that is a SYN or a SYN-ACK.
+fn record_flow(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+    registers @ [value, now, _]: [Register; 3],
+    done: Label,
+) {
+    let has_flag = |flag: u8| at!(packet.header.tcp_flags).has_any_bit(flag);
+    code.jump_if(!packet.has_ports(), done);
+    code.jump_if(has_flag(tcp_flags::RST), done);
+    packet.reverse_direction(code);
+    hash_flow(code, packet, value);
+    code.run_if(packet.is_udp(), |code| {
+        record_udp_reply(code, context, packet, [value, now], done);
+        code.jump(done);
+    });
+    code.run_if(
+        !has_flag(tcp_flags::SYN).and(has_flag(tcp_flags::ACK)),
+        |code| {
+            record_tcp_segment(code, packet, registers, done);
+            code.jump(done);
+        },
+    );
+    insert_handshake(code, packet, value);
+    let (set, salt) = (
+        FingerprintSet::Handshakes,
+        (at!(packet.sequence) + 1).truncate(),
+    );
+    FingerprintBucket::locate(code, set, packet, salt, value).insert_fingerprint(code);
+    refresh_port(code, packet, now, PORT_RETENTION_TICKS);
 }
 
 /// Tells admission control of the packet's peer, if its flow has no `credit` yet.
@@ -148,10 +171,9 @@ fn record_udp_reply(
 fn record_tcp_segment(
     code: &mut Code,
     packet: Memory<Packet>,
-    [flow, now]: [Register; 2],
+    [flow, now, value]: [Register; 3],
     done: Label,
 ) {
-    let [value] = code.allocate_registers();
     let flow = locate_flow(code, packet, Lookup::OrInsertSent, [flow, now], done);
     let (flags, state, progress) = (
         at!(packet.header.tcp_flags),

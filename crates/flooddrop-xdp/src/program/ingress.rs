@@ -16,11 +16,11 @@ use super::parse::{parse_frame, read_split_payload};
 use super::prefilter::search_fast_path;
 use super::probe::probe_closed_port;
 use super::repeats::{accrue_budget, locate_balance, pass_if_repeated};
-use super::search::{improve_match, run_if_member, search_index};
+use super::search::{improve_match, run_if_member, search_allowlist, search_index};
 use super::shedding::shed_excess;
 use super::source_limit::admit_source;
 use super::tap::tap_packet;
-use super::tunnel::decapsulate_packet;
+use super::tunnel::{decapsulate_packet, may_be_gre_or_vxlan};
 use super::tunnel_fragments::{is_datagram_dropped, record_first_fragment};
 use super::{
     Code, Context, Packet, XDP_DROP, XDP_PASS, locate_in_arena, locate_statistics, read_time_ns,
@@ -107,8 +107,8 @@ pub(super) fn locate_header(code: &mut Code, register: Register) -> Memory<Arena
     register.dereference()
 }
 
-/// Replaces a packet from a tunnel source with its inner packet. For a later fragment of a tunnel,
-/// it ends the program with a drop, or jumps to `is_passed`.
+/// Replaces a packet from a tunnel source with its inner packet, unless it is GRE or VXLAN and
+/// allowlisted. For a later fragment of a tunnel, it ends the program with a drop, or jumps to `is_passed`.
 fn open_tunnel(code: &mut Code, context: Context, packet: Memory<Packet>, is_passed: Label) {
     run_if_member(
         code,
@@ -116,8 +116,13 @@ fn open_tunnel(code: &mut Code, context: Context, packet: Memory<Packet>, is_pas
         at!(packet.header.src_addr),
         |root| &root.tunnel_sources,
         |code| {
-            let is_later_fragment = code.call(decapsulate_packet, arguments![context, packet]);
-            code.run_if(!is_later_fragment.is_zero(), |code| {
+            code.run_block(|code, done| {
+                code.run_if(may_be_gre_or_vxlan(packet), |code| {
+                    let is_allowlisted = search_allowlist(code, packet);
+                    code.jump_if(is_allowlisted, done);
+                });
+                let is_later_fragment = code.call(decapsulate_packet, arguments![context, packet]);
+                code.jump_if(is_later_fragment.is_zero(), done);
                 let is_dropped = code.call(is_datagram_dropped, arguments![packet]);
                 code.return_if(!is_dropped.is_zero(), XDP_DROP);
                 code.jump(is_passed);
@@ -183,6 +188,8 @@ fn classify_packet(
         );
     });
     code.jump_if(rank.is_below(RATE_LIMIT_RANK).or(!packet.is_syn()), done);
+    // The headers of a reply over MPLS, PPPoE or a tunnel are not known.
+    code.jump_if(at!(packet.link_bytes).is_zero(), done);
     // A rate limit hides any challenge rule from the first search, and both apply.
     code.run_rarely_if(!rank.equals(CHALLENGE_RANK), |code| {
         find_next_rule(code, context, packet, CHALLENGE_RANK, scratch, done);

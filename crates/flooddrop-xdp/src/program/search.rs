@@ -3,9 +3,10 @@
 use std::mem::offset_of;
 
 use flooddrop_core::frame::EXTENSION_HEADERS;
-use flooddrop_core::protocol;
+use flooddrop_core::{Connection, protocol};
 use flooddrop_filter::export::{
-    CLASS_PROTOCOLS, Descriptor, EXTENSION_CLASS, KeyHasher, VACANT_RANK, WINDOW_COUNT, WORD_COUNT,
+    ALLOW_RANK, CLASS_PROTOCOLS, Descriptor, EXTENSION_CLASS, KeyHasher, VACANT_RANK, WINDOW_COUNT,
+    WORD_COUNT,
 };
 
 use super::deferred::{PAYLOAD_REQUESTED, require_payload, test_deferred};
@@ -82,6 +83,19 @@ pub(super) fn improve_match(code: &mut Code, context: Context, packet: Memory<Pa
             code.call(search_all_tables, arguments![packet]);
         },
     );
+}
+
+/// Returns whether the allowlist matches the packet. Its entries have no condition on the payload,
+/// and the connection counts as `unknown`.
+pub(super) fn search_allowlist(code: &mut Code, packet: Memory<Packet>) -> Condition {
+    let root = locate_in_arena::<Root>(code, RESULT, at!(packet.root));
+    code.copy_memory(at!(packet.search.tables), at!(root.tables));
+    code.set(at!(packet.search.rank), ALLOW_RANK + 1);
+    code.set(at!(packet.states), 1_u8 << Connection::Unknown as u8);
+    code.call(search_all_tables, arguments![packet]);
+    code.set(at!(packet.states), 0);
+    code.set(at!(packet.payload_state), 0);
+    at!(packet.search.rank).equals(ALLOW_RANK)
 }
 
 fn search_all_tables(code: &mut Code, packet: Memory<Packet>) -> Expression {

@@ -5,13 +5,93 @@ use flooddrop_core::frame::tunnel::{
     GRE_ETHERNET_TYPE, GRE_OPTION_BITS, IP_ETHER_TYPES, IP_IN_IP_PROTOCOLS, TUNNEL_PROTOCOLS,
     VXLAN_FLAGS, VXLAN_HEADER_BYTES,
 };
-use flooddrop_core::{Fragment, PacketHeader, protocol};
+use flooddrop_core::{Fragment, PacketHeader, TcpFlagsMatch, protocol, tcp_flags};
 
+use super::flow_table::mix_words;
 use super::parse::parse_inner_packet;
 use super::tunnel_fragments::hash_datagram;
+use super::vlan::{RecordKind, locate_hashed_record};
 use super::wire::EthernetHeader;
-use super::{Code, Context, Packet};
-use crate::assembler::{Expression, Label, Memory, Operand, RESULT, arguments, at};
+use super::{Code, Context, Packet, read_ticks, split_address};
+use crate::assembler::{
+    Condition, Expression, Label, Memory, Operand, RESULT, Register, arguments, at,
+};
+use crate::layout::{FLOW_SET_COUNT, VlanRecord, convert_to_ticks};
+
+/// A flood to many inner addresses can evict only this many records of other kinds.
+const ADDRESS_RECORD_COUNT: usize = 4096;
+/// An address counts as answering through a tunnel for this long after a SYN-ACK has left in one.
+const TUNNELED_REPLY_TICKS: u64 = convert_to_ticks(600_000);
+const SYN_ACK: TcpFlagsMatch = TcpFlagsMatch {
+    value: tcp_flags::SYN | tcp_flags::ACK,
+    mask: tcp_flags::SYN | tcp_flags::ACK,
+};
+
+/// Returns whether the packet is GRE or starts as VXLAN does, and is no later fragment.
+pub(super) fn may_be_gre_or_vxlan(packet: Memory<Packet>) -> Condition {
+    let is_vxlan = (packet.is_udp()).and(at!(packet.header.payload_prefix).equals(VXLAN_FLAGS));
+    let is_gre = (at!(packet.header.protocol).equals(protocol::GRE)).and(packet.has_transport());
+    is_vxlan.or(is_gre)
+}
+
+/// Replaces a sent tunnel packet with its inner packet. Returns whether the filter has opened a packet
+/// to that one's source. The host may only be forwarding any other, as a load balancer does.
+pub(super) fn open_sent_packet(
+    code: &mut Code,
+    context: Context,
+    packet: Memory<Packet>,
+) -> Expression {
+    let [address, now] = code.allocate_registers();
+    code.run_block(|code, is_other| {
+        code.jump_if(!packet.has_transport(), is_other);
+        // A second `Packet` would exceed the stack limit of Linux 6.1.
+        locate_inner_packet(code, context, packet, packet, is_other);
+        for offset in (0..size_of::<PacketHeader>()).step_by(size_of::<u64>()) {
+            code.set(at!(packet.header).cast_at::<u64>(offset), 0);
+        }
+        let is_parsed = code.call(parse_inner_packet, arguments![context, packet]);
+        code.jump_if(is_parsed.is_zero(), is_other);
+        let record = locate_address_record(code, packet, at!(packet.header.src_addr), address);
+        code.jump_if(!at!(record.hash).equals(at!(packet.flow_hash)), is_other);
+        code.run_if(packet.has_tcp_flags(SYN_ACK), |code| {
+            read_ticks(code, now);
+            code.set(at!(record.tag), now + TUNNELED_REPLY_TICKS);
+        });
+        code.return_value(1);
+    });
+    0.into()
+}
+
+/// Points `register` to the [`RecordKind::InnerAddress`] of the packet's local `address`.
+fn locate_address_record(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    address: Memory<u128>,
+    register: Register,
+) -> Memory<VlanRecord> {
+    code.set(register, RecordKind::InnerAddress as u8);
+    mix_words(code, register, split_address(address));
+    code.set(
+        register,
+        register ^ register & (FLOW_SET_COUNT - ADDRESS_RECORD_COUNT),
+    );
+    locate_hashed_record(code, packet, register)
+}
+
+/// Records that the destination of `inner` receives through a tunnel. If the host also answers through
+/// one, `inner` gets no challenge: outside the tunnel, the client may be unreachable.
+fn record_inner_address(code: &mut Code, inner: Memory<Packet>) {
+    let [address, now] = code.allocate_registers();
+    let record = locate_address_record(code, inner, at!(inner.header.dst_addr), address);
+    code.run_if(!at!(record.hash).equals(at!(inner.flow_hash)), |code| {
+        code.set(at!(record.tag), 0);
+        code.set(at!(record.hash), at!(inner.flow_hash));
+    });
+    code.run_if(inner.is_syn(), |code| {
+        read_ticks(code, now);
+        code.set_if(at!(record.tag).is_above(now), at!(inner.link_bytes), 0);
+    });
+}
 
 /// Replaces a tunnel's packet with the packet inside it, as `ParsedPacket::parse_inner_packet` does.
 /// Returns the result of `PacketHeader::is_later_tunnel_fragment`.
@@ -46,6 +126,7 @@ pub(super) fn decapsulate_packet(
         code.run_if(is_gue, |code| {
             check_gue_length(code, context, packet, inner, is_other);
         });
+        record_inner_address(code, inner);
         code.set(at!(packet.link_bytes), at!(inner.link_bytes));
         code.copy_memory(header, at!(inner.header));
         code.copy_memory(at!(packet.offsets), at!(inner.offsets));

@@ -25,6 +25,9 @@ pub(super) enum RecordKind {
     Router,
     /// As `Router`, but for the packet's remote address alone.
     Neighbor,
+    /// The local address receives through a tunnel. Until the tick in `tag`, it counts as answering
+    /// through one too. The key has no MAC address.
+    InnerAddress,
 }
 
 /// Points `register` to the record of `kind`. It overwrites `packet.flow_hash` with the hash that
@@ -47,6 +50,15 @@ pub(super) fn locate_record(
     if matches!(kind, RecordKind::Neighbor) {
         mix_words(code, register, split_address(at!(packet.header.src_addr)));
     }
+    locate_hashed_record(code, packet, register)
+}
+
+/// The same for a key whose hash is in `register`.
+pub(super) fn locate_hashed_record(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    register: Register,
+) -> Memory<VlanRecord> {
     code.set(at!(packet.flow_hash), register >> 32);
     let offset = (register & (FLOW_SET_COUNT - 1)) * size_of::<FlowSet>();
     let set: Memory<FlowSet> =

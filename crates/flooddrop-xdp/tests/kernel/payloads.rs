@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::model::{Generator, ReferenceFilter, generate_changes, parse_upsert};
-use crate::reference::{check_frame, wrap_packet};
+use crate::reference::{check_frame, open_tunnel, wrap_packet};
 use crate::{
     apply_changes, build_config, build_frame, create_data_plane, isolate_thread, take_samples,
 };
@@ -54,8 +54,7 @@ fn rules_and_taps_equal_the_reference_with_deferred_conditions_and_limits_per_so
                 let packet = parse_frame(LinkType::Ethernet, &frame).filter(|packet| {
                     reference.tunnel_sources.is_empty() || !packet.header.is_later_tunnel_fragment()
                 });
-                let Some(packet) = packet.map(|it| it.decapsulate(&reference.tunnel_sources))
-                else {
+                let Some(packet) = packet.map(|it| open_tunnel(&reference, it)) else {
                     continue;
                 };
                 let view =

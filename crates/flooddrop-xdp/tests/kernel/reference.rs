@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use flooddrop_core::frame::{LinkType, build_ip, parse_frame};
+use flooddrop_core::frame::{LinkType, ParsedPacket, build_ip, parse_frame};
 use flooddrop_core::{
     Action, Family, FilterChange, Match, PacketHeader, PacketView, RuleId, TcpFlagsMatch, Verdict,
     protocol, tcp_flags,
@@ -150,7 +150,7 @@ pub(crate) fn check_frame(
         assert_eq!(sample, None, "{}", context());
         return false;
     }
-    let packet = packet.decapsulate(&reference.tunnel_sources);
+    let packet = open_tunnel(reference, packet);
     let (header, view) = (
         packet.header,
         PacketView::new(&packet.header, packet.payload).with_sets(&reference.sets),
@@ -433,4 +433,16 @@ fn payload_prefix_is_read_from_a_second_buffer() {
         let next_header = std::mem::replace(&mut frame[20], 60);
         frame.splice(54..54, [next_header, 0, 0, 0, 0, 0, 0, 0]);
     }
+}
+
+/// Returns the packet that the rules of `reference` see.
+pub(crate) fn open_tunnel<'a>(
+    reference: &ReferenceFilter,
+    packet: ParsedPacket<'a>,
+) -> ParsedPacket<'a> {
+    let rules = reference.find_packet_rules(&PacketView::new(&packet.header, &[]));
+    if packet.header.is_gre_or_vxlan() && rules.iter().any(|rule| rule.action == Action::Allow) {
+        return packet;
+    }
+    packet.decapsulate(&reference.tunnel_sources)
 }

@@ -37,7 +37,8 @@ fn collect_samples(
     tunnel_sources: &[Prefix],
 ) -> (DatagramReport, Vec<FlowSample>) {
     let mut collector = Collector::default();
-    let report = collector.add_datagram(convert_time(0), SOURCE, datagram, tunnel_sources);
+    let report =
+        collector.add_datagram(convert_time(0), SOURCE, datagram, tunnel_sources, |_| false);
     (report, collector.release_samples(convert_time(1000)))
 }
 
@@ -66,7 +67,7 @@ fn count_released_samples_by_stream(
                 ..build_datagram(sub_agent_id, PacketHeader::default(), details)
             };
             let source = SocketAddr::new(SOURCE.ip(), port);
-            collector.add_datagram(convert_time(time_ms), source, &datagram, &[]);
+            collector.add_datagram(convert_time(time_ms), source, &datagram, &[], |_| false);
         }
         collector.release_samples(convert_time(time_ms)).len()
     };
@@ -221,6 +222,25 @@ fn only_tunnels_from_tunnel_sources_are_opened() {
 }
 
 #[test]
+fn allowlisted_gre_is_not_opened() {
+    let outer = PacketHeader {
+        payload_prefix: 0x0800,
+        ..parse_header("src_addr=10.0.0.1 protocol=gre")
+    };
+    let details = SampleDetails {
+        inner_header: Some(PacketHeader::new([198, 18, 0, 1].into(), protocol::UDP)),
+        ..SampleDetails::default()
+    };
+    let (datagram, now) = (build_datagram(0, outer, vec![details]), convert_time(0));
+    for is_allowlisted in [false, true] {
+        let (mut collector, sources) = (Collector::default(), [outer.source().into()]);
+        collector.add_datagram(now, SOURCE, &datagram, &sources, |_| is_allowlisted);
+        let samples = collector.release_samples(convert_time(10_000));
+        assert_eq!(samples[0].header == outer, is_allowlisted);
+    }
+}
+
+#[test]
 fn ingress_sample_of_any_sub_agent_makes_egress_redundant_until_it_expires() {
     let build_sample = |index, direction| {
         let details = SampleDetails {
@@ -236,9 +256,15 @@ fn ingress_sample_of_any_sub_agent_makes_egress_redundant_until_it_expires() {
         (SampleDirection::Unknown, 100, 0),
     ] {
         let mut collector = Collector::default();
-        collector.add_datagram(convert_time(0), SOURCE, &build_sample(1, direction), &[]);
+        collector.add_datagram(
+            convert_time(0),
+            SOURCE,
+            &build_sample(1, direction),
+            &[],
+            |_| false,
+        );
         let egress = build_sample(2, SampleDirection::Egress { input: 1 });
-        let report = collector.add_datagram(convert_time(time_ms), SOURCE, &egress, &[]);
+        let report = collector.add_datagram(convert_time(time_ms), SOURCE, &egress, &[], |_| false);
         assert_eq!(
             report.egress_count, expected_count,
             "{direction:?} {time_ms}"
@@ -255,7 +281,7 @@ fn batch_that_follows_a_pause_of_the_collector_keeps_its_exporters_interval() {
         vec![SampleDetails::default(); 100],
     );
     for time_ms in [0, 1000, 2000, 5800, 6000] {
-        collector.add_datagram(convert_time(time_ms), SOURCE, &datagram, &[]);
+        collector.add_datagram(convert_time(time_ms), SOURCE, &datagram, &[], |_| false);
         collector.release_samples(convert_time(time_ms));
     }
     assert_eq!(collector.release_samples(convert_time(6100)).len(), 10);
@@ -278,7 +304,7 @@ fn estimate_sampling_rate(get_sequence_numbers: impl Fn(u32) -> [u32; 2]) -> u32
             sequence_number: datagram_number,
             ..build_datagram(0, PacketHeader::default(), vec![details])
         };
-        collector.add_datagram(convert_time(0), SOURCE, &datagram, &[]);
+        collector.add_datagram(convert_time(0), SOURCE, &datagram, &[], |_| false);
     }
     collector.release_samples(convert_time(1000))[999].sampling_rate
 }
