@@ -26,7 +26,8 @@ impl DropRule {
     }
 
     /// Returns the group of the rules that differ from this one only in their destination inside
-    /// `block`, if there are several. Servers with the same rules return the same match.
+    /// `block`, if there are several, and every protected prefix that it covers has one. Servers with
+    /// the same rules return the same match.
     pub(crate) fn build_group(&self, block: Prefix, view: &impl ServerView) -> Option<Self> {
         let mut group = Self {
             matcher: replace_destination(&self.matcher, block),
@@ -49,6 +50,13 @@ impl DropRule {
         let covering = (block.length()..=first.length())
             .map(|length| first.truncate(length))
             .rfind(|prefix| prefix.covers(&last))?;
+        // A protected prefix inside another may be a customer's that the vector has not reached.
+        let is_unattacked = |prefix: &Prefix| {
+            covering.covers(prefix) && !members.iter().any(|(member, _)| member.overlaps(prefix))
+        };
+        if view.get_protected_prefixes().iter().any(is_unattacked) {
+            return None;
+        }
         group.matcher = replace_destination(&self.matcher, covering);
         group.collateral_pps = (members.iter()).fold(0, |sum, (_, pps)| pps.saturating_add(sum));
         Some(group)

@@ -4,7 +4,9 @@ use flooddrop_core::{Connection, Field, Match, Prefix, ValueRange};
 use itertools::Itertools;
 
 use super::Miner;
-use crate::protocols::{Defect, find_defect, is_from_amplifier, is_reflected};
+use crate::protocols::{
+    Defect, FIRST_EPHEMERAL_PORT, find_defect, is_from_amplifier, is_reflected,
+};
 use crate::statistics::Headers;
 
 /// The address bits that divide a prefix into the parts that a flood must all reach.
@@ -35,9 +37,15 @@ fn implies_evidence(signature: &Match, flood: &Headers) -> bool {
         Some(Defect::SynWindow) => has_constant_flags && has_constant(Field::TcpWindow),
         _ => false,
     };
-    // A client may have an amplifier's port by chance, but not its message too.
+    // A client may have an amplifier's port by chance, but not its message too. The evidence must not
+    // rest on a field that `signature` lacks, or the rule would match ordinary NTP packets.
+    let mut requested = **example;
+    requested.dst_port = FIRST_EPHEMERAL_PORT;
+    if !has_constant(Field::PayloadPrefix) {
+        requested.payload_prefix = 0;
+    }
     let is_amplified = is_from_amplifier(example)
-        && is_reflected(example)
+        && is_reflected(&requested)
         && has_constant(Field::SrcPort)
         && (has_constant(Field::Length) || has_constant(Field::PayloadPrefix));
     (signature.connection)

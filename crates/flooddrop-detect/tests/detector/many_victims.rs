@@ -222,6 +222,8 @@ fn thousands_of_scattered_victims_get_one_rule_only_if_no_service_could_match_it
 fn flood_that_hops_through_a_whole_prefix_gets_it_only_if_no_service_could_match() {
     for (fields, is_wide) in [
         ("src_port = 123; length = 468", true),
+        // Ordinary NTP replies have this length, but go to other ports.
+        ("src_port = 123; dst_port = '1-1023'; length = 76", false),
         ("protocol = 'gre'; length = 500", false),
     ] {
         let mut site = create_wide_site();

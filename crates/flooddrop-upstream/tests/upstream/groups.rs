@@ -1,6 +1,6 @@
 //! More victims of one vector than routes share the routes of their networks.
 
-use flooddrop_core::RuleId;
+use flooddrop_core::{Prefix, RuleId};
 use flooddrop_upstream::ExportConfig;
 
 use crate::site::{Site, UPLINK_BPS, build_config, parse_match};
@@ -79,4 +79,16 @@ fn group_spares_a_service_and_an_allowlist_entry_between_its_victims() {
     for flow in [service, allowed] {
         assert!(site.measure_matched_share(&flow) <= 0.0, "{flow}");
     }
+}
+
+#[test]
+fn group_covers_no_protected_prefix_without_a_victim() {
+    let mut site = create_site();
+    let nested: [Prefix; 2] =
+        ["198.18.1.128/25", "198.18.17.0/24"].map(|text| text.parse().unwrap());
+    site.change_log(|view| view.protected.extend(nested));
+    flood_victims(&mut site, &list_victims(3));
+    let share = site.measure_matched_share(&format_flood("198.18.1.200"));
+    assert!(share <= 0.0, "{share}");
+    assert_eq!(list_lengths(&site), [32, 32, 32, 32, 22, 22]);
 }
