@@ -1,6 +1,6 @@
 //! The match of one vector, in the form in which sites exchange it.
 
-use flooddrop_core::{Action, Family, Match, Prefix, tcp_flags};
+use flooddrop_core::{Action, Family, Field, Fragment, Match, Prefix, ValueRange, tcp_flags};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -54,19 +54,30 @@ impl Suspect {
 
     /// Returns whether `other`, of the same key, is probably another site's match for the same vector.
     pub fn is_variant_of(&self, other: &Self) -> bool {
-        self.is_challenged == other.is_challenged
-            && itertools::iproduct!(&self.selector.shapes, &other.selector.shapes)
-                .any(|(left, right)| left.overlaps(right))
+        let later = Some(ValueRange::exact(Fragment::Later as u32));
+        let excludes = |left: &Match, right: &Match| {
+            left.needs_transport() && right.get_range(Field::Fragment) == later
+        };
+        self.has_shape_pair(other, |left, right| {
+            left.overlaps(right) && !excludes(left, right) && !excludes(right, left)
+        })
     }
 
-    /// Like [`Self::is_variant_of`], but `other` may name other sources, as anycast divides a botnet.
+    fn has_shape_pair(&self, other: &Self, is_related: impl Fn(&Match, &Match) -> bool) -> bool {
+        self.is_challenged == other.is_challenged
+            && itertools::iproduct!(&self.selector.shapes, &other.selector.shapes)
+                .any(|(left, right)| is_related(left, right))
+    }
+
+    /// Like [`Self::is_variant_of`], but `other` may have the vector's later fragments, or name other
+    /// sources, as anycast divides a botnet.
     pub(crate) fn shares_vector(&self, other: &Self) -> bool {
         let mut any_source = self.clone();
         for shape in &mut any_source.selector.shapes {
             let [destination, _] = shape.get_address_ranges();
             shape.set_address_ranges([destination, None]);
         }
-        any_source.is_variant_of(other)
+        any_source.has_shape_pair(other, Match::overlaps)
     }
 
     /// Returns the size on the wire, in bytes.
@@ -145,6 +156,17 @@ mod tests {
     use super::*;
     use crate::fixtures::draw_headers;
     use crate::prefix_set::get_host_prefix;
+
+    #[test]
+    fn later_fragments_are_no_variant_of_a_match_with_transport_fields() {
+        let [fragments, payload, length] = ["fragment=later", "payload_prefix=7", "length=900"]
+            .map(|condition| {
+                let matcher = format!("dst_addr=198.18.0.1 protocol=udp {condition}");
+                Suspect::from_matches(Action::Drop, &[&matcher.parse().unwrap()], false).remove(0)
+            });
+        assert!(!fragments.is_variant_of(&payload) && !payload.is_variant_of(&fragments));
+        assert!(fragments.is_variant_of(&length) && fragments.shares_vector(&payload));
+    }
 
     #[test]
     fn suspects_match_exactly_the_destinations_of_any_number_of_rules() {

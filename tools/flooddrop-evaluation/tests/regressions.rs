@@ -74,6 +74,11 @@ fn known_bug_copies_of_clients_at_an_unused_port_are_dropped_without_connection_
 }
 
 #[test]
+fn three_vectors_below_every_site_are_dropped_and_spare_the_syns_with_ecn() {
+    assert_case_passes("floods --spread --seed 12");
+}
+
+#[test]
 fn every_scenario_file_passes() {
     let entries: Vec<_> = std::fs::read_dir("tests/scenarios").unwrap().collect();
     assert!(!entries.is_empty());
@@ -130,5 +135,19 @@ fn dense_samples_do_not_delay_the_rules_of_dozens_of_victims() {
 fn known_bug_recurring_stream_from_an_amplifier_port_passes() {
     assert_case_passes(
         "files tests/known-bugs/recurring-stream-from-amplifier-port.toml --seed 5 --count 2",
+    );
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_scattered_victims_with_one_sample_a_second_are_dropped_in_time() {
+    assert_case_passes("files tests/known-bugs/sparse-scattered-victims.toml --count 4");
+}
+
+#[test]
+#[should_panic(expected = "Collateral")]
+fn known_bug_rules_for_eight_tcp_vectors_always_spare_the_closing_segments_of_a_crowd() {
+    assert_case_passes(
+        "files tests/scenarios/closing-segments-of-a-crowd.toml --seed 22 --count 3",
     );
 }

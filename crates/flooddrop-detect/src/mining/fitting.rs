@@ -235,7 +235,28 @@ impl Fitter<'_> {
                     .filter(|draft| draft.is_separating)
                     .min_by_key(|draft| draft.get_cost())
             })
-            .map_or(cut, Draft::clone)
+            .map_or(cut, |draft| {
+                let is_list = lists.iter().any(|list| std::ptr::eq(list, draft));
+                let shortened = is_list.then(|| self.remove_client_values(draft));
+                shortened.flatten().unwrap_or_else(|| draft.clone())
+            })
+    }
+
+    /// Returns `list` without the values that clients have, and only a few headers of the flood. Those
+    /// may be the clients' own. Otherwise they pass, and get a verdict of their own in a later round.
+    fn remove_client_values(&self, list: &Draft) -> Option<Draft> {
+        let mut shapes = list.shapes.clone();
+        shapes.retain(|shape| {
+            let filter = ShapeFilter::new(shape);
+            let count_matches = |headers| count_headers(headers, |header| filter.may_match(header));
+            count_matches(self.flood) >= PARAMETERS.min_sample_count as u64
+                || count_matches(&self.at_victim) <= 1
+        });
+        let shortened = (shapes.len() < list.shapes.len()).then(|| Draft {
+            is_separating: list.is_separating,
+            ..self.measure_draft(shapes, &[])
+        });
+        shortened.filter(|draft| draft.flood_percent >= PARAMETERS.mining.shortened_list_percent)
     }
 
     /// Returns the flood's sources and their draft, if that is better than `draft`. Few hosts are
@@ -389,19 +410,22 @@ mod tests {
             .iter()
             .flat_map(|fields| draw_tcp(150, fields))
             .collect_vec();
-        let legitimate = draw_tcp(600, service);
+        fit_headers(&flood, &draw_tcp(600, service))
+    }
+
+    fn fit_headers(flood: &[PacketHeader], legitimate: &[PacketHeader]) -> String {
         let victim = vec![flood[0].destination().into()].into();
         let mut selector = Candidate::new(victim, Match::default()).selector;
         let fitter = Fitter {
-            flood: &borrow_headers(&flood),
+            flood: &borrow_headers(flood),
             has_scattered_ports: false,
             is_first_attempt: false,
             lacks_client_syns: false,
             may_precede_baseline: true,
             fields: ORDERED_FIELDS.to_vec(),
-            at_victim: borrow_headers(&legitimate),
+            at_victim: borrow_headers(legitimate),
             elsewhere: Vec::new(),
-            uniform: borrow_headers(&legitimate),
+            uniform: borrow_headers(legitimate),
         };
         fitter.fit_selector(&mut selector, "protocol=tcp".parse().unwrap());
         let shapes = selector
@@ -450,6 +474,32 @@ mod tests {
         assert_eq!(
             rules,
             "0 sources: length=40 tcp_window=0 tcp_flags=A | length=1064 tcp_flags=PA"
+        );
+    }
+
+    #[test]
+    fn list_omits_a_value_that_only_the_clients_have_added() {
+        let draw_syns = |count, fields: &str| {
+            draw_headers(
+                count,
+                &format!("protocol = 'tcp'; dst_port = 443; {fields}"),
+            )
+        };
+        let flood = [
+            draw_syns(40, "tcp_flags = 'S'; length = 44; tcp_window = 1024"),
+            draw_syns(4, "tcp_flags = 'SEC'; length = 60; tcp_window = 64240"),
+        ];
+        let clients = [
+            draw_syns(
+                1000,
+                "tcp_flags = 'S'; length = [44, 60]; tcp_window = 64240",
+            ),
+            draw_syns(5, "tcp_flags = 'SEC'; length = 60; tcp_window = 64240"),
+        ];
+        let rules = fit_headers(&flood.concat(), &clients.concat());
+        assert_eq!(
+            rules,
+            "0 sources: dst_port=443 length=44 tcp_window=1024 tcp_flags=S"
         );
     }
 

@@ -119,6 +119,8 @@ define_parameters! {
         complete_list_percent: u64 = 99,
         /// A list is better than cuts if it matches less than this part of their conflicts.
         list_collateral_divisor: u64 = 10,
+        /// The share of a flood that a list must keep when its rare values are left to later rounds.
+        shortened_list_percent: u64 = 80,
         /// The share of the matching clients that named networks must spare.
         spared_client_percent: usize = 70,
         /// The share of a flood that a list of values, or named networks, must cover.

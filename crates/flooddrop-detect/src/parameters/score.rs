@@ -202,6 +202,8 @@ define_parameters! {
         segment_sample_ratio: u64 = 2,
         /// The part of that strength that stream data loses.
         stream_discount_percent: u64 = 50,
+        /// The share of senders with one sequence number or connection ID that rules out streams.
+        copied_prefix_percent: usize = 85,
         /// The share from which a vector has a kind of segment.
         min_kind_percent: u64 = 5,
 

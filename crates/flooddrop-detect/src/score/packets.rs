@@ -12,7 +12,7 @@ use crate::protocols::{
     self, DNS_PORT, FIRST_UNPRIVILEGED_PORT, HTTPS_PORT, PacketKind, find_defect, is_in_session,
 };
 use crate::randomness::{has_random_lengths, has_random_payloads, has_random_windows};
-use crate::statistics::{Headers, count_headers, count_values, get_percent};
+use crate::statistics::{Headers, count_headers, count_values, find_mode, get_percent};
 
 impl VectorSample<'_> {
     /// UDP packets neither have nor open a session, at a service whose packets normally have one.
@@ -61,11 +61,7 @@ impl VectorSample<'_> {
             .headers
             .iter()
             .all(|header| header.payload_prefix == self.first.payload_prefix);
-        let contradiction = if is_replayed
-            && self.senders.sources.len() >= PARAMETERS.min_host_count
-            && protocols::has_varying_prefix(self.first)
-            || self.has_clustered_sequence_numbers()
-        {
+        let contradiction = if self.has_copied_prefix() || self.has_clustered_sequence_numbers() {
             100
         } else if self.is_tcp() && self.first.length >= protocols::MIN_FULL_LENGTH {
             // A transfer has many packets from each source, and their data differ unless it is a speed test's zeros.
@@ -82,6 +78,17 @@ impl VectorSample<'_> {
             100 - self.measure_dominance(protocols::has_reserved_source),
             100 - contradiction,
         ])
+    }
+
+    /// Returns whether nearly all of many senders have one payload prefix, where each stream would have
+    /// its own. A small flood on random ports shares its vector with a few headers of the victim's services.
+    fn has_copied_prefix(&self) -> bool {
+        let sources = &self.senders.sources;
+        let varying = (sources.iter()).filter(|header| protocols::has_varying_prefix(header));
+        sources.len() >= PARAMETERS.min_host_count
+            && find_mode(varying.map(|header| header.payload_prefix)).is_some_and(|(count, _)| {
+                count * 100 >= sources.len() * PARAMETERS.score.copied_prefix_percent
+            })
     }
 
     /// Returns whether segments of one length and flags go to random ports, including reserved ones,

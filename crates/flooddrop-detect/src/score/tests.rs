@@ -164,3 +164,16 @@ fn few_samples_at_start_up_do_not_establish_a_payload_format() {
         assert_eq!(score.get_strength(Signal::Malformed), expected);
     }
 }
+
+#[test]
+fn few_unrelated_headers_do_not_turn_one_repeated_rtp_header_into_streams() {
+    let unrelated = draw_headers(3, "protocol = 'udp'; payload_prefix = 1");
+    for (prefix, expected) in [("0xbabc26f1", 0), ("'0x80000100-0x807fffff'", 100)] {
+        let fields = format!("{CLIENTS}; protocol = 'udp'; payload_prefix = {prefix}");
+        let headers = [unrelated.clone(), draw_headers(80, &fields)].concat();
+        let vector = &crate::vectors::split_services(&borrow_headers(&headers))[0];
+        assert_eq!(vector.headers.len(), headers.len());
+        let score = Score::measure_vector(vector, &[], &Baseline::new(Vec::new(), false));
+        assert_eq!(score.get_strength(Signal::StreamData), expected, "{prefix}");
+    }
+}
