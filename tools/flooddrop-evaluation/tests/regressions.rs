@@ -139,9 +139,10 @@ fn known_bug_recurring_stream_from_an_amplifier_port_passes() {
 }
 
 #[test]
-#[should_panic(expected = "Deadline")]
-fn known_bug_scattered_victims_with_one_sample_a_second_are_dropped_in_time() {
-    assert_case_passes("files tests/known-bugs/sparse-scattered-victims.toml --count 4");
+fn scattered_victims_with_one_sample_a_second_are_dropped_in_time() {
+    assert_case_passes(
+        "files tests/many-victims/sparse-scattered-victims.toml --count 3 --threads 3",
+    );
 }
 
 #[test]

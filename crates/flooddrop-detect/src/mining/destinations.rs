@@ -35,6 +35,9 @@ const MAX_SPREAD_PREFIX_COUNT: usize = 8000;
 /// Each destination leaks until it is sampled, so a list of this many passes as many packets as a
 /// flood of 20 Mpps before its first rule.
 const MAX_QUICKLY_LISTED_COUNT: f64 = 512.0;
+/// A flood below the site's threshold is listed in several vectors, each of which needs the fleet's
+/// confirmation. A list must then have this much time to spare, if a wide rule is harmless.
+const SLOW_LISTING_MARGIN: f64 = 3.0;
 /// After this long, a flood whose destinations can be listed in time repeats most of those that remain.
 const MAX_SPREAD_DURATION: Duration = Duration::from_secs(1);
 
@@ -201,8 +204,8 @@ impl Miner<'_> {
         parts.len() <= MAX_SPREAD_PREFIX_COUNT && !self.can_list(population.min(parts.len() as f64))
     }
 
-    /// Returns whether `flood` has so many `hosts` throughout `prefix` that a list would leak far more
-    /// than one rule, and that rule would harm no address that is not attacked.
+    /// Returns whether `flood` has so many `hosts` throughout `prefix` that a list would be late, or leak
+    /// far more than one rule, and that rule would harm no address that is not attacked.
     fn is_harmless_carpet(
         &self,
         prefix: Prefix,
@@ -211,7 +214,9 @@ impl Miner<'_> {
         flood: &Headers,
     ) -> bool {
         let blocks = Frequencies::new(hosts.iter().map(|host| get_block(*host)));
-        blocks.estimate_min_population() > MAX_QUICKLY_LISTED_COUNT
+        let is_slow = !self.can_list(MAX_QUICKLY_LISTED_COUNT)
+            && !self.can_list(SLOW_LISTING_MARGIN * blocks.estimate_population(0.0));
+        (is_slow || blocks.estimate_min_population() > MAX_QUICKLY_LISTED_COUNT)
             && self.protected.is_undivided(prefix)
             && has_victim_in_each_part(prefix, EIGHTH_BITS, hosts)
             && self.matches_no_service(signature, flood, prefix)

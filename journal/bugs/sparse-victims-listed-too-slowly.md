@@ -1,0 +1,8 @@
+# A flood below every site's threshold was listed address by address, and too slowly
+
+- **Found by** `floods --spread --seed 53`: SYNs at 162 victims in a /32, each sampled once a second at a site. 0.3.0 gave it one wide rule in 1.3 s.
+- **Symptom.** 6 of 8 seeds missed the deadline.
+- **Cause.** The site expected to list the victims in 2 s. In the trace, each half of the prefix was a vector of its own, and each was credited with all the site's headers.
+- **Fix.** At under about 1,200 headers a second, a harmless match that has reached a whole prefix is listed only with three times the time to spare.
+- **Limits.** Those 8 seeds pass, and 15 of 16 of the test's file. A match that a service could also send is listed as before.
+- **Test.** `scattered_victims_with_one_sample_a_second_are_dropped_in_time`.
