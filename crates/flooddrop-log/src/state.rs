@@ -38,6 +38,12 @@ pub struct LogState {
     attestation: Option<Attestation>,
 }
 
+/// Returns the log time `duration` after `time_ms`, rounded up.
+pub(crate) fn add_duration(time_ms: u64, duration: Duration) -> u64 {
+    let duration_ms = u64::try_from(duration.as_nanos().div_ceil(1_000_000));
+    time_ms.saturating_add(duration_ms.unwrap_or(u64::MAX))
+}
+
 impl LogState {
     /// Returns the position in the log.
     pub const fn cursor(&self) -> Cursor {
@@ -171,8 +177,7 @@ impl LogState {
 
     /// Returns the log time `duration` from now, rounded up.
     pub(crate) fn compute_expiry_ms(&self, duration: Duration) -> u64 {
-        let duration_ms = u64::try_from(duration.as_nanos().div_ceil(1_000_000));
-        self.time_ms.saturating_add(duration_ms.unwrap_or(u64::MAX))
+        add_duration(self.time_ms, duration)
     }
 
     /// Returns whether renewing `rule` for `ttl` would gain a third of `ttl`. Any number of sites

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::BatchEntry;
 use crate::format::{append_value, decode, encode};
 use crate::request::upload::PartId;
+use crate::state::add_duration;
 use crate::{AppliedChange, Change, EncodedRule, LogState, NamedSet, RuleSpec, Setting};
 
 /// Ascending numbers, as runs: the gap before each, and its length.
@@ -56,6 +57,8 @@ impl NumberSet {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct WriteContext {
     pub(crate) unix_ms: u64,
+    /// The log time from which TTLs count. All steps of a list have that of its first.
+    pub(crate) time_ms: u64,
     pub(crate) feed: Option<Arc<str>>,
     pub(crate) author: Author,
 }
@@ -103,7 +106,7 @@ impl LogState {
     ) -> Rule {
         Rule {
             created_at_unix_ms: context.unix_ms,
-            expires_at_unix_ms: spec.ttl.map(|ttl| self.compute_expiry_ms(ttl)),
+            expires_at_unix_ms: spec.ttl.map(|ttl| add_duration(context.time_ms, ttl)),
             author: context.author.clone(),
             mode: spec.mode,
             sites: spec.get_sorted_sites(),

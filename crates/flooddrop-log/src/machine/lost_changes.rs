@@ -182,12 +182,13 @@ impl StateMachine {
     /// keeps its remaining lifetime. No batch carries this, so it is only for the base of an epoch.
     pub fn skip_lost_changes(&mut self, lost_revision: Revision, reports: &[RenewalReport]) {
         self.state.advance_revision(lost_revision);
+        let versions = merge_versions(reports);
+        self.finish_lost_lists(&versions);
         let reported_times = reports
             .iter()
             .filter_map(|it| Some(it.attestation?.time_ms));
         let time_ms = reported_times.fold(self.state.time_ms(), u64::max);
         let elapsed_ms = time_ms - self.state.time_ms();
-        let versions = merge_versions(reports);
         let successors = Successors::new(reports);
         let rules = self.state.rules().clone_without_index();
         for encoded in rules.iter() {
@@ -219,6 +220,24 @@ impl StateMachine {
             time_ms,
             ..Command::default()
         });
+    }
+
+    /// Writes the rest of the saved lists before log time advances, or a step would renew a rule
+    /// that has expired since. `lost_versions` has each rule's highest version at the agents.
+    fn finish_lost_lists(&mut self, lost_versions: &BTreeMap<RuleId, u32>) {
+        let previous = self.state.rules().clone_without_index();
+        self.finish_lists();
+        let changed = self.state.rules().iter_changed_since(&previous);
+        // The lost change with this version may have been another write's.
+        let is_reissued = |rule: &&EncodedRule| {
+            lost_versions.get(&rule.decode_id()) == Some(&rule.decode_version())
+        };
+        let reissued: Vec<_> = changed.filter(is_reissued).cloned().collect();
+        for encoded in reissued {
+            let mut rule = encoded.decode();
+            rule.version = rule.version.saturating_add(1);
+            self.commit_rule(&rule);
+        }
     }
 }
 

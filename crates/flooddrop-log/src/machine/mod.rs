@@ -6,6 +6,7 @@ mod capacity;
 mod clock_offset;
 mod derived_rules;
 mod directory;
+mod expiry;
 mod feeds;
 mod idempotency;
 mod list_jobs;
@@ -32,6 +33,7 @@ use self::capacity::RuleCounts;
 pub(crate) use self::clock_offset::MIN_CLOCK_OFFSET_MS;
 use self::derived_rules::DerivedRules;
 use self::directory::EnrollmentState;
+use self::expiry::Expiry;
 pub use self::feeds::check_feed_name;
 use self::list_jobs::ListJob;
 pub(crate) use self::list_jobs::MAX_STEP_CHANGES;
@@ -96,10 +98,10 @@ pub struct StateMachine {
     enrollment: EnrollmentState,
     list_jobs: Vec<ListJob>,
     /// The last of `expiries` that waits for a job.
-    expiry_cursor: Option<(u64, RuleId)>,
+    expiry_cursor: Option<Expiry>,
     /// Derived from the rules, as are `expiries`, `feeds`, `feed_keys` and `rule_bytes`.
     counts: RuleCounts,
-    expiries: BTreeSet<(u64, RuleId)>,
+    expiries: BTreeSet<Expiry>,
     feeds: BTreeMap<Arc<str>, BTreeSet<RuleId>>,
     feed_keys: feeds::FeedKeys,
     rule_bytes: usize,
@@ -259,7 +261,7 @@ impl StateMachine {
     pub(crate) fn may_change_rules(&self, command: &Command) -> bool {
         let first_expiry = self.expiries.first();
         !command.submissions.is_empty()
-            || first_expiry.is_some_and(|(expiry_ms, _)| *expiry_ms <= command.time_ms)
+            || first_expiry.is_some_and(|expiry| expiry.time_ms <= command.time_ms)
     }
 
     fn expire_suppressions(&mut self) {
@@ -508,10 +510,7 @@ impl StateMachine {
     fn index_rule(&mut self, rule: &Rule) {
         self.counts.add_rule(rule);
         self.index_feed_rule(rule);
-        self.expiries.extend(
-            rule.expires_at_unix_ms
-                .map(|expiry_ms| (expiry_ms, rule.id)),
-        );
+        self.expiries.extend(Expiry::from_rule(rule));
     }
 
     fn commit_change(&mut self, change: Change) {
@@ -563,8 +562,8 @@ impl StateMachine {
                 self.derived_rules.remove(&previous.id);
             }
             self.counts.remove_rule(&previous);
-            if let Some(expiry_ms) = previous.expires_at_unix_ms {
-                self.expiries.remove(&(expiry_ms, previous.id));
+            if let Some(expiry) = Expiry::from_rule(&previous) {
+                self.expiries.remove(&expiry);
             }
             self.tombstones
                 .record_change(&applied.change, previous, &self.state);

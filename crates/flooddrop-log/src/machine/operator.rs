@@ -112,6 +112,7 @@ impl StateMachine {
     ) -> WriteContext {
         WriteContext {
             unix_ms: self.get_unix_ms(),
+            time_ms: self.state.time_ms(),
             feed: feed.cloned(),
             author: author.clone(),
         }

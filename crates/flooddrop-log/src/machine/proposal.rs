@@ -183,8 +183,8 @@ impl StateMachine {
         let later_rules: Vec<_> = self
             .expiries
             .iter()
-            .filter(|(expiry_ms, _)| *expiry_ms > max_expiry_ms)
-            .filter_map(|(_, id)| self.state.rules().get(*id))
+            .filter(|expiry| expiry.time_ms > max_expiry_ms)
+            .filter_map(|expiry| self.state.rules().get(expiry.id))
             .filter(|rule| rule.decode_automatic_match().is_some())
             .map(EncodedRule::decode)
             .collect();

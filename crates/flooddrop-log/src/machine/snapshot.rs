@@ -1,11 +1,12 @@
 //! The encoding of a whole [`StateMachine`].
 
 use bytes::Bytes;
-use flooddrop_core::{FeatureLevel, RuleId};
+use flooddrop_core::FeatureLevel;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DerivedRules, EnrollmentState, ListJob, StateMachine, Tombstones, UploadedParts, reply_cache,
+    DerivedRules, EnrollmentState, Expiry, ListJob, StateMachine, Tombstones, UploadedParts,
+    reply_cache,
 };
 use crate::format::{decode_prefix, encode, strip_version};
 use crate::{EpochTail, FormatError, LogState};
@@ -38,7 +39,7 @@ pub struct MachineSnapshot {
     list_jobs: Vec<ListJob>,
     /// Follows `list_jobs`.
     #[serde(skip)]
-    expiry_cursor: Option<(u64, RuleId)>,
+    expiry_cursor: Option<Expiry>,
 }
 
 impl MachineSnapshot {

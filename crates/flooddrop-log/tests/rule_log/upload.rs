@@ -1,5 +1,6 @@
 //! Long imports and feeds, which travel in parts and are saved or refused whole.
 
+mod step_expiry;
 mod steps;
 
 use std::cell::Cell;
@@ -227,18 +228,21 @@ fn an_import_is_saved_whole_whenever_the_leader_fails() {
                 fleet.replicas[2].install_snapshot(fleet.now, machine);
             }
             fleet.run_for(Duration::from_millis(10));
-            rule_counts.extend(
-                fleet
-                    .iter_running_clients()
-                    .filter(|client| client.state().unfinished_lists().is_empty())
-                    .map(|client| client.state().rules().len()),
-            );
+            // A server that holds a part must know that it belongs to a saved list of all rules.
+            rule_counts.extend(fleet.iter_running_clients().map(|client| {
+                let (rules, lists) = (client.state().rules(), client.state().unfinished_lists());
+                lists
+                    .first()
+                    .map_or_else(|| rules.len(), |list| list.change_count)
+            }));
         }
         assert!(
             fleet.agents[0].replies[&id].is_ok(),
             "{failure_delay_ms} ms"
         );
         assert_eq!(rule_counts, [0, 20_000].into());
+        let ids = fleet.leader_state().rules().iter();
+        assert!(ids.map(|rule| rule.decode_id().number()).eq(1..=20_000));
         assert_agents_equal_leader(&mut fleet);
     }
 }

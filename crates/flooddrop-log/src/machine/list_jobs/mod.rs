@@ -10,7 +10,6 @@ mod prefix_filter;
 mod write;
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use flooddrop_core::{Author, Rule, RuleId};
@@ -241,31 +240,19 @@ impl StateMachine {
         }
     }
 
-    fn find_overdue_rule(&self) -> Option<(u64, RuleId)> {
-        let start = self.expiry_cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let first = self.expiries.range((start, Bound::Unbounded)).next();
-        first
-            .copied()
-            .filter(|(expiry_ms, _)| *expiry_ms <= self.state.time_ms())
+    /// Returns whether a job may yet renew the rule `id`, or has created it and is not finished.
+    pub(super) fn is_rule_in_list(&self, id: RuleId) -> bool {
+        self.list_jobs.iter().any(|job| {
+            let feed_ids = job.get_replaced_feed().and_then(|it| self.feeds.get(it));
+            feed_ids.is_some_and(|ids| ids.contains(&id))
+                || job.stage == Stage::Writing && job.plan.has_reserved_number(id.number())
+        })
     }
 
-    fn has_overdue_rules(&self) -> bool {
-        self.find_overdue_rule().is_some()
-    }
-
-    /// Expires up to `max_count` rules. Those that a job may yet renew wait until it has finished.
-    pub(super) fn expire_rules(&mut self, max_count: usize) {
-        for _ in 0..max_count {
-            let Some(entry @ (_, id)) = self.find_overdue_rule() else {
-                return;
-            };
-            let mut names = self.list_jobs.iter().filter_map(ListJob::get_replaced_feed);
-            if names.any(|name| self.feeds.get(name).is_some_and(|ids| ids.contains(&id))) {
-                self.expiry_cursor = Some(entry);
-            } else {
-                self.expiries.remove(&entry);
-                self.commit_end(id, None);
-            }
+    /// Runs every job to its end, in the current command.
+    pub(super) fn finish_lists(&mut self) {
+        while !self.list_jobs.is_empty() {
+            self.continue_lists(MAX_STEP_CHANGES);
         }
     }
 

@@ -84,6 +84,9 @@ pub(super) struct Plan {
     /// The number of IDs, and the first once they are reserved.
     id_count: u64,
     pub(super) first_number: u64,
+    /// The log time and the wall-clock time at which the list was saved.
+    pub(super) saved_time_ms: u64,
+    pub(super) saved_unix_ms: u64,
     /// The sets to which new rules refer.
     pub(super) set_names: BTreeSet<Arc<str>>,
     listed_numbers: NumberBitmap,
@@ -103,6 +106,10 @@ impl Plan {
     pub(super) const fn reserve_ids(&mut self, last_rule_number: &mut u64) {
         self.first_number = last_rule_number.wrapping_add(1);
         *last_rule_number = last_rule_number.wrapping_add(self.id_count);
+    }
+
+    pub(super) const fn has_reserved_number(&self, number: u64) -> bool {
+        number.wrapping_sub(self.first_number) < self.id_count
     }
 
     pub(super) fn summarize_changes(&self, id: u64, feeds: &BTreeSet<Arc<str>>) -> UnfinishedList {
@@ -349,6 +356,8 @@ impl StateMachine {
         (job.source.feeds.iter()).try_for_each(|name| check_feed_name(name))?;
         self.check_usage(job.plan.added, job.plan.removed, job.get_author())?;
         job.plan.reserve_ids(&mut self.last_rule_number);
+        job.plan.saved_time_ms = self.state.time_ms();
+        job.plan.saved_unix_ms = self.get_unix_ms();
         (job.plan.listed_numbers, job.plan.new_prefixes) = Default::default();
         Ok(())
     }

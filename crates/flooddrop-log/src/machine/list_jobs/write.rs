@@ -4,7 +4,7 @@ use flooddrop_core::RuleId;
 
 use super::ListJob;
 use super::plan::{Chunk, MAX_CHUNK_WRITES, Phase, Plan, Target};
-use crate::batch::bulk::BulkItem;
+use crate::batch::bulk::{BulkItem, WriteContext};
 use crate::format::decode;
 use crate::machine::StateMachine;
 use crate::machine::capacity::RuleUsage;
@@ -81,7 +81,11 @@ impl StateMachine {
     /// Writes the creations and updates of `chunk`, and returns their number.
     fn write_chunk(&mut self, job: &mut ListJob, chunk: &Chunk) -> usize {
         let (author, plan) = (&job.requests[0].author, &mut job.plan);
-        let context = self.build_write_context(chunk.feed.as_ref(), author);
+        let context = WriteContext {
+            unix_ms: plan.saved_unix_ms,
+            time_ms: plan.saved_time_ms,
+            ..self.build_write_context(chunk.feed.as_ref(), author)
+        };
         let mut writes: Vec<(Target, RuleSpec)> = decode(&chunk.writes).unwrap_or_default();
         // Alternating kinds would each take an entry of the batch.
         writes.sort_by_key(|(target, _)| matches!(target, Target::Existing(..)));

@@ -20,7 +20,7 @@ fn build_named_feed(name: &str, rules: Vec<RuleSpec>) -> Operation {
     Operation::ReplaceFeed { name, rules }
 }
 
-fn start_log(rule_limit: u32) -> TestLog {
+pub(super) fn start_log(rule_limit: u32) -> TestLog {
     TestLog::new(Policy {
         rule_limit,
         ..build_policy()
@@ -28,7 +28,7 @@ fn start_log(rule_limit: u32) -> TestLog {
 }
 
 /// Submits a list, and returns the ID of its request.
-fn start_list(log: &mut TestLog, operation: &Operation) -> u64 {
+pub(super) fn start_list(log: &mut TestLog, operation: &Operation) -> u64 {
     let submission = log.prepare_submission(0, operation);
     let request_id = submission.request_id;
     let replies = log.apply_command(&Command {
@@ -39,7 +39,7 @@ fn start_list(log: &mut TestLog, operation: &Operation) -> u64 {
     request_id
 }
 
-fn run_until_saved(log: &mut TestLog) {
+pub(super) fn run_until_saved(log: &mut TestLog) {
     while log.state().unfinished_lists().is_empty() {
         log.run_step();
     }
