@@ -116,7 +116,17 @@ fn restarted_server_fetches_many_rules_under_datagram_loss() {
 
 #[test]
 fn repeated_pulse_doubles_the_ttl() {
-    let mut fleet = start_fleet();
+    // With seeds 4 and 26, the site also judges the first or second pulse as an import.
+    for seed in [0, 4, 26] {
+        check_pulse_lifetimes(seed);
+    }
+}
+
+fn check_pulse_lifetimes(seed: u64) {
+    let mut fleet = start_custom_fleet(FleetConfig {
+        seed,
+        ..FleetConfig::default()
+    });
     fleet.edit_policy(|policy| policy.rule_ttl = 4 * SECOND);
     for expected_ttl in [4 * SECOND, 8 * SECOND] {
         let flood = fleet.start_syn_flood();

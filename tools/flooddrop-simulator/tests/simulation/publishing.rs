@@ -169,7 +169,22 @@ fn site_whose_own_traffic_matches_a_foreign_rule_holds_it_in_observe_mode() {
 
 #[test]
 fn servers_keep_dropping_while_they_check_the_rule_that_has_replaced_theirs() {
-    let mut fleet = start_fleet();
+    check_replacement_of_rule(0);
+}
+
+/// With about one seed in six, the other flood has three samples in the baseline: too few to show
+/// an onset. The site then holds the wider rule, into which the log has merged the narrow one.
+#[test]
+#[should_panic(expected = "the small flood passed")]
+fn known_bug_servers_keep_dropping_when_their_site_holds_the_rule_that_has_replaced_theirs() {
+    (1..50).for_each(check_replacement_of_rule);
+}
+
+fn check_replacement_of_rule(seed: u64) {
+    let mut fleet = start_custom_fleet(FleetConfig {
+        seed,
+        ..FleetConfig::default()
+    });
     fleet.run_for(35 * SECOND);
     let propose_rule = |fleet: &mut Simulation, conditions: &str| {
         let matcher = format!(
@@ -200,7 +215,8 @@ fn servers_keep_dropping_while_they_check_the_rule_that_has_replaced_theirs() {
     assert_eq!(
         fleet.run_until(2 * SECOND, |fleet| (6..12)
             .any(|host| !fleet.drops_flood(host, flood))),
-        None
+        None,
+        "the small flood passed"
     );
     assert_eq!(fleet.list_automatic_ids(6, false).len(), 1);
     assert!((6..12).all(|host| fleet.drops_flood(host, other_flood)));

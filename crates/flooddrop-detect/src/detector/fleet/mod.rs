@@ -195,7 +195,9 @@ impl Detector {
             // Only some of the keys with passing packets get headers.
             let headers = tally.fleet.list_headers(index);
             let is_due = !headers.is_empty() || key.needs_verdict(round.now);
-            if is_passing && is_due || !is_passing && key.has_evidence(round.now) {
+            // The evidence outlasts its flood by seconds, in which an import would renew the rules.
+            let is_arriving = counts.passed_pps > 0 || counts.dropped_pps > 0;
+            if is_passing && is_due || !is_passing && is_arriving && key.has_evidence(round.now) {
                 judged_keys.push(JudgedKey {
                     victim: state.victim,
                     is_passing,
