@@ -137,6 +137,22 @@ fn a_feed_at_the_rule_limit_is_replaced_within_that_limit() {
     );
 }
 
+/// The kernel filter holds 1,310,720 rules, so it omits some if such a feed has over half as many.
+#[test]
+#[should_panic(expected = "exceed rule_limit")]
+fn known_bug_a_feed_that_overlaps_its_successor_is_replaced_within_the_rule_limit() {
+    let mut log = start_log(10_000);
+    log.execute_operation(&build_feed(0..9000, 1000)).unwrap();
+    let build_spec = |index| RuleSpec::new(Action::Challenge, build_host_match(index));
+    let feed = build_named_feed("bots", (0..9000).map(build_spec).collect());
+    let id = start_list(&mut log, &feed);
+    while !log.deferred_replies.contains_key(&id) {
+        log.run_step();
+        let count = log.state().rules().len();
+        assert!(count <= 10_000, "{count} rules exceed rule_limit 10000");
+    }
+}
+
 #[test]
 fn a_saved_list_has_its_ids_and_its_room_before_its_rules_exist() {
     let mut log = start_log(10_000);
