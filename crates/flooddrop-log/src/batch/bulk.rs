@@ -96,39 +96,31 @@ pub(crate) enum SetChunk {
 /// A rule's TTL, mode and sites.
 pub(crate) type RuleTerms = (Option<Duration>, Mode, Vec<SiteId>);
 
-impl LogState {
+impl WriteContext {
     /// Builds the first version of an operator's rule.
-    pub(crate) fn build_operator_rule(
-        &self,
-        id: RuleId,
-        spec: &RuleSpec,
-        context: &WriteContext,
-    ) -> Rule {
+    pub(crate) fn build_operator_rule(&self, id: RuleId, spec: &RuleSpec) -> Rule {
         Rule {
-            created_at_unix_ms: context.unix_ms,
-            expires_at_unix_ms: spec.ttl.map(|ttl| add_duration(context.time_ms, ttl)),
-            author: context.author.clone(),
+            created_at_unix_ms: self.unix_ms,
+            expires_at_unix_ms: spec.ttl.map(|ttl| add_duration(self.time_ms, ttl)),
+            author: self.author.clone(),
             mode: spec.mode,
             sites: spec.get_sorted_sites(),
-            feed: context.feed.clone(),
+            feed: self.feed.clone(),
             ..Rule::new(id, Origin::Operator, spec.action, spec.matcher.clone())
         }
     }
 
-    pub(crate) fn build_next_version(
-        &self,
-        previous: &Rule,
-        spec: &RuleSpec,
-        context: &WriteContext,
-    ) -> Rule {
+    pub(crate) fn build_next_version(&self, previous: &Rule, spec: &RuleSpec) -> Rule {
         Rule {
             version: previous.version.saturating_add(1),
             created_at_unix_ms: previous.created_at_unix_ms,
             evidence: previous.evidence.clone(),
-            ..self.build_operator_rule(previous.id, spec, context)
+            ..self.build_operator_rule(previous.id, spec)
         }
     }
+}
 
+impl LogState {
     /// Applies the changes that a replica made in this state and wrote as `bulk`.
     pub(crate) fn apply_bulk_change(
         &mut self,
@@ -163,7 +155,7 @@ impl LogState {
                 let rules = EncodedRule::encode_together(live, |bytes, previous| {
                     let previous = previous.decode();
                     let spec = build_spec(previous.action, previous.matcher.clone(), terms);
-                    append_value(bytes, &self.build_next_version(&previous, &spec, context));
+                    append_value(bytes, &context.build_next_version(&previous, &spec));
                 });
                 self.apply_changes(rules.into_iter().map(Change::Update), applied);
             }
@@ -210,7 +202,7 @@ impl LogState {
         applied.extend(changes.map(|change| self.apply_attributed_change(change, None)));
     }
 
-    /// Builds the bytes of [`Self::build_operator_rule`] without decoding a match, because each server
+    /// Builds the bytes of [`WriteContext::build_operator_rule`] without decoding a match, because each server
     /// on a batch's way does this before it passes the batch on.
     fn build_uploaded_rules(
         &self,
@@ -233,7 +225,7 @@ impl LogState {
                 last_tail.take_if(|(last_terms, _)| *last_terms != terms);
                 let (_, tail) = last_tail.get_or_insert_with(|| {
                     let template = build_spec(Action::Drop, Match::default(), terms);
-                    let rule = self.build_operator_rule(RuleId::Global(0), &template, context);
+                    let rule = context.build_operator_rule(RuleId::Global(0), &template);
                     (terms, EncodedRule::encode_tail(&rule))
                 });
                 let id = RuleId::Global(number);

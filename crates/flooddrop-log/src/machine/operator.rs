@@ -57,7 +57,7 @@ impl StateMachine {
         let context = self.build_write_context(Some(name), author);
         for (id, spec) in &difference.updated {
             let previous = self.get_live_rule(*id)?;
-            self.commit_rule(&self.state.build_next_version(&previous, spec, &context));
+            self.commit_rule(&context.build_next_version(&previous, spec));
             self.compact_last_change(*id, &BulkItem::Update(&context, spec));
         }
         self.insert_listed_rules(specs, difference.added.iter().copied(), Some(name), author);
@@ -72,7 +72,7 @@ impl StateMachine {
             self.allocate_rule_id(),
             self.build_write_context(None, author),
         );
-        self.commit_rule(&self.state.build_operator_rule(id, spec, &context))
+        self.commit_rule(&context.build_operator_rule(id, spec))
     }
 
     /// Creates the rules `added`, which are elements of the operation's `list` for `feed`, and
@@ -93,7 +93,7 @@ impl StateMachine {
         let mut first_rule = None;
         for spec in added {
             let id = self.allocate_rule_id();
-            let outcome = self.commit_rule(&self.state.build_operator_rule(id, spec, &context));
+            let outcome = self.commit_rule(&context.build_operator_rule(id, spec));
             first_rule = first_rule.or(outcome.rule);
             if let Some((part, index)) = list
                 .element_offset(spec)
@@ -130,9 +130,9 @@ impl StateMachine {
         let previous = self.get_live_rule(id)?;
         let replaced = self.measure_rules([id], author);
         self.check_usage(measure_specs([spec], author), replaced, author)?;
-        let mut rule =
-            self.state
-                .build_next_version(&previous, spec, &self.build_write_context(None, author));
+        let mut rule = self
+            .build_write_context(None, author)
+            .build_next_version(&previous, spec);
         if keeps_expiry {
             rule.expires_at_unix_ms = previous.expires_at_unix_ms;
         }

@@ -102,7 +102,7 @@ impl StateMachine {
                         continue;
                     }
                     let id = RuleId::Global(plan.first_number.wrapping_add(offset));
-                    self.commit_rule(&self.state.build_operator_rule(id, spec, &context));
+                    self.commit_rule(&context.build_operator_rule(id, spec));
                     if let Some((part_id, index)) = chunk.part_id.zip(streamed_index) {
                         self.compact_last_change(id, &BulkItem::Create(&context, part_id, index));
                     }
@@ -119,7 +119,7 @@ impl StateMachine {
                     };
                     let (previous, token) = (encoded.decode(), author.token.as_ref());
                     plan.forget_rule(&previous, encoded.count_bytes(), token);
-                    let rule = self.state.build_next_version(&previous, spec, &context);
+                    let rule = context.build_next_version(&previous, spec);
                     self.commit_rule(&rule);
                     self.compact_last_change(rule.id, &BulkItem::Update(&context, spec));
                     if !is_last {
