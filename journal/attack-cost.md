@@ -70,3 +70,22 @@ a compact column of ages and ports would read a fifth of that, and was not built
 
 1,094 runs of the case sets, with and without connection state, had the same false rules, missed floods and collateral as before. Their median time stayed at 22 ms.
 That build lacked the 2% condition, which changes nothing below 12.5 Mpps per site at the default threshold.
+
+## Before and after, on a quiet VM
+
+6520d88f and 9e25cb78 alternated three times on a 32-core VM that ran nothing else. Each run had 20 floods per case of `benchmarks/run early-rounds`, and three scenarios.
+The VM's cores waited for its host's for the time in the first row, which explains the worst run of each.
+
+| | Before | After |
+| --- | --- | --- |
+| Waiting for the host, core-seconds | 89; 389; 866 | 28; 1,680; 80 |
+| 5x: median, ms | 25; 31; 93 | 26; 28; 23 |
+| 5x: worst, ms | 69; 71; 260 | 45; 52; 39 |
+| 300x: median, ms | 22; 26; 100 | 20; 40; 19 |
+| 300x: worst, ms | 50; 44; 218 | 31; 74; 29 |
+| Pulses of 250 ms: leaked, % | 9.2; 10.4; 44.1 | 7.7; 8.3; 7.4 |
+| `hundred-attacks`: leaked, % | 0.49; 0.49; 1.02 | 0.67; 0.55; 0.54 |
+| Dozens of victims below every site's threshold: leaked, % | 28; 29; 30, which failed P4 | 8.7; 10.6; 10.7 |
+| `test-fleet-2gpps` | Failed 3 of 3 | Passed; **failed**; passed |
+
+The benchmark's times are about half of those in the table of stages above, also for the same old commit. That table's script has other floods and traffic; the difference was not traced.
