@@ -88,4 +88,6 @@ The VM's cores waited for its host's for the time in the first row, which explai
 | Dozens of victims below every site's threshold: leaked, % | 28; 29; 30, which failed P4 | 8.7; 10.6; 10.7 |
 | `test-fleet-2gpps` | Failed 3 of 3 | Passed; **failed**; passed |
 
+With 80 floods per case at 581d2ef9, the medians were 22 to 23, 17 to 18 and 19 to 21 ms at 5x, 50x and 300x.
+
 The benchmark's times are about half of those in the table of stages above, also for the same old commit. That table's script has other floods and traffic; the difference was not traced.

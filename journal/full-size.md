@@ -127,7 +127,7 @@ relays with 59 subscribers, 18,000 writers at the leader, or a directory of that
 So the smallest cluster is also the largest available: 250 VMs of 8 cores with 72 agents each, which I expect to be 45% busy, and 65% under attack.
 
 **The answer: not on these VMs.** The rule path held, and the median server had a single flood's rule after 0.65 to 0.77 s. But the run **failed P3 and P4** on a few VMs that had lost 40% or more of their time to other tenants.
-P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337c365f with the tunnel, libxdp and label changes, with the agents on tmpfs and the replicas on 8-core VMs. It took 232 core-hours.
+P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337c365f with the tunnel, libxdp and label changes (it missed floods of identical packets, which the scenario lacks), with the agents on tmpfs and the replicas on 8-core VMs. It took 232 core-hours.
 
 | flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
 | --- | --: | --- | --: | --: | --: | --: | --- | --- |
@@ -158,7 +158,7 @@ P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337
 - **My estimate left out stolen time.** The agents' VMs computed for 33 to 43% of the time before the attack and 46 to 59% during it, as expected. But other tenants took 13% of the median VM, 36% or more of a tenth of them, and up to 52%.
 - **The tail is a few VMs.** The report lists 30 of about 300 violations, and they name three VMs. The worst computed for 49% of the run, lost 45%, and was idle for 3%. Its agents fell up to 14 s behind, and 32 of their writes failed without a fault.
 - **Catching up is slow at this density.** After the cut, 60 servers of a site apply 25,000 changes each on 7 cores: 2.9 s at the median and 6.6 s at the 99th percentile, against a target of 3 s.
-- **Three lapses** had a [new cause](lapses.md#a-third-cause-at-18000-servers), which is fixed.
+- **Three lapses** had a [new cause](lapses.md#a-third-cause-at-18000-servers), which is partly fixed.
 - 2,183 times, an agent took late datagrams for lost ones, and reduced their size. That is not traced.
 - The scorer took 12 s on 8 cores, for 989 MB of records.
 

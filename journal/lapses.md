@@ -22,6 +22,7 @@ removes its samples since the onset, as a mined flood's does. None of the 170 co
 
 That run had 3 lapses, of 0.3 to 1.5 s, on starved hosts. A wider rule replaced the one that dropped the flood. The servers found the rest of the flood in their history and held the wider rule,
 so nothing dropped it until the site had counted. A server whose replaced rule has matched a sample now enforces its successor while it asks. The simulator repeats the lapse without any starvation.
+That is only half of a fix: in 18 of 100 seeds, the site's verdict then holds the wider rule, and the replaced one is gone. A `known_bug_` test has that case.
 
 ## What was rejected
 
