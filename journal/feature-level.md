@@ -62,3 +62,36 @@ memory. At 990,000 entries it holds up the log for 2 s.
 Log time omits outages, so after one of 75 s new rules looked 75 s old. Advancing log time instead would let a wrong
 clock expire rules. Each command now carries the lead of the leader's wall clock, which only creation times and tokens use.
 This broke a simulator checker that took a rule's TTL as expiry less creation; it now uses the batch's log time.
+
+## What levels 2 and 3 change
+
+A log that release 0.1.0 or 0.2.0 created stays at level 1 or 2 until an operator raises it, and its saved entries replay at their own level.
+
+| | Level 1 | Level 2 |
+| --- | --- | --- |
+| `challenge`, connection state, staged rules, feeds, named tokens, site sizes, `fleet_threshold_pps`, `tunnel_sources` | Refused. Such an automatic rule stays local to its site | Available |
+| An automatic rule that only spares `established` packets | Stored without that condition, which upgraded agents restore from its reason | Stored as it is |
+| An automatic rule's destination | Lies in one protected prefix | Lies in their union |
+| Variants of one flood | Each becomes a rule | Superseded |
+| A suppression refuses | Matches that cover it, or that it covers | Every overlapping match |
+| A withdrawal also ends | For a local rule, the rules that it covers or that cover it. The latter are suppressed too | Every overlapping automatic rule, without a suppression |
+| An unchanged policy; a rule that is no longer protected | Written again; left to expire | Not written; withdrawn |
+| The author of a revocation, a cleared suppression or an adoption | Not recorded | Recorded |
+| Creation times | Log time | Wall-clock time |
+
+| | Levels 1 and 2 | Level 3 |
+| --- | --- | --- |
+| A rule's version, and the policy against which a request was checked | Compared by the agent once it is connected, so a change in transit can be missed. The retry of a saved write gets 503 | Compared at the request's own revision |
+| `keep_expiry` | The expiry moves by the time in transit. A retry can get 503, also after the upgrade | Exact |
+| A repeated token creation or adoption, or a repeated rule that has become broad | 503, for the first two also after the upgrade | The first outcome |
+| A batch's `Idempotency-Key`; `Idempotency-Fingerprint` | One key for each operation; ignored | One key for the batch; compared |
+| A queued write of a revoked token whose name was reused | Saved | Refused |
+| The feed `control` | Needs room in the allowlist | Always fits, and the leader restores missing entries |
+| Automatic rules when `rule_ttl_s` is lowered | Keep their expiry | Expire within 16 times the new value, unless renewed |
+| An import that adds to feeds | Refused | Available |
+| An update that makes an automatic rule drop less; the withdrawal of an updated one that still drops | Changes only that rule | Also suppresses its derived match, and ends its copies |
+| Expiries after an outage of the log | Listings are within 5 s. Events and the history give log time | Wall-clock time. A `setting` event says that they have moved |
+| The [limits](../docs/rule-log.md#limits) on all encoded rules and on a refusal's message | None | Enforced |
+| Divergence after a recovery from uncommitted entries | Detected only if such an agent is upgraded and answers the recovery | Detected by the hashes of the last 1,024 batches |
+| Tokens at a [restore](../docs/replicas.md#after-the-loss-of-a-majority) | Dated by wall clock. Lost ones count as revoked | Dated by epoch. Lost ones are recorded |
+| An expired token in a full table | Stays | Gives way to a new one |

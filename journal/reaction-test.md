@@ -35,7 +35,14 @@ because a release passes a match. So the default is `off`, and a false rule last
 ## Measurements
 
 Real programs, through the kernel filter of two servers, 64 or 32 source addresses, a 100 ms round trip, on a 32-core VM with a load average near 100.
-The detector makes no rule for them, so a third agent proposed one. The times are in the manual. dnsperf with a timeout of 1 s, under a proposed rule, was probed and stayed dropped in 2 of 2 runs.
+The detector makes no rule for them, so a third agent proposed one. dnsperf with a timeout of 1 s, under a proposed rule, was probed and stayed dropped in 2 of 2 runs.
+
+| senders | released | after |
+| --- | --- | --- |
+| ngtcp2 downloads | 8 of 8 | 0.6 to 0.7 s |
+| wrk | 8 of 8 | 0.5 to 1.1 s |
+| TCP uploads, CUBIC and BBR | 12 of 12 | 1.0 to 1.2 s |
+| wrk with a connection per request | 8 of 8 | 1.1 to 1.4 s |
 
 In virtual time, 200 single-flood cases were relabelled as legitimate with `stall`, under `all` and without connection state. 69 false rules ended within 1.5 s at 100 ms, and 57 within 3 s at 250 ms.
 About 113 have direct evidence, which the test never releases. Most of the other 18 are at 13 or more times the threshold, where the model's constant 5% that does not react is itself a flood, or reach `overload_pps`.
