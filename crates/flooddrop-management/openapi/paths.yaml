@@ -10,6 +10,12 @@ paths:
     get:
       operationId: listRules
       summary: List the rules that this server enforces now
+      description: >-
+        A listing waits for a long list that is changing the rules. `address` selects the rules whose source, set or
+        destination overlaps it, and those with no address. `search` selects the rules that match every word: an
+        address, a rule ID, a condition, or text in the action, match, feed, author or reason. The condition
+        dst_port=443 selects the rules whose own dst_port includes 443. With `group`, `counters` are summed and
+        `copy_id` is the local ID.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Cursor"
@@ -51,6 +57,7 @@ paths:
     get:
       operationId: getRule
       summary: Get a live rule
+      description: Its `counters` include those of its local copy.
       parameters:
         - $ref: "#/components/parameters/RuleId"
       responses:
@@ -64,11 +71,17 @@ paths:
     put:
       operationId: updateRule
       summary: Replace a rule, which makes an automatic one the operator's
+      description: >-
+        A rate_limit that replaces a limit per source must give `per_source`. While an updated automatic rule drops less
+        than before, its derived match is suppressed. If it still drops a part, it outlasts that suppression:
+        `keep_expiry` at the first update extends the rule to `suppress_s`, and a shorter TTL shortens the suppression.
+        An entry of the feed `control` cannot be updated or withdrawn.
       parameters:
         - $ref: "#/components/parameters/RuleId"
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyFingerprint"
         - { name: If-Match, in: header, schema: { type: string }, description: "The version of the rule that was read" }
       requestBody:
         required: true
@@ -88,11 +101,15 @@ paths:
     delete:
       operationId: withdrawRule
       summary: Withdraw a global or local rule
+      description: >-
+        It is a 503 if a local rule may be at a site that does not answer. Withdrawing an automatic rule suppresses its
+        derived match. That holds after an update too, unless the rule now allows or its suppression has ended.
       parameters:
         - $ref: "#/components/parameters/RuleId"
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - { name: If-Match, in: header, schema: { type: string }, description: "The version of the rule that was read" }
       responses:
         "200":
           description: Saved
@@ -100,14 +117,18 @@ paths:
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
         "429": { $ref: "#/components/responses/Overloaded" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/rules/import:
     post:
       operationId: importRules
       summary: Create all of the rules, or none
+      description: >-
+        The IDs are consecutive. A rule with `feed` is added to that feed, unless the feed has its action and match.
+        That needs feature level 3.
       parameters:
-        - { name: Idempotency-Fingerprint, in: header, schema: { type: string }, description: "Compared in place of the body when a key is repeated" }
+        - $ref: "#/components/parameters/IdempotencyFingerprint"
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -130,6 +151,7 @@ paths:
     post:
       operationId: runBatch
       summary: Send independent operations together
+      description: The operations may apply in any order. One Idempotency-Key covers all of them.
       parameters:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
@@ -150,6 +172,10 @@ paths:
     post:
       operationId: estimateRule
       summary: Estimate from this server's recent samples what a rule would match
+      description: >-
+        With `site`, it uses the samples of every server there that answers. A rule with a set, `payload` or `dns_name`
+        is measured as /v1/top does, and the last two need an operator's token. For a token with prefixes, the totals
+        are those of its prefix.
       parameters:
         - $ref: "#/components/parameters/Site"
       requestBody:
@@ -182,6 +208,9 @@ paths:
     post:
       operationId: explainPacket
       summary: Name the rule that decides a header
+      description: >-
+        In a header, `dns_name` makes the payload a query for that name, and `payload` sets bytes in that query or in
+        zeros. A time before the start of the history is a 410.
       requestBody:
         required: true
         content: { application/json: { schema: { anyOf: [{ $ref: "#/components/schemas/ExplainRequest" }, { $ref: "#/components/schemas/PastExplainRequest" }] } } }
@@ -199,6 +228,13 @@ paths:
     post:
       operationId: measureTop
       summary: Measure the heaviest traffic of this server, a site or the fleet
+      description: >-
+        A server serves 8 requests for top and captures at a time: at most 5 for top, 2 for tokens with prefixes, and 3
+        captures. It takes a burst of 2,048 packets, and then up to 10,000 a second. A `dns_name` row includes the
+        subdomains that are too many and too light for rows of their own. Names are in lower case, with \DDD for
+        unprintable bytes. A packet without a DNS question counts only in `total`. An exporter's rates are those of its
+        whole batches, so the request waits up to 1.25 s for one. With `all_sites`, a site that connects late measures
+        for as little as half the time.
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/TopRequest" } } }
@@ -216,6 +252,10 @@ paths:
     post:
       operationId: capturePackets
       summary: Stream the bytes of matching packets. It needs an operator's token without prefixes
+      description: >-
+        A data plane gives whole frames of up to 9,216 bytes. An exporter gives its packet sections, which never count
+        as dropped. A source that has only headers gives a warning in place of bytes. The capture ends when its token
+        does.
       parameters:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
@@ -252,6 +292,12 @@ paths:
     get:
       operationId: searchHistory
       summary: Search the stored attacks and changes, newest first
+      description: >-
+        A page has 100 entries by default, and at most 1,000. With `site`, any one server of that site answers, and the
+        cursor continues on that server. Every server records the allowlist, overrides, local rules and withdrawals of
+        automatic rules. If a search may need changes that only archivers have recorded, or a snapshot skipped over
+        10,000, an archiver answers with its own times and entries. If none does, the server answers from its disk and
+        its latest 120,000 omitted changes. Below feature level 4 nothing is omitted.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Cursor"
@@ -274,6 +320,9 @@ paths:
     get:
       operationId: getReport
       summary: Report the incidents, and each rule's dropped and would-drop packets, over all sites
+      description: >-
+        `limit` is 1,000 incidents by default. Packets count only inside the interval, in periods that grow from 10 s.
+        How a rate limit, a challenge or a rule with mixed modes divides its packets is estimated.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - { name: since_unix_ms, in: query, schema: { $ref: "#/components/schemas/Count" }, description: "Only the packets from this time on" }
@@ -292,6 +341,9 @@ paths:
     get:
       operationId: listAttacks
       summary: List ongoing and recent attacks
+      description: >-
+        Among the ongoing attacks, unmitigated and large ones come first, and each victim once before any repeats. A
+        search by address or time reads the history of three servers of every site.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Site"
@@ -325,6 +377,8 @@ paths:
     get:
       operationId: exportEvidence
       summary: Export an attack's example headers, as rebuilt packets in which only the match fields are real
+      description: >-
+        It adds up to 256 headers that one server sampled for each match, a second after the match was found.
       parameters:
         - $ref: "#/components/parameters/AttackId"
       responses:
@@ -349,10 +403,12 @@ paths:
     put:
       operationId: replacePolicy
       summary: Replace the whole policy
+      description: An unchanged policy writes nothing.
       parameters:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyFingerprint"
         - { name: If-Match, in: header, schema: { type: string }, description: "The ETag of the policy that was read" }
         - { name: dry_run, in: query, schema: { type: boolean }, description: "Only check the policy" }
       requestBody:
@@ -400,6 +456,9 @@ paths:
     put:
       operationId: setOverride
       summary: Set an override, without the log
+      description: >-
+        `all` drops nothing, a rule ID disables that rule, and `trust-disk` enforces stored rules that the log has not
+        confirmed.
       parameters:
         - $ref: "#/components/parameters/OverrideScope"
         - $ref: "#/components/parameters/OverrideTarget"
@@ -638,6 +697,8 @@ paths:
     get:
       operationId: getKeyProgress
       summary: List the agents that lack the keys of the last rotation step
+      description: >-
+        `pending_hosts` has up to 1,000 names.
       responses:
         "200":
           description: Success
@@ -722,6 +783,7 @@ paths:
     post:
       operationId: adoptLog
       summary: Tell diverged agents to take the log's state
+      description: A diverged agent also repeats the revocations that the log lacks, and lists them.
       parameters:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
@@ -729,7 +791,7 @@ paths:
       responses:
         "200":
           description: Saved
-          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionReply" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/AdoptionReply" } } }
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "429": { $ref: "#/components/responses/Overloaded" }
@@ -749,6 +811,9 @@ paths:
     put:
       operationId: replaceFeed
       summary: Replace a feed's rules atomically, writing only the difference
+      description: >-
+        Entries with one action and match become one rule, with all of their `sites` or their longest `ttl_s`. It is a
+        400 if they differ in both, or in `mode`.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
         - $ref: "#/components/parameters/User"
@@ -835,16 +900,20 @@ paths:
     get:
       operationId: getFeatureLevel
       summary: Get the log's feature level
+      description: Below the latest level, it is a 412 if this agent's directory.json is older than the replicas'.
       responses:
         "200":
           description: Found
           content: { application/json: { schema: { $ref: "#/components/schemas/FeatureLevel" } } }
         "400": { $ref: "#/components/responses/InvalidRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
         "503": { $ref: "#/components/responses/Unavailable" }
     put:
       operationId: raiseFeatureLevel
       summary: Raise the feature level to this release's
+      description: >-
+        Without `force`, it is a 412 while a server is unconfirmed, or while this agent's directory.json is outdated.
       parameters:
         - $ref: "#/components/parameters/User"
         - $ref: "#/components/parameters/Reason"
@@ -898,6 +967,9 @@ paths:
     get:
       operationId: listFleetRules
       summary: Search every site's local rules that have no global copy
+      description: >-
+        It has up to 50 rules of each site, and takes the conditions of /v1/rules. It includes a rule that has a global
+        copy only if `search` names its ID.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Address"
@@ -941,6 +1013,7 @@ paths:
     get:
       operationId: getTraffic
       summary: Get the last 5 minutes of traffic rates
+      description: It sums what one server of each site holds in memory, which starts when that server did.
       parameters:
         - $ref: "#/components/parameters/Site"
       responses:
@@ -966,6 +1039,9 @@ paths:
     get:
       operationId: getSiteMetrics
       summary: Get the Prometheus metrics of a site's victims
+      description: >-
+        It has site_victims, and for the 20 most serious site_victim_status, site_victim_excess_pps,
+        site_victim_dropped_pps and site_victim_passed_pps.
       parameters:
         - $ref: "#/components/parameters/Site"
       responses:
@@ -1025,6 +1101,7 @@ components:
     User: { name: user, in: query, schema: { type: string, maxLength: 64 }, description: "Who makes the change" }
     Reason: { name: reason, in: query, schema: { type: string, maxLength: 256 }, description: "Why it is made" }
     IdempotencyKey: { name: Idempotency-Key, in: header, schema: { type: string }, description: "Makes a retry safe" }
+    IdempotencyFingerprint: { name: Idempotency-Fingerprint, in: header, schema: { type: string }, description: "Compared in place of the body when a key is repeated, from feature level 3 on. If-Match is never compared" }
     RuleId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/RuleId" }, description: "A rule" }
     AttackId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/AttackId" }, description: "An attack" }
     Host: { name: host, in: path, required: true, schema: { type: string }, description: "A name or number" }
@@ -1035,7 +1112,7 @@ components:
       description: The request is malformed
       content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unauthorized:
-      description: The token is missing, wrong, or read-only on a write
+      description: The token is missing or wrong, or does not permit the request
       content: *error
     NotFound:
       description: The resource is unknown or has ended

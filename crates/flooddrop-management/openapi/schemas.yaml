@@ -52,7 +52,7 @@ RuleSpec:
     per_source: { type: boolean, description: Apply pps to each source address by itself }
     confirm_broad: { type: boolean, description: "Required for a match with no prefix of at least /8 (IPv6: /16), or one that matches a whole protected prefix, the fleet's control traffic or most normal traffic" }
     mode: { $ref: "#/components/schemas/Mode" }
-    sites: { type: array, minItems: 1, items: { type: [string, integer] }, description: By default every site }
+    sites: { type: array, minItems: 1, items: { type: [string, integer] }, description: "By default every site. The number of a removed site is accepted while a rule lists it" }
     confirm_mapped: { type: boolean, description: Keep an IPv4-mapped address }
     keep_expiry: { type: boolean, description: "Only in an update, in place of ttl_s" }
     feed: { type: string, description: Only in an import. The feed to add the rule to }
@@ -64,6 +64,7 @@ Author:
     server: { type: [integer, "null"], description: Null for a token with prefixes }
     user: { type: [string, "null"] }
     reason: { type: [string, "null"] }
+    token: { type: [string, "null"], description: The verified name of a named token }
 Evidence:
   type: object
   required: [victim, rate_pps, baseline_pps, threshold_pps, example_headers]
@@ -83,6 +84,7 @@ Evidence:
     matched_baseline_sample_count: { $ref: "#/components/schemas/Count" }
     estimated_collateral_ppm: { $ref: "#/components/schemas/Count" }
     example_headers: { type: array, items: { $ref: "#/components/schemas/Match" } }
+    factors: { type: array, items: { type: object }, description: "The named pieces of evidence, with their points" }
 Rule:
   type: object
   required: [id, version, scope, origin, action, match, expires_at_unix_ms, counters, author, evidence]
@@ -95,14 +97,17 @@ Rule:
     pps: { $ref: "#/components/schemas/Count" }
     per_source: { const: true }
     match: { $ref: "#/components/schemas/Match" }
-    mode: { enum: [enforce, observe, mixed] }
+    mode: { enum: [enforce, observe, mixed], description: "At this server. In events and the history, it ignores the policy" }
     created_at_unix_ms: { $ref: "#/components/schemas/Count" }
     expires_at_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
-    counters: { type: object, properties: { packets: { type: integer }, bytes: { type: integer } } }
+    counters: { type: object, properties: { packets: { type: integer }, bytes: { type: integer } }, description: "At this server. In events and the history, they are zero" }
     author: { $ref: "#/components/schemas/Author" }
     evidence: { anyOf: [{ $ref: "#/components/schemas/Evidence" }, { type: "null" }] }
     copy_id: { $ref: "#/components/schemas/RuleId" }
     site_name: { type: string }
+    sites: { type: array, description: Only for a rule that is limited to some sites }
+    rule_mode: { $ref: "#/components/schemas/Mode", description: Only for a rule that was saved in observe mode }
+    feed: { type: string }
 RulePage:
   type: object
   required: [revision, rules, next_cursor]
@@ -123,6 +128,14 @@ RevisionReply:
   required: [revision]
   properties:
     revision: { $ref: "#/components/schemas/Count" }
+AdoptionReply:
+  type: object
+  required: [revision]
+  properties:
+    revision: { $ref: "#/components/schemas/Count" }
+    revoked_servers: { type: array, items: { type: integer } }
+    revoked_tokens: { type: array, items: { type: string } }
+    restored_tokens: { type: array, items: { type: string }, description: The log's tokens that this agent had lost or never had }
 ImportRequest:
   type: object
   additionalProperties: false
@@ -173,8 +186,9 @@ Estimate:
     matched_pps: { $ref: "#/components/schemas/Count" }
     matched_bps: { $ref: "#/components/schemas/Count" }
     header_matched_pps: { type: integer, description: "For a rule that a header does not decide, the rate that meets its header conditions" }
-    newly_matched_pps: { $ref: "#/components/schemas/Count" }
+    newly_matched_pps: { $ref: "#/components/schemas/Count", description: "The part that passes now" }
     example_headers: { type: array, items: { $ref: "#/components/schemas/Match" } }
+    server_count: { $ref: "#/components/schemas/OptionalCount" }
 ClassifyRequest:
   type: object
   additionalProperties: false
@@ -213,7 +227,11 @@ Event:
     rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
     merged_into: { $ref: "#/components/schemas/RuleId" }
     message: { type: string, description: Why the rule was refused }
-    change: { type: string, description: What a policy event changed }
+    change:
+      type: string
+      description: >-
+        What a policy event changed: policy, mode, rule_observed, rule_enforced, rule_released (with a reason),
+        suppression_started, suppression_ended, server_revoked, server_reinstated, epoch, replicas, setting or log_adopted
     policy: { $ref: "#/components/schemas/Policy" }
 EventPage:
   type: object
@@ -227,7 +245,7 @@ Attack:
   type: object
   required: [id, site, victim, active, status, started_at_unix_ms, ended_at_unix_ms, matches, evidence]
   properties:
-    id: { $ref: "#/components/schemas/AttackId" }
+    id: { $ref: "#/components/schemas/AttackId", description: "When a split site rejoins, the older ID stays and the other ends" }
     site: { $ref: "#/components/schemas/Count" }
     site_name: { type: string }
     victim: { $ref: "#/components/schemas/Prefix" }
@@ -242,13 +260,13 @@ Attack:
     matches: { type: array, items: { $ref: "#/components/schemas/Match" } }
     evidence: { $ref: "#/components/schemas/Evidence" }
     status_reason: { type: string }
-    passed_pps: { $ref: "#/components/schemas/OptionalCount" }
+    passed_pps: { $ref: "#/components/schemas/OptionalCount", description: "Like dropped_pps and dropped_packets, it covers all of the site's traffic to the victim. A figure is null if an earlier release did not record it" }
     dropped_pps: { $ref: "#/components/schemas/OptionalCount" }
     dropped_packets: { $ref: "#/components/schemas/OptionalCount" }
-    passed_packets: { $ref: "#/components/schemas/OptionalCount" }
-    observed_packets: { $ref: "#/components/schemas/OptionalCount" }
-    lost_packets: { $ref: "#/components/schemas/OptionalCount" }
-    shed_packets: { $ref: "#/components/schemas/OptionalCount" }
+    passed_packets: { $ref: "#/components/schemas/OptionalCount", description: "The excess that passed, including lost_packets and shed_packets" }
+    observed_packets: { $ref: "#/components/schemas/OptionalCount", description: "The part of passed_packets that rules would have dropped" }
+    lost_packets: { $ref: "#/components/schemas/OptionalCount", description: "Saturated servers lost these before the filter" }
+    shed_packets: { $ref: "#/components/schemas/OptionalCount", description: "Admission control dropped these" }
     missing_evidence: { type: array, items: { type: string } }
     suggested_match: { anyOf: [{ $ref: "#/components/schemas/Match" }, { type: "null" }] }
 AttackList:
@@ -261,6 +279,7 @@ AttackList:
     is_truncated: { type: boolean }
     incomplete_sites:
       type: array
+      description: The sites whose records start later than the interval, or in which over 1000 entries match
       items: { type: object, properties: { name: { type: string }, complete_since_unix_ms: { $ref: "#/components/schemas/Count" } } }
 HistoryEntry:
   type: object
@@ -269,12 +288,20 @@ HistoryEntry:
     time_unix_ms: { $ref: "#/components/schemas/Count" }
     revision: { $ref: "#/components/schemas/OptionalCount" }
     category: { $ref: "#/components/schemas/Category" }
-    type: { type: string }
+    type:
+      type: string
+      description: >-
+        In the category attack: attack_started, attack_updated or attack_ended, with attack.
+        In operator (which has every withdrawal) and automatic (which has no renewals): an event's type, with rule.
+        In policy: policy, or policy_loaded for that of a snapshot, with policy and author.
+        Also in policy, with message and author: override, mode, suppression, revocation, blackhole, capture, log,
+        snapshot, gap, and at feature level 1 request.
+        In evidence, which is listed only if the query names it: evidence, with headers
     message: { type: string }
     rule: { $ref: "#/components/schemas/Rule" }
     attack: { $ref: "#/components/schemas/Attack" }
     headers: { type: array, items: { type: object } }
-    list_digests: { type: object, additionalProperties: { type: string } }
+    list_digests: { type: object, additionalProperties: { type: string }, description: "The hash of each list of over 16 entries, which policy omits. message has its length and its changes" }
     policy: { $ref: "#/components/schemas/Policy" }
     author: { anyOf: [{ $ref: "#/components/schemas/Author" }, { type: "null" }] }
 HistoryPage:
@@ -283,7 +310,7 @@ HistoryPage:
   properties:
     entries: { type: array, items: { $ref: "#/components/schemas/HistoryEntry" } }
     next_cursor: { type: [string, "null"] }
-    live_rules: { type: array, items: { $ref: "#/components/schemas/Rule" } }
+    live_rules: { type: array, items: { $ref: "#/components/schemas/Rule" }, description: "With since_unix_ms, the rules that were live throughout the interval" }
     has_more_live_rules: { type: boolean }
     has_omissions: { type: boolean }
     recorded_since_unix_ms: { $ref: "#/components/schemas/OptionalCount" }
@@ -395,6 +422,7 @@ OverrideList:
   required: [overrides]
   properties:
     overrides: { type: array, items: { $ref: "#/components/schemas/Override" } }
+    is_durable: { type: boolean, description: "After a change, false if the write to this server's disk failed or took over 3 s. The change is in force either way, and the write is retried" }
 Suppression:
   type: object
   required: [id, match, expires_at_unix_ms, author]
@@ -431,14 +459,14 @@ SampleSource:
   properties:
     kind: { enum: [data_plane, sflow, ipfix] }
     name: { type: string }
-    sample_count: { $ref: "#/components/schemas/Count" }
+    sample_count: { $ref: "#/components/schemas/Count", description: "For the kernel filter, that of all interfaces together" }
     fallback_reason: { type: [string, "null"] }
 Status:
   type: object
   required: [ready, revision, log_connected]
   properties:
     ready: { type: boolean }
-    revision: { $ref: "#/components/schemas/Count" }
+    revision: { $ref: "#/components/schemas/Count", description: "It is 0 while a restarted server holds back the global drop rules" }
     log_connected: { type: boolean }
     name: { type: string }
     site_name: { type: string }
@@ -447,7 +475,7 @@ Status:
     site: { $ref: "#/components/schemas/Count" }
     enforcement: { enum: [none, local, full] }
     token: { type: object, description: Only for a token with prefixes; an item of TokenList }
-    mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }] }
+    mode: { anyOf: [{ $ref: "#/components/schemas/Mode" }, { type: "null" }], description: "Null until the server has a policy" }
     log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
     rule_count: { $ref: "#/components/schemas/Count" }
     local_rule_count: { $ref: "#/components/schemas/Count" }
@@ -471,8 +499,8 @@ Rates:
     dropped_pps: { $ref: "#/components/schemas/Count" }
     passed_bps: { $ref: "#/components/schemas/Count" }
     dropped_bps: { $ref: "#/components/schemas/Count" }
-    allowed_pps: { $ref: "#/components/schemas/Count" }
-    observed_pps: { $ref: "#/components/schemas/Count" }
+    allowed_pps: { $ref: "#/components/schemas/Count", description: "Like observed_pps and suppressed_pps, a part of passed_pps" }
+    observed_pps: { $ref: "#/components/schemas/Count", description: "A rule matches, but nothing drops" }
     suppressed_pps: { $ref: "#/components/schemas/Count" }
 Site:
   type: object
@@ -485,15 +513,15 @@ Site:
     server_count: { $ref: "#/components/schemas/Count" }
     member_count: { $ref: "#/components/schemas/Count" }
     ready_count: { $ref: "#/components/schemas/Count" }
-    current_count: { $ref: "#/components/schemas/Count" }
-    missing_servers: { type: array, items: { type: string } }
+    current_count: { $ref: "#/components/schemas/Count", description: "The servers that were level with the log within the last 1.5 s" }
+    missing_servers: { type: array, items: { type: string }, description: "Their names. All of them if the site is unreachable" }
     min_revision: { $ref: "#/components/schemas/Count" }
     max_revision: { $ref: "#/components/schemas/Count" }
     lag_revisions: { $ref: "#/components/schemas/Count" }
     attack_count: { $ref: "#/components/schemas/Count" }
-    log_age_ms: { $ref: "#/components/schemas/OptionalCount" }
+    log_age_ms: { $ref: "#/components/schemas/OptionalCount", description: "That of the answering server" }
     traffic: { $ref: "#/components/schemas/Rates" }
-    alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+    alerts: { type: array, items: { $ref: "#/components/schemas/Alert" }, description: "Those of all its servers" }
 Host:
   type: object
   required: [server, name, reachable, error]
@@ -527,7 +555,7 @@ Fleet:
     traffic: { $ref: "#/components/schemas/Rates" }
     sites: { type: array, items: { $ref: "#/components/schemas/Site" } }
     replicas: { type: array, items: { $ref: "#/components/schemas/Host" } }
-    alerts: { type: object, additionalProperties: { type: array, items: { type: string } } }
+    alerts: { type: object, additionalProperties: { type: array, items: { type: string } }, description: "The sites that have each code" }
 FleetRules:
   type: object
   required: [rules, is_truncated, unreachable_sites]
@@ -543,7 +571,7 @@ Victim:
     status: { $ref: "#/components/schemas/Attack/properties/status" }
     attack_id: { $ref: "#/components/schemas/AttackId" }
     sites: { type: array, items: { $ref: "#/components/schemas/Count" } }
-    status_sites: { type: array, items: { $ref: "#/components/schemas/Count" } }
+    status_sites: { type: array, items: { $ref: "#/components/schemas/Count" }, description: "The sites that have the worst status" }
     excess_pps: { $ref: "#/components/schemas/Count" }
     passed_pps: { $ref: "#/components/schemas/Count" }
     dropped_pps: { $ref: "#/components/schemas/Count" }
@@ -686,7 +714,9 @@ TokenRequest:
     rule_quota:
       type: integer
       minimum: 0
-      description: The most live rules and allowlist entries. The default is 1000 with prefixes
+      description: >-
+        The most live rules and allowlist entries. The default is 1000 with prefixes. A change that does not raise
+        that count always fits. Quotas, and read-only tokens with prefixes, need feature level 4
 TokenReply:
   type: object
   required: [name, token, ttl_s, revision]
