@@ -54,7 +54,7 @@ pub struct XdpDataPlane {
     clock: KernelClock,
     /// Absent if the kernel has no `sock_diag`.
     bound_sockets: Option<Mutex<SocketList>>,
-    pub(crate) objects: KernelObjects,
+    pub(crate) objects: Arc<KernelObjects>,
     /// Absent before the first synchronization, and after a failed one. It is locked before `view`.
     pub(crate) loaded: Arc<Mutex<Option<LoadedFilter>>>,
     /// The rules that the kernel has, or is being given.
@@ -96,7 +96,7 @@ impl XdpDataPlane {
         };
         let monitor = ClosedPortMonitor::open(config.get_frames_per_sample())?;
         let clock = KernelClock::open()?;
-        let (objects, loaded) = (KernelObjects::create(&config)?, Arc::default());
+        let (objects, loaded) = (Arc::new(KernelObjects::create(&config)?), Arc::default());
         Ok(Self {
             sampling: Mutex::new((SampleRing::from_map(&objects.samples)?, monitor)),
             admissions: Mutex::default(),

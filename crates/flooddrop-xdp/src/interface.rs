@@ -18,7 +18,7 @@ type LinkKind = (&'static str, u32);
 const NATIVE_LINK: LinkKind = ("xdp-native", 1 << 2);
 const GENERIC_LINK: LinkKind = ("xdp-generic", 1 << 1);
 /// Runs before the other programs, any of which may end the chain.
-const EGRESS_LINK: LinkKind = ("egress", 1 << 3);
+pub(crate) const EGRESS_LINK: LinkKind = ("egress", 1 << 3);
 
 fn get_pin_name(device: &netlink::Interface, (name, _): LinkKind) -> String {
     format!("{name}-{}", device.index)

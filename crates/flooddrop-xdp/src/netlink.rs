@@ -118,7 +118,7 @@ impl Link {
         )?)
     }
 
-    fn get_hardware_type(&self) -> u16 {
+    pub(crate) fn get_hardware_type(&self) -> u16 {
         read_value(&self.0).map_or(0, |[_, hardware_type]: [u16; 2]| hardware_type)
     }
 

@@ -1,5 +1,6 @@
 //! Objects in the BPF file system, which outlive the process.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -21,7 +22,7 @@ pub(crate) fn locate_object(directory: &Path, name: &str) -> PathBuf {
 pub(crate) struct Pins {
     /// The path, and the directory with an exclusive lock.
     directory: Option<(PathBuf, File)>,
-    used_paths: Vec<PathBuf>,
+    used_paths: BTreeSet<PathBuf>,
 }
 
 impl Pins {
@@ -47,7 +48,7 @@ impl Pins {
         });
         Ok(Self {
             directory: directory.transpose()?,
-            used_paths: Vec::new(),
+            used_paths: BTreeSet::new(),
         })
     }
 
@@ -87,7 +88,7 @@ impl Pins {
         sys::pin_object(object, &new_path)
             .and_then(|()| fs::rename(&new_path, &path))
             .add_context(format_args!("cannot pin {}", path.display()))?;
-        self.used_paths.push(path);
+        self.used_paths.insert(path);
         Ok(())
     }
 

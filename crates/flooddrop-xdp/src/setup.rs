@@ -41,7 +41,7 @@ pub(crate) struct KernelObjects {
     pub(crate) shedding: SharedMemory,
     pub(crate) entry: OwnedFd,
     interfaces: Mutex<Vec<AttachedInterface>>,
-    pins: Mutex<Pins>,
+    pub(crate) pins: Mutex<Pins>,
     /// The network namespace of the interfaces.
     namespace: Option<PathBuf>,
 }
@@ -106,6 +106,11 @@ impl KernelObjects {
         Ok(objects)
     }
 
+    /// Returns whether the calling thread is in the network namespace of the interfaces.
+    pub(crate) fn is_in_namespace(&self) -> bool {
+        identify_namespace() == self.namespace
+    }
+
     fn attach_interface(&self, name: &str, config: &XdpConfig) -> io::Result<AttachedInterface> {
         AttachedInterface::attach(name, self, &self.pins.lock(), config)
     }
@@ -113,7 +118,7 @@ impl KernelObjects {
     /// Attaches to each interface that has been deleted and created again, as a bond is when the
     /// network configuration is reloaded. [`Self::get_attachments`] omits it until that succeeds.
     pub(crate) fn reattach_interfaces(&self, config: &XdpConfig) {
-        if identify_namespace() != self.namespace {
+        if !self.is_in_namespace() {
             return;
         }
         for interface in self.interfaces.lock().iter_mut() {

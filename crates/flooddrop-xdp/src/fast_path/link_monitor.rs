@@ -1,5 +1,4 @@
-//! Tells whether a handshake can bypass the egress program. The flow summary then lacks its socket,
-//! whose later packets may arrive on an attached interface.
+//! Finds the interfaces through which a handshake can bypass the egress program.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -44,8 +43,8 @@ impl LinkMonitor {
         is_changed
     }
 
-    /// Returns false only if every frame that leaves the namespace passes one of `attached_indexes`.
-    pub(super) fn has_bypass(&self, attached_indexes: &[u32]) -> bool {
+    /// Every frame that leaves the namespace passes one of the result, or of `attached_indexes`.
+    pub(super) fn list_bypasses(&self, attached_indexes: &[u32]) -> io::Result<Vec<Link>> {
         let is_bypass = |link: &Link| {
             let (kind, indexes) = (link.get_kind(), [Some(link.get_index()), link.get_master()]);
             let has_local_parent = CHILD_KINDS.contains(&kind)
@@ -56,6 +55,8 @@ impl LinkMonitor {
                 && !has_local_parent
                 && !(indexes.iter().flatten()).any(|index| attached_indexes.contains(index))
         };
-        (self.namespace.list_links().ok()).is_none_or(|links| links.iter().any(is_bypass))
+        Ok((self.namespace.list_links()?.into_iter())
+            .filter(is_bypass)
+            .collect())
     }
 }

@@ -2,6 +2,7 @@
 //! lookups. None of them changes a verdict. `docs/kernel.md` gives an overview.
 
 pub(crate) mod flow_summary;
+mod handshake_recorder;
 pub(crate) mod hot_rules;
 mod link_monitor;
 pub(crate) mod prefilter;
@@ -17,6 +18,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use self::handshake_recorder::HandshakeRecorder;
 use self::hot_rules::HotRuleSelector;
 use self::link_monitor::LinkMonitor;
 use self::repeats::{LOGGING_TIME_NS, MIN_LOGGED_PPS};
@@ -56,6 +58,46 @@ impl Drop for Worker {
     }
 }
 
+/// What lets the flow summary replace the filter's socket lookups.
+struct SocketSources {
+    sockets: SocketList,
+    links: LinkMonitor,
+    recorder: HandshakeRecorder,
+}
+
+impl SocketSources {
+    fn open() -> std::io::Result<Self> {
+        Ok(Self {
+            sockets: SocketList::open()?,
+            links: LinkMonitor::open()?,
+            recorder: HandshakeRecorder::default(),
+        })
+    }
+}
+
+/// Lets the filter read `side` of the summary, with every socket if all handshakes can be recorded.
+fn complete_summary(
+    side: usize,
+    sources: Option<&mut SocketSources>,
+    attached_indexes: &[u32],
+    objects: &KernelObjects,
+    clock: KernelClock,
+) {
+    let summary = &objects.summary;
+    let complete_side = |sockets: Option<&mut SocketList>| {
+        summary.complete_side(side, &objects.connections, sockets, || clock.read_time_ns());
+    };
+    complete_side(sources.and_then(|sources| {
+        let bypasses = sources.links.list_bypasses(attached_indexes).ok()?;
+        // The flow table's part need not wait for the attachments.
+        if !bypasses.is_empty() && summary.get_complete_side().is_none() {
+            complete_side(None);
+        }
+        sources.recorder.set_interfaces(&bypasses, objects).ok()?;
+        Some(&mut sources.sockets)
+    }));
+}
+
 /// Adapts the fast path to the traffic. No method blocks.
 pub(crate) struct Tuner {
     loaded: Arc<Mutex<Option<LoadedFilter>>>,
@@ -63,7 +105,7 @@ pub(crate) struct Tuner {
     pub(crate) selector: HotRuleSelector,
     selection_worker: Worker,
     /// Absent if the kernel has no `sock_diag`. Only `summary_worker` holds the lock for long.
-    sockets: Option<Arc<Mutex<(SocketList, LinkMonitor)>>>,
+    sources: Option<Arc<Mutex<SocketSources>>>,
     needs_summary: bool,
     /// Until then admission control needs the summary too.
     shedding_end_ns: u64,
@@ -77,13 +119,12 @@ pub(crate) struct Tuner {
 impl Tuner {
     /// Covers the sockets of the calling thread's network namespace.
     pub(crate) fn new(loaded: Arc<Mutex<Option<LoadedFilter>>>, clock: KernelClock) -> Self {
-        let sockets = SocketList::open().ok().zip(LinkMonitor::open().ok());
         Self {
             loaded,
             clock,
             selector: HotRuleSelector::default(),
             selection_worker: Worker::default(),
-            sockets: sockets.map(Mutex::new).map(Arc::new),
+            sources: SocketSources::open().ok().map(Mutex::new).map(Arc::new),
             needs_summary: false,
             shedding_end_ns: 0,
             summary_worker: Worker::default(),
@@ -94,7 +135,11 @@ impl Tuner {
     }
 
     /// Takes the new samples. The filter stays correct however rarely this is called.
-    pub(crate) fn adapt_to_samples(&mut self, records: &[SampleRecord], objects: &KernelObjects) {
+    pub(crate) fn adapt_to_samples(
+        &mut self,
+        records: &[SampleRecord],
+        objects: &Arc<KernelObjects>,
+    ) {
         let samples = records
             .iter()
             .rev()
@@ -126,7 +171,7 @@ impl Tuner {
         }
     }
 
-    fn rotate_summary(&mut self, objects: &KernelObjects) {
+    fn rotate_summary(&mut self, objects: &Arc<KernelObjects>) {
         if let Some(loaded) = self.loaded.try_lock() {
             self.needs_summary =
                 (loaded.as_ref()).is_some_and(|loaded| loaded.index.hot_rules.needs_flow_summary());
@@ -135,25 +180,29 @@ impl Tuner {
             return;
         };
         let (clock, summary) = (self.clock, &objects.summary);
-        let is_invalidated = (self.sockets.as_ref())
-            .is_some_and(|sockets| sockets.lock().1.take_changes())
+        let is_invalidated = (self.sources.as_ref())
+            .is_some_and(|sources| sources.lock().links.take_changes())
             && summary.invalidate_sockets();
         let side = (summary.rotate_sides(
             self.needs_summary || clock.read_time_ns() < self.shedding_end_ns,
             || clock.read_time_ns(),
         ))
         .or_else(|| summary.get_complete_side().filter(|_| is_invalidated));
-        if let Some(side) = side {
-            let (summary, connections) = (Arc::clone(summary), Arc::clone(&objects.connections));
-            let sockets = self.sockets.clone();
-            self.summary_worker.start_task("flow-summary", move || {
-                let mut guard = sockets.as_deref().map(Mutex::lock);
-                let sockets = guard.as_deref_mut().and_then(|(sockets, links)| {
-                    (!links.has_bypass(&attached_indexes)).then_some(sockets)
-                });
-                summary.complete_side(side, &connections, sockets, || clock.read_time_ns());
-            });
+        let is_recorder_unused = summary.get_complete_side().is_none()
+            && (self.sources.as_ref()).is_some_and(|sources| sources.lock().recorder.is_attached());
+        if side.is_none() && !is_recorder_unused {
+            return;
         }
+        let (objects, sources) = (Arc::clone(objects), self.sources.clone());
+        self.summary_worker.start_task("flow-summary", move || {
+            let mut sources = sources.as_deref().map(Mutex::lock);
+            let sources = sources.as_deref_mut();
+            if let Some(side) = side {
+                complete_summary(side, sources, &attached_indexes, &objects, clock);
+            } else if let Some(sources) = sources {
+                drop(sources.recorder.set_interfaces(&[], &objects));
+            }
+        });
     }
 
     /// Lets the filter log its refused packets while there are too many for the flow table.

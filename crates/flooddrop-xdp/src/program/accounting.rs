@@ -7,7 +7,7 @@ use flooddrop_filter::export::{ALLOW_RANK, CHALLENGE_RANK, VACANT_RANK};
 use super::connection::{
     Purpose, UdpFlowState, delete_udp_flow, record_udp_packet, resolve_connection,
 };
-use super::flow_summary::record_received_syn;
+use super::flow_summary::record_syn;
 use super::onset::{score_sample, store_dense_sample};
 use super::{Code, Context, Packet, XDP_PASS, look_up_element, read_ticks};
 use crate::assembler::{Helper, Memory, Operand, RESULT, Register, arguments, at};
@@ -60,7 +60,7 @@ pub(super) fn account_packet(
             code.run_rarely_if(
                 at!(packet.header.tcp_flags).has_any_bit(tcp_flags::SYN),
                 |code| {
-                    code.call(record_received_syn, arguments![packet]);
+                    code.call(record_syn, arguments![packet]);
                 },
             );
             code.jump(done);

@@ -20,7 +20,7 @@ use crate::assembler::{
 use crate::layout::{ACKNOWLEDGED_BIT, FingerprintSet, convert_to_ticks};
 
 /// Hands the packet to the next program or filter.
-const TC_ACT_UNSPEC: i32 = -1;
+pub(super) const TC_ACT_UNSPEC: i32 = -1;
 /// The position of `gso_segs` in the context.
 const GSO_SEGMENTS_OFFSET: usize = 164;
 

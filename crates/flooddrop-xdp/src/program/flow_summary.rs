@@ -133,9 +133,9 @@ pub(super) fn insert_flow(code: &mut Code, packet: Memory<Packet>, scratch: Regi
     });
 }
 
-/// Adds the flow of a received SYN or SYN-ACK that has passed. It can create a socket whose
-/// packets leave through another interface.
-pub(super) fn record_received_syn(code: &mut Code, packet: Memory<Packet>) -> Expression {
+/// Adds the flow of a SYN or SYN-ACK that the egress program does not see. A received one can create
+/// a socket whose packets leave through another interface.
+pub(super) fn record_syn(code: &mut Code, packet: Memory<Packet>) -> Expression {
     let [value] = code.allocate_registers();
     hash_flow(code, packet, value);
     insert_hash(code, packet, SummarySet::TcpFlows, value);

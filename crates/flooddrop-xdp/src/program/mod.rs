@@ -12,6 +12,7 @@ mod deferred;
 mod egress;
 mod flow_summary;
 mod flow_table;
+mod handshakes;
 mod ingress;
 mod next_hop;
 mod onset;
@@ -106,6 +107,26 @@ pub(crate) fn build_egress_program(needs_vlan_tags: bool, config: &XdpConfig) ->
             ..Options::default()
         },
     )
+}
+
+/// What precedes the IP header of a sent packet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LinkHeader {
+    Ethernet,
+    /// As on a TUN device or a `WireGuard` interface.
+    Absent,
+}
+
+/// Returns an egress program that only adds the host's handshakes to the flow summary.
+pub(crate) fn build_handshake_program(header: LinkHeader) -> Program {
+    let options = Options {
+        data_field_offset: SK_BUFF_DATA_OFFSET,
+        ..Options::default()
+    };
+    match header {
+        LinkHeader::Ethernet => link_program(handshakes::flooddrop_syns, "__sk_buff", options),
+        LinkHeader::Absent => link_program(handshakes::flooddrop_ip_syns, "__sk_buff", options),
+    }
 }
 
 /// Returns a program that loads only if admission control would.

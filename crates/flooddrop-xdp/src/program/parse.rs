@@ -49,6 +49,14 @@ pub(super) fn parse_frame(
     );
 }
 
+/// Sets `offsets.end` to the end of the frame's first buffer.
+pub(super) fn end_packet_with_frame(code: &mut Code, context: Context, packet: Memory<Packet>) {
+    let [start, end] = context.get_frame_bounds(code);
+    code.set(RESULT, end - start);
+    code.clamp(RESULT, MAX_FRAME_OFFSET);
+    code.set(at!(packet.offsets.end), RESULT);
+}
+
 fn parse_any_frame(
     code: &mut Code,
     context: Context,
@@ -56,10 +64,7 @@ fn parse_any_frame(
     value: Register,
     not_ip: Label,
 ) {
-    let [start, end] = context.get_frame_bounds(code);
-    code.set(RESULT, end - start);
-    code.clamp(RESULT, MAX_FRAME_OFFSET);
-    code.set(at!(packet.offsets.end), RESULT);
+    end_packet_with_frame(code, context, packet);
     code.set(at!(packet.offsets.ip), size_of::<EthernetHeader>());
     code.set(at!(packet.link_bytes), size_of::<EthernetHeader>());
     let ethernet = context.locate_in_frame::<EthernetHeader>(code, 0, not_ip);

@@ -28,6 +28,11 @@ pub fn has_socket_summary(data_plane: &XdpDataPlane) -> bool {
     data_plane.objects.summary.get_socket_offset().load(Relaxed) != 0
 }
 
+/// Makes the filter look sockets up until the next rotation, as where a handshake can bypass the programs.
+pub fn disable_socket_summary(data_plane: &XdpDataPlane) {
+    data_plane.objects.summary.invalidate_sockets();
+}
+
 /// Makes both sides of the flow summary old enough for a rotation.
 pub fn age_summary(data_plane: &XdpDataPlane) {
     data_plane.objects.summary.set_cleared_at_ns(0);

@@ -21,8 +21,8 @@ use rustix::net::{
 };
 
 pub use self::fast_path::{
-    age_summary, fill_summary, get_summary_side, has_socket_summary, is_refusal_log_read,
-    set_hot_rules, start_refusal_log,
+    age_summary, disable_socket_summary, fill_summary, get_summary_side, has_socket_summary,
+    is_refusal_log_read, set_hot_rules, start_refusal_log,
 };
 pub use self::interpreter::{InstructionCount, count_instructions};
 pub use self::shedding::{get_busy_period, set_backlog};

@@ -1,16 +1,19 @@
 //! Established connections that neither the programs nor a list of sockets would add to the flow summary.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use flooddrop_core::tcp_flags::{ACK, SYN};
 use flooddrop_core::{Action, Connection, FilterChange, RuleId, Verdict};
 use flooddrop_filter::DataPlane;
-use flooddrop_xdp::testing::{PinDirectory, age_summary, has_socket_summary, set_hot_rules};
+use flooddrop_xdp::testing::{
+    PinDirectory, age_summary, disable_socket_summary, has_socket_summary, set_hot_rules,
+};
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
 use crate::connections::{connect_tcp, transfer_bytes};
 use crate::fast_path::{UNCONNECTED_ACKS, build_segment, rotate_summary, start_hot_rule};
@@ -35,31 +38,106 @@ fn wait_for_socket_summary(data_plane: &XdpDataPlane) {
     });
 }
 
+/// Connects the namespaces by a second link, and routes their IPv4 addresses through it.
+fn add_uplink(network: &Network) {
+    (network.server.connect_to("eth1", &network.client, "eth1")).unwrap();
+    for (namespace, peer) in [(&network.server, 2), (&network.client, 1)] {
+        let command = format!("ip route add 192.0.2.{peer} dev eth1");
+        namespace.run_command(&command).unwrap();
+    }
+}
+
+/// Returns whether the kernel has the links with which handshakes on other interfaces are recorded.
+fn has_egress_links(network: &Network) -> bool {
+    !(network.server.run_command("uname -r").unwrap()).starts_with("6.1.")
+}
+
 #[test]
 #[ignore = "needs root"]
 fn hot_rule_spares_a_socket_whose_handshake_used_another_interface() {
     for is_added_later in [false, true] {
         let network = Network::create();
-        let add_uplink = || {
-            (network.server.connect_to("eth1", &network.client, "eth1")).unwrap();
-            for (namespace, peer) in [(&network.server, 2), (&network.client, 1)] {
-                let command = format!("ip route add 192.0.2.{peer} dev eth1");
-                namespace.run_command(&command).unwrap();
-            }
-        };
         if !is_added_later {
-            add_uplink();
+            add_uplink(&network);
         }
         let listener = TcpListener::bind("192.0.2.1:80").unwrap();
         let data_plane = create_data_plane(&build_server_config());
         start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
         if is_added_later {
             wait_for_socket_summary(&data_plane);
-            add_uplink();
+            add_uplink(&network);
             take_samples(&data_plane);
         }
         check_verdicts(&data_plane, &connect_tcp(&network, &listener)[0]);
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn summary_replaces_the_socket_lookup_beside_other_interfaces_and_has_their_handshakes() {
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    let config = XdpConfig {
+        pin_directory: Some(pins.get_path()),
+        ..build_server_config()
+    };
+    let count_links = || {
+        let entries = std::fs::read_dir(pins.get_path()).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        names.filter(|name| name.contains("handshakes")).count()
+    };
+    add_uplink(&network);
+    let commands = "ip tuntap add tun0 mode tun
+                    ip link set tun0 up
+                    ip route add 198.18.0.2 dev tun0 src 192.0.2.1";
+    network.server.run_commands(commands).unwrap();
+    let data_plane = create_data_plane(&config);
+    take_samples(&data_plane);
+    assert_eq!(count_links(), 0);
+    start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
+    if !has_egress_links(&network) {
+        rotate_summary(&data_plane);
+        return assert!(!has_socket_summary(&data_plane));
+    }
+    let listener = TcpListener::bind("192.0.2.1:80").unwrap();
+    for is_recreated in [false, true] {
+        if is_recreated {
+            network.server.run_command("ip link delete eth1").unwrap();
+            add_uplink(&network);
+        }
+        rotate_summary(&data_plane);
+        wait_for_socket_summary(&data_plane);
+        check_verdicts(&data_plane, &connect_tcp(&network, &listener)[0]);
+    }
+    // Nothing reads the TUN device, so this socket has only sent its SYN.
+    let (flags, peer) = (
+        SocketFlags::NONBLOCK,
+        SocketAddr::from(([198, 18, 0, 2], 9)),
+    );
+    let socket =
+        rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None).unwrap();
+    let local = SocketAddr::from(([192, 0, 2, 1], 81));
+    rustix::net::bind(&socket, &local).unwrap();
+    assert!(is_dropped(&data_plane, &build_segment(peer, local, ACK)));
+    rustix::net::connect(&socket, &peer).unwrap_err();
+    assert!(!is_dropped(&data_plane, &build_segment(peer, local, ACK)));
+    assert!(has_socket_summary(&data_plane));
+    assert_eq!(count_links(), 2);
+
+    // The links outlive the process, as the filter does, and the next process removes them.
+    drop(data_plane);
+    assert_eq!(count_links(), 2);
+    let data_plane = create_data_plane(&config);
+    assert_eq!(count_links(), 0);
+    start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
+    rotate_summary(&data_plane);
+    wait_for_socket_summary(&data_plane);
+    assert_eq!(count_links(), 2);
+    apply_changes(&data_plane, [FilterChange::Clear]);
+    wait_until(|| {
+        take_samples(&data_plane);
+        count_links() == 0
+    });
+    assert!(!has_socket_summary(&data_plane));
 }
 
 #[test]
@@ -152,16 +230,14 @@ fn generate_rule(rng: &mut SmallRng) -> FilterChange {
 fn hot_rules_on_the_connection_equal_the_reference_with_either_kind_of_summary() {
     for has_bypass in [false, true] {
         let (network, mut rng) = (Network::create(), SmallRng::seed_from_u64(1));
-        if has_bypass {
-            (network.server.connect_to("eth1", &network.client, "eth1")).unwrap();
-        }
         let listener = TcpListener::bind("192.0.2.1:80").unwrap();
         let [client, _server] = connect_tcp(&network, &listener);
         let (client, other) = (client.local_addr().unwrap(), ([198, 18, 0, 1], 9).into());
         let data_plane = create_data_plane(&build_server_config());
         start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
-        if !has_bypass {
-            wait_for_socket_summary(&data_plane);
+        wait_for_socket_summary(&data_plane);
+        if has_bypass {
+            disable_socket_summary(&data_plane);
         }
         apply_changes(&data_plane, [FilterChange::Clear]);
         let mut reference = ReferenceFilter::default();
